@@ -1,0 +1,73 @@
+package dev.escrow.api;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a caller can ask. Any call can be built; {@link #problem} tells whether it is valid. */
+public record Call(Kind kind, String account, String id, long units) {
+  /** The most that an account may ever buy, so that JSON readers keep every figure exact. */
+  public static final long MAX_UNITS = (1L << 53) - 1;
+
+  /** Kinds that take no ID have an empty one, and those that take no units have 0. */
+  public enum Kind {
+    PURCHASE,
+    REDEEM,
+    LOOKUP,
+    BALANCE,
+    LOCAL_BALANCE
+  }
+
+  public static Call purchase(String account, String id, long units) {
+    return new Call(Kind.PURCHASE, account, id, units);
+  }
+
+  public static Call redeem(String account, String id, long units) {
+    return new Call(Kind.REDEEM, account, id, units);
+  }
+
+  public static Call lookup(String account, String id) {
+    return new Call(Kind.LOOKUP, account, id, 0);
+  }
+
+  public static Call balance(String account) {
+    return new Call(Kind.BALANCE, account, "", 0);
+  }
+
+  public static Call localBalance(String account) {
+    return new Call(Kind.LOCAL_BALANCE, account, "", 0);
+  }
+
+  /** What the caller must change, or null if nothing. */
+  public @Nullable String problem() {
+    if (!isAccount(account)) {
+      return "an account is 1 to 64 of A-Z, a-z, 0-9, '.', '_' and '-'";
+    }
+    boolean takesUnits = kind == Kind.PURCHASE || kind == Kind.REDEEM;
+    if ((takesUnits || kind == Kind.LOOKUP) && !isId(id)) {
+      return "a request ID is 1 to 255 visible ASCII characters";
+    }
+    if (takesUnits && (units < 1 || units > MAX_UNITS)) {
+      return "units must be a whole number from 1 to " + MAX_UNITS;
+    }
+    return null;
+  }
+
+  private static boolean isAccount(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      boolean letter = (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');
+      if (!letter && (c < '0' || c > '9') && c != '.' && c != '_' && c != '-') {
+        return false;
+      }
+    }
+    return !text.isEmpty() && text.length() <= 64;
+  }
+
+  private static boolean isId(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) <= ' ' || text.charAt(i) > '~') {
+        return false;
+      }
+    }
+    return !text.isEmpty() && text.length() <= 255;
+  }
+}

@@ -1,0 +1,38 @@
+package dev.escrow.api;
+
+import java.util.Locale;
+
+/** Why a call got no yes. */
+public enum Code {
+  INSUFFICIENT(402),
+  CUT_OFF(503),
+  UNAVAILABLE(503),
+  OVERLOADED(429),
+  ID_REUSED(422),
+  EXPIRED(410),
+  NOT_FOUND(404),
+  INVALID(400),
+  UNAUTHENTICATED(401),
+  FORBIDDEN(403),
+  TOO_LARGE(413);
+
+  private final int httpStatus;
+
+  Code(int httpStatus) {
+    this.httpStatus = httpStatus;
+  }
+
+  public int httpStatus() {
+    return httpStatus;
+  }
+
+  /** The name in the contract, such as {@code cut_off}. */
+  public String text() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Whether nothing was decided, so that the call should be sent again with the same ID. */
+  public boolean unresolved() {
+    return this == UNAVAILABLE || this == OVERLOADED;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.escrow.api;
+
+import java.util.Map;
+
+/** What a {@link Call} gets back. */
+public sealed interface Reply {
+  /**
+   * A purchase or redemption that counts, or a lookup that found one.
+   *
+   * @param site the site that decided it
+   * @param replayed whether an earlier attempt had already counted
+   */
+  record Yes(long units, String site, boolean replayed) implements Reply {}
+
+  /** A refusal, or an attempt that decided nothing. The detail is for people. */
+  record Problem(Code code, String detail) implements Reply {}
+
+  /** An account across all sites. While a site is out of reach it is not {@code complete}. */
+  record Balance(long purchased, long redeemed, Map<String, Long> held, boolean complete)
+      implements Reply {
+    public long remaining() {
+      return purchased - redeemed;
+    }
+  }
+
+  /** The rights that one site holds. */
+  record LocalBalance(String site, long held) implements Reply {}
+}

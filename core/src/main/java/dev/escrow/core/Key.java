@@ -1,0 +1,28 @@
+package dev.escrow.core;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+
+/**
+ * A keyed 128-bit fingerprint that stands for an account or a request. Its bits are uniform, and
+ * callers cannot steer them.
+ */
+public record Key(long high, long low) {
+  public void encode(Encoder out) {
+    out.word(high).word(low);
+  }
+
+  public static Key decode(Decoder in) {
+    return new Key(in.word(), in.word());
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) low;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Key that && high == that.high && low == that.low;
+  }
+}

@@ -1,0 +1,77 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Invariants.check;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What all sites must agree on. Sites are known by their position, and sets of them are bit masks.
+ *
+ * @param stewards the sites that share out the accounts between them
+ * @param rttMillis the usual round trip between each two sites; wrong figures cost only time
+ * @param retentionSeconds how long request IDs are remembered, at least
+ */
+public record Topology(
+    List<String> sites, List<Integer> stewards, int[][] rttMillis, long retentionSeconds) {
+  public static final int MAX_SITES = 30;
+  public static final long DEFAULT_RETENTION_SECONDS = 24 * 60 * 60;
+
+  /** The travel that fits in the promised 500 ms, once the commits on the way are paid for. */
+  private static final int TRAVEL_BUDGET_MILLIS = 400;
+
+  private static final int MAX_CENTRAL_SITES = 5;
+
+  public Topology {
+    check(!sites.isEmpty() && sites.size() <= MAX_SITES, "there are 1 to 30 sites");
+    check(!stewards.isEmpty(), "some site is a steward");
+  }
+
+  /** Makes stewards of the few sites that can gather a scattered balance fastest. */
+  public static Topology withCentralStewards(
+      List<String> sites, int[][] rttMillis, long retentionSeconds) {
+    List<Integer> ranked =
+        IntStream.range(0, sites.size())
+            .boxed()
+            .sorted(Comparator.comparingInt(site -> slowestGatherMillis(rttMillis, site)))
+            .toList();
+    int limit = Math.max(TRAVEL_BUDGET_MILLIS, slowestGatherMillis(rttMillis, ranked.getFirst()));
+    List<Integer> stewards =
+        ranked.stream()
+            .filter(site -> slowestGatherMillis(rttMillis, site) <= limit)
+            .limit(MAX_CENTRAL_SITES)
+            .sorted()
+            .toList();
+    return new Topology(sites, stewards, rttMillis, retentionSeconds);
+  }
+
+  /** The longest trip from an asker to a holder, on to the steward, and back to the asker. */
+  private static int slowestGatherMillis(int[][] rtt, int steward) {
+    int slowest = 0;
+    for (int asker = 0; asker < rtt.length; asker++) {
+      for (int holder = 0; holder < rtt.length; holder++) {
+        int trip = (rtt[asker][holder] + rtt[holder][steward] + rtt[steward][asker]) / 2;
+        slowest = Math.max(slowest, trip);
+      }
+    }
+    return slowest;
+  }
+
+  public int size() {
+    return sites.size();
+  }
+
+  public int stewardOf(Key account) {
+    return stewards.get((int) ((account.low() >>> 33) % stewards.size()));
+  }
+
+  public int rttMillis(int from, int to) {
+    return from == to ? 0 : rttMillis[from][to];
+  }
+
+  /** Whether a recall that goes by way of the steward would take too long for this asker. */
+  boolean tooFarToRecall(int asker, int steward, int holder) {
+    return rttMillis(asker, steward) + rttMillis(steward, holder) > TRAVEL_BUDGET_MILLIS;
+  }
+}

@@ -1,0 +1,95 @@
+package dev.escrow.core.bytes;
+
+import static dev.escrow.core.Invariants.check;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.Consumer;
+
+/** Builds a message in a growing array. {@link Decoder} reads it back. */
+public final class Encoder {
+  static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private byte[] bytes;
+  private int size;
+
+  public Encoder() {
+    this(64);
+  }
+
+  public Encoder(int expectedBytes) {
+    bytes = new byte[expectedBytes];
+  }
+
+  /** One byte. */
+  public Encoder tag(int value) {
+    reserve(1);
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  public Encoder flag(boolean value) {
+    return tag(value ? 1 : 0);
+  }
+
+  /** Eight bytes, for values that are random or may be negative. */
+  public Encoder word(long value) {
+    reserve(Long.BYTES);
+    LONGS.set(bytes, size, value);
+    size += Long.BYTES;
+    return this;
+  }
+
+  /** A value that is not negative, in as few bytes as it needs. */
+  public Encoder count(long value) {
+    check(value >= 0, "counts are not negative");
+    reserve(9);
+    long rest = value;
+    for (; rest >= 0x80; rest >>>= 7) {
+      bytes[size++] = (byte) (rest | 0x80);
+    }
+    bytes[size++] = (byte) rest;
+    return this;
+  }
+
+  /** Bytes preceded by their length. */
+  public Encoder blob(byte[] value) {
+    count(value.length).reserve(value.length);
+    System.arraycopy(value, 0, bytes, size, value.length);
+    size += value.length;
+    return this;
+  }
+
+  public Encoder text(String value) {
+    return blob(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** The items, preceded by their number. */
+  public <T> Encoder all(Collection<T> items, Consumer<T> encode) {
+    count(items.size());
+    items.forEach(encode);
+    return this;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Returns what was written, and starts again. */
+  public byte[] take() {
+    byte[] written = Arrays.copyOf(bytes, size);
+    size = 0;
+    return written;
+  }
+
+  private void reserve(int more) {
+    if (bytes.length - size < more) {
+      bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package dev.escrow.core.bytes;
+
+/** Bytes that no correct writer could have made. */
+public final class MalformedException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public MalformedException(String problem) {
+    super(problem);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.escrow.host;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A node's data folder. Paths are relative and use '/'; folders come and go with their files.
+ *
+ * <p>Until they are synced, bytes and changes of name may or may not survive a loss of power, each
+ * on its own. Failures are {@link java.io.UncheckedIOException}s, and a failed sync stops the node.
+ * Syncs are started from the loop and report back on it; the rest also works in offloaded work.
+ */
+public interface Disk {
+  /** Opens the file, creating it if need be. */
+  File open(String path);
+
+  /** The sorted paths of all files that start with the prefix. */
+  List<String> list(String prefix);
+
+  /** Removes a name if it exists. Those who have the file open can still read it. */
+  void delete(String path);
+
+  /** Atomically replaces {@code to}. */
+  void rename(String from, String to);
+
+  /** Gives the file a second name, without copying it. */
+  void link(String existing, String path);
+
+  /** Makes every earlier creation, deletion, renaming and link durable. */
+  void syncNames(Runnable done);
+
+  long freeBytes();
+
+  /** An open file. */
+  interface File extends AutoCloseable {
+    long size();
+
+    /** Fills the buffer's remaining space, or fails if the file ends first. */
+    void read(long position, ByteBuffer into);
+
+    /** Writes all of the buffer's remaining bytes. */
+    void write(long position, ByteBuffer from);
+
+    void truncate(long size);
+
+    /** Makes every earlier write durable. The file must stay open until it is done. */
+    void sync(Runnable done);
+
+    @Override
+    void close();
+  }
+}

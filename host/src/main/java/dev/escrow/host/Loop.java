@@ -1,0 +1,26 @@
+package dev.escrow.host;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * The one thread that owns a node's state. A task that throws stops the node for good.
+ *
+ * <p>{@link #execute} and the clocks may be used from any thread, the rest only from the loop.
+ */
+public interface Loop {
+  /** Monotonic time. It runs on through a pause, and means nothing to another process. */
+  long nanos();
+
+  /** The wall clock, which may be wrong and may jump. */
+  long wallMillis();
+
+  RandomGenerator random();
+
+  /** Runs the task after those already queued. */
+  void execute(Runnable task);
+
+  void schedule(long delayNanos, Runnable task);
+
+  /** Runs slow work off the loop, and {@code then} back on it. Two works may run at once. */
+  void offload(Runnable work, Runnable then);
+}

@@ -1,0 +1,34 @@
+package dev.escrow.host;
+
+/**
+ * Messages between nodes. Each arrives whole and from the node that it names, or not at all. Those
+ * from one node to another on one channel mostly keep their order, but may be lost or long delayed.
+ */
+public interface Network {
+  int MAX_MESSAGE_BYTES = 8 << 20;
+
+  /**
+   * How many of each site's first nodes every node keeps a connection to, so that it can reach
+   * another site in an emergency without waiting for a handshake.
+   */
+  int GATEWAYS = 3;
+
+  /** Never blocks: what cannot be sent soon is dropped. The array must not change afterwards. */
+  void send(NodeId to, Channel channel, byte[] message);
+
+  void listen(Channel channel, Receiver receiver);
+
+  /** Who a message is for. Only {@link #SITES} may cross from one site to another. */
+  enum Channel {
+    LOG,
+    /** Bulk copies for a node that has fallen behind, which must not hold up the rest. */
+    CATCH_UP,
+    CALLS,
+    SITES
+  }
+
+  /** Called on the loop. It must not change the array. */
+  interface Receiver {
+    void receive(NodeId from, byte[] message);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.escrow.log;
+
+import java.util.Map;
+import java.util.Set;
+
+/** One site's log, as one node sees it. Nodes are named by their number in the site. */
+public interface ReplicatedLog {
+  int NOBODY = -1;
+
+  /**
+   * Whether this node leads and has applied every entry of earlier terms. While that holds, the
+   * entries applied are exactly those that it appends, in order.
+   */
+  boolean leads();
+
+  /** Proposes an entry, only while this node {@link #leads} and is not {@link #paused}. */
+  void append(byte[] entry);
+
+  /** Whether the leader takes no entries for now, because it is handing over or short of disk. */
+  boolean paused();
+
+  /** The node believed to lead, or {@link #NOBODY}. */
+  int leader();
+
+  long term();
+
+  /** How long a follower has heard nothing from a leader; a healthy one speaks every 25 ms. */
+  long leaderSilenceNanos();
+
+  /** Whether this node has caught up since it started, and so may vote and answer. */
+  boolean ready();
+
+  /** Gives up the lead if this node has it, and calls {@code done} when it no longer does. */
+  void handOver(Runnable done);
+
+  /** Has the site move, a node at a time, to these members. Only a leader acts on it. */
+  void wantMembers(Set<Integer> members);
+
+  Progress progress();
+
+  /**
+   * For operators.
+   *
+   * @param lagByMember how many entries each member lacks; empty unless this node leads
+   */
+  record Progress(long appliedIndex, Set<Integer> members, Map<Integer, Long> lagByMember) {}
+}

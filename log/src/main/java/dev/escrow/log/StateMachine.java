@@ -1,0 +1,32 @@
+package dev.escrow.log;
+
+import org.jspecify.annotations.Nullable;
+
+/** What the log drives. All calls are on the loop. */
+public interface StateMachine {
+  /** Applies the next entry, which a true majority of the site's nodes has synced. */
+  void apply(byte[] entry);
+
+  /**
+   * Saves the state as it is now into files under {@code folder}, which never change afterwards. It
+   * works in the background while entries go on being applied, and calls {@code done} once the
+   * files and their names are durable. One runs at a time.
+   */
+  void checkpoint(String folder, Runnable done);
+
+  /**
+   * Replaces the state with a checkpoint, this node's or a copy of another's, or with the empty
+   * state if there is no folder. It is called before the first entry, and never while a checkpoint
+   * is being saved. The folder may be deleted once it returns.
+   *
+   * @throws dev.escrow.core.bytes.MalformedException if the files are damaged
+   */
+  void restore(@Nullable String folder);
+
+  /**
+   * The log's {@link ReplicatedLog#leader} or {@link ReplicatedLog#term} has changed, or whether it
+   * {@link ReplicatedLog#leads}. A deposed leader hears this before any entry not its own is
+   * applied.
+   */
+  void leadershipChanged();
+}

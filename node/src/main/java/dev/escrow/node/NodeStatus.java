@@ -1,0 +1,23 @@
+package dev.escrow.node;
+
+import dev.escrow.core.Reach;
+import dev.escrow.log.ReplicatedLog;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a node knows of itself and its site.
+ *
+ * @param leader the number of the node believed to lead, or -1
+ * @param reach how this site sees each site, by name
+ * @param alarms what needs an operator, each saying what to do
+ * @param counters running totals since this process started, by metric name
+ */
+public record NodeStatus(
+    boolean ready,
+    int leader,
+    long term,
+    ReplicatedLog.Progress progress,
+    Map<String, Reach> reach,
+    List<String> alarms,
+    Map<String, Long> counters) {}
