@@ -1,0 +1,34 @@
+package dev.escrow.server.config;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.net.InetSocketAddress;
+
+/** A host and a port, written {@code host:port} or {@code [::1]:port}. */
+public record Address(String host, int port) {
+  public static Address loopback(int port) {
+    return new Address("127.0.0.1", port);
+  }
+
+  @JsonCreator
+  public static Address parse(String text) {
+    int colon = text.lastIndexOf(':');
+    String digits = text.substring(colon + 1);
+    int port = digits.matches("[0-9]{1,5}") ? Integer.parseInt(digits) : 0;
+    if (colon < 1 || port < 1 || port > 65_535) {
+      throw new SetupException("'" + text + "' is not host:port");
+    }
+    return new Address(text.substring(0, colon).replaceAll("^\\[(.*)]$", "$1"), port);
+  }
+
+  /** Looks the host up, which may block. */
+  public InetSocketAddress resolve() {
+    return new InetSocketAddress(host, port);
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+  }
+}

@@ -1,0 +1,162 @@
+package dev.escrow.server.config;
+
+import static dev.escrow.server.config.JsonFiles.required;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.escrow.core.Topology;
+import dev.escrow.host.NodeId;
+import dev.escrow.node.Cluster;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file that describes a cluster. Nodes' copies may differ in addresses only. One that can be
+ * constructed is valid; mistakes are {@link SetupException}s.
+ *
+ * @param retentionS how long request IDs are remembered; a day by default
+ * @param stewards names of sites; by default the most central ones
+ * @param rttMs the usual round trip between each two sites, in the order of {@code sites}
+ */
+public record ClusterFile(
+    String secret,
+    @Nullable Long retentionS,
+    @Nullable List<String> stewards,
+    int @Nullable [][] rttMs,
+    List<Site> sites) {
+  private static final int MAX_NODES_PER_SITE = 64;
+  private static final long MAX_RETENTION_SECONDS = 366 * 24 * 60 * 60;
+
+  /** A site. Its name is part of minted IDs, whose prefix allows only lower-case letters. */
+  public record Site(String name, List<Member> nodes) {
+    public Site {
+      require(
+          required(name, "name").matches("[a-z]([a-z_]{0,30}[a-z])?"),
+          "a site's name is 1 to 32 of a-z, with '_' inside if need be, unlike '" + name + "'");
+      nodes = List.copyOf(required(nodes, "nodes"));
+      require(
+          !nodes.isEmpty() && nodes.size() <= MAX_NODES_PER_SITE,
+          "a site has 1 to " + MAX_NODES_PER_SITE + " nodes");
+    }
+  }
+
+  /** A node, and where it listens for its peers and for callers. */
+  public record Member(String name, Address peer, Address http, Address grpc) {
+    public Member {
+      require(
+          required(name, "name").matches("[a-z0-9][a-z0-9_-]{0,62}"),
+          "a node's name is 1 to 63 of a-z, 0-9, '_' and '-', unlike '" + name + "'");
+      requireDistinct(
+          List.of(required(peer, "peer"), required(http, "http"), required(grpc, "grpc")),
+          "address");
+    }
+  }
+
+  public ClusterFile {
+    require(!required(secret, "secret").isBlank(), "the secret is empty");
+    sites = List.copyOf(required(sites, "sites"));
+    int size = sites.size();
+    require(
+        size >= 1 && size <= Topology.MAX_SITES, "there are 1 to " + Topology.MAX_SITES + " sites");
+    List<String> names = sites.stream().map(Site::name).toList();
+    List<Member> members = sites.stream().flatMap(site -> site.nodes().stream()).toList();
+    requireDistinct(names, "site");
+    requireDistinct(members.stream().map(Member::name).toList(), "node");
+    requireDistinct(members.stream().map(Member::peer).toList(), "peer address");
+    require(
+        retentionS == null || (retentionS >= 1 && retentionS <= MAX_RETENTION_SECONDS),
+        "retention_s is from 1 to " + MAX_RETENTION_SECONDS);
+    if (stewards != null) {
+      requireDistinct(stewards, "steward");
+      require(
+          !stewards.isEmpty() && names.containsAll(stewards),
+          "stewards are one or more of the sites " + names);
+    }
+    if (rttMs != null) {
+      require(
+          rttMs.length == size && Arrays.stream(rttMs).allMatch(row -> row.length == size),
+          "rtt_ms has a row and a column for each of the " + size + " sites");
+      require(
+          Arrays.stream(rttMs).flatMapToInt(Arrays::stream).allMatch(ms -> ms >= 0 && ms <= 10_000),
+          "rtt_ms holds figures from 0 to 10000");
+    }
+  }
+
+  public static ClusterFile read(Path path) {
+    return JsonFiles.read(path, ClusterFile.class);
+  }
+
+  public void write(Path path) {
+    JsonFiles.write(path, this);
+  }
+
+  public Cluster cluster() {
+    return new Cluster(topology(), secret, sites.stream().map(s -> s.nodes().size()).toList());
+  }
+
+  public Topology topology() {
+    List<String> names = sites.stream().map(Site::name).toList();
+    int[][] rtt = requireNonNullElse(rttMs, new int[names.size()][names.size()]);
+    long retention = requireNonNullElse(retentionS, Topology.DEFAULT_RETENTION_SECONDS);
+    return stewards == null
+        ? Topology.withCentralStewards(names, rtt, retention)
+        : new Topology(
+            names, stewards.stream().map(names::indexOf).sorted().toList(), rtt, retention);
+  }
+
+  public List<NodeId> nodeIds() {
+    var ids = new ArrayList<NodeId>();
+    for (int site = 0; site < sites.size(); site++) {
+      for (int number = 0; number < sites.get(site).nodes().size(); number++) {
+        ids.add(new NodeId(site, number));
+      }
+    }
+    return ids;
+  }
+
+  public Member member(NodeId id) {
+    return sites.get(id.site()).nodes().get(id.number());
+  }
+
+  public NodeId find(String nodeName) {
+    return nodeIds().stream()
+        .filter(id -> member(id).name().equals(nodeName))
+        .findFirst()
+        .orElseThrow(() -> new SetupException("the cluster file has no node '" + nodeName + "'"));
+  }
+
+  /** A digest of what nodes must agree on before they may talk: secret, sites and stewards. */
+  public String identity() {
+    Topology topology = topology();
+    String text = topology.sites() + "\n" + topology.stewards() + "\n" + secret;
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
+      return HexFormat.of().formatHex(digest, 0, 16);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "cluster " + identity(); // Never the secret.
+  }
+
+  private static void requireDistinct(List<?> values, String what) {
+    var seen = new HashSet<Object>();
+    values.forEach(value -> require(seen.add(value), what + " '" + value + "' is listed twice"));
+  }
+
+  private static void require(boolean holds, String mistake) {
+    if (!holds) {
+      throw new SetupException(mistake);
+    }
+  }
+}

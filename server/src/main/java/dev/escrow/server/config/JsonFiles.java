@@ -1,0 +1,97 @@
+package dev.escrow.server.config;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Records kept as JSON files that people may edit: read strictly, and replaced atomically. */
+public final class JsonFiles {
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .defaultPropertyInclusion(JsonInclude.Value.ALL_NON_NULL)
+          .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .enable(SerializationFeature.INDENT_OUTPUT)
+          .build();
+
+  private JsonFiles() {}
+
+  public static <T> T read(Path path, Class<T> type) {
+    try {
+      return required(JSON.readValue(Files.readAllBytes(path), type), path + ": the content");
+    } catch (JsonProcessingException e) {
+      String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+      throw e.getCause() instanceof SetupException invalid
+          ? new SetupException(path + ": " + place(e) + invalid.getMessage())
+          : new SetupException(path + line + ": " + place(e) + mistake(e));
+    } catch (IOException e) {
+      throw new SetupException("cannot read " + path, e);
+    }
+  }
+
+  /** Only the owner can read the file, since most of these hold a secret. */
+  public static void write(Path path, Object value) {
+    Path folder = path.toAbsolutePath().getParent();
+    try {
+      Path draft = Files.createTempFile(folder, ".draft", "");
+      Files.writeString(draft, JSON.writeValueAsString(value) + "\n", WRITE, SYNC);
+      Files.move(draft, path, ATOMIC_MOVE);
+      try (var names = FileChannel.open(folder, READ)) {
+        names.force(true);
+      }
+    } catch (IOException e) {
+      throw new SetupException("cannot write " + path, e);
+    }
+  }
+
+  /** For the constructors of such records, which get null for a member that was left out. */
+  public static <T> T required(@Nullable T value, String member) {
+    if (value == null) {
+      throw new SetupException(member + " is missing");
+    }
+    return value;
+  }
+
+  private static String mistake(JsonProcessingException e) {
+    return switch (e) {
+      case UnrecognizedPropertyException unknown ->
+          "unknown member; the known ones are " + unknown.getKnownPropertyIds();
+      case MismatchedInputException _ -> "a value is missing or of the wrong type";
+      default -> "not JSON: " + e.getOriginalMessage().lines().findFirst().orElse("");
+    };
+  }
+
+  /** Such as {@code sites[2].nodes[0].peer: }. */
+  private static String place(JsonProcessingException e) {
+    var place = new StringBuilder();
+    if (e instanceof JsonMappingException mapping) {
+      for (var step : mapping.getPath()) {
+        String field = step.getFieldName();
+        place.append(field == null ? "[" + step.getIndex() + "]" : "." + field);
+      }
+    }
+    return place.isEmpty() ? "" : place.substring(1) + ": ";
+  }
+}

@@ -1,0 +1,135 @@
+package dev.escrow.server.machine;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.escrow.host.Loop;
+import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * A node's loop, which is also the thread that reads and writes its peers' sockets: a message goes
+ * from the wire to the log and back with no hand-off.
+ *
+ * <p>Tasks have a queue of their own, because Netty would run a chain of them for a whole second
+ * before it looked at the sockets again.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Every task reports its own failure.
+public final class NettyLoop implements Loop, AutoCloseable {
+  private static final long TURN_NANOS = 1_000_000;
+
+  private final EventLoop thread = Sockets.threads("loop", 1).next();
+  private final ExecutorService workers =
+      Executors.newFixedThreadPool(2, Thread.ofPlatform().name("work-", 0).daemon().factory());
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean turnComing = new AtomicBoolean();
+  private final Consumer<Throwable> onFailure;
+  private volatile boolean stopped;
+
+  /** No task runs after the one whose failure is reported. */
+  public NettyLoop(Consumer<Throwable> onFailure) {
+    this.onFailure = onFailure;
+  }
+
+  public EventLoop thread() {
+    return thread;
+  }
+
+  @Override
+  public long nanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    requestTurn();
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    thread.schedule(() -> runNow(task), delayNanos, NANOSECONDS);
+  }
+
+  @Override
+  public void offload(Runnable work, Runnable then) {
+    workers.execute(
+        () -> {
+          try {
+            work.run();
+            execute(then);
+          } catch (Throwable failure) {
+            execute(() -> fail(failure));
+          }
+        });
+  }
+
+  /** For socket handlers, which are on the loop already, and whose failures Netty would swallow. */
+  public void runNow(Runnable task) {
+    try {
+      if (!stopped) {
+        task.run();
+      }
+    } catch (Throwable failure) {
+      fail(failure);
+    }
+  }
+
+  private void fail(Throwable failure) {
+    stopped = true;
+    onFailure.accept(failure);
+  }
+
+  private void requestTurn() {
+    if (!turnComing.get() && turnComing.compareAndSet(false, true)) {
+      try {
+        thread.execute(this::turn);
+      } catch (RejectedExecutionException _) {
+        // The loop is closed.
+      }
+    }
+  }
+
+  private void turn() {
+    long end = nanos() + TURN_NANOS;
+    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+      runNow(task);
+      if (nanos() - end > 0) {
+        thread.schedule(this::turn, 0, NANOSECONDS); // Timers come after the sockets.
+        return;
+      }
+    }
+    turnComing.set(false);
+    if (!tasks.isEmpty()) {
+      requestTurn();
+    }
+  }
+
+  /** Drops the waiting tasks and closes the loop's sockets. */
+  @Override
+  public void close() {
+    stopped = true;
+    thread.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
+    workers.shutdown();
+  }
+}
