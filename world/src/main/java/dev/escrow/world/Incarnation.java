@@ -1,0 +1,138 @@
+package dev.escrow.world;
+
+import dev.escrow.host.Loop;
+import dev.escrow.host.Network;
+import dev.escrow.host.NodeId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a machine's process. Whatever was meant for it ends with it. */
+final class Incarnation implements Loop, Network {
+  private static final long MAX_ORIGIN_NANOS = 1L << 55;
+  private static final long MAX_OFFLOAD_STEP_NANOS = 500_000;
+
+  private final World world;
+  private final Machine machine;
+  private final SplittableRandom random;
+  private final SplittableRandom programRandom;
+  private final long originNanos;
+  private final @Nullable Receiver[] receivers = new Receiver[Channel.values().length];
+  private final List<Task> frozen = new ArrayList<>();
+  private boolean paused;
+  private boolean ended;
+
+  Incarnation(World world, Machine machine, SplittableRandom random) {
+    this.world = world;
+    this.machine = machine;
+    this.random = random;
+    this.programRandom = random.split();
+    this.originNanos = random.nextLong(MAX_ORIGIN_NANOS);
+  }
+
+  @Override
+  public long nanos() {
+    return originNanos + world.nanos();
+  }
+
+  @Override
+  public long wallMillis() {
+    return machine.wallMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return programRandom;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    world.add(
+        delayNanos,
+        new Task() {
+          @Override
+          void run() {
+            task.run();
+          }
+        });
+  }
+
+  @Override
+  public void offload(Runnable work, Runnable then) {
+    schedule(
+        random.nextLong(MAX_OFFLOAD_STEP_NANOS),
+        () -> {
+          work.run();
+          schedule(random.nextLong(MAX_OFFLOAD_STEP_NANOS), then);
+        });
+  }
+
+  @Override
+  public void send(NodeId to, Channel channel, byte[] message) {
+    if (!ended) world.wires().send(machine, to, channel, message);
+  }
+
+  @Override
+  public void listen(Channel channel, Receiver receiver) {
+    receivers[channel.ordinal()] = receiver;
+  }
+
+  void deliver(long delayNanos, NodeId from, Channel channel, byte[] message) {
+    world.add(
+        delayNanos,
+        new Task() {
+          @Override
+          void run() {
+            Receiver receiver = receivers[channel.ordinal()];
+            if (receiver != null) receiver.receive(from, message);
+          }
+        });
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  /** The backlog goes ahead of anything new, so that messages keep their order. */
+  void resume() {
+    paused = false;
+    for (Task task : frozen) world.add(0, task);
+    frozen.clear();
+  }
+
+  void end() {
+    ended = true;
+    frozen.clear();
+    Arrays.fill(receivers, null);
+  }
+
+  private abstract class Task extends Event {
+    abstract void run();
+
+    @Override
+    final void happen() {
+      if (ended) return;
+      if (paused) {
+        frozen.add(this);
+        return;
+      }
+      try {
+        run();
+      } catch (RuntimeException e) {
+        throw new NodeFailedException(machine.id(), world.nanos(), e);
+      }
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.escrow.world;
+
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
+
+/** One direction between two machines: a TCP connection for each channel. */
+final class Link {
+  private static final int MESSAGE_HEADER_BYTES = 10;
+  private static final int TLS_RECORD_BYTES = 16_384;
+  private static final int TLS_OVERHEAD_BYTES = 22;
+  private static final int PACKET_BYTES = 1448;
+  private static final int TCP_IP_HEADER_BYTES = 52;
+
+  private static final long MAX_JITTER_NANOS = 500_000;
+  private static final long MIN_TIMEOUT_NANOS = 200_000_000;
+  private static final int MAX_RESENDS = 8;
+  private static final long SEND_BUFFER_BYTES = 256 << 10;
+
+  private final World world;
+  private final SplittableRandom random;
+  private final NodeId from;
+  private final Machine to;
+  private final long oneWayNanos;
+  private final long[] lastArrivalNanos = new long[Channel.values().length];
+  private final List<Held> held = new ArrayList<>();
+  private final List<Impairment.Bottleneck> bottlenecks = new ArrayList<>();
+  private boolean cut;
+  private long addedNanos;
+  private double loss;
+  private long heldBytes;
+  private long bytesSent;
+
+  private record Held(Incarnation receiver, Channel channel, byte[] message) {}
+
+  Link(World world, SplittableRandom random, NodeId from, Machine to, long oneWayNanos) {
+    this.world = world;
+    this.random = random;
+    this.from = from;
+    this.to = to;
+    this.oneWayNanos = oneWayNanos;
+  }
+
+  boolean runs(BiPredicate<NodeId, NodeId> directions) {
+    return directions.test(from, to.id());
+  }
+
+  long bytesSent() {
+    return bytesSent;
+  }
+
+  void suffer(List<Impairment> impairments) {
+    cut = false;
+    addedNanos = 0;
+    loss = 0;
+    bottlenecks.clear();
+    for (Impairment impairment : impairments) {
+      if (!runs(impairment.directions())) continue;
+      switch (impairment.kind()) {
+        case Impairment.Cut() -> cut = true;
+        case Impairment.Bottleneck bottleneck -> bottlenecks.add(bottleneck);
+        case Impairment.Degraded degraded -> {
+          addedNanos += degraded.delayNanos();
+          loss = 1 - (1 - loss) * (1 - degraded.loss());
+        }
+      }
+    }
+    if (!cut && !held.isEmpty()) release();
+  }
+
+  void send(Channel channel, byte[] message) {
+    Incarnation receiver = to.process();
+    if (receiver == null) return;
+    if (!cut) {
+      transmit(receiver, channel, message, 0);
+    } else if (heldBytes < SEND_BUFFER_BYTES) {
+      held.add(new Held(receiver, channel, message));
+      heldBytes += message.length;
+    }
+  }
+
+  /**
+   * After a cut, either the old connection resumes at its next retransmission, or a new one takes
+   * over. Then the old one's messages are lost, or straggle in behind newer ones.
+   */
+  private void release() {
+    boolean resumes = random.nextBoolean();
+    if (resumes || random.nextBoolean()) {
+      long waitNanos = random.nextLong(MIN_TIMEOUT_NANOS);
+      for (Held late : held) transmit(late.receiver(), late.channel(), late.message(), waitNanos);
+    }
+    if (!resumes) Arrays.fill(lastArrivalNanos, 0);
+    held.clear();
+    heldBytes = 0;
+  }
+
+  private void transmit(Incarnation receiver, Channel channel, byte[] message, long waitNanos) {
+    int bytes = message.length + MESSAGE_HEADER_BYTES;
+    bytes += Math.ceilDiv(bytes, TLS_RECORD_BYTES) * TLS_OVERHEAD_BYTES;
+    int packets = Math.ceilDiv(bytes, PACKET_BYTES);
+    bytes += packets * TCP_IP_HEADER_BYTES;
+
+    long now = world.nanos();
+    long delayNanos = waitNanos + oneWayNanos + addedNanos + jitterNanos();
+    for (int i = 0; i < bottlenecks.size(); i++) {
+      if (bottlenecks.get(i).isFull(now)) return;
+      delayNanos += bottlenecks.get(i).pass(now, bytes);
+    }
+    if (loss > 0) delayNanos += resendNanos(packets);
+
+    bytesSent += bytes;
+    long arrivalNanos = Math.max(now + delayNanos, lastArrivalNanos[channel.ordinal()]);
+    lastArrivalNanos[channel.ordinal()] = arrivalNanos;
+    world.addToTrace(Arrays.hashCode(message));
+    receiver.deliver(arrivalNanos - now, from, channel, message);
+  }
+
+  private long jitterNanos() {
+    return random.nextLong(Math.min(oneWayNanos / 10, MAX_JITTER_NANOS) + 1);
+  }
+
+  /** A first loss is noticed in about a round trip. Later ones wait for doubling timeouts. */
+  private long resendNanos(int packets) {
+    long roundTripNanos = 2 * (oneWayNanos + addedNanos);
+    long worstNanos = 0;
+    for (int packet = 0; packet < packets; packet++) {
+      long nanos = 0;
+      for (int resend = 0; resend < MAX_RESENDS && random.nextDouble() < loss; resend++) {
+        nanos +=
+            resend == 0
+                ? roundTripNanos * 5 / 4
+                : (roundTripNanos + MIN_TIMEOUT_NANOS) << (resend - 1);
+      }
+      worstNanos = Math.max(worstNanos, nanos);
+    }
+    return worstNanos;
+  }
+}

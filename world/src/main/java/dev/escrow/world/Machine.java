@@ -1,0 +1,99 @@
+package dev.escrow.world;
+
+import dev.escrow.host.Host;
+import dev.escrow.host.NodeId;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A node's computer: a disk and a wall clock that last, and at most one process. */
+public final class Machine {
+  private final World world;
+  private final NodeId id;
+  private final int index;
+  private final SplittableRandom random;
+  private final Consumer<Host> boot;
+  private final MemoryDisk disk;
+  private @Nullable Incarnation process;
+  private long clockErrorMillis;
+
+  Machine(World world, NodeId id, int index, SplittableRandom random, Consumer<Host> boot) {
+    this.world = world;
+    this.id = id;
+    this.index = index;
+    this.random = random;
+    this.boot = boot;
+    this.disk = new MemoryDisk(world, random.split(), this::running);
+  }
+
+  public NodeId id() {
+    return id;
+  }
+
+  public MemoryDisk disk() {
+    return disk;
+  }
+
+  /** Starts a new process, which has booted by the time this returns. */
+  public void start() {
+    if (process != null) throw new IllegalStateException(id + " is running already");
+    process = new Incarnation(world, this, random.split());
+    boot.accept(new Host(id, process, disk, process));
+  }
+
+  /** Ends the process, if any. Its unsynced writes stay, but are still unsynced. */
+  public void kill() {
+    if (process != null) process.end();
+    process = null;
+  }
+
+  /** Ends the process, and lets chance decide the fate of all that is unsynced. */
+  public void losePower() {
+    kill();
+    disk.losePower();
+  }
+
+  /** Freezes the process. Its messages and timers wait for it, and its clocks run on. */
+  public void pause() {
+    if (process != null) process.pause();
+  }
+
+  public void resume() {
+    if (process != null) process.resume();
+  }
+
+  /** Whether there is a process, paused or not. */
+  public boolean isUp() {
+    return process != null;
+  }
+
+  public boolean isPaused() {
+    return process != null && process.isPaused();
+  }
+
+  /** Runs the task on the present process's loop, if it lives that long. */
+  public void execute(Runnable task) {
+    if (process != null) process.execute(task);
+  }
+
+  public void stepClock(long millis) {
+    clockErrorMillis += millis;
+  }
+
+  long wallMillis() {
+    return world.wallMillis() + clockErrorMillis;
+  }
+
+  int index() {
+    return index;
+  }
+
+  @Nullable Incarnation process() {
+    return process;
+  }
+
+  private Incarnation running() {
+    if (process == null) throw new IllegalStateException(id + " is not running");
+    return process;
+  }
+}

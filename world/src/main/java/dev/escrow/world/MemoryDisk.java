@@ -1,0 +1,281 @@
+package dev.escrow.world;
+
+import dev.escrow.host.Disk;
+import dev.escrow.host.Loop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A disk that promises what {@link Disk} promises and no more, and can be made to misbehave. */
+public final class MemoryDisk implements Disk {
+  private final World world;
+  private final SplittableRandom random;
+  private final Supplier<Loop> loop;
+
+  private final NavigableMap<String, Inode> names = new TreeMap<>();
+  private final NavigableMap<String, Inode> syncedNames = new TreeMap<>();
+  private final Queue<Consumer<Map<String, Inode>>> unsyncedNameChanges = new ArrayDeque<>();
+  private long nameChanges;
+
+  private long capacityBytes = 1L << 40;
+  private long usedBytes;
+  private long syncNanos = 500_000;
+  private long slowdownNanos;
+  private long lastSyncEndsNanos;
+  private int powerCycle;
+
+  MemoryDisk(World world, SplittableRandom random, Supplier<Loop> loop) {
+    this.world = world;
+    this.random = random;
+    this.loop = loop;
+  }
+
+  /** A disk's synced state at some moment. It shares its pages with the disk. */
+  public static final class Snapshot {
+    private final Map<String, Pages> files = new TreeMap<>();
+
+    private Snapshot() {}
+  }
+
+  /** Each sync takes half to one and a half times this; 0.5 ms unless set. */
+  public void setSyncNanos(long nanos) {
+    syncNanos = nanos;
+  }
+
+  /** Adds to the time of each later sync. A negative amount takes it away again. */
+  public void slowDown(long nanos) {
+    slowdownNanos += nanos;
+  }
+
+  public void setCapacity(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  public long usedBytes() {
+    return usedBytes;
+  }
+
+  public Snapshot snapshot() {
+    var snapshot = new Snapshot();
+    var copies = new IdentityHashMap<Inode, Pages>();
+    syncedNames.forEach(
+        (path, inode) ->
+            snapshot.files.put(path, copies.computeIfAbsent(inode, Inode::syncedCopy)));
+    return snapshot;
+  }
+
+  /** Puts an earlier state back, while the machine is down. */
+  public void restore(Snapshot snapshot) {
+    syncedNames.clear();
+    var inodes = new IdentityHashMap<Pages, Inode>();
+    snapshot.files.forEach(
+        (path, pages) -> syncedNames.put(path, inodes.computeIfAbsent(pages, Inode::new)));
+    remount();
+  }
+
+  /** Empties the disk, while the machine is down. */
+  public void wipe() {
+    restore(new Snapshot());
+  }
+
+  /** Flips a random bit of a file that is not empty. */
+  public void corrupt(String path) {
+    corrupt(path, random.nextLong(existing(path).size()));
+  }
+
+  /** Flips a bit of the given byte. */
+  public void corrupt(String path, long position) {
+    existing(path).flipBit(position, random.nextInt(Byte.SIZE));
+  }
+
+  @Override
+  public File open(String path) {
+    if (!names.containsKey(path)) bind(path, new Inode(new Pages()));
+    return new OpenFile(path, existing(path));
+  }
+
+  @Override
+  public List<String> list(String prefix) {
+    return names.tailMap(prefix).keySet().stream().takeWhile(p -> p.startsWith(prefix)).toList();
+  }
+
+  @Override
+  public void delete(String path) {
+    Inode inode = names.get(path);
+    if (inode == null) return;
+    changeNames(folder -> folder.remove(path));
+    countNames(inode, -1);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // An inode is its identity.
+  public void rename(String from, String to) {
+    Inode inode = existing(from);
+    Inode replaced = names.get(to);
+    if (replaced == inode) return;
+    changeNames(
+        folder -> {
+          folder.remove(from);
+          folder.put(to, inode);
+        });
+    if (replaced != null) countNames(replaced, -1);
+  }
+
+  @Override
+  public void link(String existing, String path) {
+    if (names.containsKey(path)) throw failure(path + " exists already");
+    bind(path, existing(existing));
+  }
+
+  @Override
+  public void syncNames(Runnable done) {
+    long covered = nameChanges;
+    sync(
+        () -> {
+          while (unsyncedNameChanges.size() > nameChanges - covered) {
+            unsyncedNameChanges.remove().accept(syncedNames);
+          }
+        },
+        done);
+  }
+
+  @Override
+  public long freeBytes() {
+    return Math.max(0, capacityBytes - usedBytes);
+  }
+
+  void losePower() {
+    double survival = random.nextInt(3) / 2.0;
+    for (var change : unsyncedNameChanges) {
+      if (random.nextDouble() < survival) change.accept(syncedNames);
+    }
+    new LinkedHashSet<>(syncedNames.values()).forEach(inode -> inode.losePower(random));
+    remount();
+  }
+
+  private void remount() {
+    powerCycle++;
+    lastSyncEndsNanos = 0;
+    unsyncedNameChanges.clear();
+    names.clear();
+    names.putAll(syncedNames);
+    usedBytes = 0;
+    names.values().forEach(inode -> inode.names = 0);
+    names.values().forEach(inode -> countNames(inode, 1));
+  }
+
+  /** Syncs overlap but end in order. One outlives its process, though not the power. */
+  private void sync(Runnable makeDurable, Runnable done) {
+    Loop caller = loop.get();
+    int cycle = powerCycle;
+    long takesNanos = slowdownNanos + syncNanos / 2 + random.nextLong(syncNanos + 1);
+    lastSyncEndsNanos = Math.max(lastSyncEndsNanos, world.nanos() + takesNanos);
+    world.schedule(
+        lastSyncEndsNanos - world.nanos(),
+        () -> {
+          if (cycle != powerCycle) return;
+          makeDurable.run();
+          caller.execute(done);
+        });
+  }
+
+  private void bind(String path, Inode inode) {
+    changeNames(folder -> folder.put(path, inode));
+    countNames(inode, 1);
+  }
+
+  private void changeNames(Consumer<Map<String, Inode>> change) {
+    change.accept(names);
+    unsyncedNameChanges.add(change);
+    nameChanges++;
+  }
+
+  private void countNames(Inode inode, int change) {
+    if (inode.names == 0) usedBytes += inode.size();
+    inode.names += change;
+    if (inode.names == 0) usedBytes -= inode.size();
+  }
+
+  private Inode existing(String path) {
+    Inode inode = names.get(path);
+    if (inode == null) throw failure(path + " does not exist");
+    return inode;
+  }
+
+  private static UncheckedIOException failure(String reason) {
+    return new UncheckedIOException(new IOException(reason));
+  }
+
+  private final class OpenFile implements File {
+    private final String path;
+    private final Inode inode;
+    private boolean closed;
+
+    OpenFile(String path, Inode inode) {
+      this.path = path;
+      this.inode = inode;
+    }
+
+    @Override
+    public long size() {
+      requireOpen();
+      return inode.size();
+    }
+
+    @Override
+    public void read(long position, ByteBuffer into) {
+      if (position + into.remaining() > size()) throw failure(path + " ends too early");
+      inode.read(position, into);
+    }
+
+    @Override
+    public void write(long position, ByteBuffer from) {
+      long before = size();
+      if (position + from.remaining() - before > freeBytes()) throw failure("the disk is full");
+      inode.write(position, from);
+      countGrowthSince(before);
+    }
+
+    @Override
+    public void truncate(long size) {
+      long before = size();
+      inode.truncate(size);
+      countGrowthSince(before);
+    }
+
+    @Override
+    public void sync(Runnable done) {
+      requireOpen();
+      MemoryDisk.this.sync(
+          inode.beginSync(),
+          () -> {
+            requireOpen();
+            done.run();
+          });
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+
+    private void countGrowthSince(long sizeBefore) {
+      if (inode.names > 0) usedBytes += inode.size() - sizeBefore;
+    }
+
+    private void requireOpen() {
+      if (closed) throw failure(path + " is closed");
+    }
+  }
+}

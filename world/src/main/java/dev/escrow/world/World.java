@@ -1,0 +1,120 @@
+package dev.escrow.world;
+
+import dev.escrow.host.Host;
+import dev.escrow.host.NodeId;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Machines, their disks and the wires between them, in one thread and in virtual time. The same
+ * seed and the same calls give the same run. Code takes no time; only waiting does.
+ *
+ * <pre>{@code
+ * var world = new World(7);
+ * Machine machine = world.addMachine(new NodeId(0, 0), host -> new Service(host).start());
+ * machine.start();
+ * world.runFor(Duration.ofSeconds(1));
+ * machine.losePower();
+ * machine.start();
+ * }</pre>
+ */
+public final class World {
+  /** What a right wall clock shows when the world begins. */
+  public static final long EPOCH_MILLIS = 1_800_000_000_000L;
+
+  private final EventQueue queue = new EventQueue();
+  private final SplittableRandom random;
+  private final Wires wires;
+  private long nowNanos;
+  private long events;
+  private long trace;
+
+  public World(long seed) {
+    random = new SplittableRandom(seed);
+    wires = new Wires(this, random.split());
+  }
+
+  /** Adds a machine that is switched off. Each of its starts calls {@code boot} on a new loop. */
+  public Machine addMachine(NodeId id, Consumer<Host> boot) {
+    return wires.connect(index -> new Machine(this, id, index, random.split(), boot));
+  }
+
+  public Wires wires() {
+    return wires;
+  }
+
+  /** A new stream of chance, whose use disturbs no other. */
+  public SplittableRandom splitRandom() {
+    return random.split();
+  }
+
+  public long nanos() {
+    return nowNanos;
+  }
+
+  /** The true time of day. */
+  public long wallMillis() {
+    return EPOCH_MILLIS + nowNanos / 1_000_000;
+  }
+
+  /** Runs a task that belongs to no machine, such as a client's or a fault's. */
+  public void schedule(long delayNanos, Runnable task) {
+    add(
+        delayNanos,
+        new Event() {
+          @Override
+          void happen() {
+            task.run();
+          }
+        });
+  }
+
+  public void runFor(Duration duration) {
+    runTo(nowNanos + duration.toNanos());
+  }
+
+  public void runTo(long nanos) {
+    while (step(nanos)) {}
+  }
+
+  /** Stops at the first event after which the condition holds, and tells whether there was one. */
+  public boolean runUntil(BooleanSupplier condition, Duration limit) {
+    long limitNanos = nowNanos + limit.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (!step(limitNanos)) return false;
+    }
+    return true;
+  }
+
+  public long events() {
+    return events;
+  }
+
+  /** A digest of the time of every event and the bytes of every message so far. */
+  public long trace() {
+    return trace;
+  }
+
+  void add(long delayNanos, Event event) {
+    queue.add(nowNanos + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2), event);
+  }
+
+  void addToTrace(long value) {
+    trace = Long.rotateLeft((trace ^ value) * 0x9E3779B97F4A7C15L, 29);
+  }
+
+  private boolean step(long limitNanos) {
+    Event event = queue.poll(limitNanos);
+    if (event == null) {
+      nowNanos = Math.max(nowNanos, limitNanos);
+      return false;
+    }
+    nowNanos = event.atNanos;
+    events++;
+    addToTrace(nowNanos);
+    event.happen();
+    return true;
+  }
+}

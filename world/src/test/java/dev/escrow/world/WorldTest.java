@@ -1,0 +1,119 @@
+package dev.escrow.world;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.escrow.host.Host;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WorldTest {
+  private static final NodeId EAST = new NodeId(0, 0);
+  private static final NodeId WEST = new NodeId(1, 0);
+
+  private final World world = new World(1);
+  private final Map<NodeId, Host> hosts = new HashMap<>();
+  private final List<Integer> received = new ArrayList<>();
+  private final Machine east = start(EAST);
+  private final Machine west = start(WEST);
+
+  @Test
+  void eventsHappenInOrderOfTimeHoweverFarAhead() {
+    var random = world.splitRandom();
+    var lateness = new ArrayList<Long>();
+    var times = new ArrayList<Long>();
+    for (int round = 0; round < 100; round++) {
+      for (int i = 0; i < 200; i++) {
+        long delayNanos = random.nextLong(1L << random.nextInt(34));
+        long dueNanos = world.nanos() + delayNanos;
+        world.schedule(
+            delayNanos,
+            () -> {
+              times.add(world.nanos());
+              lateness.add(world.nanos() - dueNanos);
+            });
+      }
+      world.runFor(ofMillis(random.nextInt(900)));
+    }
+    world.runFor(ofSeconds(10));
+    assertThat(times).hasSize(20_000).isSorted();
+    assertThat(lateness).containsOnly(0L);
+  }
+
+  @Test
+  void messagesKeepTheirOrderThroughLossAndAPause() {
+    world.wires().degrade((from, to) -> true, 0, 0.3);
+    west.pause();
+    IntStream.range(0, 100).forEach(this::sendWest);
+    world.runFor(ofMillis(100));
+    assertThat(received).isEmpty();
+    west.resume();
+    world.runFor(ofSeconds(60));
+    assertThat(received).hasSize(100).isSorted();
+  }
+
+  @Test
+  void aCutStopsOnlyItsOwnDirectionAndOnlyUntilHealed() {
+    var cut = world.wires().cut((from, to) -> from.equals(EAST));
+    sendWest(1);
+    host(WEST).network().send(EAST, Channel.SITES, new byte[] {2});
+    world.runFor(ofSeconds(1));
+    assertThat(received).containsExactly(2);
+    cut.heal();
+    sendWest(3);
+    world.runFor(ofSeconds(1));
+    assertThat(received).contains(3);
+  }
+
+  @Test
+  void nothingMeantForAProcessReachesItsSuccessor() {
+    sendWest(1);
+    host(WEST).loop().schedule(5, () -> received.add(2));
+    west.kill();
+    west.start();
+    world.runFor(ofSeconds(1));
+    assertThat(received).isEmpty();
+  }
+
+  @Test
+  void bytesAreCountedWithTheirFraming() {
+    sendWest(1);
+    assertThat(world.wires().bytesSent(0, 1)).isEqualTo(1 + 10 + 22 + 52);
+  }
+
+  @Test
+  void aTaskThatThrowsFailsTheRun() {
+    east.execute(() -> Integer.parseInt("broken"));
+    assertThatThrownBy(() -> world.runFor(ofSeconds(1))).isInstanceOf(NodeFailedException.class);
+  }
+
+  private void sendWest(int value) {
+    host(EAST).network().send(WEST, Channel.SITES, new byte[] {(byte) value});
+  }
+
+  private Host host(NodeId id) {
+    return Objects.requireNonNull(hosts.get(id));
+  }
+
+  private Machine start(NodeId id) {
+    Machine machine =
+        world.addMachine(
+            id,
+            host -> {
+              hosts.put(id, host);
+              host.network()
+                  .listen(Channel.SITES, (from, message) -> received.add((int) message[0]));
+            });
+    machine.start();
+    return machine;
+  }
+}
