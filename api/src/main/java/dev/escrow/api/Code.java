@@ -16,7 +16,10 @@ public enum Code {
   FORBIDDEN(403),
   TOO_LARGE(413);
 
+  private static final Code[] ALL = values();
+
   private final int httpStatus;
+  private final String text = name().toLowerCase(Locale.ROOT);
 
   Code(int httpStatus) {
     this.httpStatus = httpStatus;
@@ -28,7 +31,17 @@ public enum Code {
 
   /** The name in the contract, such as {@code cut_off}. */
   public String text() {
-    return name().toLowerCase(Locale.ROOT);
+    return text;
+  }
+
+  /** A code from a later version reads as {@link #UNAVAILABLE}, which claims nothing. */
+  public static Code ofText(String text) {
+    for (Code code : ALL) {
+      if (code.text.equals(text)) {
+        return code;
+      }
+    }
+    return UNAVAILABLE;
   }
 
   /** Whether nothing was decided, so that the call should be sent again with the same ID. */

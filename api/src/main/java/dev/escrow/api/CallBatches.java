@@ -1,0 +1,75 @@
+package dev.escrow.api;
+
+import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.TaggedCall;
+import java.util.concurrent.TimeUnit;
+
+/** Calls, as they travel on the batching stream. */
+public final class CallBatches {
+  /** How long a node works on a call that names no timeout. */
+  public static final long DEFAULT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  public static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private CallBatches() {}
+
+  /** Takes the calls of a batch, in order. Deadlines are on the node's clock. */
+  public interface Receiver {
+    void call(long tag, Call call, long deadlineNanos);
+
+    /** A call that has no {@link Call} form, and is owed this reply. */
+    void reject(long tag, Reply.Problem problem);
+  }
+
+  /** The timeout is rounded down, though never to the 0 that means the default. */
+  public static TaggedCall toMessage(long tag, Call call, long timeoutNanos) {
+    return TaggedCall.newBuilder()
+        .setTag(tag)
+        .setKind(toMessage(call.kind()))
+        .setAccount(call.account())
+        .setId(call.id())
+        .setUnits(call.units())
+        .setTimeoutMicros((int) Math.max(1, Math.min(timeoutNanos, MAX_TIMEOUT_NANOS) / 1000))
+        .build();
+  }
+
+  public static void read(CallBatch batch, long nowNanos, Receiver receiver) {
+    // A batch cannot have been sent later than now, and saying so buys no longer timeout.
+    boolean dated = batch.hasSentNodeNanos() && batch.getSentNodeNanos() - nowNanos < 0;
+    long sentNanos = dated ? batch.getSentNodeNanos() : nowNanos;
+    for (int i = 0; i < batch.getCallsCount(); i++) {
+      TaggedCall message = batch.getCalls(i);
+      String account = message.getAccount();
+      Call call =
+          switch (message.getKind()) {
+            case KIND_REDEEM -> Call.redeem(account, message.getId(), message.getUnits());
+            case KIND_PURCHASE -> Call.purchase(account, message.getId(), message.getUnits());
+            case KIND_LOOKUP -> Call.lookup(account, message.getId());
+            case KIND_BALANCE -> Call.balance(account);
+            case KIND_LOCAL_BALANCE -> Call.localBalance(account);
+            case UNRECOGNIZED -> null;
+          };
+      if (call == null) {
+        String detail = "no kind of call has the number " + message.getKindValue();
+        receiver.reject(message.getTag(), new Reply.Problem(Code.INVALID, detail));
+      } else {
+        receiver.call(message.getTag(), call, sentNanos + timeoutNanos(message));
+      }
+    }
+  }
+
+  private static long timeoutNanos(TaggedCall message) {
+    long nanos = 1000 * Integer.toUnsignedLong(message.getTimeoutMicros());
+    return nanos == 0 ? DEFAULT_TIMEOUT_NANOS : Math.min(nanos, MAX_TIMEOUT_NANOS);
+  }
+
+  private static TaggedCall.Kind toMessage(Call.Kind kind) {
+    return switch (kind) {
+      case REDEEM -> TaggedCall.Kind.KIND_REDEEM;
+      case PURCHASE -> TaggedCall.Kind.KIND_PURCHASE;
+      case LOOKUP -> TaggedCall.Kind.KIND_LOOKUP;
+      case BALANCE -> TaggedCall.Kind.KIND_BALANCE;
+      case LOCAL_BALANCE -> TaggedCall.Kind.KIND_LOCAL_BALANCE;
+    };
+  }
+}

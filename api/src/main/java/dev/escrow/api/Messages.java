@@ -1,0 +1,109 @@
+package dev.escrow.api;
+
+import dev.escrow.api.v1.Balance;
+import dev.escrow.api.v1.LocalBalance;
+import dev.escrow.api.v1.LookupRequest;
+import dev.escrow.api.v1.PurchaseRequest;
+import dev.escrow.api.v1.Receipt;
+import dev.escrow.api.v1.RedeemRequest;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+
+/** Single calls and replies, to and from their gRPC form. */
+public final class Messages {
+  public static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+  private static final Metadata.Key<String> CODE =
+      Metadata.Key.of("escrow-code", Metadata.ASCII_STRING_MARSHALLER);
+
+  private Messages() {}
+
+  public static Call toCall(PurchaseRequest request) {
+    return Call.purchase(request.getAccount(), request.getId(), request.getUnits());
+  }
+
+  public static Call toCall(RedeemRequest request) {
+    return Call.redeem(request.getAccount(), request.getId(), request.getUnits());
+  }
+
+  public static Call toCall(LookupRequest request) {
+    return Call.lookup(request.getAccount(), request.getId());
+  }
+
+  public static Receipt toMessage(Reply.Yes yes) {
+    return Receipt.newBuilder()
+        .setUnits(yes.units())
+        .setSite(yes.site())
+        .setReplayed(yes.replayed())
+        .build();
+  }
+
+  public static Balance toMessage(Reply.Balance balance) {
+    return Balance.newBuilder()
+        .setPurchased(balance.purchased())
+        .setRedeemed(balance.redeemed())
+        .setRemaining(balance.remaining())
+        .putAllHeld(balance.held())
+        .setComplete(balance.complete())
+        .build();
+  }
+
+  public static LocalBalance toMessage(Reply.LocalBalance balance) {
+    return LocalBalance.newBuilder().setSite(balance.site()).setHeld(balance.held()).build();
+  }
+
+  /** The error that ends a unary call, or a whole stream. */
+  public static StatusRuntimeException toError(Reply.Problem problem) {
+    Status status =
+        switch (problem.code()) {
+          case INSUFFICIENT, CUT_OFF, EXPIRED -> Status.FAILED_PRECONDITION;
+          case ID_REUSED -> Status.ALREADY_EXISTS;
+          case NOT_FOUND -> Status.NOT_FOUND;
+          case INVALID, TOO_LARGE -> Status.INVALID_ARGUMENT;
+          case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
+          case FORBIDDEN -> Status.PERMISSION_DENIED;
+          case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
+          case UNAVAILABLE -> Status.UNAVAILABLE;
+        };
+    var trailers = new Metadata();
+    trailers.put(CODE, problem.code().text());
+    return status.withDescription(problem.detail()).asRuntimeException(trailers);
+  }
+
+  static Reply.Yes toReply(Receipt receipt) {
+    return new Reply.Yes(receipt.getUnits(), receipt.getSite(), receipt.getReplayed());
+  }
+
+  static Reply.Balance toReply(Balance balance) {
+    return new Reply.Balance(
+        balance.getPurchased(),
+        balance.getRedeemed(),
+        Collections.unmodifiableMap(new LinkedHashMap<>(balance.getHeldMap())),
+        balance.getComplete());
+  }
+
+  static Reply.LocalBalance toReply(LocalBalance balance) {
+    return new Reply.LocalBalance(balance.getSite(), balance.getHeld());
+  }
+
+  /** What a failed call or stream means. An error that no node chose decides nothing. */
+  public static Reply.Problem toProblem(Throwable error) {
+    Status status = Status.fromThrowable(error);
+    Metadata trailers = Status.trailersFromThrowable(error);
+    String text = trailers == null ? null : trailers.get(CODE);
+    Code code =
+        switch (status.getCode()) {
+          case UNAUTHENTICATED -> Code.UNAUTHENTICATED;
+          case PERMISSION_DENIED -> Code.FORBIDDEN;
+          default -> text == null ? Code.UNAVAILABLE : Code.ofText(text);
+        };
+    String detail =
+        status.getDescription() == null ? status.getCode().name() : status.getDescription();
+    Throwable cause = status.getCause();
+    return new Reply.Problem(code, cause == null ? detail : detail + ": " + cause.getMessage());
+  }
+}

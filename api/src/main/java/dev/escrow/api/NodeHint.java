@@ -1,0 +1,11 @@
+package dev.escrow.api;
+
+/**
+ * What a node says of itself with every batch of replies.
+ *
+ * @param number its position in its site's list
+ * @param leader the number of the node believed to lead, or -1
+ * @param ready false while it catches up or is about to stop
+ * @param nanos its monotonic clock, on which the client states its deadlines
+ */
+public record NodeHint(String site, int number, int leader, boolean ready, long nanos) {}

@@ -1,0 +1,95 @@
+package dev.escrow.api;
+
+import dev.escrow.api.v1.Problem;
+import dev.escrow.api.v1.ReplyBatch;
+import dev.escrow.api.v1.TaggedReply;
+
+/** Replies, as they travel on the batching stream. */
+public final class ReplyBatches {
+  private ReplyBatches() {}
+
+  /** Takes the replies of a batch. */
+  public interface Receiver {
+    void reply(long tag, Reply reply);
+  }
+
+  /** Gathers one stream's replies into batches, on one thread at a time. */
+  public static final class Writer {
+    private final String site;
+    private final int number;
+    private ReplyBatch.Builder batch = ReplyBatch.newBuilder();
+
+    /** Takes the writing node's site, and its position there. */
+    public Writer(String site, int number) {
+      this.site = site;
+      this.number = number;
+    }
+
+    public void add(long tag, Reply reply) {
+      if (reply instanceof Reply.Yes yes && !yes.replayed() && yes.site().equals(site)) {
+        batch.addYesTags(tag).addYesUnits(yes.units());
+      } else {
+        batch.addReplies(toMessage(tag, reply));
+      }
+    }
+
+    public int size() {
+      return batch.getYesTagsCount() + batch.getRepliesCount();
+    }
+
+    /** Returns what was added since the last batch, which may be nothing, and starts the next. */
+    public ReplyBatch take(int leader, boolean ready, long nowNanos) {
+      batch.setSite(site).setNumber(number).setLeader(leader).setReady(ready);
+      ReplyBatch taken = batch.setNodeNanos(nowNanos).build();
+      batch = ReplyBatch.newBuilder();
+      return taken;
+    }
+  }
+
+  public static NodeHint hint(ReplyBatch batch) {
+    return new NodeHint(
+        batch.getSite(),
+        batch.getNumber(),
+        batch.getLeader(),
+        batch.getReady(),
+        batch.getNodeNanos());
+  }
+
+  public static void read(ReplyBatch batch, Receiver receiver) {
+    String site = batch.getSite();
+    for (int i = 0; i < batch.getYesTagsCount(); i++) {
+      receiver.reply(batch.getYesTags(i), new Reply.Yes(batch.getYesUnits(i), site, false));
+    }
+    for (TaggedReply message : batch.getRepliesList()) {
+      receiver.reply(message.getTag(), toReply(message));
+    }
+  }
+
+  private static TaggedReply toMessage(long tag, Reply reply) {
+    TaggedReply.Builder message = TaggedReply.newBuilder().setTag(tag);
+    if (reply instanceof Reply.Yes yes) {
+      message.setReceipt(Messages.toMessage(yes));
+    } else if (reply instanceof Reply.Problem problem) {
+      message.setProblem(
+          Problem.newBuilder().setCode(problem.code().text()).setDetail(problem.detail()));
+    } else if (reply instanceof Reply.Balance balance) {
+      message.setBalance(Messages.toMessage(balance));
+    } else {
+      message.setLocalBalance(Messages.toMessage((Reply.LocalBalance) reply));
+    }
+    return message.build();
+  }
+
+  private static Reply toReply(TaggedReply message) {
+    return switch (message.getOutcomeCase()) {
+      case RECEIPT -> Messages.toReply(message.getReceipt());
+      case PROBLEM ->
+          new Reply.Problem(
+              Code.ofText(message.getProblem().getCode()), message.getProblem().getDetail());
+      case BALANCE -> Messages.toReply(message.getBalance());
+      case LOCAL_BALANCE -> Messages.toReply(message.getLocalBalance());
+      case OUTCOME_NOT_SET ->
+          new Reply.Problem(Code.UNAVAILABLE, "the node's reply is newer than this client");
+    };
+  }
+}

@@ -1,0 +1,104 @@
+package dev.escrow.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.ReplyBatch;
+import dev.escrow.api.v1.TaggedCall;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class BatchesTest {
+  private static final Call REDEEM = Call.redeem("acme", "job-1", 3);
+  private static final long NOW_NANOS = 1_000_000;
+
+  private record Read(Call call, long deadlineNanos) {}
+
+  @Test
+  void everyKindOfCallSurvivesTheTrip() {
+    for (Call call :
+        List.of(
+            REDEEM,
+            Call.purchase("acme", "order-1", Call.MAX_UNITS),
+            Call.lookup("acme", "job-1"),
+            Call.balance("acme"),
+            Call.localBalance("acme"))) {
+      assertThat(read(batchOf(call, 5_000))).containsExactly(new Read(call, NOW_NANOS + 5_000));
+    }
+  }
+
+  @Test
+  void aTimeoutRunsFromWhenTheBatchWasSentButNeverFromTheFuture() {
+    assertThat(read(batchOf(REDEEM, 5_000).setSentNodeNanos(0)))
+        .containsExactly(new Read(REDEEM, 5_000));
+    assertThat(read(batchOf(REDEEM, 5_000).setSentNodeNanos(9 * NOW_NANOS)))
+        .containsExactly(new Read(REDEEM, NOW_NANOS + 5_000));
+  }
+
+  @Test
+  void aTimeoutThatHasRunOutIsNotTakenForTheDefault() {
+    assertThat(read(batchOf(REDEEM, 0))).containsExactly(new Read(REDEEM, NOW_NANOS + 1_000));
+  }
+
+  @Test
+  void anUnknownKindIsInvalid() {
+    assertThat(read(CallBatch.newBuilder().addCalls(TaggedCall.newBuilder().setKindValue(77))))
+        .containsExactly(Code.INVALID);
+  }
+
+  @Test
+  void everyKindOfReplySurvivesTheTrip() throws Exception {
+    Map<Long, Reply> replies =
+        Map.of(
+            0L, new Reply.Yes(3, "iad", false),
+            1L, new Reply.Yes(3, "iad", true),
+            2L, new Reply.Yes(3, "fra", false),
+            3L, new Reply.Problem(Code.CUT_OFF, "fra is out of reach"),
+            4L, new Reply.Balance(10, 3, Map.of("iad", 7L), true),
+            5L, new Reply.LocalBalance("iad", 7));
+    var writer = new ReplyBatches.Writer("iad", 2);
+    replies.forEach(writer::add);
+
+    var batch = ReplyBatch.parseFrom(writer.take(-1, true, -5).toByteArray());
+
+    var read = new HashMap<Long, Reply>();
+    ReplyBatches.read(batch, read::put);
+    assertThat(read).isEqualTo(replies);
+    assertThat(ReplyBatches.hint(batch)).isEqualTo(new NodeHint("iad", 2, -1, true, -5));
+    assertThat(writer.size()).isZero();
+  }
+
+  @Test
+  void everyProblemSurvivesAsAnError() {
+    for (Code code : Code.values()) {
+      var problem = new Reply.Problem(code, "why");
+      assertThat(Messages.toProblem(Messages.toError(problem))).isEqualTo(problem);
+    }
+  }
+
+  private static CallBatch.Builder batchOf(Call call, long timeoutNanos) {
+    return CallBatch.newBuilder().addCalls(CallBatches.toMessage(7, call, timeoutNanos));
+  }
+
+  private static List<Object> read(CallBatch.Builder batch) {
+    var read = new ArrayList<Object>();
+    CallBatches.read(
+        batch.build(),
+        NOW_NANOS,
+        new CallBatches.Receiver() {
+          @Override
+          public void call(long tag, Call call, long deadlineNanos) {
+            read.add(new Read(call, deadlineNanos));
+          }
+
+          @Override
+          public void reject(long tag, Reply.Problem problem) {
+            read.add(problem.code());
+          }
+        });
+    return read;
+  }
+}
