@@ -1,0 +1,45 @@
+package dev.escrow.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code escrow} command. Each subcommand is a class of its own, and inherits --help. */
+@Command(
+    name = "escrow",
+    description = "Prepaid units that can be spent at any site, even one that is cut off.",
+    footer = {"", "Start with: ./escrow demo"},
+    subcommands = {})
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(
+        new CommandLine(new Main())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExecutionExceptionHandler(Main::explain)
+            .execute(args));
+  }
+
+  /** What the user can mend gets one line. Anything else is our bug, and keeps its trace. */
+  private static int explain(Exception error, CommandLine command, ParseResult parsed)
+      throws Exception {
+    boolean badInput = error instanceof IllegalArgumentException;
+    if (!badInput && !(error instanceof IOException || error instanceof UncheckedIOException)) {
+      throw error;
+    }
+    command.getErr().println("escrow " + command.getCommandName() + ": " + error.getMessage());
+    return badInput ? CommandLine.ExitCode.USAGE : CommandLine.ExitCode.SOFTWARE;
+  }
+}
