@@ -23,4 +23,18 @@
       <artifactId>escrow-workload</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../workloads</directory>
+        <includes>
+          <include>wan-12.json</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -1,0 +1,96 @@
+package dev.escrow.bench.wan;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.escrow.host.NodeId;
+import dev.escrow.server.config.Address;
+import dev.escrow.server.machine.Sockets;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * A wide-area network on one machine: a TCP proxy that delays, cuts and degrades links. Each
+ * ordered pair of nodes has its own port, so it knows who is talking without reading a byte.
+ */
+public final class Injector implements AutoCloseable {
+  private final int[][] rttMillis;
+  private final List<Impairment> impairments = new CopyOnWriteArrayList<>();
+  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final LongAdder wanBytes = new LongAdder();
+  private final EventLoopGroup threads =
+      Sockets.threads("injector", Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4));
+
+  public Injector(int[][] rttMillis) {
+    this.rttMillis = rttMillis;
+  }
+
+  /** Returns the address that {@code from} must dial to reach {@code to}, who listens at target. */
+  public Address route(NodeId from, NodeId to, Address target) {
+    Channel listener =
+        new ServerBootstrap()
+            .group(threads)
+            .channel(Sockets.listening())
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel dialler) {
+                    var connection =
+                        new Connection(Injector.this, from, to, target.resolve(), dialler);
+                    connections.add(connection);
+                    connection.open();
+                  }
+                })
+            .bind(InetAddress.getLoopbackAddress(), 0)
+            .syncUninterruptibly()
+            .channel();
+    return Address.loopback(((InetSocketAddress) listener.localAddress()).getPort());
+  }
+
+  public void add(Impairment impairment) {
+    impairments.add(impairment);
+    connections.forEach(Connection::refresh);
+  }
+
+  public void remove(Impairment impairment) {
+    impairments.remove(impairment);
+    connections.forEach(Connection::refresh);
+  }
+
+  public void heal() {
+    impairments.clear();
+    connections.forEach(Connection::refresh);
+  }
+
+  /** All that sites have sent each other, with the nodes' framing but without TCP's and IP's. */
+  public long wanBytes() {
+    return wanBytes.sum();
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
+  }
+
+  Link link(NodeId from, NodeId to) {
+    return Link.between(from, to, rttMillis, impairments);
+  }
+
+  void count(NodeId from, NodeId to, int bytes) {
+    if (from.site() != to.site()) {
+      wanBytes.add(bytes);
+    }
+  }
+
+  void forget(Connection connection) {
+    connections.remove(connection);
+  }
+}
