@@ -1,0 +1,82 @@
+package dev.escrow.bench.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.escrow.host.NodeId;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/** The sites of a cluster, how many nodes each has, and how far apart they are. */
+public record Layout(List<String> sites, List<Integer> nodeCounts, int[][] rttMillis) {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  public Layout {
+    if (sites.isEmpty() || Set.copyOf(sites).size() != sites.size()) {
+      throw new IllegalArgumentException("name each site once, not " + sites);
+    }
+    if (nodeCounts.stream().anyMatch(count -> count < 1)) {
+      throw new IllegalArgumentException("a site needs at least one node");
+    }
+  }
+
+  /** Some of the twelve sites of {@code workloads/wan-12.json}. */
+  public static Layout of(List<String> sites, int nodesPerSite) {
+    try (InputStream builtIn = Layout.class.getResourceAsStream("/wan-12.json")) {
+      return of(JSON.readTree(builtIn), sites, nodesPerSite);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Some of the sites of a network file. */
+  public static Layout of(Path networkFile, List<String> sites, int nodesPerSite)
+      throws IOException {
+    return of(JSON.readTree(networkFile.toFile()), sites, nodesPerSite);
+  }
+
+  private static Layout of(JsonNode network, List<String> chosen, int nodesPerSite) {
+    List<String> known = network.path("sites").valueStream().map(JsonNode::asText).toList();
+    List<String> sites = chosen.equals(List.of("all")) ? known : chosen;
+    int[] rows = sites.stream().mapToInt(site -> position(site, known)).toArray();
+    int[][] rttMillis = new int[rows.length][rows.length];
+    for (int from = 0; from < rows.length; from++) {
+      for (int to = 0; to < rows.length; to++) {
+        rttMillis[from][to] =
+            network.required("rtt_ms").required(rows[from]).required(rows[to]).asInt();
+      }
+    }
+    return new Layout(sites, Collections.nCopies(sites.size(), nodesPerSite), rttMillis);
+  }
+
+  public int site(String name) {
+    return position(name, sites);
+  }
+
+  private static int position(String name, List<String> sites) {
+    if (!sites.contains(name)) {
+      throw new IllegalArgumentException(
+          "there is no site '" + name + "'; choose from " + String.join(", ", sites));
+    }
+    return sites.indexOf(name);
+  }
+
+  public List<NodeId> nodes() {
+    List<NodeId> nodes = new ArrayList<>();
+    for (int site = 0; site < sites.size(); site++) {
+      for (int number = 0; number < nodeCounts.get(site); number++) {
+        nodes.add(new NodeId(site, number));
+      }
+    }
+    return nodes;
+  }
+
+  public String name(NodeId node) {
+    return sites.get(node.site()) + "-" + node.number();
+  }
+}

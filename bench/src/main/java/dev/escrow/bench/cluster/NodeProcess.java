@@ -1,0 +1,204 @@
+package dev.escrow.bench.cluster;
+
+import dev.escrow.host.NodeId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node as its own JVM, and what can be done to it from outside. Its folder holds its {@code
+ * cluster.json}, its {@code data} and its {@code node.log}.
+ */
+public final class NodeProcess {
+  private static final Duration FREEZE_LIMIT = Duration.ofSeconds(5);
+
+  private final NodeId id;
+  private final Endpoint endpoint;
+  private final Path folder;
+  private final ProcessBuilder command;
+  private final Reaper reaper;
+  private final @Nullable Shim shim;
+  private @Nullable Process process;
+  private boolean paused;
+  private boolean powerless;
+  private Duration earlierCpu = Duration.ZERO;
+
+  NodeProcess(
+      NodeId id,
+      Endpoint endpoint,
+      Path folder,
+      Launcher launcher,
+      Reaper reaper,
+      @Nullable Shim shim) {
+    this.id = id;
+    this.endpoint = endpoint;
+    this.folder = folder;
+    this.reaper = reaper;
+    this.shim = shim;
+    command =
+        launcher
+            .node(config(), endpoint.name(), data())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log().toFile()));
+    if (shim != null) {
+      command.environment().putAll(shim.environment());
+    }
+  }
+
+  public NodeId id() {
+    return id;
+  }
+
+  public Endpoint endpoint() {
+    return endpoint;
+  }
+
+  public Path config() {
+    return folder.resolve("cluster.json");
+  }
+
+  public Path data() {
+    return folder.resolve("data");
+  }
+
+  public Path log() {
+    return folder.resolve("node.log");
+  }
+
+  public synchronized boolean isRunning() {
+    return process != null && process.isAlive() && !paused && !powerless;
+  }
+
+  /** Whether it has ended without having been told to. */
+  public synchronized boolean hasCrashed() {
+    return process != null && !process.isAlive();
+  }
+
+  /** Starts it afresh, killing it first if need be. It does not wait until the node is ready. */
+  public synchronized void restart() {
+    kill();
+    try {
+      process = reaper.start(command);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public synchronized void kill() {
+    if (process != null) {
+      if (powerless) {
+        awaitFrozen(process);
+      }
+      earlierCpu = cpu();
+      process.destroyForcibly().onExit().join();
+    }
+    process = null;
+    paused = false;
+    powerless = false;
+  }
+
+  public synchronized void pause() {
+    if (!powerless) {
+      paused = signal("STOP");
+    }
+  }
+
+  public synchronized void resume() {
+    if (paused) {
+      signal("CONT");
+      paused = false;
+    }
+  }
+
+  /** Drops its unsynced writes and leaves its connections hanging, until it is restarted. */
+  public synchronized void cutPower() {
+    shim();
+    powerless = signal("PWR");
+    resume();
+  }
+
+  /** Steps its wall clock, on top of earlier steps and across restarts. */
+  public synchronized void stepClock(Duration step) {
+    shim().stepClock(step.toNanos());
+  }
+
+  /** Adds to the time that each sync takes. A negative delay takes an earlier one back. */
+  public synchronized void slowSyncs(Duration delay) {
+    shim().slowSyncs(delay.toNanos());
+  }
+
+  /** Kills it and takes its data away. */
+  public synchronized void emptyDisk() throws IOException {
+    kill();
+    Folders.delete(data());
+  }
+
+  /** Keeps its disk as it is at one instant, which freezes it for as long as the copy takes. */
+  public synchronized void copyDisk(String copyName) throws IOException {
+    boolean wasRunning = isRunning();
+    if (wasRunning) {
+      pause();
+    }
+    try {
+      if (process != null) {
+        awaitFrozen(process);
+      }
+      Files.createDirectories(data());
+      Folders.copy(data(), folder.resolve(copyName));
+    } finally {
+      if (wasRunning) {
+        resume();
+      }
+    }
+  }
+
+  /** Kills it and takes its disk back to a copy, which is used up. */
+  public synchronized void restoreDisk(String copyName) throws IOException {
+    emptyDisk();
+    Files.move(folder.resolve(copyName), data());
+  }
+
+  /** The processor time of all its lives so far. */
+  public synchronized Duration cpu() {
+    return process == null
+        ? earlierCpu
+        : earlierCpu.plus(process.info().totalCpuDuration().orElse(Duration.ZERO));
+  }
+
+  private Shim shim() {
+    if (shim == null) {
+      throw new IllegalStateException("this fault needs Linux, a C compiler and DEEP_FAULTS");
+    }
+    return shim;
+  }
+
+  private boolean signal(String name) {
+    return process != null && process.isAlive() && succeeds("kill -" + name + " " + process.pid());
+  }
+
+  /** A signal takes effect a little after it is sent. */
+  private static void awaitFrozen(Process process) {
+    long limitNanos = System.nanoTime() + FREEZE_LIMIT.toNanos();
+    String isFrozen =
+        "grep -qs '^State:.T' /proc/%1$d/status || ps -o stat= -p %1$d | grep -q T"
+            .formatted(process.pid());
+    while (process.isAlive() && !succeeds(isFrozen)) {
+      if (System.nanoTime() - limitNanos > 0) {
+        throw new IllegalStateException("process " + process.pid() + " did not freeze");
+      }
+    }
+  }
+
+  private static boolean succeeds(String script) {
+    try {
+      var shell = new ProcessBuilder("sh", "-c", script).redirectError(Redirect.DISCARD);
+      return shell.start().onExit().join().exitValue() == 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
