@@ -1,0 +1,52 @@
+package dev.escrow.bench.demo;
+
+import dev.escrow.bench.cluster.Endpoint;
+import dev.escrow.bench.cluster.Layout;
+import dev.escrow.bench.cluster.LocalCluster;
+import dev.escrow.server.config.JsonFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** A local cluster that other commands can find through {@code demo.json}, and give orders to. */
+public final class Demo implements AutoCloseable {
+  private final Path folder;
+  private final LocalCluster cluster;
+  private final ControlPort control;
+
+  /** Returns once every node is ready. */
+  public Demo(Path folder, Layout layout) throws IOException, InterruptedException {
+    this.folder = folder;
+    cluster = LocalCluster.start(folder, layout);
+    control = new ControlPort(new Saboteur(cluster), cluster.token());
+    JsonFiles.write(DemoFile.in(folder), file());
+  }
+
+  public LocalCluster cluster() {
+    return cluster;
+  }
+
+  public DemoFile file() {
+    return new DemoFile(
+        cluster.token(), bySite(Endpoint::http), bySite(Endpoint::grpc), control.address());
+  }
+
+  private <T> Map<String, List<T>> bySite(Function<Endpoint, T> address) {
+    Map<String, List<T>> sites = new LinkedHashMap<>();
+    for (String site : cluster.layout().sites()) {
+      sites.put(site, cluster.nodes(site).stream().map(n -> address.apply(n.endpoint())).toList());
+    }
+    return sites;
+  }
+
+  @Override
+  public void close() throws IOException {
+    Files.deleteIfExists(DemoFile.in(folder));
+    control.close();
+    cluster.close();
+  }
+}

@@ -1,0 +1,31 @@
+package dev.escrow.bench.demo;
+
+import dev.escrow.server.config.JsonFiles;
+import dev.escrow.server.config.SetupException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * {@code demo.json}, which exists while a demo is ready.
+ *
+ * @param sites each site's HTTP addresses
+ * @param control where to POST an {@link Order}, with the token
+ */
+public record DemoFile(
+    String token, Map<String, List<URI>> sites, Map<String, List<String>> grpc, URI control) {
+
+  static Path in(Path folder) {
+    return folder.resolve("demo.json");
+  }
+
+  public static DemoFile read(Path folder) {
+    if (!Files.exists(in(folder))) {
+      throw new SetupException(
+          "no demo is running in " + folder + "; start one with ./escrow demo");
+    }
+    return JsonFiles.read(in(folder), DemoFile.class);
+  }
+}

@@ -1,0 +1,116 @@
+package dev.escrow.cli;
+
+import dev.escrow.bench.cluster.Endpoint;
+import dev.escrow.bench.cluster.Layout;
+import dev.escrow.bench.cluster.LocalCluster;
+import dev.escrow.bench.cluster.NodeProcess;
+import dev.escrow.bench.demo.Demo;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "demo",
+    description = "Run a cluster on this machine, with wide-area delays, until interrupted.",
+    showDefaultValues = true)
+final class DemoCommand implements Callable<Void> {
+  static final Path DEFAULT_DIR = Path.of(".demo");
+
+  @Option(
+      names = "--sites",
+      split = ",",
+      paramLabel = "SITE",
+      description = "Sites of the network file, or 'all'.")
+  List<String> sites = List.of("iad", "fra", "sin");
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Nodes in each site.")
+  int nodes = 3;
+
+  @Option(
+      names = "--wan",
+      paramLabel = "FILE",
+      description = "Sites and their round trips, if not those of workloads/wan-12.json.")
+  @Nullable Path wan;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Holds the data and the logs. The same one resumes the same data.")
+  Path dir = DEFAULT_DIR;
+
+  @Override
+  public Void call() throws IOException, InterruptedException {
+    Layout layout = wan == null ? Layout.of(sites, nodes) : Layout.of(wan, sites, nodes);
+    System.out.printf("Starting %d nodes in %s...%n", layout.nodes().size(), dir);
+    var demo = new Demo(dir, layout);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(demo)));
+    welcome(demo.cluster());
+    Set<NodeProcess> mourned = new HashSet<>();
+    while (true) {
+      Thread.sleep(1000);
+      for (NodeProcess node : demo.cluster().nodes()) {
+        if (!node.hasCrashed()) {
+          mourned.remove(node);
+        } else if (mourned.add(node)) {
+          System.err.println(node.endpoint().name() + " has stopped; see " + node.log());
+        }
+      }
+    }
+  }
+
+  private void welcome(LocalCluster cluster) {
+    Layout layout = cluster.layout();
+    System.out.println();
+    for (String site : layout.sites()) {
+      Endpoint first = cluster.nodes(site).getFirst().endpoint();
+      Endpoint last = cluster.nodes(site).getLast().endpoint();
+      System.out.printf(
+          "  %-4s %s   gRPC %s%n",
+          site,
+          range(first.http().toString(), last.http().toString()),
+          range(first.grpc(), last.grpc()));
+    }
+    String near = layout.sites().getFirst();
+    String far = layout.sites().getLast();
+    System.out.printf(
+        """
+
+        Try these in another terminal:
+
+          ./escrow buy%1$s acme 1000 --site %2$s
+          ./escrow redeem%1$s acme 10 --site %3$s
+          ./escrow fault%1$s cut %3$s rest
+          ./escrow redeem%1$s acme 10 --site %3$s
+          ./escrow fault%1$s heal
+          ./escrow fault%1$s kill %2$s leader
+          ./escrow balance%1$s acme
+          curl -H 'Authorization: Bearer %4$s' %5$s/v1/accounts/acme
+
+        Ready. Ctrl-C stops every node.
+        """,
+        dir.equals(DEFAULT_DIR) ? "" : " --dir " + dir,
+        near,
+        far,
+        cluster.token(),
+        cluster.nodes(far).getFirst().endpoint().http());
+  }
+
+  /** Such as {@code 127.0.0.1:8100-8102}. */
+  private static String range(String first, String last) {
+    return first.equals(last) ? first : first + "-" + last.substring(last.lastIndexOf(':') + 1);
+  }
+
+  private static void stop(Demo demo) {
+    try {
+      demo.close();
+    } catch (IOException e) {
+      System.err.println("escrow demo: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.escrow.cli;
+
+import dev.escrow.bench.demo.ControlPort;
+import dev.escrow.bench.demo.DemoFile;
+import dev.escrow.bench.demo.Order;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+
+@Command(name = "fault", description = "Cut links, or kill, pause and restart nodes of the demo.")
+final class FaultCommand {
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      scope = ScopeType.INHERIT,
+      description = "The demo's folder (default: .demo).")
+  Path dir = DemoCommand.DEFAULT_DIR;
+
+  enum Disk {
+    INTACT,
+    EMPTY
+  }
+
+  static final class Target {
+    @Parameters(index = "0", paramLabel = "SITE")
+    String site = "";
+
+    @Parameters(index = "1", paramLabel = "N|leader|all", description = "N counts from 0.")
+    String node = "";
+  }
+
+  @Command(description = "Silently drop all traffic between sites.")
+  void cut(
+      @Parameters(paramLabel = "A", description = "One site, or several with commas.") String a,
+      @Parameters(paramLabel = "B|rest", description = "Likewise, or all the others.") String b,
+      @Option(names = "--one-way", description = "Only from A to B.") boolean oneWay)
+      throws IOException, InterruptedException {
+    give(new Order.Cut(a, b, oneWay));
+  }
+
+  @Command(description = "End every cut.")
+  void heal() throws IOException, InterruptedException {
+    give(new Order.Heal());
+  }
+
+  @Command(description = "End nodes at once.")
+  void kill(@Mixin Target target) throws IOException, InterruptedException {
+    give(new Order.Kill(target.site, target.node));
+  }
+
+  @Command(description = "Freeze nodes.")
+  void pause(@Mixin Target target) throws IOException, InterruptedException {
+    give(new Order.Pause(target.site, target.node));
+  }
+
+  @Command(description = "Wake nodes. 'leader' is the one that was paused as leader.")
+  void resume(@Mixin Target target) throws IOException, InterruptedException {
+    give(new Order.Resume(target.site, target.node));
+  }
+
+  @Command(description = "Start nodes afresh. 'leader' is the one killed as leader, if it is down.")
+  void restart(
+      @Mixin Target target,
+      @Option(names = "--disk", paramLabel = "intact|empty", defaultValue = "intact") Disk disk)
+      throws IOException, InterruptedException {
+    give(new Order.Restart(target.site, target.node, disk == Disk.EMPTY));
+  }
+
+  private void give(Order order) throws IOException, InterruptedException {
+    System.out.println(ControlPort.send(DemoFile.read(dir), order));
+  }
+}
