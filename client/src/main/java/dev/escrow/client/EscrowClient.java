@@ -1,0 +1,275 @@
+package dev.escrow.client;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.MintedId;
+import dev.escrow.api.Reply;
+import dev.escrow.api.v1.StatusResponse;
+import dev.escrow.client.core.AttemptListener;
+import dev.escrow.client.core.Dispatcher;
+import dev.escrow.client.core.Retrier;
+import io.grpc.ChannelCredentials;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.TlsChannelCredentials;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/**
+ * A caller's way into one site. Make one for the process, and share it between threads.
+ *
+ * <pre>{@code
+ * try (var escrow = EscrowClient.builder("iad", List.of("10.0.0.1:8200", "10.0.0.2:8200"))
+ *     .token(token)
+ *     .build()) {
+ *   String id = escrow.newId();
+ *   if (escrow.redeem("acme", id, 3) instanceof Reply.Yes) {
+ *     startJob();
+ *   }
+ * }
+ * }</pre>
+ *
+ * <p>It batches calls, finds the site's leader, and retries with the same ID until a call is
+ * decided or its time is up. Every outcome is a {@link Reply}, never an exception. {@code
+ * unavailable} means that the call may have counted: keep the ID, and send it again or look it up.
+ * A yes can say {@code replayed} on an ID's first use, when one of these retries fetched it.
+ *
+ * <p>Futures complete, and listeners run, on the client's one thread, which must not be blocked.
+ */
+public final class EscrowClient implements AutoCloseable {
+  /** In place of a node: let the client pick. */
+  public static final int ANY_NODE = Dispatcher.ANY_NODE;
+
+  private final String site;
+  private final int nodeCount;
+  private final Duration timeout;
+  private final SecureRandom idRandom = new SecureRandom();
+  private final ClientThread thread;
+  private final Inbox inbox;
+  private final GrpcConnector connector;
+  private final Dispatcher dispatcher;
+  private final Retrier retrier;
+
+  private EscrowClient(Builder settings) {
+    site = settings.site;
+    nodeCount = settings.addresses.size();
+    timeout = settings.timeout;
+    thread = new ClientThread("escrow-client-" + site);
+    inbox = new Inbox(thread, settings.maxUnfinished);
+    connector = new GrpcConnector(settings.addresses, settings.credentials, settings.token, thread);
+    var random = new SplittableRandom(idRandom.nextLong());
+    dispatcher =
+        CompletableFuture.supplyAsync(
+                () -> new Dispatcher(site, nodeCount, connector, thread, random), thread)
+            .join();
+    retrier = new Retrier(dispatcher, thread, random);
+  }
+
+  /** Takes the gRPC addresses of some or all of the site's nodes, each as {@code host:port}. */
+  public static Builder builder(String site, List<String> addresses) {
+    return new Builder(site, addresses);
+  }
+
+  /** Mints an ID that this site decides, and that is never charged twice wherever it is retried. */
+  public String newId() {
+    return MintedId.mint(site, System.currentTimeMillis(), idRandom);
+  }
+
+  public Reply purchase(String account, String id, long units) {
+    return call(Call.purchase(account, id, units));
+  }
+
+  public Reply redeem(String account, String id, long units) {
+    return call(Call.redeem(account, id, units));
+  }
+
+  public Reply lookup(String account, String id) {
+    return call(Call.lookup(account, id));
+  }
+
+  public Reply balance(String account) {
+    return call(Call.balance(account));
+  }
+
+  public Reply localBalance(String account) {
+    return call(Call.localBalance(account));
+  }
+
+  public Reply call(Call call) {
+    return call(call, timeout);
+  }
+
+  /** Waits through interrupts, for no longer than the timeout, so that no outcome is dropped. */
+  public Reply call(Call call, Duration timeout) {
+    if (thread.isCurrent()) {
+      throw new IllegalStateException("a callback must not block: use callAsync");
+    }
+    return callAsync(call, timeout).join();
+  }
+
+  public CompletableFuture<Reply> callAsync(Call call) {
+    return callAsync(call, timeout);
+  }
+
+  /** No attempt enters the log after the timeout. Cancelling the future does not stop the call. */
+  public CompletableFuture<Reply> callAsync(Call call, Duration timeout) {
+    long deadlineNanos = thread.nanos() + timeout.toNanos();
+    String problem = call.problem();
+    if (problem != null) {
+      return CompletableFuture.completedFuture(new Reply.Problem(Code.INVALID, problem));
+    }
+    var future = new CompletableFuture<Reply>();
+    Runnable start =
+        () ->
+            retrier.call(
+                call,
+                deadlineNanos,
+                reply -> {
+                  inbox.finish();
+                  future.complete(reply);
+                });
+    if (!inbox.admit(start)) {
+      future.complete(new Reply.Problem(Code.OVERLOADED, "this client has too many calls open"));
+    }
+    return future;
+  }
+
+  /**
+   * Sends a call once, with no retry, for callers that have a policy of their own.
+   *
+   * @param node a position in the list of addresses, or {@link #ANY_NODE}
+   * @return false if the client has too many calls open; the listener then hears nothing
+   */
+  public boolean attempt(Call call, int node, long timeoutNanos, AttemptListener listener) {
+    if (node != ANY_NODE) {
+      Objects.checkIndex(node, nodeCount);
+    }
+    return inbox.admit(new SingleAttempt(call, node, thread.nanos() + timeoutNanos, listener));
+  }
+
+  /** Asks one node about itself. The future fails with gRPC's error if the node does not say. */
+  public CompletableFuture<StatusResponse> status(int node) {
+    return connector.status(node, timeout);
+  }
+
+  /** Ends the calls that are still open, as {@code unavailable}. */
+  @Override
+  public void close() {
+    var closed = new CompletableFuture<Boolean>();
+    Runnable last =
+        () -> {
+          retrier.close();
+          thread.stop();
+          closed.complete(true);
+        };
+    if (inbox.close(last) && !thread.isCurrent()) {
+      closed.join();
+    }
+  }
+
+  private final class SingleAttempt implements Runnable, AttemptListener {
+    private final Call call;
+    private final int pinnedNode;
+    private final long deadlineNanos;
+    private final AttemptListener listener;
+
+    SingleAttempt(Call call, int pinnedNode, long deadlineNanos, AttemptListener listener) {
+      this.call = call;
+      this.pinnedNode = pinnedNode;
+      this.deadlineNanos = deadlineNanos;
+      this.listener = listener;
+    }
+
+    @Override
+    public void run() {
+      dispatcher.attempt(call, pinnedNode, deadlineNanos, this);
+    }
+
+    @Override
+    public void answered(int node, Reply reply) {
+      inbox.finish();
+      try {
+        listener.answered(node, reply);
+      } catch (RuntimeException failure) {
+        ClientThread.report(failure);
+      }
+    }
+
+    @Override
+    public void unanswered(int node, Silence why) {
+      inbox.finish();
+      try {
+        listener.unanswered(node, why);
+      } catch (RuntimeException failure) {
+        ClientThread.report(failure);
+      }
+    }
+  }
+
+  /** A client's settings. */
+  public static final class Builder {
+    private static final Pattern ADDRESS =
+        Pattern.compile("([A-Za-z0-9._-]+|\\[[0-9A-Fa-f:.]+]):[0-9]{1,5}");
+
+    private final String site;
+    private final List<String> addresses;
+    private String token = "";
+    private ChannelCredentials credentials = InsecureChannelCredentials.create();
+    private Duration timeout = Duration.ofSeconds(10);
+    private int maxUnfinished = 100_000;
+
+    private Builder(String site, List<String> addresses) {
+      if (addresses.isEmpty()) {
+        throw new IllegalArgumentException("give the address of at least one node");
+      }
+      for (String address : addresses) {
+        if (!ADDRESS.matcher(address).matches()) {
+          throw new IllegalArgumentException("an address is host:port, not '" + address + "'");
+        }
+      }
+      this.site = site;
+      this.addresses = List.copyOf(addresses);
+    }
+
+    /** The bearer token that every call carries. */
+    public Builder token(String token) {
+      this.token = token;
+      return this;
+    }
+
+    /** Uses TLS, trusting the authorities that the JVM does. */
+    public Builder tls() {
+      credentials = TlsChannelCredentials.create();
+      return this;
+    }
+
+    /** Uses TLS, trusting only the authorities in a PEM file. */
+    public Builder tls(Path authorities) throws IOException {
+      credentials = TlsChannelCredentials.newBuilder().trustManager(authorities.toFile()).build();
+      return this;
+    }
+
+    /** How long a call may take, retries included, unless it says otherwise. 10 s by default. */
+    public Builder timeout(Duration timeout) {
+      this.timeout = timeout;
+      return this;
+    }
+
+    /** Beyond this many open calls, new ones are {@code overloaded}. 100,000 by default. */
+    public Builder maxOpenCalls(int calls) {
+      this.maxUnfinished = calls;
+      return this;
+    }
+
+    /** Starts connecting, but does not wait for it. */
+    public EscrowClient build() {
+      return new EscrowClient(this);
+    }
+  }
+}

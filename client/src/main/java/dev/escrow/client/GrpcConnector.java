@@ -1,0 +1,144 @@
+package dev.escrow.client;
+
+import dev.escrow.api.CallBatches;
+import dev.escrow.api.Code;
+import dev.escrow.api.Messages;
+import dev.escrow.api.Reply;
+import dev.escrow.api.ReplyBatches;
+import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.EscrowGrpc;
+import dev.escrow.api.v1.ReplyBatch;
+import dev.escrow.api.v1.StatusRequest;
+import dev.escrow.api.v1.StatusResponse;
+import dev.escrow.client.core.Connector;
+import io.grpc.CallOptions;
+import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.stub.MetadataUtils;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Streams over gRPC. Each has a channel to itself, so that only the core decides when to redial.
+ */
+final class GrpcConnector implements Connector {
+  private static final int CONGESTED_BYTES = 4 << 20;
+
+  private final List<String> addresses;
+  private final ChannelCredentials credentials;
+  private final String token;
+  private final Executor clientThread;
+
+  GrpcConnector(
+      List<String> addresses, ChannelCredentials credentials, String token, Executor clientThread) {
+    this.addresses = addresses;
+    this.credentials = credentials;
+    this.token = token;
+    this.clientThread = clientThread;
+  }
+
+  @Override
+  public Connection connect(int node, Listener listener) {
+    ManagedChannel channel = channel(node);
+    ClientCall<CallBatch, ReplyBatch> call =
+        channel.newCall(
+            EscrowGrpc.getExchangeMethod(),
+            CallOptions.DEFAULT.withExecutor(clientThread).withOnReadyThreshold(CONGESTED_BYTES));
+    call.start(new Inbound(listener), headers());
+    call.request(Integer.MAX_VALUE);
+    return new Outbound(channel, call);
+  }
+
+  CompletableFuture<StatusResponse> status(int node, Duration timeout) {
+    ManagedChannel channel = channel(node);
+    var status = new CompletableFuture<StatusResponse>();
+    EscrowGrpc.newStub(channel)
+        .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers()))
+        .withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .status(
+            StatusRequest.getDefaultInstance(),
+            new StreamObserver<>() {
+              @Override
+              public void onNext(StatusResponse response) {
+                status.complete(response);
+              }
+
+              @Override
+              public void onError(Throwable error) {
+                status.completeExceptionally(error);
+                channel.shutdownNow();
+              }
+
+              @Override
+              public void onCompleted() {
+                channel.shutdownNow();
+              }
+            });
+    return status;
+  }
+
+  private ManagedChannel channel(int node) {
+    return Grpc.newChannelBuilder("dns:///" + addresses.get(node), credentials)
+        .disableRetry()
+        .disableServiceConfigLookUp()
+        .build();
+  }
+
+  private Metadata headers() {
+    var headers = new Metadata();
+    headers.put(Messages.AUTHORIZATION, "Bearer " + token);
+    return headers;
+  }
+
+  private record Outbound(ManagedChannel channel, ClientCall<CallBatch, ReplyBatch> call)
+      implements Connection {
+    @Override
+    public void send(long sentNodeNanos, List<TimedCall> calls) {
+      CallBatch.Builder batch = CallBatch.newBuilder().setSentNodeNanos(sentNodeNanos);
+      for (TimedCall timed : calls) {
+        batch.addCalls(CallBatches.toMessage(timed.tag(), timed.call(), timed.timeoutNanos()));
+      }
+      call.sendMessage(batch.build());
+    }
+
+    @Override
+    public boolean congested() {
+      return !call.isReady();
+    }
+
+    @Override
+    public void close() {
+      channel.shutdownNow();
+    }
+  }
+
+  private static final class Inbound extends ClientCall.Listener<ReplyBatch> {
+    private final Listener listener;
+
+    Inbound(Listener listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public void onMessage(ReplyBatch batch) {
+      listener.hint(ReplyBatches.hint(batch));
+      ReplyBatches.read(batch, listener::reply);
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      listener.closed(
+          status.isOk()
+              ? new Reply.Problem(Code.UNAVAILABLE, "it ended the stream")
+              : Messages.toProblem(status.asException(trailers)));
+    }
+  }
+}

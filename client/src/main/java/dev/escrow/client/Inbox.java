@@ -1,0 +1,75 @@
+package dev.escrow.client;
+
+import dev.escrow.client.core.Dispatcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Hands work from callers' threads to the client's, and bounds how much is unfinished.
+ *
+ * <p>Waking a thread costs more than all else that a call does. So while work keeps coming, the
+ * client's thread looks for it once per batch, and callers do not wake it.
+ */
+final class Inbox {
+  private final ClientThread thread;
+  private final int maxUnfinished;
+  private final AtomicLong finished = new AtomicLong();
+
+  private List<Runnable> queued = new ArrayList<>();
+  private long admitted;
+  private boolean watched;
+  private boolean closed;
+
+  Inbox(ClientThread thread, int maxUnfinished) {
+    this.thread = thread;
+    this.maxUnfinished = maxUnfinished;
+  }
+
+  /** Returns false if the bound is reached. Work that is admitted must call {@link #finish}. */
+  synchronized boolean admit(Runnable work) {
+    if (closed) {
+      throw new IllegalStateException("the client is closed");
+    }
+    if (admitted - finished.get() >= maxUnfinished) {
+      return false;
+    }
+    admitted++;
+    queued.add(work);
+    if (!watched) {
+      watched = true;
+      thread.execute(this::drain);
+    }
+    return true;
+  }
+
+  /** Only the client's thread calls this. */
+  void finish() {
+    finished.lazySet(finished.get() + 1);
+  }
+
+  /** Admits no more, and runs {@code last} after all that was admitted. False if closed before. */
+  synchronized boolean close(Runnable last) {
+    if (closed) {
+      return false;
+    }
+    closed = true;
+    queued.add(last);
+    thread.execute(this::drain);
+    return true;
+  }
+
+  private void drain() {
+    List<Runnable> taken;
+    synchronized (this) {
+      if (queued.isEmpty()) {
+        watched = false;
+        return;
+      }
+      taken = queued;
+      queued = new ArrayList<>(taken.size());
+    }
+    thread.schedule(Dispatcher.BATCH_GAP_NANOS, this::drain);
+    taken.forEach(Runnable::run);
+  }
+}

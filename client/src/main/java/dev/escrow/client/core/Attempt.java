@@ -1,0 +1,25 @@
+package dev.escrow.client.core;
+
+import dev.escrow.api.Call;
+import org.jspecify.annotations.Nullable;
+
+/** One call on its way to one node. */
+final class Attempt {
+  final long tag;
+  final Call call;
+  final long deadlineNanos;
+  final AttemptListener listener;
+
+  /** Null until it is pinned or sent. */
+  @Nullable Link link;
+
+  boolean sent;
+  boolean ended;
+
+  Attempt(long tag, Call call, long deadlineNanos, AttemptListener listener) {
+    this.tag = tag;
+    this.call = call;
+    this.deadlineNanos = deadlineNanos;
+    this.listener = listener;
+  }
+}

@@ -1,0 +1,216 @@
+package dev.escrow.client.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Reply;
+import dev.escrow.client.core.AttemptListener.Silence;
+import dev.escrow.client.core.Connector.TimedCall;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Makes single attempts at one site: picks the node, sends in batches, and ends each attempt once,
+ * by a few milliseconds after its deadline. It never sends an attempt twice.
+ */
+public final class Dispatcher {
+  /** In place of a node: let the dispatcher pick. */
+  public static final int ANY_NODE = -1;
+
+  /**
+   * Batches leave no closer together than this, since a message costs both ends as much as dozens
+   * of the calls in it. A call that follows a quiet spell does not wait.
+   */
+  public static final long BATCH_GAP_NANOS = MILLISECONDS.toNanos(1);
+
+  private static final int MAX_BATCH_CALLS = 1024;
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
+
+  private final Timers timers;
+  private final List<Link> links = new ArrayList<>();
+  private final Router router;
+  private final OpenAttempts open;
+  private final ArrayDeque<Attempt> unpinned = new ArrayDeque<>();
+
+  private boolean flushScheduled;
+  private long nextFlushNanos;
+  private boolean closed;
+  private String lastFailure = "none responds";
+
+  /** Starts connecting at once. The nodes are best listed in the order of the cluster file. */
+  public Dispatcher(
+      String site, int nodeCount, Connector connector, Timers timers, RandomGenerator random) {
+    this.timers = timers;
+    this.nextFlushNanos = timers.nanos();
+    this.open = new OpenAttempts(timers, attempt -> abandon(attempt, Silence.TIMED_OUT));
+    var events = new LinkEvents();
+    for (int node = 0; node < nodeCount; node++) {
+      links.add(new Link(node, site, connector, timers, events));
+    }
+    this.router = new Router(links, timers, random.nextInt(nodeCount));
+    timers.schedule(TICK_NANOS, this::tick);
+  }
+
+  /**
+   * Sends the call once, to the given node whatever its state, or to {@link #ANY_NODE}. It does not
+   * enter the log after the deadline, which is on {@link Timers#nanos}. The listener may start
+   * further attempts.
+   */
+  public void attempt(Call call, int node, long deadlineNanos, AttemptListener listener) {
+    if (closed) {
+      listener.unanswered(node == ANY_NODE ? router.lastTried() : node, Silence.NOT_SENT);
+      return;
+    }
+    Attempt attempt = open.open(call, deadlineNanos, listener);
+    if (node == ANY_NODE) {
+      unpinned.add(attempt);
+    } else {
+      Link link = links.get(node);
+      assign(attempt, link);
+      link.pinned.add(attempt);
+      link.maybeOpen();
+    }
+    scheduleFlush();
+  }
+
+  /** Ends every attempt and stream, and leaves no timer that sets another. */
+  public void close() {
+    closed = true;
+    links.forEach(Link::close);
+    open.all().forEach(attempt -> abandon(attempt, Silence.BROKEN));
+  }
+
+  /** For people: why a node was last found unreachable. */
+  String lastFailure() {
+    return lastFailure;
+  }
+
+  private void tick() {
+    if (closed) {
+      return;
+    }
+    timers.schedule(TICK_NANOS, this::tick);
+    unpinned.removeIf(attempt -> attempt.ended);
+    router.maintain(!unpinned.isEmpty());
+    for (Link link : links) {
+      link.pinned.removeIf(attempt -> attempt.ended);
+      if (!link.pinned.isEmpty()) {
+        link.maybeOpen();
+        scheduleFlush();
+      }
+    }
+    if (!unpinned.isEmpty()) {
+      scheduleFlush();
+    }
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      timers.schedule(Math.max(0, nextFlushNanos - timers.nanos()), this::flush);
+    }
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    long nowNanos = timers.nanos();
+    nextFlushNanos = nowNanos + BATCH_GAP_NANOS;
+    Link choice = router.choice();
+    if (choice != null) {
+      send(unpinned, choice, nowNanos);
+    }
+    for (Link link : links) {
+      send(link.pinned, link, nowNanos);
+    }
+  }
+
+  private static void send(ArrayDeque<Attempt> queue, Link link, long nowNanos) {
+    while (!queue.isEmpty() && link.takesBatches()) {
+      var batch = new ArrayList<TimedCall>(Math.min(queue.size(), MAX_BATCH_CALLS));
+      while (!queue.isEmpty() && batch.size() < MAX_BATCH_CALLS) {
+        Attempt attempt = queue.remove();
+        long timeoutNanos = attempt.deadlineNanos - nowNanos;
+        if (!attempt.ended && timeoutNanos > 0) {
+          assign(attempt, link);
+          attempt.sent = true;
+          batch.add(new TimedCall(attempt.tag, attempt.call, timeoutNanos));
+        }
+      }
+      if (!batch.isEmpty()) {
+        link.send(nowNanos, batch);
+      }
+    }
+  }
+
+  private static void assign(Attempt attempt, Link link) {
+    if (attempt.link == null) {
+      attempt.link = link;
+      link.attempts++;
+    }
+  }
+
+  private void answer(Attempt attempt, Link from, Reply reply) {
+    if (end(attempt)) {
+      attempt.listener.answered(from.node, reply);
+    }
+  }
+
+  private void abandon(Attempt attempt, Silence ifSent) {
+    if (end(attempt)) {
+      int node = attempt.link == null ? router.lastTried() : attempt.link.node;
+      attempt.listener.unanswered(node, attempt.sent ? ifSent : Silence.NOT_SENT);
+    }
+  }
+
+  /** Returns false if it had ended already, as when a listener closes the dispatcher. */
+  private boolean end(Attempt attempt) {
+    if (attempt.ended) {
+      return false;
+    }
+    open.end(attempt);
+    if (attempt.link != null) {
+      attempt.link.attempts--;
+    }
+    return true;
+  }
+
+  private final class LinkEvents implements Link.Events {
+    @Override
+    public void changed() {
+      router.reconsider();
+      scheduleFlush();
+    }
+
+    @Override
+    public void replied(Link link, long tag, Reply reply) {
+      Attempt attempt = open.find(tag);
+      if (attempt != null && attempt.link == link) {
+        answer(attempt, link, reply);
+      }
+    }
+
+    @Override
+    public void closed(Link link, Reply.Problem why) {
+      lastFailure = "node " + link.node + ": " + why.detail();
+      changed();
+      if (!router.hearsAnyNode()) {
+        router.scout();
+      }
+      boolean turnedAway = !why.code().unresolved();
+      if (link.attempts == 0 && !turnedAway) {
+        return;
+      }
+      var refusal = new Reply.Problem(why.code(), lastFailure);
+      for (Attempt attempt : open.all()) {
+        boolean hopeless = attempt.link == null ? !router.hearsAnyNode() : attempt.link == link;
+        if (turnedAway && hopeless && !attempt.sent) {
+          answer(attempt, link, refusal);
+        } else if (attempt.link == link) {
+          abandon(attempt, Silence.BROKEN);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package dev.escrow.client.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.escrow.api.Code;
+import dev.escrow.api.NodeHint;
+import dev.escrow.api.Reply;
+import dev.escrow.client.core.Connector.Connection;
+import dev.escrow.client.core.Connector.TimedCall;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's dealings with one node, over one stream after another.
+ *
+ * <p>A link is closed, opening, responsive or stalled. It stalls when a probe goes unanswered,
+ * which is how a paused or unplugged node shows itself. Any word from the node revives it, so a
+ * false alarm costs nothing; only a long silence ends the stream.
+ */
+final class Link {
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long GIVE_UP_NANOS = MILLISECONDS.toNanos(3000);
+  private static final long MIN_REOPEN_NANOS = MILLISECONDS.toNanos(25);
+  private static final long MAX_REOPEN_NANOS = MILLISECONDS.toNanos(400);
+
+  /** What a link tells its owner. */
+  interface Events {
+    void changed();
+
+    void replied(Link link, long tag, Reply reply);
+
+    void closed(Link link, Reply.Problem why);
+  }
+
+  final int node;
+
+  /** Attempts that only this node may have. */
+  final ArrayDeque<Attempt> pinned = new ArrayDeque<>();
+
+  /** How many open attempts are pinned to this node or were sent to it. */
+  int attempts;
+
+  private final String site;
+  private final Connector connector;
+  private final Timers timers;
+  private final Events events;
+
+  private @Nullable Stream stream;
+  private int number;
+  private long usedNanos;
+  private long reopenAtNanos;
+  private long reopenDelayNanos = MIN_REOPEN_NANOS;
+  private boolean everLost;
+  private long lostNanos;
+
+  Link(int node, String site, Connector connector, Timers timers, Events events) {
+    this.node = node;
+    this.site = site;
+    this.connector = connector;
+    this.timers = timers;
+    this.events = events;
+    this.number = node;
+    this.reopenAtNanos = timers.nanos();
+  }
+
+  /** The node's number in its site. Until it has spoken, its place in our list is the guess. */
+  int number() {
+    return number;
+  }
+
+  boolean isOpen() {
+    return stream != null;
+  }
+
+  /** What the node last said of itself, or null unless it is responsive. */
+  @Nullable NodeHint hint() {
+    return stream == null || stream.stalled ? null : stream.hint;
+  }
+
+  /** Whether a batch can be written, though the node may be stalled. */
+  boolean takesBatches() {
+    return stream != null && stream.hint != null && !stream.connection.congested();
+  }
+
+  boolean lostWithin(long nanos) {
+    return everLost && hint() == null && timers.nanos() - lostNanos < nanos;
+  }
+
+  boolean unusedFor(long nanos) {
+    return attempts == 0 && timers.nanos() - usedNanos > nanos;
+  }
+
+  /** Returns false if it is open already, or failed too lately to try again. */
+  boolean maybeOpen() {
+    if (stream != null || timers.nanos() - reopenAtNanos < 0) {
+      return false;
+    }
+    stream = new Stream();
+    usedNanos = timers.nanos();
+    return true;
+  }
+
+  void send(long nowNanos, List<TimedCall> calls) {
+    if (stream == null || stream.clock == null) {
+      throw new IllegalStateException("nothing is sent before the node has spoken");
+    }
+    usedNanos = nowNanos;
+    stream.connection.send(stream.clock.atLeast(nowNanos), calls);
+  }
+
+  /** Probes a node that has been quiet for so long, and judges one that ignores a probe. */
+  void watch(long quietNanos) {
+    Stream watched = stream;
+    if (watched == null) {
+      return;
+    }
+    long nowNanos = timers.nanos();
+    if (!watched.awaited) {
+      if (watched.clock != null && nowNanos - watched.heardNanos >= quietNanos) {
+        watched.awaited = true;
+        watched.askedNanos = nowNanos;
+        watched.connection.send(watched.clock.atLeast(nowNanos), List.of());
+      }
+    } else if (nowNanos - watched.askedNanos >= GIVE_UP_NANOS) {
+      watched.closed(new Reply.Problem(Code.UNAVAILABLE, "it does not respond"));
+    } else if (nowNanos - watched.askedNanos >= STALL_NANOS) {
+      noteLoss();
+      watched.stalled = true;
+    }
+  }
+
+  void close() {
+    if (stream != null) {
+      stream.connection.close();
+      stream = null;
+    }
+  }
+
+  private void noteLoss() {
+    if (hint() != null) {
+      everLost = true;
+      lostNanos = timers.nanos();
+    }
+  }
+
+  private final class Stream implements Connector.Listener {
+    final Connection connection = connector.connect(node, this);
+    @Nullable NodeHint hint;
+    @Nullable NodeClock clock;
+    boolean awaited = true;
+    boolean stalled;
+    long askedNanos = timers.nanos();
+    long heardNanos;
+
+    @Override
+    public void hint(NodeHint next) {
+      if (stream != this) {
+        return;
+      }
+      if (!next.site().equals(site)) {
+        closed(new Reply.Problem(Code.INVALID, "it is at " + next.site() + ", not " + site));
+        return;
+      }
+      heardNanos = timers.nanos();
+      if (clock == null) {
+        clock = new NodeClock(next.nanos(), heardNanos);
+      }
+      clock.read(next.nanos(), heardNanos);
+      boolean changed =
+          hint == null || stalled || hint.leader() != next.leader() || hint.ready() != next.ready();
+      hint = next;
+      number = next.number();
+      awaited = false;
+      stalled = false;
+      reopenDelayNanos = MIN_REOPEN_NANOS;
+      if (changed) {
+        events.changed();
+      }
+    }
+
+    @Override
+    public void reply(long tag, Reply reply) {
+      if (stream == this) {
+        events.replied(Link.this, tag, reply);
+      }
+    }
+
+    @Override
+    public void closed(Reply.Problem why) {
+      if (stream != this) {
+        return;
+      }
+      noteLoss();
+      close();
+      reopenAtNanos = timers.nanos() + reopenDelayNanos;
+      reopenDelayNanos = Math.min(2 * reopenDelayNanos, MAX_REOPEN_NANOS);
+      events.closed(Link.this, why);
+    }
+  }
+}

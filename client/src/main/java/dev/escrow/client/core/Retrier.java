@@ -1,0 +1,153 @@
+package dev.escrow.client.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Repeats a call, with the same ID, until it is decided or its deadline passes.
+ *
+ * <p>A retry waits until no earlier attempt can enter the log. Otherwise the retry could be
+ * refused, the caller told so, and the earlier attempt charged afterwards. That wait is the price
+ * of losing an attempt, so the first is given little time, and each later one twice as much.
+ */
+public final class Retrier {
+  /** Enough for any answer from the site's own rights, and for a cut-off site's 200 ms. */
+  private static final long FIRST_WRITE_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Most reads cross the wide area. */
+  private static final long FIRST_READ_NANOS = MILLISECONDS.toNanos(1000);
+
+  private static final long MAX_ATTEMPT_NANOS = MILLISECONDS.toNanos(2000);
+  private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(1000);
+
+  private final Dispatcher dispatcher;
+  private final Timers timers;
+  private final RandomGenerator random;
+  private final Set<Effort> resting = new LinkedHashSet<>();
+  private boolean closed;
+
+  public Retrier(Dispatcher dispatcher, Timers timers, RandomGenerator random) {
+    this.dispatcher = dispatcher;
+    this.timers = timers;
+    this.random = random;
+  }
+
+  /**
+   * Gives {@code done} one reply. If time runs out it is {@code unavailable}, or {@code overloaded}
+   * when every attempt that a node saw was turned away.
+   */
+  public void call(Call call, long deadlineNanos, Consumer<Reply> done) {
+    new Effort(call, deadlineNanos, done).attempt();
+  }
+
+  /** Closes the dispatcher too, and ends every call. */
+  public void close() {
+    closed = true;
+    dispatcher.close();
+    List.copyOf(resting).forEach(Effort::wake);
+  }
+
+  /** One call, across its attempts. */
+  private final class Effort implements AttemptListener {
+    private final Call call;
+    private final boolean writes;
+    private final long deadlineNanos;
+    private final Consumer<Reply> done;
+
+    private long attemptNanos;
+    private long attemptDeadlineNanos;
+    private long backoffNanos = FIRST_BACKOFF_NANOS;
+    private boolean mayHaveCounted;
+    private boolean turnedAway;
+    private String detail = "";
+
+    Effort(Call call, long deadlineNanos, Consumer<Reply> done) {
+      this.call = call;
+      this.writes = call.kind() == Call.Kind.PURCHASE || call.kind() == Call.Kind.REDEEM;
+      this.deadlineNanos = deadlineNanos;
+      this.done = done;
+      this.attemptNanos = writes ? FIRST_WRITE_NANOS : FIRST_READ_NANOS;
+    }
+
+    void attempt() {
+      long nowNanos = timers.nanos();
+      attemptDeadlineNanos = nowNanos + Math.min(attemptNanos, deadlineNanos - nowNanos);
+      dispatcher.attempt(call, Dispatcher.ANY_NODE, attemptDeadlineNanos, this);
+    }
+
+    @Override
+    public void answered(int node, Reply reply) {
+      if (!(reply instanceof Reply.Problem problem) || !problem.code().unresolved()) {
+        done.accept(reply);
+      } else if (problem.code() == Code.OVERLOADED) {
+        turnedAway = true;
+        detail = problem.detail();
+        rest(nextBackoffNanos());
+      } else {
+        outwait(problem.detail());
+      }
+    }
+
+    @Override
+    public void unanswered(int node, Silence why) {
+      switch (why) {
+        case TIMED_OUT -> outwait("node " + node + " did not answer in time");
+        case BROKEN -> outwait("the connection to node " + node + " ended");
+        case NOT_SENT -> {
+          if (detail.isEmpty()) {
+            detail = "no node took the call (" + dispatcher.lastFailure() + ")";
+          }
+          rest(0);
+        }
+      }
+    }
+
+    /** The attempt's fate is unknown, and a node may still hold it. */
+    private void outwait(String why) {
+      mayHaveCounted = true;
+      detail = why;
+      attemptNanos = Math.min(2 * attemptNanos, MAX_ATTEMPT_NANOS);
+      long liveNanos = attemptDeadlineNanos + OpenAttempts.EXPIRY_SLACK_NANOS - timers.nanos();
+      rest(Math.max(nextBackoffNanos(), writes ? liveNanos : 0));
+    }
+
+    private long nextBackoffNanos() {
+      long delayNanos = random.nextLong(backoffNanos / 2, backoffNanos);
+      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+      return delayNanos;
+    }
+
+    private void rest(long delayNanos) {
+      resting.add(this);
+      if (closed) {
+        wake();
+      } else {
+        long leftNanos = deadlineNanos + OpenAttempts.EXPIRY_SLACK_NANOS - timers.nanos();
+        timers.schedule(Math.max(0, Math.min(delayNanos, leftNanos)), this::wake);
+      }
+    }
+
+    void wake() {
+      if (!resting.remove(this)) {
+        return;
+      }
+      if (closed) {
+        done.accept(new Reply.Problem(Code.UNAVAILABLE, "the client was closed"));
+      } else if (deadlineNanos - timers.nanos() <= 0) {
+        Code code = turnedAway && !mayHaveCounted ? Code.OVERLOADED : Code.UNAVAILABLE;
+        done.accept(new Reply.Problem(code, detail));
+      } else {
+        attempt();
+      }
+    }
+  }
+}

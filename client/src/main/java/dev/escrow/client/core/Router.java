@@ -1,0 +1,142 @@
+package dev.escrow.client.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.escrow.api.NodeHint;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the node for attempts that are not pinned, and which links to keep open.
+ *
+ * <p>The leader is best, then a node that can forward to it. During an election the choice is no
+ * node: an attempt held here leaves the moment that there is a leader, while one forwarded to the
+ * old leader could not be retried until its deadline.
+ */
+final class Router {
+  /** How long an election may take. After it, any node is asked, so that callers hear why not. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1000);
+
+  private static final long BUSY_QUIET_NANOS = MILLISECONDS.toNanos(40);
+  private static final long IDLE_QUIET_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long UNUSED_NANOS = MILLISECONDS.toNanos(30_000);
+
+  /** How good a node is to send to, from worst to best. */
+  private enum Fitness {
+    SILENT,
+    NOT_READY,
+    LEADERLESS,
+    FORWARDS,
+    LEADS
+  }
+
+  private final List<Link> links;
+  private final Timers timers;
+
+  private Link best;
+  private Fitness bestFitness = Fitness.SILENT;
+  private long lastServedNanos;
+  private int lastScouted;
+
+  /** Clients start at different nodes, so that they do not all lean on the same follower. */
+  Router(List<Link> links, Timers timers, int firstNode) {
+    this.links = links;
+    this.timers = timers;
+    this.best = links.get(firstNode);
+    this.lastScouted = firstNode;
+    this.lastServedNanos = timers.nanos();
+    best.maybeOpen();
+  }
+
+  /** Where attempts go now, or null if they should wait. */
+  @Nullable Link choice() {
+    return switch (bestFitness) {
+      case LEADS, FORWARDS -> best;
+      case LEADERLESS, NOT_READY -> timers.nanos() - lastServedNanos > PATIENCE_NANOS ? best : null;
+      case SILENT -> null;
+    };
+  }
+
+  int lastTried() {
+    return best.node;
+  }
+
+  boolean hearsAnyNode() {
+    return bestFitness != Fitness.SILENT;
+  }
+
+  void reconsider() {
+    if (bestFitness.compareTo(Fitness.FORWARDS) >= 0) {
+      lastServedNanos = timers.nanos();
+    }
+    bestFitness = fitness(best);
+    for (Link link : links) {
+      Fitness fitness = fitness(link);
+      if (fitness.compareTo(bestFitness) > 0) {
+        best = link;
+        bestFitness = fitness;
+      }
+    }
+    if (bestFitness != Fitness.LEADS) {
+      links.forEach(this::followHint);
+    }
+  }
+
+  /** Runs on each tick. */
+  void maintain(boolean attemptsWait) {
+    boolean searching = bestFitness != Fitness.LEADS;
+    boolean urgent = searching && (attemptsWait || best.attempts > 0);
+    int open = 0;
+    for (Link link : links) {
+      link.watch(urgent ? 0 : link.attempts > 0 ? BUSY_QUIET_NANOS : IDLE_QUIET_NANOS);
+      open += link.isOpen() ? 1 : 0;
+    }
+    // One link besides the leader's stays open, to hear at once who follows it.
+    if (searching || open < 2) {
+      scout();
+    } else if (open > 2) {
+      links.stream()
+          .filter(link -> link != best && link.isOpen() && link.unusedFor(UNUSED_NANOS))
+          .findFirst()
+          .ifPresent(Link::close);
+    }
+    reconsider();
+  }
+
+  /** Opens one more link, taking the nodes in turn. */
+  void scout() {
+    for (int tried = 0; tried < links.size(); tried++) {
+      lastScouted = (lastScouted + 1) % links.size();
+      if (links.get(lastScouted).maybeOpen()) {
+        return;
+      }
+    }
+  }
+
+  private void followHint(Link from) {
+    NodeHint hint = from.hint();
+    if (hint != null) {
+      links.stream().filter(link -> link.number() == hint.leader()).forEach(Link::maybeOpen);
+    }
+  }
+
+  private Fitness fitness(Link link) {
+    NodeHint hint = link.hint();
+    if (hint == null) {
+      return Fitness.SILENT;
+    }
+    if (!hint.ready()) {
+      return Fitness.NOT_READY;
+    }
+    if (hint.leader() == hint.number()) {
+      return Fitness.LEADS;
+    }
+    return hint.leader() < 0 || justLost(hint.leader()) ? Fitness.LEADERLESS : Fitness.FORWARDS;
+  }
+
+  /** We may notice a leader's death before its followers do. */
+  private boolean justLost(int number) {
+    return links.stream()
+        .anyMatch(link -> link.number() == number && link.lostWithin(PATIENCE_NANOS));
+  }
+}

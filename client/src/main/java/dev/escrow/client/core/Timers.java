@@ -1,0 +1,9 @@
+package dev.escrow.client.core;
+
+/** The client's monotonic clock, and its one thread. */
+public interface Timers {
+  long nanos();
+
+  /** Runs the task later, even if the delay is 0. */
+  void schedule(long delayNanos, Runnable task);
+}
