@@ -1,0 +1,145 @@
+package dev.escrow.store;
+
+import static dev.escrow.core.Invariants.check;
+
+import dev.escrow.core.Charge;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every charge that is not forgotten, by key. From newest to oldest they lie in the active table,
+ * in sealed tables that wait to be written, and in {@link Runs}; the newest under a key is the
+ * answer.
+ *
+ * <p>Forgetting only moves the horizon, which every answer is held against. So it is exact, however
+ * late the space is given back.
+ */
+final class Charges {
+  /** Tables start this small, so that a store with little in it costs little. */
+  private static final int FIRST_TABLE_CHARGES = 256;
+
+  private static final int TABLE_GROWTH = 4;
+
+  record Snapshot(long horizonSecond, List<Run> runs) {
+    void save(Manifest.Writer manifest) {
+      manifest.out().count(horizonSecond).all(runs, run -> run.save(manifest));
+    }
+  }
+
+  /** A snapshot that lacks the tables up to and including {@code lastTable}. */
+  private record AwaitedSnapshot(Table lastTable, Consumer<Snapshot> taker) {}
+
+  private final Workspace workspace;
+  private final int maxTableCharges;
+  private final Ring<Table> sealed = new Ring<>();
+  private final Runs runs;
+  private Table active;
+  private @Nullable Table spare;
+  private @Nullable AwaitedSnapshot awaited;
+  private long horizonSecond;
+  private long latestSecond;
+
+  Charges(Workspace workspace, Store.Settings settings) {
+    this.workspace = workspace;
+    maxTableCharges = settings.tableCharges();
+    runs = new Runs(workspace, settings.filterBytes());
+    active = new Table(Math.min(FIRST_TABLE_CHARGES, maxTableCharges));
+  }
+
+  @Nullable Charge get(long high, long low) {
+    // Filters go first although they matter last. Their branches are predictable and a table's are
+    // not, so this way the processor waits for all the cache misses at once.
+    boolean mayBeInRuns = runs.mayHold(high, low);
+    Charge latest = active.get(high, low);
+    for (int i = sealed.size() - 1; latest == null && i >= 0; i--) {
+      latest = sealed.get(i).get(high, low);
+    }
+    if (latest == null && mayBeInRuns) {
+      latest = runs.get(high, low);
+    }
+    return latest != null && latest.second() >= horizonSecond ? latest : null;
+  }
+
+  void put(long high, long low, Charge charge) {
+    check(charge.second() >= latestSecond, "the seconds of charges never fall");
+    check(charge.site() >>> Cursor.SITE_BITS == 0, "a charge names a site");
+    latestSecond = charge.second();
+    active.put(high, low, charge);
+    if (active.isFull()) {
+      seal();
+    }
+  }
+
+  void forgetBefore(long second) {
+    if (second > horizonSecond) {
+      horizonSecond = second;
+      // A snapshot that is still being written needs all that was remembered when it was asked for.
+      if (awaited == null) {
+        runs.forgetBefore(second);
+      }
+    }
+  }
+
+  /** Hands over the charges as they are now, once they are all in runs. */
+  void snapshot(Consumer<Snapshot> taker) {
+    check(awaited == null, "one checkpoint runs at a time");
+    if (active.size() > 0) {
+      seal();
+    }
+    if (sealed.isEmpty()) {
+      taker.accept(runs.snapshot());
+    } else {
+      awaited = new AwaitedSnapshot(sealed.getLast(), taker);
+    }
+  }
+
+  /** Reads what {@link Snapshot#save} wrote. */
+  void load(Manifest.Reader manifest) {
+    horizonSecond = manifest.in().count();
+    for (long left = manifest.in().count(); left > 0; left--) {
+      Run run = Run.load(manifest);
+      latestSecond = run.extent().lastSecond();
+      runs.addRestored(run);
+    }
+    runs.forgetBefore(horizonSecond);
+  }
+
+  private void seal() {
+    sealed.add(active);
+    boolean spareFits = spare != null && spare.capacity() >= active.capacity();
+    active = spare != null && spareFits ? spare : new Table(capacityAfter(active));
+    spare = null;
+    if (sealed.size() == 1) {
+      writeOldestSealed();
+    }
+  }
+
+  private void writeOldestSealed() {
+    Table table = sealed.getFirst();
+    RunWriter.write(workspace, table.extent(), table::cursor, this::written);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void written(Run run) {
+    Table table = sealed.removeFirst();
+    runs.add(run);
+    if (!sealed.isEmpty()) {
+      writeOldestSealed();
+    }
+    // Tables are large and live long: reusing them spares the loop and the garbage collector.
+    int capacity = capacityAfter(table);
+    workspace.compute(() -> table.recycle(capacity), empty -> spare = empty);
+
+    if (awaited != null && awaited.lastTable() == table) {
+      Consumer<Snapshot> taker = awaited.taker();
+      awaited = null;
+      taker.accept(runs.snapshot());
+      runs.forgetBefore(horizonSecond);
+    }
+  }
+
+  private int capacityAfter(Table table) {
+    return Math.min(maxTableCharges, table.capacity() * (table.isFull() ? TABLE_GROWTH : 1));
+  }
+}

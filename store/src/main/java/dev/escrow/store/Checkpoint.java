@@ -1,0 +1,101 @@
+package dev.escrow.store;
+
+import dev.escrow.core.Image;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * One checkpoint being saved. The charges, the spools and the image are captured at once and
+ * written side by side; the manifest follows the last of them.
+ */
+final class Checkpoint {
+  private final Workspace workspace;
+  private final String folder;
+  private final Runnable done;
+  private final FrameFile imageFile;
+  private final FrameFile tailsFile;
+  private final Manifest.Writer manifest = new Manifest.Writer();
+  private final List<SpillingSpool.Snapshot> spools = new ArrayList<>();
+  private final List<FrameFile> held = new ArrayList<>();
+  private int partsLeft = 3;
+
+  Checkpoint(Workspace workspace, String folder, Runnable done) {
+    this.workspace = workspace;
+    this.folder = folder;
+    this.done = done;
+    imageFile = workspace.create("image");
+    tailsFile = workspace.create("spool");
+    held.addAll(List.of(imageFile, tailsFile));
+  }
+
+  void save(Charges charges, Collection<SpillingSpool> liveSpools, Image image) {
+    for (SpillingSpool spool : liveSpools) {
+      SpillingSpool.Snapshot snapshot = spool.snapshot();
+      snapshot.blocks().forEach(block -> hold(block.file()));
+      spools.add(snapshot);
+    }
+    saveTails(0);
+    charges.snapshot(
+        snapshot -> {
+          snapshot.runs().forEach(run -> hold(run.file()));
+          snapshot.save(manifest);
+          partSaved();
+        });
+    workspace.loop().execute(() -> saveImage(image));
+  }
+
+  private void hold(FrameFile file) {
+    file.retain();
+    held.add(file);
+  }
+
+  /** Takes one block in a task, so that redemptions go on between them. */
+  private void saveImage(Image image) {
+    byte[] block = image.next();
+    if (block == null) {
+      imageFile.finish(this::partSaved);
+      return;
+    }
+    imageFile.add(block);
+    if (imageFile.wantsFlush()) {
+      imageFile.flush(() -> saveImage(image));
+    } else {
+      workspace.loop().execute(() -> saveImage(image));
+    }
+  }
+
+  /** What the spools hold in memory goes into one file, from this spool on. */
+  private void saveTails(int first) {
+    workspace.compute(
+        () -> {
+          int next = first;
+          for (; next < spools.size() && !tailsFile.wantsFlush(); next++) {
+            spools.set(next, spools.get(next).withTailIn(tailsFile));
+          }
+          return next;
+        },
+        next -> {
+          if (next < spools.size()) {
+            tailsFile.flush(() -> saveTails(next));
+          } else {
+            tailsFile.finish(this::partSaved);
+          }
+        });
+  }
+
+  private void partSaved() {
+    if (--partsLeft > 0) {
+      return;
+    }
+    manifest.out().all(spools, spool -> spool.save(manifest));
+    manifest.file(imageFile);
+    manifest.publish(
+        workspace,
+        folder,
+        () -> {
+          held.forEach(FrameFile::release);
+          done.run();
+        });
+  }
+}

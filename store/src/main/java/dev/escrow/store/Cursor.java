@@ -1,0 +1,32 @@
+package dev.escrow.store;
+
+import dev.escrow.core.Charge;
+
+/** Walks charges in the unsigned order of their keys, without making an object for each. */
+abstract class Cursor {
+  static final int SITE_BITS = 5;
+
+  long high;
+  long low;
+  long units;
+
+  /** The second and the site in one number, which grows with the second. */
+  long stamp;
+
+  /** Moves to the next charge, if there is one. A new cursor stands before the first. */
+  abstract boolean advance();
+
+  static long stamp(long second, int site) {
+    return (second << SITE_BITS) | site;
+  }
+
+  static Charge charge(long units, long stamp) {
+    return new Charge(units, (int) stamp & ((1 << SITE_BITS) - 1), stamp >>> SITE_BITS);
+  }
+
+  static boolean precedes(long high, long low, long otherHigh, long otherLow) {
+    return high == otherHigh
+        ? Long.compareUnsigned(low, otherLow) < 0
+        : Long.compareUnsigned(high, otherHigh) < 0;
+  }
+}

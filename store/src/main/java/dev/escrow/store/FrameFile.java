@@ -1,0 +1,247 @@
+package dev.escrow.store;
+
+import static dev.escrow.core.Invariants.check;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.host.Disk;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file that is written once, as a row of frames: a checksum, a version, a length and a payload.
+ * The checksum also covers the file's name and the frame's position, so good bytes in the wrong
+ * place are damage too. Whatever cannot be read back is a {@link MalformedException}.
+ *
+ * <p>One task at a time adds frames, on or off the loop. Once flushed, any thread may read them.
+ * Users are counted on the loop, the maker being the first, and the file goes with the last.
+ */
+final class FrameFile {
+  static final int HEADER_BYTES = 9;
+
+  /** Writers flush this often, so that the log's own syncs never queue behind much of ours. */
+  private static final int FLUSH_BYTES = 2 << 20;
+
+  private static final byte VERSION = 1;
+  private static final int VERSION_AT = 4;
+  private static final int LENGTH_AT = 5;
+
+  private final Workspace workspace;
+  private final String name;
+  private final byte[] nameBytes;
+  private final String path;
+  private Disk.@Nullable File handle;
+  private ByteBuffer unflushed = buffer(0);
+  private long size;
+  private int users = 1;
+
+  FrameFile(Workspace workspace, String name, String path) {
+    this.workspace = workspace;
+    this.name = name;
+    this.nameBytes = name.getBytes(UTF_8);
+    this.path = path;
+  }
+
+  private static ByteBuffer buffer(int bytes) {
+    return ByteBuffer.allocate(bytes).order(LITTLE_ENDIAN);
+  }
+
+  /** What a checkpoint calls this file. */
+  String name() {
+    return name;
+  }
+
+  long size() {
+    return size;
+  }
+
+  /** Adds a frame in memory, and returns its position. */
+  long add(byte[] payload) {
+    int start = unflushed.position();
+    int frameBytes = HEADER_BYTES + payload.length;
+    if (unflushed.remaining() < frameBytes) {
+      unflushed = buffer(Math.max(start + frameBytes, 2 * start)).put(unflushed.flip());
+    }
+    unflushed.putInt(0).put(VERSION).putInt(payload.length).put(payload);
+    unflushed.putInt(start, checksum(size + start, unflushed, start, frameBytes));
+    return size + start;
+  }
+
+  void addWords(long[] words, int from) {
+    byte[] payload = new byte[(words.length - from) * Long.BYTES];
+    ByteBuffer.wrap(payload)
+        .order(LITTLE_ENDIAN)
+        .asLongBuffer()
+        .put(words, from, words.length - from);
+    add(payload);
+  }
+
+  boolean wantsFlush() {
+    return unflushed.position() + HEADER_BYTES >= FLUSH_BYTES;
+  }
+
+  /** Makes the frames added so far durable, in the background. */
+  void flush(Runnable done) {
+    workspace.write(
+        () -> {
+          if (handle == null) {
+            handle = workspace.disk().open(path);
+          }
+          handle.write(size, unflushed.duplicate().flip());
+        },
+        () -> {
+          size += unflushed.position();
+          unflushed.clear();
+          handle().sync(workspace.unlessAbandoned(done));
+        });
+  }
+
+  /** The last flush. */
+  void finish(Runnable done) {
+    flush(
+        () -> {
+          unflushed = buffer(0);
+          done.run();
+        });
+  }
+
+  /** Repeatable. */
+  void linkInto(String folder) {
+    workspace.disk().delete(folder + name);
+    workspace.disk().link(path, folder + name);
+  }
+
+  /** Makes this the file of the same name in the folder. */
+  void linkFrom(String folder) {
+    workspace.disk().link(folder + name, path);
+    handle = workspace.disk().open(path);
+    size = handle.size();
+  }
+
+  /** The payload of the frame at this position. */
+  byte[] read(long position) {
+    ByteBuffer header = buffer(HEADER_BYTES);
+    fill(position, header);
+    int length = header.getInt(LENGTH_AT);
+    if (length < 0 || length > Math.min(size - position, Integer.MAX_VALUE) - HEADER_BYTES) {
+      throw damaged(position, "a frame overruns the file");
+    }
+    ByteBuffer frame = buffer(HEADER_BYTES + length);
+    readFrames(position, frame, frame.capacity());
+    byte[] payload = new byte[length];
+    frame.get(HEADER_BYTES, payload);
+    return payload;
+  }
+
+  /** Reads what {@link #addWords} wrote, and returns the next frame's position. */
+  long readWords(long position, long[] into, int from) {
+    byte[] payload = read(position);
+    if (payload.length != (long) (into.length - from) * Long.BYTES) {
+      throw damaged(position, "a frame has the wrong size");
+    }
+    ByteBuffer.wrap(payload)
+        .order(LITTLE_ENDIAN)
+        .asLongBuffer()
+        .get(into, from, into.length - from);
+    return position + HEADER_BYTES + payload.length;
+  }
+
+  /** Fills the buffer up to its limit with whole frames of a known size, in one read. */
+  void readFrames(long position, ByteBuffer into, int frameBytes) {
+    fill(position, into.rewind());
+    for (int at = 0; at < into.limit(); at += frameBytes) {
+      if (into.getInt(at) != checksum(position + at, into, at, frameBytes)) {
+        throw damaged(position + at, "the checksum is wrong");
+      }
+      if (into.get(at + VERSION_AT) != VERSION) {
+        throw damaged(position + at, "version " + into.get(at + VERSION_AT) + " is unknown");
+      }
+    }
+  }
+
+  /** Checks every frame. */
+  void scrub() {
+    for (long position = 0; position < size; ) {
+      position += HEADER_BYTES + read(position).length;
+    }
+  }
+
+  /** Every payload in turn. The iterator is a user of the file until it has given the last. */
+  Iterator<byte[]> drain() {
+    if (size > 0) {
+      retain();
+    }
+    return new Iterator<>() {
+      private long position;
+
+      @Override
+      public boolean hasNext() {
+        return position < size;
+      }
+
+      @Override
+      public byte[] next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        byte[] payload = read(position);
+        position += HEADER_BYTES + payload.length;
+        if (!hasNext()) {
+          release();
+        }
+        return payload;
+      }
+    };
+  }
+
+  void retain() {
+    check(users++ > 0, "a discarded file is not used again");
+  }
+
+  void release() {
+    if (--users == 0) {
+      workspace.discard(this);
+    }
+  }
+
+  void closeAndDelete() {
+    if (handle != null) {
+      handle.close();
+      workspace.disk().delete(path);
+    }
+  }
+
+  MalformedException damaged(long position, String problem) {
+    return new MalformedException(name + " at byte " + position + ": " + problem);
+  }
+
+  private void fill(long position, ByteBuffer into) {
+    if (position > size - into.remaining()) {
+      throw damaged(position, "the file ends too soon");
+    }
+    try {
+      handle().read(position, into);
+    } catch (UncheckedIOException failure) {
+      throw damaged(position, failure.toString());
+    }
+  }
+
+  private int checksum(long position, ByteBuffer bytes, int start, int frameBytes) {
+    var crc = new CRC32C();
+    crc.update(nameBytes);
+    crc.update(bytes.slice(start + VERSION_AT, frameBytes - VERSION_AT));
+    return (int) crc.getValue() ^ Long.hashCode(position);
+  }
+
+  private Disk.File handle() {
+    if (handle == null) {
+      throw new IllegalStateException("broken invariant: only flushed files are read");
+    }
+    return handle;
+  }
+}

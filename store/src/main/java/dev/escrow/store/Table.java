@@ -1,0 +1,189 @@
+package dev.escrow.store;
+
+import static dev.escrow.core.Invariants.check;
+
+import dev.escrow.core.Charge;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest charges, in memory. It never grows, so it never pauses to rehash.
+ *
+ * <p>Charges are appended to one array, and found through a small index with linear probing. A slot
+ * holds a charge's number and a few bits of its key, so a miss and the put after it share one cache
+ * line of the index and look at nothing else. Slots follow the order of keys and probes do not
+ * wrap, so the index is already sorted but for neighbours.
+ */
+final class Table {
+  private static final int NUMBER_MASK = (1 << 22) - 1;
+  private static final int EMPTY = 0;
+
+  // A charge's words.
+  private static final int HIGH = 0;
+  private static final int LOW = 1;
+  private static final int UNITS = 2;
+  private static final int STAMP = 3;
+  private static final int WORDS = 4;
+
+  private final int capacity;
+  private final int[] index;
+
+  /** Charges are numbered from 1, which keeps 0 for an empty slot. */
+  private final long[] words;
+
+  private int size;
+  private long firstSecond;
+  private long lastSecond;
+
+  Table(int capacity) {
+    check(capacity > 0 && capacity <= NUMBER_MASK, "a table's charges can be numbered");
+    this.capacity = capacity;
+    // Probes start in the first two thirds, and so cannot run off the end.
+    index = new int[3 * capacity];
+    words = new long[WORDS * (capacity + 1)];
+  }
+
+  int capacity() {
+    return capacity;
+  }
+
+  int size() {
+    return size;
+  }
+
+  boolean isFull() {
+    return size == capacity;
+  }
+
+  Run.Extent extent() {
+    return new Run.Extent(size, firstSecond, lastSecond);
+  }
+
+  @Nullable Charge get(long high, long low) {
+    int entry = index[slotOf(high, low)];
+    if (entry == EMPTY) {
+      return null;
+    }
+    return Cursor.charge(words[wordOf(entry) + UNITS], words[wordOf(entry) + STAMP]);
+  }
+
+  void put(long high, long low, Charge charge) {
+    if (size == 0) {
+      firstSecond = charge.second();
+    }
+    lastSecond = charge.second();
+    int slot = slotOf(high, low);
+    if (index[slot] == EMPTY) {
+      index[slot] = tagOf(low) | ++size;
+    }
+    int at = wordOf(index[slot]);
+    words[at + HIGH] = high;
+    words[at + LOW] = low;
+    words[at + UNITS] = charge.units();
+    words[at + STAMP] = Cursor.stamp(charge.second(), charge.site());
+  }
+
+  /** An empty table, which is this one if the capacity is the same. */
+  Table recycle(int newCapacity) {
+    if (newCapacity != capacity) {
+      return new Table(newCapacity);
+    }
+    Arrays.fill(index, EMPTY);
+    size = 0;
+    return this;
+  }
+
+  /** For a table that no longer changes. */
+  Cursor cursor() {
+    return new SortingCursor();
+  }
+
+  /** The key's slot, or the empty one that it would take. */
+  private int slotOf(long high, long low) {
+    int tag = tagOf(low);
+    for (int slot = (int) Math.unsignedMultiplyHigh(high, 2L * capacity); ; slot++) {
+      int entry = index[slot];
+      if (entry == EMPTY
+          || ((entry & ~NUMBER_MASK) == tag
+              && words[wordOf(entry) + HIGH] == high
+              && words[wordOf(entry) + LOW] == low)) {
+        return slot;
+      }
+    }
+  }
+
+  private static int tagOf(long low) {
+    return (int) (low >>> 32) & ~NUMBER_MASK;
+  }
+
+  private static int wordOf(int entry) {
+    return WORDS * (entry & NUMBER_MASK);
+  }
+
+  /** Sorts a stretch of the index at a time. No charge is displaced across an empty slot. */
+  private final class SortingCursor extends Cursor {
+    private static final int STRETCH_SLOTS = 512;
+
+    private int[] order = new int[0];
+    private long[] highs = new long[0];
+    private int count;
+    private int next;
+    private int slot;
+
+    @Override
+    boolean advance() {
+      while (next == count) {
+        if (slot == index.length) {
+          return false;
+        }
+        gatherStretch();
+        sortStretch();
+      }
+      int at = order[next++];
+      high = words[at + HIGH];
+      low = words[at + LOW];
+      units = words[at + UNITS];
+      stamp = words[at + STAMP];
+      return true;
+    }
+
+    /** Neither loop branches on what it loads, so their cache misses overlap. */
+    private void gatherStretch() {
+      int end = Math.min(slot + STRETCH_SLOTS, index.length);
+      while (end < index.length && index[end] != EMPTY) {
+        end++;
+      }
+      if (order.length < end - slot) {
+        order = new int[end - slot];
+        highs = new long[end - slot];
+      }
+      int found = 0;
+      for (int i = slot; i < end; i++) {
+        order[found] = wordOf(index[i]);
+        found += Integer.signum(order[found]);
+      }
+      for (int i = 0; i < found; i++) {
+        highs[i] = words[order[i] + HIGH];
+      }
+      slot = end;
+      count = found;
+      next = 0;
+    }
+
+    private void sortStretch() {
+      for (int i = 1; i < count; i++) {
+        int at = order[i];
+        long key = highs[i];
+        int to = i;
+        while (to > 0
+            && precedes(key, words[at + LOW], highs[to - 1], words[order[to - 1] + LOW])) {
+          order[to] = order[to - 1];
+          highs[to] = highs[to - 1];
+          to--;
+        }
+        order[to] = at;
+        highs[to] = key;
+      }
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package dev.escrow.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.host.Disk;
+import dev.escrow.host.Loop;
+import java.io.UncheckedIOException;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The store's files and background work between one restore and the next.
+ *
+ * <p>Offloaded work cannot be recalled, so each workspace has a folder of its own. Work that
+ * outlives its workspace touches only that folder, and nobody hears its result.
+ */
+final class Workspace {
+  private static final Logger LOG = LoggerFactory.getLogger(Workspace.class);
+  private static final String ROOT = "store/";
+  private static final String DAMAGE_MARK = ROOT + "damaged";
+  private static final long RETRY_NANOS = 500_000_000;
+
+  private final Loop loop;
+  private final Disk disk;
+  private final int generation;
+  private final Set<FrameFile> files = new LinkedHashSet<>();
+  private long filesMade;
+  private int worksInFlight;
+  private boolean abandoned;
+  private boolean diskRefuses;
+
+  Workspace(Loop loop, Disk disk) {
+    this(loop, disk, 0);
+  }
+
+  private Workspace(Loop loop, Disk disk, int generation) {
+    this.loop = loop;
+    this.disk = disk;
+    this.generation = generation;
+  }
+
+  Loop loop() {
+    return loop;
+  }
+
+  Disk disk() {
+    return disk;
+  }
+
+  /** Abandons this workspace, removes all working files, and returns an empty one. */
+  Workspace startAfresh() {
+    abandoned = true;
+    disk.list(ROOT).stream().filter(path -> !path.equals(DAMAGE_MARK)).forEach(disk::delete);
+    discardFilesOnceIdle();
+    return new Workspace(loop, disk, generation + 1);
+  }
+
+  /** A new file. Its name is random, since checkpoints carry files from node to node. */
+  FrameFile create(String kind) {
+    return createNamed(kind + "-" + HexFormat.of().toHexDigits(loop.random().nextLong()));
+  }
+
+  FrameFile createNamed(String name) {
+    var file = new FrameFile(this, name, ROOT + generation + "/" + filesMade++ + "-" + name);
+    files.add(file);
+    return file;
+  }
+
+  /** Freeing a large file's blocks is slow, so it is done off the loop. */
+  void discard(FrameFile file) {
+    files.remove(file);
+    loop.offload(file::closeAndDelete, () -> {});
+  }
+
+  /** Runs work that may read files, off the loop. */
+  <T> void compute(Supplier<T> work, Consumer<T> then) {
+    var outcome = new AtomicReference<Runnable>();
+    loop.offload(
+        () -> {
+          try {
+            T result = work.get();
+            outcome.set(() -> then.accept(result));
+          } catch (MalformedException damage) {
+            outcome.set(
+                () -> {
+                  throw fatal(damage);
+                });
+          }
+        },
+        unlessAbandoned(() -> requireNonNull(outcome.get()).run()));
+  }
+
+  /** Runs a repeatable change to the disk off the loop, again and again until there is room. */
+  void write(Runnable change, Runnable then) {
+    compute(
+        () -> attempt(change),
+        failure -> {
+          if (failure.isPresent() && !diskRefuses) {
+            LOG.error("The store cannot write, and waits for room: {}", failure.get().toString());
+          }
+          diskRefuses = failure.isPresent();
+          if (diskRefuses) {
+            loop.schedule(RETRY_NANOS, unlessAbandoned(() -> write(change, then)));
+          } else {
+            then.run();
+          }
+        });
+  }
+
+  private static Optional<UncheckedIOException> attempt(Runnable change) {
+    try {
+      change.run();
+      return Optional.empty();
+    } catch (UncheckedIOException failure) {
+      return Optional.of(failure);
+    }
+  }
+
+  /** Wraps what follows some background work. Files stay open until the wrapper has run. */
+  Runnable unlessAbandoned(Runnable then) {
+    worksInFlight++;
+    return () -> {
+      worksInFlight--;
+      if (abandoned) {
+        discardFilesOnceIdle();
+      } else {
+        then.run();
+      }
+    };
+  }
+
+  private void discardFilesOnceIdle() {
+    if (worksInFlight == 0) {
+      List.copyOf(files).forEach(this::discard);
+    }
+  }
+
+  /**
+   * Turns damage found while running into an error that stops the node, and that no caller mistakes
+   * for a bad message. The mark makes the next restore read everything, and so refuse the
+   * checkpoint that shares the file. Should the mark be lost, the same read finds the damage again.
+   */
+  IllegalStateException fatal(MalformedException damage) {
+    var fatal = new IllegalStateException("the store is damaged", damage);
+    attempt(() -> disk.open(DAMAGE_MARK).close()).ifPresent(fatal::addSuppressed);
+    return fatal;
+  }
+
+  boolean damageSuspected() {
+    return !disk.list(DAMAGE_MARK).isEmpty();
+  }
+
+  void clearSuspicion() {
+    disk.delete(DAMAGE_MARK);
+  }
+}
