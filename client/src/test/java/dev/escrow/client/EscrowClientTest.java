@@ -1,0 +1,131 @@
+package dev.escrow.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.Server;
+import io.grpc.ServerCredentials;
+import io.grpc.TlsServerCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import javax.net.ssl.KeyManagerFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The threads and sockets round the core. */
+class EscrowClientTest {
+  private static final Call REDEEM = Call.redeem("acme", "job-1", 3);
+  private static final List<String> NOBODY = List.of("127.0.0.1:1");
+
+  private final List<Server> servers = new ArrayList<>();
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(Server::shutdownNow);
+  }
+
+  @Test
+  void eachOfManyCallsFromManyThreadsGetsItsOwnReply() throws IOException {
+    try (var client = clientOf(InsecureServerCredentials.create()).build()) {
+      List<CompletableFuture<Reply>> replies =
+          LongStream.rangeClosed(1, 50_000)
+              .parallel()
+              .mapToObj(units -> client.callAsync(Call.redeem("acme", client.newId(), units)))
+              .toList();
+      for (int i = 0; i < replies.size(); i++) {
+        assertThat(replies.get(i).join()).isEqualTo(new Reply.Yes(i + 1, "iad", false));
+      }
+    }
+  }
+
+  @Test
+  void speaksTlsOnlyToANodeThatItTrusts(@TempDir Path folder) throws Exception {
+    KeyStore keys = selfSigned(folder.resolve("keys.p12"));
+    var managers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    managers.init(keys, "password".toCharArray());
+    String certificate =
+        Base64.getMimeEncoder().encodeToString(keys.getCertificate("node").getEncoded());
+    Path authority =
+        Files.writeString(
+            folder.resolve("ca.pem"),
+            "-----BEGIN CERTIFICATE-----\n" + certificate + "\n-----END CERTIFICATE-----\n");
+    EscrowClient.Builder settings =
+        clientOf(TlsServerCredentials.newBuilder().keyManager(managers.getKeyManagers()).build());
+
+    try (var trusting = settings.tls(authority).build();
+        var wary = settings.tls().build()) {
+      assertThat(trusting.call(REDEEM)).isInstanceOf(Reply.Yes.class);
+      assertThat(code(wary.call(REDEEM, Duration.ofMillis(500)))).isEqualTo(Code.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void boundsItsOpenCallsAndEndsThemOnClosing() {
+    var client = EscrowClient.builder("iad", NOBODY).maxOpenCalls(1).build();
+    CompletableFuture<Reply> open = client.callAsync(REDEEM);
+    assertThat(code(client.call(REDEEM))).isEqualTo(Code.OVERLOADED);
+
+    client.close();
+    assertThat(open).isCompletedWithValueMatching(reply -> code(reply) == Code.UNAVAILABLE);
+    assertThatThrownBy(() -> client.call(REDEEM)).isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void refusesAnInvalidCallWithoutAskingANode() {
+    try (var client = EscrowClient.builder("iad", NOBODY).build()) {
+      assertThat(code(client.redeem("acme", "job-1", 0))).isEqualTo(Code.INVALID);
+    }
+  }
+
+  @Test
+  void refusesToBlockItsOwnThread() {
+    var client = EscrowClient.builder("iad", NOBODY).build();
+    CompletableFuture<Reply> nested =
+        client.callAsync(REDEEM).thenApply(first -> client.call(REDEEM));
+    client.close();
+    assertThatThrownBy(nested::join).hasMessageContaining("must not block");
+  }
+
+  private EscrowClient.Builder clientOf(ServerCredentials credentials) throws IOException {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    Server server =
+        NettyServerBuilder.forAddress(address, credentials).addService(new AgreeableNode()).build();
+    servers.add(server.start());
+    return EscrowClient.builder("iad", List.of("localhost:" + server.getPort()))
+        .timeout(Duration.ofSeconds(30));
+  }
+
+  private static KeyStore selfSigned(Path file) throws Exception {
+    String options = "-genkeypair -alias node -keyalg EC -dname CN=localhost -storepass password";
+    var command = new ArrayList<>(List.of(options.split(" ")));
+    command.add(0, Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(List.of("-keystore", file.toString()));
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+    var keys = KeyStore.getInstance("PKCS12");
+    try (InputStream in = Files.newInputStream(file)) {
+      keys.load(in, "password".toCharArray());
+    }
+    return keys;
+  }
+
+  private static Code code(Reply reply) {
+    return ((Reply.Problem) reply).code();
+  }
+}

@@ -1,0 +1,198 @@
+package dev.escrow.client.core;
+
+import static dev.escrow.client.core.Dispatcher.ANY_NODE;
+import static dev.escrow.client.core.FakeSite.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class DispatcherTest {
+  private final FakeSite site = new FakeSite(20);
+  private final Dispatcher dispatcher =
+      new Dispatcher("iad", 20, site, site, new SplittableRandom(1));
+  private final List<String> outcomes = new ArrayList<>();
+
+  @Test
+  void goesStraightToTheLeaderOverFewStreams() {
+    site.elect(13);
+    site.runMillis(10);
+    attempt(ANY_NODE, 100);
+    site.runMillis(2);
+    assertThat(outcomes).containsExactly("yes at 13");
+    assertThat(site.openStreams()).isEqualTo(2);
+  }
+
+  @Test
+  void findsTheLeaderInAShuffledListAndThenClosesSpareStreams() {
+    site.nodes.forEach(node -> node.number = 19 - node.number);
+    site.elect(2);
+    site.runMillis(40_000);
+    attempt(ANY_NODE, 100);
+    site.runMillis(2);
+    assertThat(outcomes).containsExactly("yes at 17");
+    assertThat(site.openStreams()).isEqualTo(2);
+  }
+
+  @Test
+  void usesAFollowerWhenTheLeaderIsNotListed() {
+    site.elect(25);
+    attempt(ANY_NODE, 100);
+    site.runMillis(5);
+    assertThat(outcomes).singleElement().asString().startsWith("yes");
+  }
+
+  @Test
+  void findsTheOneNodeThatIsUp() {
+    site.nodes.subList(1, 20).forEach(FakeSite.FakeNode::kill);
+    attempt(ANY_NODE, 100);
+    site.runMillis(50);
+    assertThat(outcomes).containsExactly("yes at 0");
+  }
+
+  @Test
+  void sendsALoneCallAtOnceAndABusyStreamInPacedBatches() {
+    site.runMillis(100);
+    attempt(ANY_NODE, 100);
+    for (int i = 1; i <= 3000; i++) {
+      site.schedule(i * 333L, () -> attempt(ANY_NODE, 100));
+    }
+    site.runMillis(5);
+    assertThat(site.batchSizes).containsExactly(1, 1024, 1024, 952);
+    assertThat(outcomes).hasSize(3001).containsOnly("yes at 0");
+  }
+
+  @Test
+  void holdsAttemptsThroughAnElection() {
+    site.runMillis(100);
+    site.node(0).kill();
+    site.runMillis(2);
+    attempt(ANY_NODE, 2000);
+    site.runMillis(300);
+    assertThat(site.batchSizes).isEmpty();
+
+    site.elect(7);
+    site.runMillis(30);
+    assertThat(outcomes).containsExactly("yes at 7");
+  }
+
+  @Test
+  void letsANodeSayUnavailableWhenNoElectionEnds() {
+    site.elect(-1);
+    attempt(ANY_NODE, 2000);
+    site.runMillis(1100);
+    assertThat(outcomes).singleElement().asString().startsWith("unavailable");
+  }
+
+  @Test
+  void tellsTheWaysOfGettingNoAnswerApart() {
+    site.node(3).kill();
+    for (int node : List.of(1, 2, 3)) {
+      attempt(node, 100);
+    }
+    site.runMillis(50);
+    site.node(1).pause();
+    site.node(2).pause();
+    attempt(1, 100);
+    attempt(2, 100);
+    site.runMillis(10);
+    site.node(2).kill();
+    site.runMillis(100);
+    assertThat(outcomes)
+        .containsExactlyInAnyOrder(
+            "yes at 1", "yes at 2", "NOT_SENT at 3", "BROKEN at 2", "TIMED_OUT at 1");
+  }
+
+  @Test
+  void aNodeThatWakesAfterTheDeadlineDoesNotAdmitTheAttempt() {
+    site.runMillis(100);
+    site.node(0).pause();
+    attempt(0, 100);
+    site.runMillis(103);
+    assertThat(outcomes).containsExactly("TIMED_OUT at 0");
+
+    site.node(0).resume();
+    site.runMillis(10);
+    assertThat(site.admitted).isEmpty();
+    assertThat(outcomes).hasSize(1);
+  }
+
+  @Test
+  void anIdleHourLeavesDeadlinesWhole() {
+    site.runMillis(3_600_000);
+    long deadlineNanos = site.nanos() + 100 * MS;
+    attempt(ANY_NODE, 100);
+    site.runMillis(2);
+    assertThat(site.admitted.get(0).deadlineNanos())
+        .isBetween(deadlineNanos - 2 * MS, deadlineNanos);
+  }
+
+  @Test
+  void aSlowAttemptIsStillAnsweredAfterManyQuickOnes() {
+    site.runMillis(100);
+    attempt(1, 100);
+    site.runMillis(10);
+    site.node(1).pause();
+    attempt(1, 1000);
+    for (int i = 0; i < 50_000; i++) {
+      attempt(0, 100);
+    }
+    site.runMillis(500);
+    site.node(1).resume();
+    site.runMillis(5);
+    assertThat(outcomes).hasSize(50_002).last().isEqualTo("yes at 1");
+  }
+
+  @Test
+  void writesNothingToACongestedStream() {
+    site.runMillis(100);
+    site.node(0).congested = true;
+    attempt(ANY_NODE, 50);
+    attempt(ANY_NODE, 500);
+    site.runMillis(100);
+    site.node(0).congested = false;
+    site.runMillis(30);
+    assertThat(outcomes).containsExactly("NOT_SENT at 0", "yes at 0");
+  }
+
+  @Test
+  void aWrongTokenIsAnAnswer() {
+    site.nodes.forEach(node -> node.turnsAway = new Reply.Problem(Code.UNAUTHENTICATED, "who?"));
+    attempt(ANY_NODE, 1000);
+    site.runMillis(5);
+    assertThat(outcomes).singleElement().asString().startsWith("unauthenticated");
+  }
+
+  @Test
+  void sendsNothingToAnotherSitesNodes() {
+    site.nodes.forEach(node -> node.site = "fra");
+    attempt(ANY_NODE, 1000);
+    site.runMillis(5);
+    assertThat(outcomes).singleElement().asString().startsWith("invalid");
+    assertThat(site.admitted).isEmpty();
+  }
+
+  private void attempt(int node, long timeoutMillis) {
+    dispatcher.attempt(
+        Call.redeem("acme", "job-1", 1),
+        node,
+        site.nanos() + timeoutMillis * MS,
+        new AttemptListener() {
+          @Override
+          public void answered(int used, Reply reply) {
+            String what = reply instanceof Reply.Problem problem ? problem.code().text() : "yes";
+            outcomes.add(what + " at " + used);
+          }
+
+          @Override
+          public void unanswered(int used, Silence why) {
+            outcomes.add(why + " at " + used);
+          }
+        });
+  }
+}

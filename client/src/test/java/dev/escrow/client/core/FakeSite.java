@@ -1,0 +1,177 @@
+package dev.escrow.client.core;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.NodeHint;
+import dev.escrow.api.Reply;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Scripted nodes in virtual time, each 1 ms from the client and with a clock of its own. */
+final class FakeSite implements Connector, Timers {
+  static final long MS = 1_000_000;
+  static final Reply YES = new Reply.Yes(1, "iad", false);
+
+  private record Event(long atNanos, long order, Runnable task) {}
+
+  /** A call that reached a node before its deadline. Both times are on the client's clock. */
+  record Admitted(int node, Call call, long atNanos, long deadlineNanos) {}
+
+  final List<FakeNode> nodes;
+  final List<Admitted> admitted = new ArrayList<>();
+  final List<Integer> batchSizes = new ArrayList<>();
+  Function<Call, Reply> decide = call -> YES;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
+  private long nowNanos;
+  private long order;
+
+  FakeSite(int nodeCount) {
+    nodes = IntStream.range(0, nodeCount).mapToObj(FakeNode::new).toList();
+  }
+
+  FakeNode node(int index) {
+    return nodes.get(index);
+  }
+
+  void elect(int number) {
+    nodes.stream().filter(node -> !node.paused).forEach(node -> node.leader = number);
+  }
+
+  void runMillis(long millis) {
+    long endNanos = nowNanos + millis * MS;
+    while (!events.isEmpty() && events.element().atNanos() <= endNanos) {
+      Event event = events.remove();
+      nowNanos = event.atNanos();
+      event.task().run();
+    }
+    nowNanos = endNanos;
+  }
+
+  long openStreams() {
+    return nodes.stream().mapToLong(node -> node.streams.size()).sum();
+  }
+
+  @Override
+  public long nanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    events.add(new Event(nowNanos + delayNanos, order++, task));
+  }
+
+  @Override
+  public Connection connect(int index, Listener listener) {
+    FakeNode node = node(index);
+    node.receive(() -> node.accept(listener));
+    return new Connection() {
+      @Override
+      public void send(long sentNodeNanos, List<TimedCall> calls) {
+        if (!calls.isEmpty()) {
+          batchSizes.add(calls.size());
+        }
+        node.receive(() -> node.serve(listener, sentNodeNanos, calls));
+      }
+
+      @Override
+      public boolean congested() {
+        return node.congested;
+      }
+
+      @Override
+      public void close() {
+        node.receive(() -> node.streams.remove(listener));
+      }
+    };
+  }
+
+  final class FakeNode {
+    String site = "iad";
+    int number;
+    int leader;
+    boolean ready = true;
+    boolean congested;
+    Reply.@Nullable Problem turnsAway;
+
+    private final int index;
+    private final long clockOffsetNanos;
+    private final List<Listener> streams = new ArrayList<>();
+    private final List<Runnable> unread = new ArrayList<>();
+    private boolean paused;
+
+    FakeNode(int index) {
+      this.index = index;
+      this.number = index;
+      this.clockOffsetNanos = Long.MAX_VALUE - 700 * MS * index;
+    }
+
+    void kill() {
+      var why = new Reply.Problem(Code.UNAVAILABLE, "connection refused");
+      turnsAway = why;
+      streams.forEach(stream -> schedule(MS, () -> stream.closed(why)));
+      streams.clear();
+    }
+
+    void restart() {
+      turnsAway = null;
+    }
+
+    void pause() {
+      paused = true;
+    }
+
+    void resume() {
+      paused = false;
+      unread.forEach(Runnable::run);
+      unread.clear();
+    }
+
+    private void receive(Runnable message) {
+      schedule(
+          MS,
+          () -> {
+            if (paused) {
+              unread.add(message);
+            } else {
+              message.run();
+            }
+          });
+    }
+
+    private void accept(Listener stream) {
+      Reply.Problem why = turnsAway;
+      if (why == null) {
+        streams.add(stream);
+        serve(stream, 0, List.of());
+      } else {
+        schedule(MS, () -> stream.closed(why));
+      }
+    }
+
+    private void serve(Listener stream, long sentNodeNanos, List<TimedCall> calls) {
+      if (!streams.contains(stream)) {
+        return;
+      }
+      var hint = new NodeHint(site, number, leader, ready, nowNanos + clockOffsetNanos);
+      schedule(MS, () -> stream.hint(hint));
+      for (TimedCall timed : calls) {
+        long deadlineNanos = sentNodeNanos + timed.timeoutNanos() - clockOffsetNanos;
+        boolean admits = ready && leader >= 0 && nowNanos <= deadlineNanos;
+        if (admits) {
+          admitted.add(new Admitted(index, timed.call(), nowNanos, deadlineNanos));
+        }
+        Reply reply =
+            admits ? decide.apply(timed.call()) : new Reply.Problem(Code.UNAVAILABLE, "not now");
+        schedule(MS, () -> stream.reply(timed.tag(), reply));
+      }
+    }
+  }
+}
