@@ -34,12 +34,12 @@ public record ClusterFile(
   private static final int MAX_NODES_PER_SITE = 64;
   private static final long MAX_RETENTION_SECONDS = 366 * 24 * 60 * 60;
 
-  /** A site. Its name is part of minted IDs, whose prefix allows only lower-case letters. */
+  /** A site. Its name is part of minted IDs. */
   public record Site(String name, List<Member> nodes) {
     public Site {
       require(
-          required(name, "name").matches("[a-z]([a-z_]{0,30}[a-z])?"),
-          "a site's name is 1 to 32 of a-z, with '_' inside if need be, unlike '" + name + "'");
+          required(name, "name").matches("[a-z][a-z0-9_-]{0,31}"),
+          "a site's name is a-z, then up to 31 of a-z, 0-9, '_' and '-', unlike '" + name + "'");
       nodes = List.copyOf(required(nodes, "nodes"));
       require(
           !nodes.isEmpty() && nodes.size() <= MAX_NODES_PER_SITE,

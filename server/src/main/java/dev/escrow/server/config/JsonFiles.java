@@ -1,9 +1,5 @@
 package dev.escrow.server.config;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -18,7 +14,6 @@ import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -53,14 +48,8 @@ public final class JsonFiles {
 
   /** Only the owner can read the file, since most of these hold a secret. */
   public static void write(Path path, Object value) {
-    Path folder = path.toAbsolutePath().getParent();
     try {
-      Path draft = Files.createTempFile(folder, ".draft", "");
-      Files.writeString(draft, JSON.writeValueAsString(value) + "\n", WRITE, SYNC);
-      Files.move(draft, path, ATOMIC_MOVE);
-      try (var names = FileChannel.open(folder, READ)) {
-        names.force(true);
-      }
+      SecretFiles.write(path, JSON.writeValueAsString(value) + "\n");
     } catch (IOException e) {
       throw new SetupException("cannot write " + path, e);
     }

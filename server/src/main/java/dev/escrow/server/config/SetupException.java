@@ -6,7 +6,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 
 /** Something that an operator must mend. The message is one line, and says what. */
-public final class SetupException extends RuntimeException {
+public final class SetupException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
 
   public SetupException(String message) {

@@ -8,12 +8,14 @@ import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -84,6 +86,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
         });
   }
 
+  /** Runs the task on the loop and waits for its result. For other threads, while starting up. */
+  public <T> T call(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, this::execute).join();
+  }
+
   /** For socket handlers, which are on the loop already, and whose failures Netty would swallow. */
   public void runNow(Runnable task) {
     try {
@@ -104,7 +111,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     if (!turnComing.get() && turnComing.compareAndSet(false, true)) {
       try {
         thread.execute(this::turn);
-      } catch (RejectedExecutionException _) {
+      } catch (RejectedExecutionException e) {
         // The loop is closed.
       }
     }

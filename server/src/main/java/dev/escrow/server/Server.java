@@ -1,0 +1,155 @@
+package dev.escrow.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.escrow.host.Host;
+import dev.escrow.node.NodeStatus;
+import dev.escrow.server.door.Backend;
+import dev.escrow.server.door.Lobby;
+import dev.escrow.server.door.Metrics;
+import dev.escrow.server.door.View;
+import dev.escrow.server.grpc.GrpcDoor;
+import dev.escrow.server.http.HttpDoor;
+import dev.escrow.server.machine.DataFolder;
+import dev.escrow.server.machine.FileDisk;
+import dev.escrow.server.machine.NettyLoop;
+import dev.escrow.server.machine.Sockets;
+import dev.escrow.server.peer.PeerNetwork;
+import dev.escrow.server.security.Guard;
+import dev.escrow.server.security.Tls;
+import io.netty.channel.EventLoopGroup;
+import java.lang.management.ManagementFactory;
+import java.time.InstantSource;
+import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node on a real machine. On one core it has two busy threads: the loop, which also carries the
+ * peers' sockets, and one for both doors. Others sleep in syncs or do offloaded work.
+ */
+public final class Server {
+  private static final long HAND_OVER_MILLIS = 2_000;
+  private static final long DRAIN_MILLIS = 3_000;
+
+  /** Time for callers to hear that this node is stopping, and for their last calls to arrive. */
+  private static final long NOTICE_MILLIS = 100;
+
+  private static final long KEY_RELOAD_NANOS = SECONDS.toNanos(1);
+
+  private final Settings settings;
+  private final Guard guard;
+  private final DataFolder folder;
+  private final NettyLoop loop;
+  private final PeerNetwork network;
+  private final Backend node;
+  private final Watch watch;
+  private final Lobby lobby;
+  private final EventLoopGroup doorThreads;
+  private final GrpcDoor grpc;
+
+  /**
+   * Starts a node and opens its ports. A mistake in the settings is found before anything changes.
+   *
+   * @param onFailure told when a task has thrown or a sync has failed; it should halt the process
+   */
+  public Server(Settings settings, Function<Host, Backend> newNode, Consumer<Throwable> onFailure) {
+    this.settings = settings;
+    settings.checkExposure();
+    Tls tls =
+        settings.tls() == null ? null : Tls.load(settings.tls(), settings.file(), settings.self());
+    guard = new Guard(settings.tokenKeys(), InstantSource.system());
+    settings.addresses().forEach(Sockets::checkFree);
+    folder = DataFolder.claim(settings.data(), settings.file(), settings.self());
+
+    loop = new NettyLoop(onFailure);
+    network = new PeerNetwork(settings.file(), settings.self(), tls, loop);
+    var host = new Host(settings.self(), loop, new FileDisk(folder.state(), loop), network);
+    node = loop.call(() -> newNode.apply(host));
+    watch = new Watch(loop, this::look);
+    loop.call(this::begin);
+    network.open();
+
+    lobby = new Lobby(loop, node, guard, new Metrics(), watch::view);
+    watchProcess(host, tls);
+    int cores = Runtime.getRuntime().availableProcessors();
+    doorThreads = Sockets.threads("door", Math.clamp(cores / 2, 1, 4));
+    grpc = new GrpcDoor(settings.member().grpc(), lobby, tls, doorThreads);
+    watch.onNews(grpc::announce);
+    HttpDoor.open(settings.member().http(), lobby, tls, doorThreads);
+  }
+
+  /** Hands over the lead, answers the calls that are open, and closes everything. */
+  public void stop() throws InterruptedException {
+    watch.markStopping();
+    var handedOver = new CountDownLatch(1);
+    loop.execute(() -> node.handOver(handedOver::countDown));
+    handedOver.await(HAND_OVER_MILLIS, MILLISECONDS);
+    Thread.sleep(NOTICE_MILLIS);
+    lobby.close();
+    for (long waited = 0; lobby.openCalls() > 0 && waited < DRAIN_MILLIS; waited += 10) {
+      Thread.sleep(10);
+    }
+    grpc.close();
+    loop.close();
+    doorThreads.shutdownGracefully(0, 0, SECONDS).await();
+    folder.close();
+  }
+
+  private View begin() {
+    node.start();
+    watch.start();
+    if (settings.tokenKeys() != null) {
+      reloadKeys();
+    }
+    return watch.view();
+  }
+
+  private void reloadKeys() {
+    loop.schedule(KEY_RELOAD_NANOS, () -> loop.offload(guard::reload, this::reloadKeys));
+  }
+
+  private View look() {
+    NodeStatus status = node.status();
+    var counters = new TreeMap<>(status.counters());
+    counters.putAll(network.counters());
+    return new View(
+        settings.file().sites().get(settings.self().site()).name(),
+        settings.member().name(),
+        settings.self().number(),
+        status.ready(),
+        node.leads(),
+        status,
+        Stream.concat(status.alarms().stream(), guard.alarm().stream()).toList(),
+        counters);
+  }
+
+  private void watchProcess(Host host, @Nullable Tls tls) {
+    Metrics metrics = lobby.metrics();
+    metrics.watch("escrow_open_requests", "Calls that await their reply.", lobby::openCalls);
+    metrics.watch(
+        "escrow_disk_free_bytes", "Room left for the data folder.", host.disk()::freeBytes);
+    metrics.watch(
+        "escrow_heap_used_bytes",
+        "Java heap in use, garbage included.",
+        () -> (double) (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()));
+    metrics.watch(
+        "escrow_heap_limit_bytes",
+        "The most that it may grow to.",
+        Runtime.getRuntime()::maxMemory);
+    metrics.watch(
+        "process_start_time_seconds",
+        "When this process started.",
+        () -> ManagementFactory.getRuntimeMXBean().getStartTime() / 1e3);
+    if (tls != null) {
+      metrics.watch(
+          "escrow_certificate_expiry_timestamp_seconds",
+          "When this node's certificate runs out.",
+          tls.expiry()::getEpochSecond);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.escrow.server;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.escrow.core.Reach;
+import dev.escrow.host.Loop;
+import dev.escrow.server.door.View;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Looks at the node often, keeps the latest view for other threads, and logs what has changed. */
+final class Watch {
+  private static final Logger LOG = LoggerFactory.getLogger(Watch.class);
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(25);
+
+  /** A loop that has not run for this long is not fit to be sent calls. */
+  private static final long STUCK_NANOS = SECONDS.toNanos(1);
+
+  private final Loop loop;
+  private final Supplier<View> look;
+  private final Set<String> cutSites = new HashSet<>();
+  private volatile Runnable onNews = () -> {};
+  private volatile @Nullable View latest;
+  private volatile long lookedNanos;
+  private volatile boolean stopping;
+
+  Watch(Loop loop, Supplier<View> look) {
+    this.loop = loop;
+    this.look = look;
+  }
+
+  /** On the loop, before any other thread asks for a view. */
+  void start() {
+    latest = look.get().unready();
+    latest.alarms().forEach(LOG::error);
+    tick();
+  }
+
+  /** Runs the task now, and whenever the leader or this node's readiness changes. */
+  void onNews(Runnable task) {
+    onNews = task;
+    task.run();
+  }
+
+  void markStopping() {
+    stopping = true;
+    onNews.run();
+  }
+
+  View view() {
+    View view = requireNonNull(latest);
+    return stopping || loop.nanos() - lookedNanos > STUCK_NANOS ? view.unready() : view;
+  }
+
+  private void tick() {
+    View before = requireNonNull(latest);
+    boolean wasReady = view().ready();
+    View now = look.get();
+    latest = now;
+    lookedNanos = loop.nanos();
+    if (view().ready() != wasReady || now.status().leader() != before.status().leader()) {
+      onNews.run();
+    }
+    log(before, now);
+    loop.schedule(PERIOD_NANOS, this::tick);
+  }
+
+  private void log(View before, View now) {
+    if (now.ready() != before.ready()) {
+      LOG.info(now.ready() ? "{} is ready" : "{} is catching up with its site", now.name());
+    }
+    if (now.leads() && !before.leads()) {
+      LOG.info("{} leads {} in term {}", now.name(), now.site(), now.status().term());
+    }
+    now.alarms().stream().filter(alarm -> !before.alarms().contains(alarm)).forEach(LOG::error);
+    if (now.alarms().isEmpty() && !before.alarms().isEmpty()) {
+      LOG.info("All alarms have cleared");
+    }
+    if (now.leads()) {
+      now.status().reach().forEach(this::logReach);
+    }
+  }
+
+  private void logReach(String site, Reach reach) {
+    if (reach == Reach.CUT && cutSites.add(site)) {
+      LOG.warn("Cut off from {}, and serving on. Check its nodes and the network to it.", site);
+    } else if (reach == Reach.UP && cutSites.remove(site)) {
+      LOG.info("{} is in reach again", site);
+    }
+  }
+}

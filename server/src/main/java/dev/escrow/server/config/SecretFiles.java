@@ -1,0 +1,43 @@
+package dev.escrow.server.config;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+
+/** Secrets, and small files that only their owner can read. */
+public final class SecretFiles {
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private SecretFiles() {}
+
+  public static String randomHex(int bytes) {
+    byte[] secret = new byte[bytes];
+    RANDOM.nextBytes(secret);
+    return HexFormat.of().formatHex(secret);
+  }
+
+  /** Replaces the file atomically and durably. */
+  public static void write(Path path, String text) {
+    Path folder = requireNonNull(path.toAbsolutePath().getParent());
+    try {
+      Files.createDirectories(folder);
+      Path draft = Files.createTempFile(folder, ".draft", "");
+      Files.writeString(draft, text, WRITE, SYNC);
+      Files.move(draft, path, ATOMIC_MOVE);
+      try (var names = FileChannel.open(folder, READ)) {
+        names.force(true);
+      }
+    } catch (IOException e) {
+      throw new SetupException("cannot write " + path, e);
+    }
+  }
+}

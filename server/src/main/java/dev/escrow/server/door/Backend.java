@@ -1,0 +1,19 @@
+package dev.escrow.server.door;
+
+import dev.escrow.api.Call;
+import dev.escrow.node.Caller;
+import dev.escrow.node.NodeStatus;
+
+/** What a server needs of the node inside it. All but {@link #prepare} runs on the node's loop. */
+public interface Backend {
+  void start();
+
+  /** Does what can be done for a call on any thread, and returns the rest, for the loop to run. */
+  Runnable prepare(Call call, long deadlineNanos, Caller caller, long tag);
+
+  NodeStatus status();
+
+  boolean leads();
+
+  void handOver(Runnable done);
+}

@@ -1,0 +1,162 @@
+package dev.escrow.server.door;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.core.Reach;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A node's Prometheus metrics, for any thread. No label comes from a caller. */
+public final class Metrics {
+  public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+  /** Each code at its ordinal, and then the two ways to succeed. */
+  private static final List<String> RESULTS =
+      Stream.concat(Arrays.stream(Code.values()).map(Code::text), Stream.of("ok", "replayed"))
+          .toList();
+
+  private static final int OK = RESULTS.indexOf("ok");
+  private static final int REPLAYED = RESULTS.indexOf("replayed");
+
+  private final Counter requests =
+      Counter.builder()
+          .name("escrow_requests_total")
+          .help("Calls that this node took from callers, by what they got.")
+          .labelNames("kind", "result")
+          .withoutExemplars()
+          .build();
+  private final Histogram waits =
+      Histogram.builder()
+          .name("escrow_request_wait_seconds")
+          .help("From reading a call to writing its reply, unless it was turned away at once.")
+          .labelNames("kind")
+          .classicOnly()
+          .classicUpperBounds(0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.5, 1, 2)
+          .withoutExemplars()
+          .build();
+  private final List<List<CounterDataPoint>> requestsByKind = new ArrayList<>();
+  private final List<DistributionDataPoint> waitsByKind = new ArrayList<>();
+  private final List<Supplier<MetricSnapshot>> gauges = new CopyOnWriteArrayList<>();
+
+  public Metrics() {
+    for (Call.Kind kind : Call.Kind.values()) {
+      requestsByKind.add(
+          RESULTS.stream().map(result -> requests.labelValues(label(kind), result)).toList());
+      waitsByKind.add(waits.labelValues(label(kind)));
+    }
+  }
+
+  public void count(Call.Kind kind, Reply reply) {
+    int result = OK;
+    if (reply instanceof Reply.Problem problem) {
+      result = problem.code().ordinal();
+    } else if (reply instanceof Reply.Yes yes && yes.replayed()) {
+      result = REPLAYED;
+    }
+    requestsByKind.get(kind.ordinal()).get(result).inc();
+  }
+
+  void waited(Call.Kind kind, long nanos) {
+    waitsByKind.get(kind.ordinal()).observe(nanos / 1e9);
+  }
+
+  /** Adds a gauge, which is read at each scrape. */
+  public void watch(String name, String help, DoubleSupplier value) {
+    gauges.add(() -> gauge(name, help, value.getAsDouble()));
+  }
+
+  public byte[] scrape(View view) {
+    var all = new ArrayList<MetricSnapshot>(List.of(requests.collect(), waits.collect()));
+    gauges.forEach(gauge -> all.add(gauge.get()));
+    view.counters().forEach((name, value) -> all.add(counter(name, value)));
+    all.addAll(describe(view));
+    var text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toByteArray();
+  }
+
+  private static List<MetricSnapshot> describe(View view) {
+    var status = view.status();
+    var identity = gauge("escrow_node_identity", "Always 1; its labels say which node this is.");
+    identity.dataPoint(point(1, "site", view.site(), "node", view.name()));
+    var lag = gauge("escrow_member_lag_entries", "Log entries that a member lacks; leader only.");
+    status
+        .progress()
+        .lagByMember()
+        .forEach((member, entries) -> lag.dataPoint(point(entries, "member", member.toString())));
+    var reach = gauge("escrow_site_reach", "1 for the state in which this site sees another.");
+    for (var site : status.reach().entrySet()) {
+      for (Reach state : Reach.values()) {
+        long value = state == site.getValue() ? 1 : 0;
+        reach.dataPoint(point(value, "peer_site", site.getKey(), "state", label(state)));
+      }
+    }
+    return List.of(
+        identity.build(),
+        lag.build(),
+        reach.build(),
+        gauge(
+            "escrow_ready", "1 if this node has caught up and takes calls.", view.ready() ? 1 : 0),
+        gauge("escrow_leads", "1 if this node leads its site.", view.leads() ? 1 : 0),
+        gauge("escrow_has_leader", "1 if it knows of a leader.", status.leader() >= 0 ? 1 : 0),
+        gauge("escrow_term", "Rises with each election.", (double) status.term()),
+        gauge("escrow_members", "Voters in this site.", status.progress().members().size()),
+        gauge(
+            "escrow_applied_index",
+            "The last log entry that this node applied.",
+            (double) status.progress().appliedIndex()),
+        gauge("escrow_alarms", "How many alarms /v1/status lists.", view.alarms().size()));
+  }
+
+  private static MetricSnapshot counter(String name, long value) {
+    return CounterSnapshot.builder()
+        .name(name.replaceFirst("_total$", "")) // The writer puts it back.
+        .help("A running total since this process started.")
+        .dataPoint(CounterDataPointSnapshot.builder().value((double) value).build())
+        .build();
+  }
+
+  private static GaugeSnapshot.Builder gauge(String name, String help) {
+    return GaugeSnapshot.builder().name(name).help(help);
+  }
+
+  private static MetricSnapshot gauge(String name, String help, double value) {
+    return gauge(name, help)
+        .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
+        .build();
+  }
+
+  private static GaugeDataPointSnapshot point(long value, String... labels) {
+    return GaugeDataPointSnapshot.builder().labels(Labels.of(labels)).value((double) value).build();
+  }
+
+  private static String label(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,26 @@
+package dev.escrow.server.door;
+
+import dev.escrow.node.NodeStatus;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * A node as it was a moment ago, for threads other than its loop.
+ *
+ * @param ready whether callers should come here: it has caught up, and is not stuck or stopping
+ * @param alarms the node's, and those of the server around it
+ * @param counters likewise
+ */
+public record View(
+    String site,
+    String name,
+    int number,
+    boolean ready,
+    boolean leads,
+    NodeStatus status,
+    List<String> alarms,
+    SortedMap<String, Long> counters) {
+  public View unready() {
+    return new View(site, name, number, /* ready= */ false, leads, status, alarms, counters);
+  }
+}

@@ -1,0 +1,154 @@
+package dev.escrow.server.grpc;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.CallBatches;
+import dev.escrow.api.Code;
+import dev.escrow.api.Messages;
+import dev.escrow.api.Reply;
+import dev.escrow.api.v1.Balance;
+import dev.escrow.api.v1.BalanceRequest;
+import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.EscrowGrpc;
+import dev.escrow.api.v1.LocalBalance;
+import dev.escrow.api.v1.LookupRequest;
+import dev.escrow.api.v1.PurchaseRequest;
+import dev.escrow.api.v1.Receipt;
+import dev.escrow.api.v1.RedeemRequest;
+import dev.escrow.api.v1.ReplyBatch;
+import dev.escrow.api.v1.StatusRequest;
+import dev.escrow.api.v1.StatusResponse;
+import dev.escrow.server.door.Lobby;
+import dev.escrow.server.door.View;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** The service of escrow.proto. Its methods run on the thread of the caller's connection. */
+final class EscrowService extends EscrowGrpc.EscrowImplBase {
+  private static final int MAX_STREAMS = 4_096;
+
+  private final Lobby lobby;
+  private final EventLoopGroup threads;
+  private final Set<Exchange> streams = ConcurrentHashMap.newKeySet();
+
+  EscrowService(Lobby lobby, EventLoopGroup threads) {
+    this.lobby = lobby;
+    this.threads = threads;
+  }
+
+  void announce() {
+    streams.forEach(Exchange::announce);
+  }
+
+  @Override
+  public void purchase(PurchaseRequest request, StreamObserver<Receipt> out) {
+    answer(Messages.toCall(request), out, EscrowService::receipt);
+  }
+
+  @Override
+  public void redeem(RedeemRequest request, StreamObserver<Receipt> out) {
+    answer(Messages.toCall(request), out, EscrowService::receipt);
+  }
+
+  @Override
+  public void lookup(LookupRequest request, StreamObserver<Receipt> out) {
+    answer(Messages.toCall(request), out, EscrowService::receipt);
+  }
+
+  @Override
+  public void getBalance(BalanceRequest request, StreamObserver<Balance> out) {
+    Call call = Call.balance(request.getAccount());
+    answer(call, out, reply -> Messages.toMessage((Reply.Balance) reply));
+  }
+
+  @Override
+  public void getLocalBalance(BalanceRequest request, StreamObserver<LocalBalance> out) {
+    Call call = Call.localBalance(request.getAccount());
+    answer(call, out, reply -> Messages.toMessage((Reply.LocalBalance) reply));
+  }
+
+  @Override
+  public void status(StatusRequest request, StreamObserver<StatusResponse> out) {
+    View view = lobby.view();
+    StatusResponse.Builder status =
+        StatusResponse.newBuilder()
+            .setSite(view.site())
+            .setName(view.name())
+            .setNumber(view.number())
+            .setReady(view.ready())
+            .setLeader(view.status().leader())
+            .setTerm(view.status().term())
+            .addAllAlarms(view.alarms())
+            .putAllCounters(view.counters());
+    view.status()
+        .reach()
+        .forEach((site, reach) -> status.putReach(site, reach.name().toLowerCase(Locale.ROOT)));
+    out.onNext(status.build());
+    out.onCompleted();
+  }
+
+  @Override
+  public StreamObserver<CallBatch> exchange(StreamObserver<ReplyBatch> replies) {
+    var out = (ServerCallStreamObserver<ReplyBatch>) replies;
+    var stream = new Exchange(lobby, currentThread(), Credentials.ACCESS.get(), out);
+    if (streams.size() < MAX_STREAMS) {
+      streams.add(stream);
+      stream.start(() -> streams.remove(stream));
+    } else {
+      stream.end(new Reply.Problem(Code.OVERLOADED, "this node has too many streams"));
+    }
+    return stream;
+  }
+
+  private <T> void answer(Call call, StreamObserver<T> out, Function<Reply, T> toMessage) {
+    Lobby.Session session =
+        lobby.open(
+            currentThread(),
+            new Lobby.Listener() {
+              @Override
+              public void reply(long tag, Reply reply) {
+                if (reply instanceof Reply.Problem problem) {
+                  out.onError(Messages.toError(problem));
+                } else {
+                  out.onNext(toMessage.apply(reply));
+                  out.onCompleted();
+                }
+              }
+
+              @Override
+              public void flush() {}
+            });
+    long now = lobby.nanos();
+    session.offer(0, call, Credentials.ACCESS.get().get(), now, now + timeoutNanos());
+    session.submit();
+  }
+
+  private static long timeoutNanos() {
+    Deadline deadline = Context.current().getDeadline();
+    return deadline == null
+        ? CallBatches.DEFAULT_TIMEOUT_NANOS
+        : Math.min(deadline.timeRemaining(NANOSECONDS), CallBatches.MAX_TIMEOUT_NANOS);
+  }
+
+  private static Receipt receipt(Reply reply) {
+    return Messages.toMessage((Reply.Yes) reply);
+  }
+
+  private EventExecutor currentThread() {
+    for (EventExecutor thread : threads) {
+      if (thread.inEventLoop()) {
+        return thread;
+      }
+    }
+    throw new IllegalStateException("calls arrive on their connection's thread");
+  }
+}

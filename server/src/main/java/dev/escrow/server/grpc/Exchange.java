@@ -1,0 +1,165 @@
+package dev.escrow.server.grpc;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.CallBatches;
+import dev.escrow.api.Messages;
+import dev.escrow.api.Reply;
+import dev.escrow.api.ReplyBatches;
+import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.ReplyBatch;
+import dev.escrow.server.door.Lobby;
+import dev.escrow.server.door.View;
+import dev.escrow.server.security.Access;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * One batching stream, on its connection's thread. It takes the next batch only while few enough
+ * calls are open and the caller is reading its replies; otherwise HTTP/2 holds the caller back.
+ */
+final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
+  /** A third of a second of a site's peak, so that calls that wait on the WAN hold nobody up. */
+  static final int MAX_OPEN_CALLS = 32_768;
+
+  /** Keeps a message far below the 4 MiB that gRPC clients accept by default. */
+  private static final int MAX_BATCH_REPLIES = 2_048;
+
+  private final Lobby lobby;
+  private final Executor thread;
+  private final Supplier<Access> access;
+  private final ServerCallStreamObserver<ReplyBatch> out;
+  private final Lobby.Session session;
+  private final ReplyBatches.Writer replies;
+  private boolean requested;
+  private boolean pinged;
+  private boolean lastBatchRead;
+  private boolean ended;
+
+  Exchange(
+      Lobby lobby,
+      Executor thread,
+      Supplier<Access> access,
+      ServerCallStreamObserver<ReplyBatch> out) {
+    this.lobby = lobby;
+    this.thread = thread;
+    this.access = access;
+    this.out = out;
+    this.session = lobby.open(thread, this);
+    this.replies = new ReplyBatches.Writer(lobby.view().site(), lobby.view().number());
+  }
+
+  void start(Runnable onEnd) {
+    out.disableAutoRequest();
+    out.setOnReadyHandler(this::flush);
+    out.setOnCloseHandler(onEnd);
+    out.setOnCancelHandler(
+        () -> {
+          ended = true;
+          onEnd.run();
+        });
+    send();
+    flush();
+  }
+
+  void end(Reply.Problem problem) {
+    if (!ended) {
+      ended = true;
+      out.onError(Messages.toError(problem));
+    }
+  }
+
+  /** Tells the caller who leads, and whether this node is ready. From any thread. */
+  void announce() {
+    thread.execute(
+        () -> {
+          if (out.isReady()) {
+            send();
+          }
+        });
+  }
+
+  @Override
+  public void onNext(CallBatch batch) {
+    requested = false;
+    Access current = access.get(); // The token may have expired or been revoked since the last.
+    if (current instanceof Access.Denied denied) {
+      end(denied.problem());
+    }
+    if (ended) {
+      return;
+    }
+    if (batch.getCallsCount() == 0 && !pinged) {
+      pinged = true;
+      session.afterLoop(this::answerPing);
+    }
+    long now = lobby.nanos();
+    CallBatches.read(
+        batch,
+        now,
+        new CallBatches.Receiver() {
+          @Override
+          public void call(long tag, Call call, long deadlineNanos) {
+            session.offer(tag, call, current, now, deadlineNanos);
+          }
+
+          @Override
+          public void reject(long tag, Reply.Problem problem) {
+            reply(tag, problem);
+          }
+        });
+    session.submit();
+    flush();
+  }
+
+  private void answerPing() {
+    pinged = false;
+    send();
+    flush();
+  }
+
+  @Override
+  public void onCompleted() {
+    lastBatchRead = true;
+    flush();
+  }
+
+  @Override
+  public void onError(Throwable cancellation) {
+    ended = true;
+  }
+
+  @Override
+  public void reply(long tag, Reply reply) {
+    replies.add(tag, reply);
+    if (replies.size() == MAX_BATCH_REPLIES) {
+      send();
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (replies.size() > 0) {
+      send();
+    }
+    if (ended || pinged) {
+      return;
+    }
+    if (lastBatchRead && session.openCalls() == 0) {
+      ended = true;
+      out.onCompleted();
+    } else if (!requested && session.openCalls() < MAX_OPEN_CALLS && out.isReady()) {
+      requested = true;
+      out.request(1);
+    }
+  }
+
+  private void send() {
+    View view = lobby.view();
+    ReplyBatch batch = replies.take(view.status().leader(), view.ready(), lobby.nanos());
+    if (!ended) {
+      out.onNext(batch);
+    }
+  }
+}

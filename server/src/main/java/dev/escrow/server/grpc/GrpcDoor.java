@@ -1,0 +1,85 @@
+package dev.escrow.server.grpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.escrow.api.v1.EscrowGrpc;
+import dev.escrow.server.config.Address;
+import dev.escrow.server.config.SetupException;
+import dev.escrow.server.door.Lobby;
+import dev.escrow.server.machine.ConnectionLimit;
+import dev.escrow.server.machine.Sockets;
+import dev.escrow.server.security.Tls;
+import io.grpc.Server;
+import io.grpc.ServerInterceptors;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.protobuf.services.HealthStatusManager;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
+
+/** The gRPC port: the Escrow service and reflection for those with a token, and health for all. */
+public final class GrpcDoor {
+  private static final int MAX_CONNECTIONS = 4_096;
+  private static final int MAX_CALLS_PER_CONNECTION = 1_024;
+  private static final int MAX_MESSAGE_BYTES = 4 << 20;
+
+  /** It would log a stack trace for each caller that hangs up or sends nonsense. */
+  private static final Logger TRANSPORT_LOG = Logger.getLogger("io.grpc.netty");
+
+  private final Lobby lobby;
+  private final EscrowService service;
+  private final HealthStatusManager health = new HealthStatusManager();
+  private final Server server;
+
+  public GrpcDoor(Address address, Lobby lobby, @Nullable Tls tls, EventLoopGroup threads) {
+    TRANSPORT_LOG.setLevel(Level.SEVERE);
+    this.lobby = lobby;
+    this.service = new EscrowService(lobby, threads);
+    var limit = new ConnectionLimit(MAX_CONNECTIONS);
+    var credentials = new Credentials(lobby.guard(), limit);
+    server =
+        NettyServerBuilder.forAddress(address.resolve())
+            .bossEventLoopGroup(threads)
+            .workerEventLoopGroup(threads)
+            .channelFactory(() -> Sockets.listening(limit))
+            .directExecutor()
+            .sslContext(tls == null ? null : tls.grpc())
+            .addTransportFilter(credentials)
+            .addService(ServerInterceptors.intercept(service, credentials))
+            .addService(
+                ServerInterceptors.intercept(ProtoReflectionServiceV1.newInstance(), credentials))
+            .addService(health.getHealthService())
+            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+            .handshakeTimeout(10, SECONDS)
+            .keepAliveTime(30, SECONDS)
+            .permitKeepAliveTime(1, SECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .build();
+    announce();
+    try {
+      server.start();
+    } catch (IOException e) {
+      throw new SetupException("cannot listen on " + address, e);
+    }
+  }
+
+  /** Tells those who listen that the leader, or this node's readiness, has changed. */
+  public synchronized void announce() {
+    ServingStatus status = lobby.view().ready() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
+    health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
+    health.setStatus(EscrowGrpc.SERVICE_NAME, status);
+    service.announce();
+  }
+
+  /** Gives the last replies a moment to leave. Streams end when the threads do. */
+  public void close() throws InterruptedException {
+    server.shutdown().awaitTermination(100, MILLISECONDS);
+    server.shutdownNow();
+  }
+}

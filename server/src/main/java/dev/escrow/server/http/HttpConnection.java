@@ -1,0 +1,283 @@
+package dev.escrow.server.http;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.CallBatches;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.server.door.Lobby;
+import dev.escrow.server.machine.ConnectionLimit;
+import dev.escrow.server.security.Access;
+import dev.escrow.server.security.Guard;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP/1.1 connection. Pipelined calls run at once and are answered in order.
+ *
+ * <p>A caller can make it hold only so much: it stops reading while {@link #MAX_PIPELINED} requests
+ * are unanswered, stops answering while the caller does not read, and closes once a whole {@link
+ * #PATIENCE_SECONDS} has passed with no answer, be the caller idle, slow to send or deaf.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
+    implements Lobby.Listener {
+  static final int MAX_PIPELINED = 256;
+  static final int PATIENCE_SECONDS = 60;
+  private static final int MAX_BODY_BYTES = 4 << 10;
+
+  /** A request's place in the line of responses. */
+  private static final class Turn {
+    HttpVersion version = HttpVersion.HTTP_1_1;
+    boolean keepAlive;
+    boolean headOnly;
+    boolean purchase;
+    @Nullable Supplier<FullHttpResponse> response;
+  }
+
+  private final Channel socket;
+  private final Lobby lobby;
+  private final Router router;
+  private final ConnectionLimit limit;
+  private final Lobby.Session session;
+  private final Guard.Checker checker;
+  private final ArrayDeque<Turn> line = new ArrayDeque<>();
+  private final Turn[] turnByTag = new Turn[MAX_PIPELINED];
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private @Nullable HttpRequest request;
+  private int nextTag;
+  private boolean trusted;
+  private boolean paused;
+  private boolean ending;
+  private boolean flushing;
+  private boolean answeredLately;
+
+  private HttpConnection(Channel socket, Lobby lobby, ConnectionLimit limit) {
+    this.socket = socket;
+    this.lobby = lobby;
+    this.router = new Router(lobby);
+    this.limit = limit;
+    this.session = lobby.open(socket.eventLoop(), this);
+    this.checker = lobby.guard().newChecker();
+  }
+
+  static void serve(Channel socket, Lobby lobby, ConnectionLimit limit) {
+    var connection = new HttpConnection(socket, lobby, limit);
+    socket.pipeline().addLast(connection.new Decoder(), new HttpResponseEncoder(), connection);
+    var check =
+        socket
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                connection::closeIfStalled, PATIENCE_SECONDS, PATIENCE_SECONDS, SECONDS);
+    socket.closeFuture().addListener(closed -> check.cancel(false));
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (ending) {
+      return;
+    }
+    if (part.decoderResult().cause() instanceof TooLongFrameException) {
+      abandon(Code.TOO_LARGE, "the request line may be 4 KiB, and the headers 8 KiB");
+    } else if (part.decoderResult().isFailure()) {
+      abandon(Code.INVALID, "this is not HTTP/1.1");
+    } else if (part instanceof HttpRequest head) {
+      begin(head);
+    } else if (part instanceof HttpContent content) {
+      if (fits((long) body.size() + content.content().readableBytes())) {
+        body.writeBytes(ByteBufUtil.getBytes(content.content()));
+        if (content instanceof LastHttpContent) {
+          take(requireNonNull(request));
+        }
+      }
+    }
+  }
+
+  private void begin(HttpRequest head) {
+    request = head;
+    body.reset();
+    if (fits(HttpUtil.getContentLength(head, 0L))
+        && HttpUtil.is100ContinueExpected(head)
+        && line.isEmpty()) {
+      socket.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private boolean fits(long bodyBytes) {
+    if (bodyBytes > MAX_BODY_BYTES) {
+      abandon(Code.TOO_LARGE, "a body may be " + MAX_BODY_BYTES + " bytes");
+    }
+    return !ending;
+  }
+
+  private void take(HttpRequest head) {
+    var turn = new Turn();
+    turn.version = head.protocolVersion();
+    turn.keepAlive = HttpUtil.isKeepAlive(head);
+    turn.headOnly = head.method().equals(HttpMethod.HEAD);
+    enqueue(turn);
+    Access access = checker.check(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+    if (!trusted && access instanceof Access.Granted) {
+      trusted = true;
+      limit.trust(socket.remoteAddress());
+    }
+    int tag = nextTag;
+    nextTag = (nextTag + 1) % MAX_PIPELINED;
+    switch (router.route(head, body.toByteArray(), access)) {
+      case Router.Page page -> turn.response = page.response();
+      case Router.ToNode(Call call) -> {
+        turn.purchase = call.kind() == Call.Kind.PURCHASE;
+        turnByTag[tag] = turn;
+        long now = lobby.nanos();
+        session.offer(tag, call, access, now, now + CallBatches.DEFAULT_TIMEOUT_NANOS);
+      }
+    }
+  }
+
+  /** There is no telling where the next request starts, so this answer is the last. */
+  private void abandon(Code code, String detail) {
+    var turn = new Turn();
+    turn.response = Router.problem(new Reply.Problem(code, detail)).response();
+    enqueue(turn);
+  }
+
+  private void enqueue(Turn turn) {
+    line.add(turn);
+    ending = !turn.keepAlive;
+    if (line.size() == MAX_PIPELINED) {
+      paused = true;
+      socket.config().setAutoRead(false);
+    }
+  }
+
+  @Override
+  public void reply(long tag, Reply reply) {
+    Turn turn = turnByTag[(int) tag];
+    turn.response = () -> Responses.of(reply, turn.purchase);
+  }
+
+  @Override
+  public void flush() {
+    if (flushing) {
+      return; // Writing changes writability, which comes back here.
+    }
+    flushing = true;
+    do {
+      while (isAnswerDue()) {
+        write(line.remove());
+      }
+      socket.flush();
+    } while (isAnswerDue());
+    flushing = false;
+    if (ending && line.isEmpty()) {
+      socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    } else if (paused && line.size() <= MAX_PIPELINED / 2) {
+      socket.eventLoop().execute(this::resume);
+    }
+  }
+
+  private boolean isAnswerDue() {
+    return !line.isEmpty() && line.element().response != null && socket.isWritable();
+  }
+
+  private void write(Turn turn) {
+    FullHttpResponse response = requireNonNull(turn.response).get();
+    HttpUtil.setKeepAlive(response.headers(), turn.version, turn.keepAlive);
+    if (turn.headOnly) {
+      response.content().clear();
+    }
+    socket.write(response, socket.voidPromise());
+    answeredLately = true;
+  }
+
+  private void resume() {
+    if (paused && line.size() < MAX_PIPELINED && socket.isActive()) {
+      paused = false;
+      socket.config().setAutoRead(true);
+      socket.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
+    }
+  }
+
+  private void closeIfStalled() {
+    if (!answeredLately && session.openCalls() == 0) {
+      socket.close();
+    }
+    answeredLately = false;
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    session.submit();
+    flush();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (socket.isWritable()) {
+      flush();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      ending = true;
+      channelReadComplete(context);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    HttpDoor.report(cause);
+    socket.close();
+  }
+
+  /** Leaves what it has read undecoded while the connection is paused, and asks for no more. */
+  private final class Decoder extends HttpRequestDecoder {
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
+        throws Exception {
+      if (ending) {
+        in.skipBytes(in.readableBytes());
+      } else if (!paused) {
+        super.decode(context, in, out);
+      }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+      if (paused) {
+        context.fireChannelReadComplete();
+      } else {
+        super.channelReadComplete(context);
+      }
+    }
+  }
+}

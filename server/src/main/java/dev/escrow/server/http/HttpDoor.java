@@ -1,0 +1,44 @@
+package dev.escrow.server.http;
+
+import dev.escrow.server.config.Address;
+import dev.escrow.server.door.Lobby;
+import dev.escrow.server.machine.ConnectionLimit;
+import dev.escrow.server.machine.Sockets;
+import dev.escrow.server.security.Tls;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP port. It closes with its threads. */
+public final class HttpDoor {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpDoor.class);
+  private static final int MAX_CONNECTIONS = 8_192;
+
+  private HttpDoor() {}
+
+  public static void open(Address address, Lobby lobby, @Nullable Tls tls, EventLoopGroup threads) {
+    var limit = new ConnectionLimit(MAX_CONNECTIONS);
+    Sockets.listen(
+        address,
+        threads,
+        limit,
+        socket -> {
+          socket.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+          if (tls != null) {
+            socket.pipeline().addLast(tls.http().newHandler(socket.alloc()));
+          }
+          HttpConnection.serve(socket, lobby, limit);
+        });
+  }
+
+  /** A caller that hangs up or sends nonsense is no news. Anything else is our bug. */
+  static void report(Throwable failure) {
+    if (!(failure instanceof IOException || failure instanceof DecoderException)) {
+      LOG.error("Dropped an HTTP connection because of a bug; please report it", failure);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.escrow.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.server.door.View;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Locale;
+
+/** Replies in their HTTP form. */
+final class Responses {
+  private static final JsonMapper JSON = new JsonMapper();
+  private static final AsciiString PROBLEM_JSON = AsciiString.cached("application/problem+json");
+
+  private Responses() {}
+
+  private interface Members {
+    void write(JsonGenerator out) throws IOException;
+  }
+
+  static FullHttpResponse of(Reply reply, boolean isPurchase) {
+    return switch (reply) {
+      case Reply.Problem problem -> problem(problem);
+      case Reply.Yes yes ->
+          json(
+              out -> {
+                out.writeNumberField("units", yes.units());
+                if (!isPurchase) {
+                  out.writeStringField("site", yes.site());
+                }
+                out.writeBooleanField("replayed", yes.replayed());
+              });
+      case Reply.Balance balance ->
+          json(
+              out -> {
+                out.writeNumberField("purchased", balance.purchased());
+                out.writeNumberField("redeemed", balance.redeemed());
+                out.writeNumberField("remaining", balance.remaining());
+                out.writeObjectField("held", balance.held());
+                out.writeBooleanField("complete", balance.complete());
+              });
+      case Reply.LocalBalance local ->
+          json(
+              out -> {
+                out.writeStringField("site", local.site());
+                out.writeNumberField("held", local.held());
+              });
+    };
+  }
+
+  static FullHttpResponse status(View view) {
+    return json(
+        out -> {
+          out.writeStringField("site", view.site());
+          out.writeStringField("name", view.name());
+          out.writeNumberField("number", view.number());
+          out.writeBooleanField("ready", view.ready());
+          out.writeBooleanField("leads", view.leads());
+          out.writeNumberField("leader", view.status().leader());
+          out.writeNumberField("term", view.status().term());
+          var progress = view.status().progress();
+          out.writeNumberField("applied_index", progress.appliedIndex());
+          out.writeObjectField("members", progress.members().stream().sorted().toList());
+          out.writeObjectField("lag", progress.lagByMember());
+          out.writeObjectFieldStart("reach");
+          for (var site : view.status().reach().entrySet()) {
+            out.writeStringField(site.getKey(), site.getValue().name().toLowerCase(Locale.ROOT));
+          }
+          out.writeEndObject();
+          out.writeObjectField("alarms", view.alarms());
+          out.writeObjectField("counters", view.counters());
+        });
+  }
+
+  static FullHttpResponse problem(Reply.Problem problem) {
+    return problem(HttpResponseStatus.valueOf(problem.code().httpStatus()), problem);
+  }
+
+  /** RFC 9457. With no type of its own, a problem's title is the status's phrase. */
+  static FullHttpResponse problem(HttpResponseStatus status, Reply.Problem problem) {
+    byte[] body =
+        object(
+            out -> {
+              out.writeStringField("type", "about:blank");
+              out.writeStringField("title", status.reasonPhrase());
+              out.writeNumberField("status", status.code());
+              out.writeStringField("code", problem.code().text());
+              out.writeStringField("detail", problem.detail());
+            });
+    FullHttpResponse response = response(status, PROBLEM_JSON, body);
+    if (problem.code() == Code.OVERLOADED) {
+      response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+    } else if (problem.code() == Code.UNAUTHENTICATED) {
+      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return response;
+  }
+
+  static FullHttpResponse ok(CharSequence contentType, byte[] body) {
+    return response(HttpResponseStatus.OK, contentType, body);
+  }
+
+  private static FullHttpResponse json(Members members) {
+    return ok(HttpHeaderValues.APPLICATION_JSON, object(members));
+  }
+
+  private static FullHttpResponse response(
+      HttpResponseStatus status, CharSequence contentType, byte[] body) {
+    var response =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+    response
+        .headers()
+        .add(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+    return response;
+  }
+
+  private static byte[] object(Members members) {
+    var bytes = new ByteArrayOutputStream(64);
+    try (JsonGenerator out = JSON.createGenerator(bytes)) {
+      out.writeStartObject();
+      members.write(out);
+      out.writeEndObject();
+      out.writeRaw('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+}

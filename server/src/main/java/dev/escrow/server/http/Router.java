@@ -1,0 +1,182 @@
+package dev.escrow.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.server.door.Lobby;
+import dev.escrow.server.door.Metrics;
+import dev.escrow.server.security.Access;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** What each request means. docs/openapi.yaml says the same for callers. */
+final class Router {
+  private static final String ACCOUNTS = "/v1/accounts/";
+  private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+  private static final JsonFactory JSON = new JsonFactory();
+
+  /** Who answers a request. */
+  sealed interface Route {}
+
+  record ToNode(Call call) implements Route {}
+
+  /** The door itself, which makes the response only once there is room to send it. */
+  record Page(Supplier<FullHttpResponse> response) implements Route {}
+
+  private final Lobby lobby;
+
+  Router(Lobby lobby) {
+    this.lobby = lobby;
+  }
+
+  Route route(HttpRequest request, byte[] body, Access access) {
+    String target = request.uri();
+    int mark = target.indexOf('?');
+    String path = mark < 0 ? target : target.substring(0, mark);
+    if (path.startsWith(ACCOUNTS)) {
+      String query = mark < 0 ? "" : target.substring(mark + 1);
+      return account(request, path.substring(ACCOUNTS.length()).split("/", 3), query, body, access);
+    }
+    return switch (path) {
+      case "/livez" -> get(request, new Page(Router::ok));
+      case "/readyz" -> get(request, new Page(this::readiness));
+      case "/metrics" -> get(request, new Page(this::metrics));
+      case "/v1/status" -> get(request, status(access));
+      default -> noSuchPath();
+    };
+  }
+
+  private Route account(
+      HttpRequest request, String[] steps, String query, byte[] body, Access access) {
+    String account = decoded(steps[0]);
+    if (steps.length == 1) {
+      return get(
+          request,
+          switch (query) {
+            case "" -> new ToNode(Call.balance(account));
+            case "view=local" -> new ToNode(Call.localBalance(account));
+            default -> invalid(Call.Kind.BALANCE, access, "the only query is view=local");
+          });
+    }
+    boolean redemptions = steps[1].equals("redemptions");
+    if (steps.length == 3 && redemptions) {
+      // Ignoring a query here would look up part of an ID, and wrongly say "not charged".
+      return get(
+          request,
+          request.uri().contains("?")
+              ? invalid(Call.Kind.LOOKUP, access, "percent-encode the ID; a lookup takes no query")
+              : new ToNode(Call.lookup(account, decoded(steps[2]))));
+    }
+    if (steps.length == 3 || !(redemptions || steps[1].equals("purchases"))) {
+      return noSuchPath();
+    }
+    if (!request.method().equals(HttpMethod.POST)) {
+      return wrongMethod("POST");
+    }
+    Call.Kind kind = redemptions ? Call.Kind.REDEEM : Call.Kind.PURCHASE;
+    List<String> ids = request.headers().getAll(IDEMPOTENCY_KEY);
+    if (ids.size() != 1) {
+      return invalid(kind, access, "send the request's ID in one Idempotency-Key header");
+    }
+    long units = units(body);
+    return units > 0
+        ? new ToNode(new Call(kind, account, ids.getFirst(), units))
+        : invalid(kind, access, "the body is {\"units\": N}, N from 1 to " + Call.MAX_UNITS);
+  }
+
+  /** The N of exactly <code>{"units": N}</code>, or 0. */
+  private static long units(byte[] body) {
+    try (JsonParser in = JSON.createParser(body)) {
+      if (in.nextToken() != JsonToken.START_OBJECT
+          || !"units".equals(in.nextFieldName())
+          || in.nextToken() != JsonToken.VALUE_NUMBER_INT) {
+        return 0;
+      }
+      long units = in.getLongValue();
+      return in.nextToken() == JsonToken.END_OBJECT && in.nextToken() == null ? units : 0;
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  /** A broken escape gives the empty string, which is neither an account nor an ID. */
+  private static String decoded(String step) {
+    try {
+      return step.indexOf('%') < 0 ? step : URLDecoder.decode(step.replace("+", "%2B"), UTF_8);
+    } catch (IllegalArgumentException e) {
+      return "";
+    }
+  }
+
+  /** A stranger learns only that it is one. */
+  private Route invalid(Call.Kind kind, Access access, String detail) {
+    Reply.Problem problem =
+        access instanceof Access.Denied denied
+            ? denied.problem()
+            : new Reply.Problem(Code.INVALID, detail);
+    lobby.metrics().count(kind, problem);
+    return problem(problem);
+  }
+
+  private Route status(Access access) {
+    return access instanceof Access.Denied denied
+        ? problem(denied.problem())
+        : new Page(() -> Responses.status(lobby.view()));
+  }
+
+  private FullHttpResponse readiness() {
+    return lobby.view().ready()
+        ? ok()
+        : Responses.problem(
+            new Reply.Problem(Code.UNAVAILABLE, "this node is catching up, stuck or stopping"));
+  }
+
+  private FullHttpResponse metrics() {
+    return Responses.ok(Metrics.CONTENT_TYPE, lobby.metrics().scrape(lobby.view()));
+  }
+
+  private static FullHttpResponse ok() {
+    return Responses.ok(HttpHeaderValues.TEXT_PLAIN, "ok\n".getBytes(UTF_8));
+  }
+
+  private static Route get(HttpRequest request, Route route) {
+    HttpMethod method = request.method();
+    return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)
+        ? route
+        : wrongMethod("GET, HEAD");
+  }
+
+  private static Route wrongMethod(String allowed) {
+    return new Page(
+        () -> {
+          var problem = new Reply.Problem(Code.INVALID, "this path takes " + allowed);
+          var response = Responses.problem(HttpResponseStatus.METHOD_NOT_ALLOWED, problem);
+          response.headers().set(HttpHeaderNames.ALLOW, allowed);
+          return response;
+        });
+  }
+
+  /** Its code is not {@code not_found}, which would tell a caller that nothing was charged. */
+  private static Route noSuchPath() {
+    var problem = new Reply.Problem(Code.INVALID, "there is no such path");
+    return new Page(() -> Responses.problem(HttpResponseStatus.NOT_FOUND, problem));
+  }
+
+  static Page problem(Reply.Problem problem) {
+    return new Page(() -> Responses.problem(problem));
+  }
+}

@@ -1,0 +1,53 @@
+package dev.escrow.server.machine;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.SocketAddress;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the connections to one port. When it is full, the oldest that has shown no credentials
+ * makes room, so strangers who hold sockets open cannot lock anyone out.
+ */
+@ChannelHandler.Sharable
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
+  private final int limit;
+  private final SequencedMap<SocketAddress, Channel> strangers = new LinkedHashMap<>();
+  private int open;
+
+  public ConnectionLimit(int limit) {
+    this.limit = limit;
+  }
+
+  /** The connection from this address has shown its right to be here. */
+  public synchronized void trust(@Nullable SocketAddress remote) {
+    strangers.remove(remote);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object accepted) {
+    var connection = (Channel) accepted;
+    SocketAddress remote = connection.remoteAddress();
+    Channel surplus = admit(remote, connection);
+    connection.closeFuture().addListener(closed -> forget(remote, connection));
+    context.fireChannelRead(connection);
+    if (surplus != null) {
+      surplus.eventLoop().execute(surplus::close);
+    }
+  }
+
+  private synchronized @Nullable Channel admit(SocketAddress remote, Channel connection) {
+    strangers.put(remote, connection);
+    return ++open > limit ? strangers.pollFirstEntry().getValue() : null;
+  }
+
+  private synchronized void forget(SocketAddress remote, Channel connection) {
+    strangers.remove(remote, connection);
+    open--;
+  }
+}

@@ -1,0 +1,133 @@
+package dev.escrow.server.machine;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.escrow.host.NodeId;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.config.JsonFiles;
+import dev.escrow.server.config.SetupException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A node's folder, held by one process at a time and bound for life to one node of one cluster. A
+ * node that ran on another's data would vote twice, or spend another site's rights.
+ */
+public final class DataFolder implements AutoCloseable {
+  private final Path folder;
+  private final FileChannel lock;
+
+  private DataFolder(Path folder, FileChannel lock) {
+    this.folder = folder;
+    this.lock = lock;
+  }
+
+  /** Whose data this is. The digest covers the secret, which is not kept here. */
+  record Owner(
+      String node, NodeId position, List<String> sites, List<String> stewards, String digest) {
+    static Owner of(ClusterFile file, NodeId self) {
+      List<String> sites = file.topology().sites();
+      List<String> stewards = file.topology().stewards().stream().map(sites::get).toList();
+      return new Owner(file.member(self).name(), self, sites, stewards, file.identity());
+    }
+
+    String differenceFrom(Owner saved) {
+      if (!node.equals(saved.node)) {
+        return "node " + saved.node + ", not " + node;
+      } else if (!sites.equals(saved.sites)) {
+        return "a cluster with the sites " + saved.sites + ", not " + sites;
+      } else if (!stewards.equals(saved.stewards)) {
+        return "a cluster with the stewards " + saved.stewards + ", not " + stewards;
+      } else if (!position.equals(saved.position)) {
+        return "a cluster that lists " + node + " in another place";
+      }
+      return "a cluster with another secret";
+    }
+  }
+
+  /** Locks the folder, making it if need be. If it is not this node's, nothing changes. */
+  public static DataFolder claim(Path folder, ClusterFile file, NodeId self) {
+    DataFolder claimed;
+    try {
+      create(folder.toAbsolutePath());
+      claimed = new DataFolder(folder, FileChannel.open(folder.resolve("lock"), CREATE, WRITE));
+    } catch (IOException e) {
+      throw new SetupException("cannot use the data folder " + folder, e);
+    }
+    try {
+      claimed.lock();
+      claimed.bindTo(Owner.of(file, self));
+      return claimed;
+    } catch (SetupException e) {
+      claimed.close();
+      throw e;
+    }
+  }
+
+  /** Where the node's own files go. */
+  public Path state() {
+    return folder.resolve("state");
+  }
+
+  /** Durably, or a power cut could take the folder and all that was synced inside it. */
+  private static void create(Path folder) throws IOException {
+    Path parent = folder.getParent();
+    if (parent != null && !Files.isDirectory(folder)) {
+      create(parent);
+      Files.createDirectories(folder);
+      try (var names = FileChannel.open(parent, READ)) {
+        names.force(true);
+      }
+    }
+  }
+
+  private void lock() {
+    String inUse = "the data folder " + folder + " is in use by another process";
+    try {
+      if (lock.tryLock() == null) {
+        throw new SetupException(inUse);
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new SetupException(inUse);
+    } catch (IOException e) {
+      throw new SetupException("cannot lock the data folder " + folder, e);
+    }
+  }
+
+  private void bindTo(Owner owner) {
+    Path label = folder.resolve("owner.json");
+    if (Files.exists(label)) {
+      Owner saved = JsonFiles.read(label, Owner.class);
+      if (!owner.equals(saved)) {
+        throw new SetupException(
+            "the data folder " + folder + " belongs to " + owner.differenceFrom(saved));
+      }
+    } else if (Files.exists(state())) {
+      throw new SetupException(
+          "the data folder " + folder + " has lost its owner.json; start on an empty folder");
+    } else {
+      JsonFiles.write(label, owner);
+    }
+    try {
+      create(state().toAbsolutePath());
+    } catch (IOException e) {
+      throw new SetupException("cannot use the data folder " + folder, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      lock.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package dev.escrow.server.peer;
+
+import dev.escrow.host.NodeId;
+import dev.escrow.server.config.Address;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.machine.NettyLoop;
+import dev.escrow.server.machine.Sockets;
+import dev.escrow.server.security.Tls;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes this node's outgoing connections, which carry messages one way only. */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close.
+final class Dialer {
+  private static final int CONNECT_MILLIS = 1_000;
+
+  /** How long a resent segment may go unanswered, beyond a round trip. */
+  private static final int SILENCE_MILLIS = 300;
+
+  /** A node that is catching up may stop reading for a while. */
+  private static final int BULK_SILENCE_MILLIS = 3_000;
+
+  private final ClusterFile file;
+  private final String cluster;
+  private final NodeId self;
+  private final @Nullable Tls tls;
+  private final NettyLoop loop;
+  private final Complaints complaints;
+  private final long run;
+  private long serial;
+  private long wanSentBytes;
+
+  Dialer(ClusterFile file, NodeId self, @Nullable Tls tls, NettyLoop loop, Complaints complaints) {
+    this.file = file;
+    this.cluster = file.identity();
+    this.self = self;
+    this.tls = tls;
+    this.loop = loop;
+    this.complaints = complaints;
+    this.run = loop.random().nextLong();
+  }
+
+  long wanSentBytes() {
+    return wanSentBytes;
+  }
+
+  /** Starts an attempt. If it fails, the socket closes; if not, it is passed on in a later task. */
+  Channel dial(NodeId to, Consumer<Channel> connected) {
+    Channel socket = Sockets.connecting();
+    socket
+        .config()
+        .setConnectTimeoutMillis(CONNECT_MILLIS)
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(Link.BACKLOG_BYTES, Link.BACKLOG_BYTES));
+    socket.pipeline().addLast(new Deaf());
+    loop.thread().register(socket);
+    Address address = file.member(to).peer();
+    ChannelFutureListener outcome =
+        attempt -> {
+          if (attempt.isSuccess()) {
+            loop.execute(() -> connected.accept(socket));
+          } else {
+            socket.close();
+          }
+        };
+    Runnable connect = () -> socket.connect(address.resolve()).addListener(outcome);
+    if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
+      connect.run();
+    } else {
+      Thread.startVirtualThread(connect); // Looking a name up may block.
+    }
+    return socket;
+  }
+
+  /** Makes sure of who answered, says who we are, and then runs {@code ready}. */
+  void introduce(Channel socket, NodeId to, boolean bulk, int roundTripMillis, Runnable ready) {
+    if (!socket.isActive()) {
+      return;
+    }
+    Sockets.giveUpAfter(socket, roundTripMillis + (bulk ? BULK_SILENCE_MILLIS : SILENCE_MILLIS));
+    Runnable greet =
+        () -> {
+          ByteBuf hello = socket.alloc().ioBuffer();
+          Frames.write(
+              hello, Frames.HELLO, new Hello(cluster, self, to, bulk, run, ++serial).encode());
+          socket.write(hello);
+          ready.run();
+        };
+    if (to.site() != self.site()) {
+      socket.pipeline().addFirst(new WanMeter());
+    }
+    if (tls == null) {
+      greet.run();
+      return;
+    }
+    SslHandler handler = tls.toPeer(socket.alloc());
+    socket.pipeline().addBefore(socket.pipeline().context(Deaf.class).name(), null, handler);
+    handler
+        .handshakeFuture()
+        .addListener(
+            handshake -> {
+              if (!handshake.isSuccess()) {
+                complaints.about("to " + file.member(to).name(), handshake.cause());
+              } else if (Tls.proves(handler, file, to)) {
+                loop.execute(greet);
+              } else {
+                complaints.about("to " + file.member(to).name(), "another node answered");
+                socket.close();
+              }
+            });
+  }
+
+  /** Next to the socket, so that it counts our framing and TLS's too. */
+  private final class WanMeter extends ChannelOutboundHandlerAdapter {
+    @Override
+    public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+      wanSentBytes += ((ByteBuf) bytes).readableBytes();
+      context.write(bytes, promise);
+    }
+  }
+
+  /** Reads only so as to learn at once that the peer has closed the connection. */
+  private static final class Deaf extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf ignored) {}
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.escrow.server.peer;
+
+import dev.escrow.host.NodeId;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+
+/**
+ * The first frame of a connection. It gets no answer: messages follow it at once.
+ *
+ * @param cluster the sender's {@code ClusterFile.identity()}
+ * @param bulk whether this is the sender's second connection, for catching up
+ * @param run tells one process of the sender from the next
+ * @param serial counts the connections that this process has made
+ */
+record Hello(String cluster, NodeId from, NodeId to, boolean bulk, long run, long serial) {
+  private static final int CLUSTER_BYTES = 16;
+  static final int BYTES = CLUSTER_BYTES + 5 + 2 * Long.BYTES;
+
+  byte[] encode() {
+    return ByteBuffer.allocate(BYTES)
+        .put(HexFormat.of().parseHex(cluster))
+        .put((byte) from.site())
+        .put((byte) from.number())
+        .put((byte) to.site())
+        .put((byte) to.number())
+        .put((byte) (bulk ? 1 : 0))
+        .putLong(run)
+        .putLong(serial)
+        .array();
+  }
+
+  static Hello decode(Frames.Frame frame) {
+    byte[] bytes = frame.message();
+    if (frame.type() != Frames.HELLO || bytes.length != BYTES) {
+      throw new CorruptedFrameException("it did not say who it is");
+    }
+    var in = ByteBuffer.wrap(bytes).position(CLUSTER_BYTES);
+    return new Hello(
+        HexFormat.of().formatHex(bytes, 0, CLUSTER_BYTES),
+        new NodeId(in.get(), in.get()),
+        new NodeId(in.get(), in.get()),
+        in.get() != 0,
+        in.getLong(),
+        in.getLong());
+  }
+
+  boolean precedes(Hello other) {
+    return run == other.run && serial < other.serial;
+  }
+}

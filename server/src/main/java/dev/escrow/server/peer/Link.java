@@ -1,0 +1,164 @@
+package dev.escrow.server.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.escrow.host.Loop;
+import dev.escrow.host.NodeId;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way out to one peer: at most one connection, and the messages that wait for it.
+ *
+ * <p>TCP alone is slow to notice that a cut has healed, since it doubles the pause between its
+ * retries. So the kernel is told to give a silent connection up, and the link then dials afresh
+ * every {@link #REDIAL_NANOS} without waiting for earlier attempts. The first to get through wins.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which we watch.
+final class Link {
+  private static final long REDIAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long IDLE_REDIAL_NANOS = SECONDS.toNanos(1);
+
+  /** Enough for the two round trips that a secure connection takes to the farthest site. */
+  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(1);
+
+  /** Once this much is waiting, here or in the connection, new messages are dropped. */
+  static final int BACKLOG_BYTES = 16 << 20;
+
+  private static final int WRITE_BYTES = 256 << 10;
+
+  private record Waiting(int type, byte[] message, long sinceNanos) {}
+
+  private final NodeId to;
+  private final boolean bulk;
+  private final boolean eager;
+  private final Dialer dialer;
+  private final Loop loop;
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final List<Channel> attempts = new ArrayList<>();
+  private @Nullable Channel connection;
+  private boolean introduced;
+  private long waitingBytes;
+  private long dialedNanos;
+  private boolean flushComing;
+  private boolean tickComing;
+
+  /** An eager link stays connected even while it has nothing to send. */
+  Link(NodeId to, boolean bulk, boolean eager, Dialer dialer, Loop loop) {
+    this.to = to;
+    this.bulk = bulk;
+    this.eager = eager;
+    this.dialer = dialer;
+    this.loop = loop;
+    this.dialedNanos = loop.nanos() - IDLE_REDIAL_NANOS;
+  }
+
+  /** Returns false if the message is dropped for want of room. */
+  boolean send(int type, byte[] message) {
+    long room = connection == null ? BACKLOG_BYTES : connection.bytesBeforeUnwritable();
+    if (waitingBytes >= room) {
+      return false;
+    }
+    waiting.add(new Waiting(type, message, loop.nanos()));
+    waitingBytes += Frames.HEADER_BYTES + message.length;
+    if (!introduced) {
+      keepDialing();
+    } else if (!flushComing) {
+      flushComing = true;
+      loop.execute(this::flush); // After the tasks already queued, which may have more to send.
+    }
+    return true;
+  }
+
+  /** The peer is known to be up, so there is no need to wait for the next attempt. */
+  void dialNow() {
+    dialedNanos = loop.nanos() - IDLE_REDIAL_NANOS;
+    keepDialing();
+  }
+
+  private void keepDialing() {
+    if (introduced) {
+      return;
+    }
+    long now = loop.nanos();
+    while (!waiting.isEmpty() && now - waiting.element().sinceNanos() > MAX_WAIT_NANOS) {
+      takeWaiting();
+    }
+    if (!eager && waiting.isEmpty()) {
+      return;
+    }
+    long pauseNanos = waiting.isEmpty() ? IDLE_REDIAL_NANOS : REDIAL_NANOS;
+    if (connection == null && now - dialedNanos >= pauseNanos) {
+      dialedNanos = now;
+      Channel attempt = dialer.dial(to, socket -> connected(socket, now));
+      attempts.add(attempt);
+      attempt.closeFuture().addListener(done -> loop.execute(() -> closed(attempt)));
+    }
+    if (!tickComing) {
+      tickComing = true;
+      loop.schedule(REDIAL_NANOS, this::tick);
+    }
+  }
+
+  private void tick() {
+    tickComing = false;
+    keepDialing();
+  }
+
+  private void connected(Channel socket, long dialedAtNanos) {
+    if (connection != null) {
+      socket.close();
+      return;
+    }
+    connection = socket;
+    attempts.remove(socket);
+    attempts.forEach(Channel::close);
+    int roundTripMillis = (int) NANOSECONDS.toMillis(loop.nanos() - dialedAtNanos);
+    dialer.introduce(
+        socket,
+        to,
+        bulk,
+        roundTripMillis,
+        () -> {
+          introduced = socket.equals(connection);
+          flush();
+        });
+  }
+
+  private void closed(Channel socket) {
+    attempts.remove(socket);
+    if (socket.equals(connection)) {
+      connection = null;
+      introduced = false;
+      keepDialing();
+    }
+  }
+
+  private void flush() {
+    flushComing = false;
+    if (connection == null || !introduced) {
+      return;
+    }
+    while (!waiting.isEmpty()) {
+      ByteBuf frames = connection.alloc().ioBuffer((int) Math.min(waitingBytes, WRITE_BYTES));
+      while (!waiting.isEmpty() && frames.readableBytes() < WRITE_BYTES) {
+        Waiting next = takeWaiting();
+        Frames.write(frames, next.type(), next.message());
+      }
+      connection.write(frames);
+    }
+    connection.flush();
+  }
+
+  private Waiting takeWaiting() {
+    Waiting first = waiting.remove();
+    waitingBytes -= Frames.HEADER_BYTES + first.message().length;
+    return first;
+  }
+}

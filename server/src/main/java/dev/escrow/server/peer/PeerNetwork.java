@@ -1,0 +1,200 @@
+package dev.escrow.server.peer;
+
+import static dev.escrow.core.Invariants.check;
+
+import dev.escrow.host.Network;
+import dev.escrow.host.NodeId;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.machine.ConnectionLimit;
+import dev.escrow.server.machine.NettyLoop;
+import dev.escrow.server.machine.Sockets;
+import dev.escrow.server.security.Tls;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslHandler;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages between nodes over TCP, all on the node's loop. A node sends only on connections that it
+ * made, and never waits for an answer on them, so each direction fails and heals by itself.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class PeerNetwork implements Network {
+  private static final int MAX_CONNECTIONS = 4_096;
+  private static final Channel[] CHANNELS = Channel.values();
+
+  /** Bulk copies have a connection of their own, so that nothing waits behind them. */
+  private record Lane(NodeId peer, boolean bulk) {}
+
+  private final ClusterFile file;
+  private final String cluster;
+  private final Set<NodeId> members;
+  private final NodeId self;
+  private final @Nullable Tls tls;
+  private final NettyLoop loop;
+  private final Complaints complaints = new Complaints();
+  private final ConnectionLimit limit = new ConnectionLimit(MAX_CONNECTIONS);
+  private final Dialer dialer;
+  private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
+  private final Map<Lane, Link> links = new HashMap<>();
+  private final Map<Lane, Inlet> inlets = new HashMap<>();
+  private long droppedMessages;
+
+  public PeerNetwork(ClusterFile file, NodeId self, @Nullable Tls tls, NettyLoop loop) {
+    this.file = file;
+    this.cluster = file.identity();
+    this.members = Set.copyOf(file.nodeIds());
+    this.self = self;
+    this.tls = tls;
+    this.loop = loop;
+    this.dialer = new Dialer(file, self, tls, loop, complaints);
+  }
+
+  /** Opens the port and dials the usual peers. Not for the loop. It all closes with the loop. */
+  public void open() {
+    Sockets.listen(
+        file.member(self).peer(),
+        loop.thread(),
+        limit,
+        socket -> {
+          if (tls != null) {
+            socket.pipeline().addLast(tls.fromPeer(socket.alloc()));
+          }
+          socket.pipeline().addLast(new Inlet(socket));
+        });
+    loop.execute(
+        () ->
+            file.nodeIds().stream()
+                .filter(peer -> !peer.equals(self))
+                .map(peer -> new Lane(peer, /* bulk= */ false))
+                .filter(this::isEager)
+                .forEach(lane -> link(lane).dialNow()));
+  }
+
+  @Override
+  public void send(NodeId to, Channel channel, byte[] message) {
+    check(message.length <= MAX_MESSAGE_BYTES, "messages fit in a frame");
+    check(mayCarry(to, channel), "only SITES leaves the site");
+    if (to.equals(self)) {
+      loop.execute(() -> deliver(self, channel, message));
+    } else if (!members.contains(to)
+        || !link(new Lane(to, channel == Channel.CATCH_UP)).send(channel.ordinal(), message)) {
+      droppedMessages++;
+    }
+  }
+
+  @Override
+  public void listen(Channel channel, Receiver receiver) {
+    receivers.put(channel, receiver);
+  }
+
+  /** Running totals by metric name. On the loop. */
+  public Map<String, Long> counters() {
+    return Map.of(
+        "escrow_wan_sent_bytes_total", dialer.wanSentBytes(),
+        "escrow_peer_dropped_messages_total", droppedMessages,
+        "escrow_peer_refused_connections_total", complaints.count());
+  }
+
+  private boolean mayCarry(NodeId peer, Channel channel) {
+    return peer.site() == self.site() || channel == Channel.SITES;
+  }
+
+  private boolean isEager(Lane lane) {
+    return !lane.bulk() && (lane.peer().site() == self.site() || lane.peer().number() < GATEWAYS);
+  }
+
+  private Link link(Lane lane) {
+    return links.computeIfAbsent(
+        lane, key -> new Link(key.peer(), key.bulk(), isEager(key), dialer, loop));
+  }
+
+  private void deliver(NodeId from, Channel channel, byte[] message) {
+    Receiver receiver = receivers.get(channel);
+    if (receiver != null) {
+      receiver.receive(from, message);
+    }
+  }
+
+  /** An incoming connection. Anything amiss closes it, and nothing more is taken from it. */
+  private final class Inlet extends ByteToMessageDecoder {
+    private final io.netty.channel.Channel socket;
+    private @Nullable Hello hello;
+    private boolean shut;
+
+    Inlet(io.netty.channel.Channel socket) {
+      this.socket = socket;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+      if (shut) {
+        in.skipBytes(in.readableBytes());
+        return;
+      }
+      Frames.Frame frame = Frames.read(in, hello == null ? Hello.BYTES : MAX_MESSAGE_BYTES);
+      if (frame == null) {
+        return;
+      }
+      if (hello == null) {
+        welcome(Hello.decode(frame));
+        return;
+      }
+      NodeId from = hello.from();
+      int type = frame.type();
+      require(type < CHANNELS.length && mayCarry(from, CHANNELS[type]), "it used a wrong channel");
+      loop.runNow(() -> deliver(from, CHANNELS[type], frame.message()));
+    }
+
+    private void welcome(Hello claim) {
+      NodeId from = claim.from();
+      require(claim.cluster().equals(cluster), "its secret, sites or stewards differ from ours");
+      require(members.contains(from) && !from.equals(self), "it is not one of our peers");
+      require(claim.to().equals(self), "it was meant for another node");
+      require(
+          tls == null || Tls.proves(socket.pipeline().get(SslHandler.class), file, from),
+          "its certificate is not that of " + file.member(from).name());
+      hello = claim;
+      limit.trust(socket.remoteAddress());
+
+      // The sender has given its older connection up, though we may never be told.
+      var lane = new Lane(from, claim.bulk());
+      Inlet other = inlets.get(lane);
+      if (other != null && other.hello != null && claim.precedes(other.hello)) {
+        shut();
+        return;
+      }
+      if (other != null) {
+        other.shut();
+      }
+      inlets.put(lane, this);
+      loop.execute(() -> link(lane).dialNow());
+    }
+
+    private void require(boolean holds, String complaint) {
+      if (!holds) {
+        throw new CorruptedFrameException(complaint);
+      }
+    }
+
+    private void shut() {
+      shut = true;
+      socket.close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!shut) {
+        complaints.about("from " + socket.remoteAddress(), cause);
+      }
+      shut();
+    }
+  }
+}

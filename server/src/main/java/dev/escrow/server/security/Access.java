@@ -1,0 +1,52 @@
+package dev.escrow.server.security;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import java.time.Instant;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a caller's token, or lack of one, comes to. */
+public sealed interface Access {
+  /** Why the call may not be made, or null if it may. */
+  Reply.@Nullable Problem objection(Call call);
+
+  /** No valid token. */
+  record Denied(Reply.Problem problem) implements Access {
+    Denied(String detail) {
+      this(new Reply.Problem(Code.UNAUTHENTICATED, detail));
+    }
+
+    @Override
+    public Reply.Problem objection(Call call) {
+      return problem;
+    }
+  }
+
+  /**
+   * A valid token.
+   *
+   * @param accounts the only accounts that it is good for, or null for all
+   */
+  record Granted(Set<Role> roles, @Nullable Set<String> accounts, Instant expiry)
+      implements Access {
+    public static final Granted EVERYTHING = new Granted(EnumSet.of(Role.ADMIN), null, Instant.MAX);
+
+    @Override
+    public Reply.@Nullable Problem objection(Call call) {
+      if (accounts != null && !accounts.contains(call.account())) {
+        return new Reply.Problem(Code.FORBIDDEN, "this token is for other accounts");
+      }
+      for (Role role : roles) {
+        if (role.allows(call.kind())) {
+          return null;
+        }
+      }
+      String kind = call.kind().name().toLowerCase(Locale.ROOT);
+      return new Reply.Problem(Code.FORBIDDEN, "no role of this token allows the call " + kind);
+    }
+  }
+}

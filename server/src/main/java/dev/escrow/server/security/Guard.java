@@ -1,0 +1,93 @@
+package dev.escrow.server.security;
+
+import dev.escrow.server.config.SetupException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Checks callers' tokens against a file of keys, which may change while the node runs. */
+public final class Guard {
+  private static final String SCHEME = "Bearer ";
+  private static final Access MISSING = new Access.Denied("send 'Authorization: Bearer <token>'");
+  private static final Access EXPIRED = new Access.Denied("this token has expired");
+
+  private final @Nullable Path file;
+  private final InstantSource clock;
+  private volatile @Nullable Keyring keyring;
+  private volatile @Nullable String trouble;
+
+  /** With no file, every caller may do everything. */
+  public Guard(@Nullable Path file, InstantSource clock) {
+    this.file = file;
+    this.clock = clock;
+    this.keyring = file == null ? null : Keyring.read(file);
+  }
+
+  /** Reads the file again. If it cannot be used, the keys stay as they were. */
+  public void reload() {
+    if (file == null) {
+      return;
+    }
+    try {
+      Keyring latest = Keyring.read(file);
+      if (!latest.equals(keyring)) {
+        keyring = latest;
+      }
+      trouble = null;
+    } catch (SetupException e) {
+      trouble = "Mend the token keys; the last good ones stay in use. " + e.getMessage();
+    }
+  }
+
+  public Optional<String> alarm() {
+    return Optional.ofNullable(trouble);
+  }
+
+  public Checker newChecker() {
+    return new Checker();
+  }
+
+  /**
+   * For one connection's thread. It verifies a signature only when the token or the keys change.
+   */
+  public final class Checker {
+    private String lastHeader = "";
+    private @Nullable Keyring lastKeyring;
+    private Access lastAccess = MISSING;
+
+    private Checker() {}
+
+    @SuppressWarnings("ReferenceEquality") // A reload that changes nothing keeps the old object.
+    public Access check(@Nullable String authorization) {
+      Keyring current = keyring;
+      if (current == null) {
+        return Access.Granted.EVERYTHING;
+      }
+      if (authorization == null
+          || !authorization.regionMatches(/* ignoreCase= */ true, 0, SCHEME, 0, SCHEME.length())) {
+        return MISSING;
+      }
+      if (current != lastKeyring || !isLastHeader(authorization)) {
+        lastAccess = current.verify(authorization.substring(SCHEME.length()).strip());
+        lastHeader = authorization;
+        lastKeyring = current;
+      }
+      return lastAccess instanceof Access.Granted grant && clock.instant().isAfter(grant.expiry())
+          ? EXPIRED
+          : lastAccess;
+    }
+
+    /** In constant time, since a proxy may put two callers on one connection. */
+    private boolean isLastHeader(String header) {
+      if (header.length() != lastHeader.length()) {
+        return false;
+      }
+      int difference = 0;
+      for (int i = 0; i < header.length(); i++) {
+        difference |= header.charAt(i) ^ lastHeader.charAt(i);
+      }
+      return difference == 0;
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.escrow.server.security;
+
+import static dev.escrow.server.config.JsonFiles.required;
+import static java.util.Objects.requireNonNullElse;
+
+import com.auth0.jwt.JWT;
+import com.auth0.jwt.JWTCreator;
+import com.auth0.jwt.algorithms.Algorithm;
+import com.auth0.jwt.interfaces.Claim;
+import com.auth0.jwt.interfaces.DecodedJWT;
+import dev.escrow.server.config.JsonFiles;
+import dev.escrow.server.config.SecretFiles;
+import dev.escrow.server.config.SetupException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * The keys that sign and verify tokens, which are JWTs under HS256 with the claims {@code jti},
+ * {@code roles}, {@code exp} and perhaps {@code accounts}.
+ *
+ * @param keys any of them verifies, and the last signs
+ * @param revoked the {@code jti} of each token that is no longer good
+ */
+public record Keyring(List<Key> keys, SortedSet<String> revoked) {
+  private static final int MIN_SECRET_LENGTH = 32;
+
+  /** The HMAC key is the secret's UTF-8, as most JWT libraries take it. */
+  public record Key(String id, String secret) {
+    public Key {
+      required(id, "id");
+      if (required(secret, "secret").length() < MIN_SECRET_LENGTH) {
+        throw new SetupException("a secret has at least " + MIN_SECRET_LENGTH + " characters");
+      }
+    }
+
+    static Key fresh() {
+      return new Key(SecretFiles.randomHex(4), SecretFiles.randomHex(32));
+    }
+
+    @Override
+    public String toString() {
+      return id;
+    }
+  }
+
+  public Keyring {
+    if (required(keys, "keys").isEmpty()) {
+      throw new SetupException("there must be at least one key");
+    }
+    revoked = requireNonNullElse(revoked, new TreeSet<>());
+  }
+
+  public static Keyring fresh() {
+    return new Keyring(List.of(Key.fresh()), new TreeSet<>());
+  }
+
+  public static Keyring read(Path path) {
+    return JsonFiles.read(path, Keyring.class);
+  }
+
+  public void write(Path path) {
+    JsonFiles.write(path, this);
+  }
+
+  public Keyring withNewKey() {
+    var more = new ArrayList<>(keys);
+    more.add(Key.fresh());
+    return new Keyring(more, revoked);
+  }
+
+  public Keyring withoutKey(String id) {
+    List<Key> rest = keys.stream().filter(key -> !key.id().equals(id)).toList();
+    if (rest.size() == keys.size()) {
+      throw new SetupException("there is no key '" + id + "', only " + keys);
+    }
+    return new Keyring(rest, revoked);
+  }
+
+  /** Takes a token, or just its {@code jti}. */
+  public Keyring revoking(String token) {
+    var more = new TreeSet<>(revoked);
+    try {
+      more.add(token.contains(".") ? JWT.decode(token).getId() : token);
+    } catch (RuntimeException e) {
+      throw new SetupException("that is neither a token nor a token's ID");
+    }
+    return new Keyring(keys, more);
+  }
+
+  public String issue(Access.Granted grant) {
+    Key key = keys.getLast();
+    JWTCreator.Builder token =
+        JWT.create()
+            .withKeyId(key.id())
+            .withJWTId(SecretFiles.randomHex(8))
+            .withClaim("roles", grant.roles().stream().sorted().map(Role::text).toList())
+            .withExpiresAt(grant.expiry());
+    if (grant.accounts() != null) {
+      token.withClaim("accounts", grant.accounts().stream().sorted().toList());
+    }
+    return token.sign(Algorithm.HMAC256(key.secret()));
+  }
+
+  /** Checks all but the expiry, which must be checked again at each use anyway. */
+  Access verify(String text) {
+    try {
+      DecodedJWT token = JWT.decode(text);
+      for (Key key : keys) {
+        if (key.id().equals(token.getKeyId())) {
+          Algorithm.HMAC256(key.secret()).verify(token); // Whatever algorithm the token names.
+          return revoked.contains(token.getId())
+              ? new Access.Denied("this token has been revoked")
+              : grantOf(token);
+        }
+      }
+      return new Access.Denied("this token's key is unknown here, or has been retired");
+    } catch (RuntimeException e) { // The library throws several kinds at malformed input.
+      return new Access.Denied("this token is malformed, or its signature is wrong");
+    }
+  }
+
+  private static Access grantOf(DecodedJWT token) {
+    Instant expiry = token.getExpiresAtAsInstant();
+    if (expiry == null) {
+      return new Access.Denied("a token must have an expiry");
+    }
+    List<String> named = token.getClaim("roles").asList(String.class);
+    Set<Role> roles = EnumSet.allOf(Role.class);
+    roles.removeIf(role -> !named.contains(role.text()));
+    Claim accounts = token.getClaim("accounts");
+    return new Access.Granted(
+        roles, accounts.isMissing() ? null : Set.copyOf(accounts.asList(String.class)), expiry);
+  }
+}

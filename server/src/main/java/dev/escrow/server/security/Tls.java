@@ -1,0 +1,126 @@
+package dev.escrow.server.security;
+
+import dev.escrow.host.NodeId;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.config.SetupException;
+import io.grpc.netty.GrpcSslContexts;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/**
+ * One node's TLS, on BoringSSL where Netty has it. Callers check the node's certificate against the
+ * host that they dialled. Peers check each other's against the cluster's authority and the URI
+ * {@code spiffe://escrow/SITE/NODE}, so addresses can change and no node can pass for another.
+ */
+public final class Tls {
+  private static final int URI_NAME = 6;
+
+  /** A handshake that a cut has interrupted is better started again. */
+  private static final long PEER_HANDSHAKE_MILLIS = 3_000;
+
+  private final SslContext toPeers;
+  private final SslContext fromPeers;
+  private final SslContext http;
+  private final SslContext grpc;
+  private final Instant expiry;
+
+  private Tls(X509Certificate[] authorities, X509Certificate[] chain, PrivateKey key)
+      throws IOException {
+    toPeers =
+        SslContextBuilder.forClient()
+            .keyManager(key, chain)
+            .trustManager(authorities)
+            .endpointIdentificationAlgorithm(null)
+            .protocols("TLSv1.3")
+            .build();
+    fromPeers =
+        SslContextBuilder.forServer(key, chain)
+            .trustManager(authorities)
+            .clientAuth(ClientAuth.REQUIRE)
+            .protocols("TLSv1.3")
+            .build();
+    http = SslContextBuilder.forServer(key, chain).protocols("TLSv1.3", "TLSv1.2").build();
+    grpc = GrpcSslContexts.configure(SslContextBuilder.forServer(key, chain)).build();
+    expiry = chain[0].getNotAfter().toInstant();
+  }
+
+  /** Reads {@code ca.pem}, {@code NODE.pem} and {@code NODE.key} from the folder. */
+  public static Tls load(Path folder, ClusterFile file, NodeId self) {
+    String name = file.member(self).name();
+    Path certificate = folder.resolve(name + ".pem");
+    X509Certificate[] authorities = Pem.certificates(folder.resolve(Authority.CERTIFICATE_FILE));
+    X509Certificate[] chain = Pem.certificates(certificate);
+    PrivateKey key = Pem.privateKey(folder.resolve(name + ".key"));
+    try {
+      chain[0].checkValidity();
+      if (!names(chain[0], uri(file, self))) {
+        throw new SetupException(certificate + " does not name " + uri(file, self));
+      }
+      return new Tls(authorities, chain, key);
+    } catch (IOException | GeneralSecurityException e) {
+      throw new SetupException("cannot use " + certificate, e);
+    }
+  }
+
+  public SslHandler toPeer(ByteBufAllocator buffers) {
+    return forPeer(toPeers.newHandler(buffers));
+  }
+
+  public SslHandler fromPeer(ByteBufAllocator buffers) {
+    return forPeer(fromPeers.newHandler(buffers));
+  }
+
+  public SslContext http() {
+    return http;
+  }
+
+  public SslContext grpc() {
+    return grpc;
+  }
+
+  public Instant expiry() {
+    return expiry;
+  }
+
+  /** Whether the other end of a finished handshake holds this node's certificate. */
+  public static boolean proves(SslHandler handler, ClusterFile file, NodeId peer) {
+    try {
+      var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+      return names(certificate, uri(file, peer));
+    } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
+      return false;
+    }
+  }
+
+  static String uri(ClusterFile file, NodeId node) {
+    return "spiffe://escrow/"
+        + file.sites().get(node.site()).name()
+        + "/"
+        + file.member(node).name();
+  }
+
+  private static boolean names(X509Certificate certificate, String uri)
+      throws CertificateParsingException {
+    Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+    return names != null
+        && names.stream().anyMatch(name -> name.get(0).equals(URI_NAME) && name.get(1).equals(uri));
+  }
+
+  private static SslHandler forPeer(SslHandler handler) {
+    handler.setHandshakeTimeoutMillis(PEER_HANDSHAKE_MILLIS);
+    return handler;
+  }
+}
