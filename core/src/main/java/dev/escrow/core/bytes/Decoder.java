@@ -43,6 +43,11 @@ public final class Decoder {
     throw new MalformedException("a count runs past 63 bits");
   }
 
+  public long signed() {
+    long folded = count();
+    return (folded >>> 1) ^ -(folded & 1);
+  }
+
   /** A count that must be less than the bound. */
   public int below(int bound) {
     long value = count();
@@ -74,6 +79,13 @@ public final class Decoder {
       items.add(decode.get());
     }
     return items;
+  }
+
+  /** The same, for items that the reader puts away itself. */
+  public void repeat(Runnable decode) {
+    for (int left = below(bytes.length - position); left > 0; left--) {
+      decode.run();
+    }
   }
 
   private int advance(int length) {

@@ -57,6 +57,11 @@ public final class Encoder {
     return this;
   }
 
+  /** A value of either sign and under 2^62 in size, in as few bytes as it needs. */
+  public Encoder signed(long value) {
+    return count((value << 1) ^ (value >> 63));
+  }
+
   /** Bytes preceded by their length. */
   public Encoder blob(byte[] value) {
     count(value.length).reserve(value.length);

@@ -1,0 +1,57 @@
+package dev.escrow.core;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import java.util.List;
+
+/** What the ledger tells a caller. */
+public sealed interface Answer {
+  record Yes(long units, int site, boolean replayed) implements Answer {}
+
+  /** Everything short of a yes. */
+  enum No implements Answer {
+    INSUFFICIENT,
+    CUT_OFF,
+    ID_REUSED,
+    EXPIRED,
+    MINTED_IN_THE_FUTURE,
+    ACCOUNT_FULL,
+    NOT_CHARGED,
+    OVERLOADED,
+    /** Nothing is known yet, and the caller should ask again. */
+    UNDECIDED;
+
+    static final No[] ALL = values();
+  }
+
+  /** What was bought and is not held has been redeemed. */
+  record Balance(long purchased, List<Long> heldBySite, boolean complete) implements Answer {}
+
+  record Held(long units) implements Answer {}
+
+  /** The answer to a second attempt at a request that has been charged. */
+  static Answer replay(Charge charge, long units) {
+    return charge.units() == units ? new Yes(units, charge.site(), true) : No.ID_REUSED;
+  }
+
+  default void encode(Encoder out) {
+    switch (this) {
+      case Yes yes -> out.tag(0).count(yes.units).count(yes.site).flag(yes.replayed);
+      case No no -> out.tag(1).count(no.ordinal());
+      case Balance b ->
+          out.tag(2).count(b.purchased).all(b.heldBySite, out::count).flag(b.complete);
+      case Held held -> out.tag(3).count(held.units);
+    }
+  }
+
+  static Answer decode(Decoder in, int sites) {
+    return switch (in.tag()) {
+      case 0 -> new Yes(in.count(), in.below(sites), in.flag());
+      case 1 -> in.oneOf(No.ALL);
+      case 2 -> new Balance(in.count(), in.all(in::count), in.flag());
+      case 3 -> new Held(in.count());
+      default -> throw new MalformedException("unknown kind of answer");
+    };
+  }
+}

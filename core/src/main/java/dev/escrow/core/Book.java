@@ -1,0 +1,101 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Invariants.check;
+
+/**
+ * A steward's record of one account, as {@link Placement} may see and change it.
+ *
+ * <p>The pool is rights that the steward holds. The other figures are upper bounds, since spending
+ * is heard of late: the true balance is at most the ceiling, and a site holds at most what is out.
+ */
+public final class Book {
+  static final int PURCHASED = 0;
+  static final int CEILING = 1;
+  static final int POOL = 2;
+  private static final int OUT = 3;
+
+  final Key account;
+  final Table.Row row;
+  private final Site site;
+  private long reserved;
+
+  Book(Site site, Key account, Table.Row row) {
+    this.site = site;
+    this.account = account;
+    this.row = row;
+  }
+
+  static int words(int sites, Placement placement) {
+    return OUT + sites + placement.notes(sites);
+  }
+
+  public int sites() {
+    return site.topology.size();
+  }
+
+  public boolean reachable(int holder) {
+    return site.view.up(holder);
+  }
+
+  /** The rights that may be lent: those in the pool that no waiting request needs. */
+  public long pool() {
+    return Math.max(0, row.get(POOL) - reserved);
+  }
+
+  /** What the site holds or is about to, as far as the steward knows. */
+  public long out(int holder) {
+    return row.get(OUT + holder);
+  }
+
+  /** Lends up to this many units from the pool. */
+  public void lend(int holder, long units) {
+    long lent = Math.min(units, pool());
+    if (lent > 0) {
+      row.add(POOL, -lent);
+      addOut(holder, lent);
+      site.transfer(holder, new Message.Lend(account, lent), lent);
+    }
+  }
+
+  /** Asks the site to return up to this many units to the pool. */
+  public void recall(int holder, long units) {
+    if (units > 0) {
+      site.send(holder, new Message.Recall(account, units));
+    }
+  }
+
+  void reserve(long units) {
+    reserved = units;
+  }
+
+  long ceiling() {
+    return row.get(CEILING);
+  }
+
+  /** The most that the pool and these sites could raise between them. */
+  long within(int holders) {
+    long units = row.get(POOL);
+    for (int holder = 0; holder < sites(); holder++) {
+      units += (holders >> holder & 1) * out(holder);
+    }
+    return units;
+  }
+
+  void addOut(int holder, long change) {
+    row.add(OUT + holder, change);
+    check(out(holder) >= 0, "a site parts with no more than it had");
+  }
+
+  /** Moves rights from a site's column to the pool. */
+  void takeBack(int holder, long units) {
+    addOut(holder, -units);
+    row.add(POOL, units);
+  }
+
+  /** Books a change in what one ID costs, towards which a site has {@code paid} of its own. */
+  void charge(long extraCost, long paid) {
+    row.add(CEILING, -extraCost);
+    row.add(POOL, paid - extraCost);
+    check(row.get(POOL) >= 0, "the steward pays only what it has");
+  }
+}

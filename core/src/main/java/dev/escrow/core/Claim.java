@@ -1,0 +1,65 @@
+package dev.escrow.core;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * A request that a steward has been asked to pay for. It waits, and is then refused or granted. A
+ * granted claim stays open until one of its askers confirms it or all have withdrawn.
+ */
+final class Claim {
+  /** One attempt at the request. */
+  record Asker(int site, long ticket) {}
+
+  final Key account;
+  final Key id;
+  final boolean minted;
+  final long units;
+
+  /** When the verdict must leave, give or take a constant, to reach the first asker in time. */
+  final long dueMillis;
+
+  final List<Asker> askers = new ArrayList<>(1);
+
+  /** Attempts that use the same ID with other units. They count only if this claim is refused. */
+  final Map<Asker, Long> rivals = new LinkedHashMap<>();
+
+  boolean granted;
+  boolean closed;
+
+  Claim(Key account, Key id, boolean minted, long units, long dueMillis) {
+    this.account = account;
+    this.id = id;
+    this.minted = minted;
+    this.units = units;
+    this.dueMillis = dueMillis;
+  }
+
+  boolean waiting() {
+    return !granted && !closed;
+  }
+
+  void save(Encoder out) {
+    account.encode(out);
+    id.encode(out);
+    out.flag(minted).count(units).signed(dueMillis).flag(granted);
+    out.all(askers, asker -> out.count(asker.site).count(asker.ticket));
+    out.all(
+        rivals.entrySet(),
+        e -> out.count(e.getKey().site).count(e.getKey().ticket).count(e.getValue()));
+  }
+
+  static Claim load(Decoder in) {
+    Claim claim = new Claim(Key.decode(in), Key.decode(in), in.flag(), in.count(), in.signed());
+    claim.granted = in.flag();
+    Supplier<Asker> asker = () -> new Asker(in.below(Topology.MAX_SITES), in.count());
+    claim.askers.addAll(in.all(asker));
+    in.repeat(() -> claim.rivals.put(asker.get(), in.count()));
+    return claim;
+  }
+}

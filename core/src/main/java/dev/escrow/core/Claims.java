@@ -1,0 +1,200 @@
+package dev.escrow.core;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Claim.Asker;
+import dev.escrow.core.Message.Ask;
+import dev.escrow.core.Message.Charged;
+import dev.escrow.core.Message.Grant;
+import dev.escrow.core.Message.Refuse;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that a steward has been asked to pay for, and the rule that each ID costs once.
+ *
+ * <p>An ID costs the larger of its recorded charge and its open grant. Every event books the change
+ * in that cost, so whatever a site paid beyond it returns to the pool, exactly once.
+ *
+ * <p>A grant counts as spent from the moment it is made. Waiting for its confirmation would make
+ * the loser of a race wait for another round trip, and only a cut can make the winner withdraw.
+ */
+final class Claims {
+  /** The waiting claims of one account. */
+  static final class Line {
+    final List<Claim> claims = new ArrayList<>();
+
+    /** What each site has been asked to return for them, and has not yet answered for. */
+    final long[] recalled;
+
+    Line(int sites) {
+      recalled = new long[sites];
+    }
+  }
+
+  final Map<Key, Line> lines = new LinkedHashMap<>();
+
+  private final Site site;
+  private final RequestIds ids;
+  private final Map<Key, Claim> byId = new LinkedHashMap<>();
+  private final Map<Asker, Claim> byAsker = new HashMap<>();
+
+  Claims(Site site, RequestIds ids) {
+    this.site = site;
+    this.ids = ids;
+  }
+
+  boolean isOpen(Key id) {
+    return byId.containsKey(id);
+  }
+
+  @Nullable Claim of(Asker asker) {
+    return byAsker.get(asker);
+  }
+
+  void onAsk(int from, Ask ask) {
+    Asker asker = new Asker(from, ask.ticket());
+    Charge charge = ask.minted() ? null : ids.anywhere(ask.id());
+    if (charge != null) {
+      replay(asker, ask.units(), charge.units(), charge.site());
+      return;
+    }
+    Claim claim = byId.get(ask.id());
+    if (claim == null) {
+      long dueMillis = site.nowMillis - site.topology.rttMillis(from, site.self);
+      claim = new Claim(ask.account(), ask.id(), ask.minted(), ask.units(), dueMillis);
+      byId.put(claim.id, claim);
+      lines.computeIfAbsent(claim.account, _ -> new Line(site.topology.size())).claims.add(claim);
+    }
+    if (claim.units == ask.units()) {
+      claim.askers.add(asker);
+      byAsker.put(asker, claim);
+      if (claim.granted) {
+        site.send(from, new Grant(ask.ticket(), claim.askers.getFirst().site(), true));
+      }
+    } else if (claim.granted) {
+      site.send(from, new Refuse(ask.ticket(), No.ID_REUSED));
+    } else {
+      claim.rivals.put(asker, ask.units());
+      byAsker.put(asker, claim);
+    }
+  }
+
+  private void replay(Asker asker, long askedUnits, long chargedUnits, int chargedAt) {
+    site.send(
+        asker.site(),
+        askedUnits == chargedUnits
+            ? new Grant(asker.ticket(), chargedAt, false)
+            : new Refuse(asker.ticket(), No.ID_REUSED));
+  }
+
+  void grant(Book book, Claim claim) {
+    book.charge(claim.units, 0);
+    claim.granted = true;
+    int first = claim.askers.getFirst().site();
+    claim.askers.forEach(asker -> site.send(asker.site(), new Grant(asker.ticket(), first, true)));
+    for (Asker rival : claim.rivals.keySet()) {
+      byAsker.remove(rival);
+      site.send(rival.site(), new Refuse(rival.ticket(), No.ID_REUSED));
+    }
+    claim.rivals.clear();
+  }
+
+  void refuse(Claim claim, No reason) {
+    claim.askers.forEach(asker -> site.send(asker.site(), new Refuse(asker.ticket(), reason)));
+    close(claim);
+  }
+
+  void confirm(Claim claim, int confirmer) {
+    if (!claim.minted) {
+      record(claim.id, claim.units, confirmer, ids.anywhere(claim.id));
+    }
+    close(claim);
+  }
+
+  void withdraw(Book book, Claim claim, Asker asker) {
+    byAsker.remove(asker);
+    claim.rivals.remove(asker);
+    claim.askers.remove(asker);
+    if (claim.askers.isEmpty()) {
+      if (claim.granted) {
+        long recorded = unitsOf(claim.minted ? null : ids.anywhere(claim.id));
+        book.charge(recorded - Math.max(recorded, claim.units), 0);
+      }
+      close(claim);
+    }
+  }
+
+  /** Books a charge that a site made from its own rights, and tells whether any came back. */
+  boolean onCharged(Book book, int from, Charged charged) {
+    Charge earlier = ids.anywhere(charged.id());
+    if (earlier != null && earlier.site() == from) {
+      earlier = null; // A site charges an ID again only after the retention period.
+    }
+    Claim claim = byId.isEmpty() ? null : byId.get(charged.id());
+    long cost = Math.max(unitsOf(earlier), claim != null && claim.granted ? claim.units : 0);
+    book.charge(Math.max(cost, charged.units()) - cost, charged.units());
+    record(charged.id(), charged.units(), from, earlier);
+    if (claim != null && claim.waiting()) {
+      claim.askers.forEach(asker -> replay(asker, claim.units, charged.units(), from));
+      close(claim);
+    }
+    return cost > 0;
+  }
+
+  private void record(Key id, long units, int chargedAt, @Nullable Charge earlier) {
+    if (units > unitsOf(earlier)) {
+      ids.rememberAnywhere(id, units, chargedAt);
+    }
+  }
+
+  private static long unitsOf(@Nullable Charge charge) {
+    return charge == null ? 0 : charge.units();
+  }
+
+  private void close(Claim claim) {
+    claim.closed = true;
+    byId.remove(claim.id);
+    claim.askers.forEach(byAsker::remove);
+    claim.rivals.forEach(
+        (rival, units) -> {
+          byAsker.remove(rival);
+          onAsk(
+              rival.site(), new Ask(claim.account, rival.ticket(), claim.id, claim.minted, units));
+        });
+  }
+
+  void save(Encoder out) {
+    out.all(byId.values(), claim -> claim.save(out));
+    out.all(
+        lines.entrySet(),
+        entry -> {
+          entry.getKey().encode(out);
+          Arrays.stream(entry.getValue().recalled).forEach(out::count);
+          out.all(entry.getValue().claims, claim -> claim.id.encode(out));
+        });
+  }
+
+  void load(Decoder in) {
+    for (Claim claim : in.all(() -> Claim.load(in))) {
+      byId.put(claim.id, claim);
+      claim.askers.forEach(asker -> byAsker.put(asker, claim));
+      claim.rivals.keySet().forEach(rival -> byAsker.put(rival, claim));
+    }
+    in.repeat(
+        () -> {
+          Line line = new Line(site.topology.size());
+          lines.put(Key.decode(in), line);
+          Arrays.setAll(line.recalled, _ -> in.count());
+          line.claims.addAll(in.all(() -> requireNonNull(byId.get(Key.decode(in)))));
+        });
+  }
+}

@@ -1,0 +1,48 @@
+package dev.escrow.core;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import java.util.List;
+
+/**
+ * One entry of a site's log: all that the ledger learns of the world, time included.
+ *
+ * @param elapsedMillis monotonic time since the previous entry; too little is harmless
+ * @param wallMillis the leader's wall clock, used only to judge the age of minted IDs
+ * @param wasAway whether this site may have been down long enough for others to act without it
+ */
+public record Entry(
+    long elapsedMillis,
+    long wallMillis,
+    View view,
+    boolean wasAway,
+    List<Receipt> receipts,
+    List<Frame> frames,
+    List<Request> requests) {
+  private static final int VERSION = 1;
+
+  public byte[] encode(Encoder out) {
+    view.encode(out.tag(VERSION).count(elapsedMillis).signed(wallMillis));
+    return out.flag(wasAway)
+        .all(receipts, receipt -> receipt.encode(out))
+        .all(frames, frame -> frame.encode(out))
+        .all(requests, request -> request.encode(out))
+        .take();
+  }
+
+  public static Entry decode(byte[] bytes) {
+    Decoder in = new Decoder(bytes);
+    if (in.tag() != VERSION) {
+      throw new MalformedException("a log entry of an unknown version");
+    }
+    return new Entry(
+        in.count(),
+        in.signed(),
+        View.decode(in),
+        in.flag(),
+        in.all(() -> Receipt.decode(in)),
+        in.all(() -> Frame.decode(in)),
+        in.all(() -> Request.decode(in)));
+  }
+}

@@ -1,0 +1,181 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.core.Message.Borrow;
+import dev.escrow.core.Message.Charged;
+import dev.escrow.core.Message.Gift;
+import dev.escrow.core.Message.Help;
+import dev.escrow.core.Message.Lend;
+import dev.escrow.core.Message.Offer;
+import dev.escrow.core.Message.Recall;
+import dev.escrow.core.Message.Release;
+import dev.escrow.core.Message.Report;
+import dev.escrow.core.Message.Return;
+import dev.escrow.core.Table.Row;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The rights that this site holds, for every account. All safety rests here: a site spends only
+ * what it holds, and gives rights up before it sends them.
+ *
+ * <p>Spending is reported lazily. A steward that has not heard thinks the balance larger than it
+ * is, which costs a recall and never an answer.
+ */
+final class Holdings {
+  private static final int HELD = 0;
+  // The next Report.
+  private static final int CHANGE = 1;
+  private static final int SPENT_MINTED = 2;
+  private static final int REQUESTS = 3;
+
+  final Table table = new Table(4);
+
+  private final Site site;
+  private final Placement placement;
+
+  /** What is still owed on each pledge that the steward has not released, oldest first. */
+  private final Map<Key, List<Long>> pledges = new LinkedHashMap<>();
+
+  Holdings(Site site, Placement placement) {
+    this.site = site;
+    this.placement = placement;
+  }
+
+  long held(Key account) {
+    Row row = table.find(account);
+    return row == null ? 0 : row.get(HELD);
+  }
+
+  /** Spends the units if they are all here. */
+  boolean spend(Request.Redeem request) {
+    Key account = request.account();
+    long units = request.units();
+    Row row = table.find(account);
+    if (row == null || row.get(HELD) < units) {
+      return false;
+    }
+
+    row.add(HELD, -units);
+    row.add(CHANGE, -units);
+    row.add(REQUESTS, 1);
+    int steward = site.topology.stewardOf(account);
+    if (request.id().minted()) {
+      row.add(SPENT_MINTED, units);
+    } else {
+      site.send(steward, new Charged(account, request.id().key(), units));
+    }
+    if (site.view.up(steward)
+        && placement.worthReporting(row.get(HELD), -row.get(CHANGE), row.get(REQUESTS))) {
+      report(account);
+    }
+    return true;
+  }
+
+  /** Brings the steward's books up to date with everything that this site has done. */
+  void report(Key account) {
+    Row row = table.find(account);
+    if (row != null && (row.get(CHANGE) != 0 || row.get(REQUESTS) != 0)) {
+      site.send(
+          site.topology.stewardOf(account),
+          new Report(account, row.get(CHANGE), row.get(SPENT_MINTED), row.get(REQUESTS)));
+      row.set(CHANGE, 0);
+      row.set(SPENT_MINTED, 0);
+      row.set(REQUESTS, 0);
+    }
+  }
+
+  void credit(Key account, long units) {
+    table.findOrAdd(account).add(HELD, units);
+  }
+
+  void onLend(Lend loan) {
+    long units = loan.units();
+    List<Long> owed = pledges.getOrDefault(loan.account(), List.of());
+    for (int i = 0; i < owed.size() && units > 0; i++) {
+      long takenBack = Math.min(units, owed.get(i));
+      owed.set(i, owed.get(i) - takenBack);
+      units -= takenBack;
+    }
+    credit(loan.account(), units);
+  }
+
+  void onRecall(int steward, Recall recall) {
+    long units = debit(recall.account(), recall.units());
+    report(recall.account());
+    site.transfer(steward, new Return(recall.account(), units, recall.units()), units);
+  }
+
+  /**
+   * A loan may be on its way here, and waiting for it to arrive and go back would add a fourth hop
+   * to the asker's wait. So what cannot be given now is pledged. The steward takes it back from the
+   * loans that it sent before it read the offer, and those are exactly the loans that arrive here
+   * before its {@link Release}.
+   */
+  void onHelp(Help help) {
+    Key account = help.account();
+    long units = debit(account, help.units());
+    long lacking = help.units() - units;
+    if (lacking > 0) {
+      pledges.computeIfAbsent(account, _ -> new ArrayList<>()).add(lacking);
+    }
+    report(account);
+    site.transfer(site.topology.stewardOf(account), new Offer(account, units, lacking), units);
+  }
+
+  void onRelease(Release release) {
+    List<Long> owed = requireNonNull(pledges.get(release.account()));
+    owed.removeFirst();
+    if (owed.isEmpty()) {
+      pledges.remove(release.account());
+    }
+  }
+
+  void onBorrow(int borrower, Borrow borrow) {
+    Key account = borrow.account();
+    long units = debit(account, placement.gift(held(account), borrow.units()));
+    if (units > 0) {
+      table.findOrAdd(account).add(CHANGE, -units);
+    }
+    site.transfer(borrower, new Gift(account, borrow.round(), units), units);
+  }
+
+  void onGift(Gift gift) {
+    if (gift.units() > 0) {
+      credit(gift.account(), gift.units());
+      table.findOrAdd(gift.account()).add(CHANGE, gift.units());
+      // The steward recalls only from sites that it knows to hold something.
+      report(gift.account());
+    }
+  }
+
+  /** Gives up as much of what is wanted as is here. */
+  private long debit(Key account, long wanted) {
+    check(wanted >= 0, "a debit never makes rights");
+    Row row = table.find(account);
+    if (row == null) {
+      return 0;
+    }
+    long units = Math.min(wanted, row.get(HELD));
+    row.add(HELD, -units);
+    return units;
+  }
+
+  void save(Encoder out) {
+    out.all(pledges.entrySet(), e -> e.getKey().encode(out.all(e.getValue(), out::count)));
+  }
+
+  void load(Decoder in) {
+    in.repeat(
+        () -> {
+          List<Long> owed = in.all(in::count);
+          pledges.put(Key.decode(in), owed);
+        });
+  }
+}

@@ -1,0 +1,231 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Message.Ask;
+import dev.escrow.core.Message.Borrow;
+import dev.escrow.core.Message.Bought;
+import dev.escrow.core.Message.Charged;
+import dev.escrow.core.Message.Confirm;
+import dev.escrow.core.Message.Gift;
+import dev.escrow.core.Message.Grant;
+import dev.escrow.core.Message.Heard;
+import dev.escrow.core.Message.Help;
+import dev.escrow.core.Message.Lend;
+import dev.escrow.core.Message.Offer;
+import dev.escrow.core.Message.Ping;
+import dev.escrow.core.Message.Poll;
+import dev.escrow.core.Message.Polled;
+import dev.escrow.core.Message.Pong;
+import dev.escrow.core.Message.Recall;
+import dev.escrow.core.Message.Refuse;
+import dev.escrow.core.Message.Release;
+import dev.escrow.core.Message.Report;
+import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Withdraw;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * One site's replicated state, a pure function of its log's entries.
+ *
+ * <p>Every site is a holder of rights, and some are also the steward of a share of the accounts.
+ * This class only hands each input to the part that owns it. {@link Holdings} is the place to start
+ * reading, then {@link Redemptions} and {@link Steward}.
+ */
+public final class Ledger {
+  /** How often a ledger that {@link #wantsTicks} should get an entry, even an empty one. */
+  public static final long TICK_MILLIS = 250;
+
+  private static final int IMAGE_VERSION = 1;
+
+  private final Site site;
+  private final RequestIds ids;
+  private final Holdings holdings;
+  private final Redemptions redemptions;
+  private final Purchases purchases;
+  private final Claims claims;
+  private final Steward steward;
+  private final Reads reads;
+  private final List<Table> tables;
+  private long nextTicket = 1;
+
+  /** An empty ledger. The shelf must be empty too, unless an image is then loaded. */
+  public Ledger(Topology topology, int self, Placement placement, Shelf shelf, Observer observer) {
+    site = new Site(topology, self, new Streams(topology.size(), self, shelf), observer);
+    ids = new RequestIds(site, shelf);
+    holdings = new Holdings(site, placement);
+    redemptions = new Redemptions(site, holdings, ids);
+    claims = new Claims(site, ids);
+    steward = new Steward(site, placement, claims, shelf.spool(Streams.SPOOLS));
+    purchases = new Purchases(site, ids, holdings, steward);
+    reads = new Reads(site, holdings, steward, claims, ids);
+    tables = List.of(holdings.table, steward.books, purchases.mintedTotals);
+  }
+
+  public void apply(Entry entry) {
+    site.streams.beginEntry();
+    entry.receipts().forEach(site.streams::receive);
+    if (site.streams.wentBack()) {
+      // Rights that it seems to hold may be spent already, so it stops for good.
+      entry.requests().forEach(_ -> site.answer(nextTicket++, Answer.No.UNDECIDED));
+      return;
+    }
+    site.nowMillis += entry.elapsedMillis();
+    ids.advance(entry.wallMillis());
+    if (entry.wasAway() || !entry.view().equals(site.view)) {
+      changeView(entry.view(), entry.wasAway());
+    }
+    for (Frame frame : entry.frames()) {
+      site.streams.receive(frame, message -> receive(frame.from(), message));
+    }
+    for (Request request : entry.requests()) {
+      decide(nextTicket++, request);
+    }
+    do {
+      redemptions.flush();
+      receiveFromSelf();
+      steward.flush();
+    } while (receiveFromSelf());
+    redemptions.endEntry();
+    site.streams.sealAll();
+  }
+
+  private void changeView(View view, boolean wasAway) {
+    int absent = wasAway ? ~(1 << site.self) : site.view.notUp();
+    site.view = view;
+    steward.catchUpWith(absent & site.upSites());
+    redemptions.viewChanged();
+    purchases.viewChanged();
+    reads.viewChanged();
+  }
+
+  /** A read that another site should decide gets the best that this site can do without it. */
+  private void decide(long ticket, Request request) {
+    boolean ours = request.decidedBy(site.topology, site.self) == site.self;
+    switch (request) {
+      case Request.Redeem redeem when ours -> redemptions.redeem(ticket, redeem);
+      case Request.Purchase purchase when ours -> purchases.purchase(ticket, purchase);
+      case Request.Redeem _, Request.Purchase _ -> site.answer(ticket, Answer.No.UNDECIDED);
+      case Request.Lookup lookup when ours && !lookup.id().minted() -> reads.poll(ticket, lookup);
+      case Request.Lookup lookup when !ours && lookup.id().minted() ->
+          site.answer(ticket, Answer.No.UNDECIDED);
+      case Request.Lookup lookup -> site.answer(ticket, redemptions.lookUp(lookup.id()));
+      case Request.Balance balance when ours -> reads.poll(ticket, balance);
+      case Request.Balance balance -> site.answer(ticket, reads.partialBalance(balance.account()));
+      case Request.LocalBalance local ->
+          site.answer(ticket, new Answer.Held(held(local.account())));
+    }
+  }
+
+  private boolean receiveFromSelf() {
+    boolean any = false;
+    for (Message message; (message = site.streams.nextToSelf()) != null; any = true) {
+      receive(site.self, message);
+    }
+    return any;
+  }
+
+  private void receive(int from, Message message) {
+    switch (message) {
+      case Charged m -> steward.onCharged(from, m);
+      case Report m -> steward.onReport(from, m);
+      case Ask m -> steward.onAsk(from, m);
+      case Confirm m -> steward.onConfirm(from, m);
+      case Withdraw m -> steward.onWithdraw(from, m);
+      case Return m -> steward.onReturn(from, m);
+      case Offer m -> steward.onOffer(from, m);
+      case Bought m -> steward.onBought(from, m);
+      case Pong _ -> steward.onPong(from);
+      case Lend m -> holdings.onLend(m);
+      case Recall m -> holdings.onRecall(from, m);
+      case Help m -> holdings.onHelp(m);
+      case Release m -> holdings.onRelease(m);
+      case Borrow m -> holdings.onBorrow(from, m);
+      case Gift m -> redemptions.onGift(from, m);
+      case Grant m -> redemptions.onGrant(from, m);
+      case Refuse m -> redemptions.onRefuse(m);
+      case Heard m -> purchases.acknowledge(m.id());
+      case Poll m -> reads.onPoll(from, m);
+      case Polled m -> reads.onPolled(from, m);
+      case Ping _ -> site.send(from, new Pong());
+    }
+  }
+
+  /** The ticket that the next request will get. */
+  public long nextTicket() {
+    return nextTicket;
+  }
+
+  public boolean wantsTicks() {
+    return steward.hasWaitingClaims() && !site.streams.wentBack();
+  }
+
+  public View view() {
+    return site.view;
+  }
+
+  public Streams streams() {
+    return site.streams;
+  }
+
+  /** The account's rights at this site, the steward's pool included. */
+  public long held(Key account) {
+    return reads.heldHere(account);
+  }
+
+  /** Everything that is not on the shelf. Its first block is the small parts, the rest are rows. */
+  public Image image() {
+    Encoder out = new Encoder();
+    site.view.encode(out.tag(IMAGE_VERSION).count(nextTicket).count(site.nowMillis));
+    site.streams.save(out);
+    ids.save(out);
+    holdings.save(out);
+    redemptions.save(out);
+    purchases.save(out);
+    claims.save(out);
+    steward.save(out);
+    reads.save(out);
+    tables.forEach(Table::beginSaving);
+    return () -> {
+      if (out.size() > 0) {
+        return out.take();
+      }
+      for (int table = 0; table < tables.size(); table++) {
+        Encoder block = new Encoder().count(table);
+        if (tables.get(table).saveMore(block)) {
+          return block.take();
+        }
+      }
+      return null;
+    };
+  }
+
+  /** Fills an empty ledger from the blocks of an {@link #image}, if there are any. */
+  public void load(Iterator<byte[]> blocks) {
+    if (!blocks.hasNext()) {
+      return;
+    }
+    Decoder in = new Decoder(blocks.next());
+    if (in.tag() != IMAGE_VERSION) {
+      throw new MalformedException("a checkpoint of an unknown version");
+    }
+    nextTicket = in.count();
+    site.nowMillis = in.count();
+    site.view = View.decode(in);
+    site.streams.load(in);
+    ids.load(in);
+    holdings.load(in);
+    redemptions.load(in);
+    purchases.load(in);
+    claims.load(in);
+    steward.load(in);
+    reads.load(in);
+    blocks.forEachRemaining(
+        block -> {
+          Decoder rows = new Decoder(block);
+          tables.get(rows.below(tables.size())).load(rows);
+        });
+  }
+}

@@ -1,0 +1,86 @@
+package dev.escrow.core;
+
+/**
+ * What one site's ledger tells another's. Each is delivered exactly once, in its lane's order. A
+ * ticket is the number that the asking site gave to an attempt.
+ */
+sealed interface Message {
+  /** A message that names an account. */
+  sealed interface About extends Message {
+    Key account();
+  }
+
+  /** A message that no caller waits for, and that can share the next heartbeat's packet. */
+  sealed interface Leisurely extends Message {}
+
+  // From a holder to the account's steward.
+
+  /** A caller's own ID was charged against local rights. The only message of the bulk lane. */
+  record Charged(Key account, Key id, long units) implements About, Leisurely {}
+
+  /**
+   * What has happened to a holder's rights since it last said.
+   *
+   * @param change the net change, leaving out loans and returns, which the steward knows
+   * @param spentMinted what went on minted IDs, which are never named to the steward
+   */
+  record Report(Key account, long change, long spentMinted, long requests)
+      implements About, Leisurely {}
+
+  record Ask(Key account, long ticket, Key id, boolean minted, long units) implements About {}
+
+  /** The holder has said yes on the strength of an open {@link Grant}. */
+  record Confirm(long ticket) implements Leisurely {}
+
+  /** The holder will never say yes to this attempt. */
+  record Withdraw(long ticket) implements Message {}
+
+  /** The reply to a {@link Recall} of {@code wanted}. */
+  record Return(Key account, long units, long wanted) implements About {}
+
+  /**
+   * The reply to a {@link Help}. If the holder had too little, it {@code pledges} the rest out of
+   * any loans still on their way to it, which the steward may take back at once.
+   */
+  record Offer(Key account, long units, long pledges) implements About {}
+
+  /** A minted purchase. Its rights start at the site that decided it. */
+  record Bought(Key account, Key id, String name, long units) implements About {}
+
+  /** The reply to a {@link Poll}, with how long the holder's bulk lane then was. */
+  record Polled(long ticket, long bulkEnd) implements Message {}
+
+  record Pong() implements Message {}
+
+  // From a steward to a holder.
+
+  record Lend(Key account, long units) implements About, Leisurely {}
+
+  record Recall(Key account, long units) implements About {}
+
+  /** The oldest pledge of an {@link Offer} is void from here on. */
+  record Release(Key account) implements About, Leisurely {}
+
+  /** The attempt is paid for, by a charge at {@code site}. An open one awaits a confirmation. */
+  record Grant(long ticket, int site, boolean open) implements Message {}
+
+  record Refuse(long ticket, Answer.No reason) implements Message {}
+
+  record Heard(Key id) implements Message {}
+
+  /** Asks for a {@link Report}, on behalf of a read. */
+  record Poll(Key account, long ticket) implements About {}
+
+  /** Its {@link Pong} shows that all that the holder did while out of reach has arrived. */
+  record Ping() implements Message {}
+
+  // From one holder to another.
+
+  /** Asks for an {@link Offer} to the steward, sooner than the steward's recall could. */
+  record Help(Key account, long units) implements About {}
+
+  /** Asks for rights directly, because the steward is cut off. */
+  record Borrow(Key account, long round, long units) implements About {}
+
+  record Gift(Key account, long round, long units) implements About {}
+}

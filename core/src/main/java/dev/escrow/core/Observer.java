@@ -1,0 +1,16 @@
+package dev.escrow.core;
+
+/** Hears what a ledger does. Every replica of a site tells its own observer the same story. */
+public interface Observer {
+  /**
+   * Each request gets exactly one answer, in its own entry or a later one. Tickets number the
+   * requests in the order of the log.
+   */
+  default void answered(long ticket, Answer answer) {}
+
+  /** Rights left for another site. */
+  default void transferred(Key account, long units) {}
+
+  /** A redemption could not be answered in its own entry. */
+  default void waited(Request.Redeem request) {}
+}

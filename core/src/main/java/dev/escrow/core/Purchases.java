@@ -1,0 +1,109 @@
+package dev.escrow.core;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.core.Message.Bought;
+import dev.escrow.core.Request.Purchase;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Decides this site's purchases. A double credit could be spent, so each ID has one deciding site:
+ * the one that a minted ID names, or else the account's steward.
+ *
+ * <p>A minted purchase is acknowledged only once the steward has heard of it, so that no site is
+ * then refused for want of it. If the steward is cut off there is no need to wait, since a steward
+ * calls no balance insufficient until it has caught up with every site.
+ */
+final class Purchases {
+  private record Held(long ticket, Answer answer) {}
+
+  private record Unheard(int steward, List<Held> answers) {}
+
+  /** For each account, the units bought here under minted IDs, which only bounds them. */
+  final Table mintedTotals = new Table(1);
+
+  private final Site site;
+  private final RequestIds ids;
+  private final Holdings holdings;
+  private final Steward steward;
+  private final Map<Key, Unheard> unheard = new LinkedHashMap<>();
+
+  Purchases(Site site, RequestIds ids, Holdings holdings, Steward steward) {
+    this.site = site;
+    this.ids = ids;
+    this.holdings = holdings;
+    this.steward = steward;
+  }
+
+  void purchase(long ticket, Purchase request) {
+    Answer settled = ids.settled(request.id(), request.units());
+    Answer answer = settled != null ? settled : credit(request);
+    Unheard waiting = unheard.get(request.id().key());
+    if (waiting == null) {
+      site.answer(ticket, answer);
+    } else {
+      waiting.answers.add(new Held(ticket, answer));
+    }
+  }
+
+  private Answer credit(Purchase request) {
+    Key account = request.account();
+    long units = request.units();
+    boolean minted = request.id().minted();
+    long soFar = minted ? mintedTotals.findOrAdd(account).get(0) : steward.purchased(account);
+    if (soFar > Units.MAX - units) {
+      return Answer.No.ACCOUNT_FULL;
+    }
+
+    ids.remember(request.id(), units, site.self);
+    if (minted) {
+      mintedTotals.findOrAdd(account).add(0, units);
+      holdings.credit(account, units);
+      int to = site.topology.stewardOf(account);
+      site.send(to, new Bought(account, request.id().key(), request.name(), units));
+      if (site.view.of(to) != Reach.CUT) {
+        unheard.put(request.id().key(), new Unheard(to, new ArrayList<>(1)));
+      }
+    } else {
+      steward.purchase(request);
+    }
+    return new Answer.Yes(units, site.self, false);
+  }
+
+  void acknowledge(Key id) {
+    Unheard waiting = unheard.remove(id);
+    if (waiting != null) {
+      waiting.answers.forEach(held -> site.answer(held.ticket, held.answer));
+    }
+  }
+
+  void viewChanged() {
+    for (Key id : List.copyOf(unheard.keySet())) {
+      if (site.view.of(requireNonNull(unheard.get(id)).steward) == Reach.CUT) {
+        acknowledge(id);
+      }
+    }
+  }
+
+  void save(Encoder out) {
+    out.all(
+        unheard.entrySet(),
+        entry -> {
+          entry.getKey().encode(out);
+          out.count(entry.getValue().steward);
+          out.all(entry.getValue().answers, r -> r.answer.encode(out.count(r.ticket)));
+        });
+  }
+
+  void load(Decoder in) {
+    int sites = site.topology.size();
+    Supplier<Held> held = () -> new Held(in.count(), Answer.decode(in, sites));
+    in.repeat(() -> unheard.put(Key.decode(in), new Unheard(in.below(sites), in.all(held))));
+  }
+}

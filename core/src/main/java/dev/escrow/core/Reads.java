@@ -1,0 +1,136 @@
+package dev.escrow.core;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Message.Poll;
+import dev.escrow.core.Message.Polled;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Balances and lookups. A steward hears of spending late, so it first polls every site in reach:
+ * its answer then reflects every yes that was given before the read began.
+ */
+final class Reads {
+  private static final int MAX_POLLING = 100_000;
+
+  private static final class Read {
+    final Request request;
+    int awaitedSites;
+    boolean complete;
+
+    Read(Request request, int awaitedSites, boolean complete) {
+      this.request = request;
+      this.awaitedSites = awaitedSites;
+      this.complete = complete;
+    }
+  }
+
+  private final Site site;
+  private final Holdings holdings;
+  private final Steward steward;
+  private final Claims claims;
+  private final RequestIds ids;
+  private final Map<Long, Read> polling = new LinkedHashMap<>();
+
+  Reads(Site site, Holdings holdings, Steward steward, Claims claims, RequestIds ids) {
+    this.site = site;
+    this.holdings = holdings;
+    this.steward = steward;
+    this.claims = claims;
+    this.ids = ids;
+  }
+
+  /** The rights at this site: its holding, and the pool if it is the steward. */
+  long heldHere(Key account) {
+    return holdings.held(account) + steward.read(account).pool();
+  }
+
+  /** A balance for when the steward is out of reach: only what this site can vouch for. */
+  Answer partialBalance(Key account) {
+    List<Long> held = new ArrayList<>(Collections.nCopies(site.topology.size(), 0L));
+    held.set(site.self, heldHere(account));
+    return new Answer.Balance(heldHere(account), held, false);
+  }
+
+  void poll(long ticket, Request request) {
+    if (polling.size() >= MAX_POLLING) {
+      site.answer(ticket, No.OVERLOADED);
+      return;
+    }
+    polling.put(ticket, new Read(request, site.upSites(), site.view.notUp() == 0));
+    site.sendToAll(site.upSites(), new Poll(request.account(), ticket));
+  }
+
+  void onPoll(int from, Poll poll) {
+    holdings.report(poll.account());
+    site.send(from, new Polled(poll.ticket(), site.streams.bulkEnd(from)));
+  }
+
+  void onPolled(int from, Polled polled) {
+    Read read = polling.get(polled.ticket());
+    if (read != null) {
+      read.complete &= site.streams.cursor(from, Lane.BULK) >= polled.bulkEnd();
+      stopAwaiting(polled.ticket(), read, 1 << from);
+    }
+  }
+
+  void viewChanged() {
+    for (long ticket : List.copyOf(polling.keySet())) {
+      Read read = requireNonNull(polling.get(ticket));
+      read.complete &= (read.awaitedSites & site.view.notUp()) == 0;
+      stopAwaiting(ticket, read, site.view.notUp());
+    }
+  }
+
+  private void stopAwaiting(long ticket, Read read, int sites) {
+    read.awaitedSites &= ~sites;
+    if (read.awaitedSites == 0) {
+      polling.remove(ticket);
+      site.answer(
+          ticket,
+          read.request instanceof Request.Lookup lookup
+              ? lookUp(lookup.id().key(), read.complete)
+              : balance(read.request.account(), read.complete));
+    }
+  }
+
+  private Answer lookUp(Key id, boolean complete) {
+    Charge charge = ids.anywhere(id);
+    if (charge != null) {
+      return Answer.replay(charge, charge.units());
+    }
+    return complete && !claims.isOpen(id) ? No.NOT_CHARGED : No.UNDECIDED;
+  }
+
+  private Answer balance(Key account, boolean complete) {
+    Book book = steward.read(account);
+    List<Long> held =
+        IntStream.range(0, book.sites())
+            .mapToObj(holder -> book.out(holder) + (holder == site.self ? book.pool() : 0))
+            .toList();
+    return new Answer.Balance(steward.purchased(account), held, complete);
+  }
+
+  void save(Encoder out) {
+    out.all(
+        polling.entrySet(),
+        entry -> {
+          Read read = entry.getValue();
+          read.request.encode(out.count(entry.getKey()));
+          out.count(read.awaitedSites).flag(read.complete);
+        });
+  }
+
+  void load(Decoder in) {
+    in.repeat(
+        () -> polling.put(in.count(), new Read(Request.decode(in), (int) in.count(), in.flag())));
+  }
+}

@@ -1,0 +1,332 @@
+package dev.escrow.core;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Message.Ask;
+import dev.escrow.core.Message.Borrow;
+import dev.escrow.core.Message.Confirm;
+import dev.escrow.core.Message.Gift;
+import dev.escrow.core.Message.Grant;
+import dev.escrow.core.Message.Help;
+import dev.escrow.core.Message.Refuse;
+import dev.escrow.core.Message.Withdraw;
+import dev.escrow.core.Request.Redeem;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides this site's redemptions. One that local rights cover is answered in its own entry. Any
+ * other is parked, and waits in one of two ways:
+ *
+ * <ul>
+ *   <li>It asks the steward, which grants or refuses it.
+ *   <li>If the steward is cut off, it joins a round of borrowing from the sites still in reach.
+ * </ul>
+ *
+ * An account's requests wait in only one way at a time, and an ID that has asked the steward never
+ * spends local rights, so no ID is paid for twice at one site.
+ */
+final class Redemptions {
+  private static final int MAX_PARKED = 100_000;
+
+  /** While partitioned, a caller who has waited this long may have been told to retry instead. */
+  private static final long PATIENCE_MILLIS = 150;
+
+  /** Longer than a client's longest pause between retries. */
+  private static final long RETRY_MILLIS = 5_000;
+
+  private record Attempt(long ticket, Redeem request, long sinceMillis) {
+    Key id() {
+      return request.id().key();
+    }
+
+    void save(Encoder out) {
+      request.encode(out.count(ticket).count(sinceMillis));
+    }
+
+    static Attempt load(Decoder in) {
+      long ticket = in.count();
+      long sinceMillis = in.count();
+      return new Attempt(ticket, (Redeem) Request.decode(in), sinceMillis);
+    }
+  }
+
+  /** One round of borrowing for an account. It is made for the tickets up to its number. */
+  private static final class Round {
+    final Set<Long> tickets = new LinkedHashSet<>();
+    long number;
+    int awaitedSites;
+  }
+
+  private final Site site;
+  private final Holdings holdings;
+  private final RequestIds ids;
+
+  private final Map<Long, Attempt> parked = new LinkedHashMap<>();
+  private final Map<Key, List<Attempt>> parkedById = new HashMap<>();
+  private final Map<Key, Round> rounds = new LinkedHashMap<>();
+
+  /** When each was refused. Without this, a far site could never say no within 200 ms. */
+  private final Map<Key, Long> refusedTooLate = new LinkedHashMap<>();
+
+  // These last only until the end of an entry.
+  private final Map<Key, Long> helpWanted = new LinkedHashMap<>();
+  private final Set<Key> changedRounds = new LinkedHashSet<>();
+  private final List<Attempt> newlyParked = new ArrayList<>();
+
+  Redemptions(Site site, Holdings holdings, RequestIds ids) {
+    this.site = site;
+    this.holdings = holdings;
+    this.ids = ids;
+  }
+
+  void redeem(long ticket, Redeem request) {
+    Key id = request.id().key();
+    Answer answer = answerLocally(request, parked.isEmpty() || !parkedById.containsKey(id));
+    if (answer != null) {
+      site.answer(ticket, answer);
+    } else if (site.partitioned() && refusedTooLate.remove(id) != null) {
+      site.answer(ticket, No.CUT_OFF);
+    } else if (parked.size() >= MAX_PARKED) {
+      site.answer(ticket, No.OVERLOADED);
+    } else {
+      Attempt attempt = new Attempt(ticket, request, site.nowMillis);
+      park(attempt);
+      newlyParked.add(attempt);
+      if (site.stewardReach(request.account()) == Reach.CUT) {
+        rounds.computeIfAbsent(request.account(), _ -> new Round()).tickets.add(ticket);
+        changedRounds.add(request.account());
+      } else {
+        ask(ticket, request);
+      }
+    }
+  }
+
+  private @Nullable Answer answerLocally(Redeem request, boolean maySpend) {
+    Answer settled = ids.settled(request.id(), request.units());
+    if (settled != null || !maySpend || !holdings.spend(request)) {
+      return settled;
+    }
+    ids.remember(request.id(), request.units(), site.self);
+    return new Answer.Yes(request.units(), site.self, false);
+  }
+
+  /** What this site alone knows of an ID. */
+  Answer lookUp(RequestId id) {
+    Charge charge = ids.charge(id);
+    if (charge != null) {
+      return Answer.replay(charge, charge.units());
+    }
+    if (!id.minted() || parkedById.containsKey(id.key())) {
+      return No.UNDECIDED;
+    }
+    return ids.expired(id) ? No.EXPIRED : No.NOT_CHARGED;
+  }
+
+  private void ask(long ticket, Redeem request) {
+    Key account = request.account();
+    RequestId id = request.id();
+    holdings.report(account);
+    site.send(
+        site.topology.stewardOf(account),
+        new Ask(account, ticket, id.key(), id.minted(), request.units()));
+    helpWanted.merge(account, request.units(), Units::addWants);
+  }
+
+  void onGrant(int steward, Grant grant) {
+    Attempt attempt = unpark(grant.ticket());
+    if (attempt == null) {
+      return; // Its withdrawal is on the way, and will undo the grant.
+    }
+    Redeem request = attempt.request;
+    Charge earlier = ids.charge(request.id());
+    if (earlier == null) {
+      ids.remember(request.id(), request.units(), grant.site());
+    }
+    if (grant.open()) {
+      site.send(steward, new Confirm(grant.ticket()));
+    }
+    boolean replayed = earlier != null || !grant.open() || grant.site() != site.self;
+    site.answer(grant.ticket(), new Answer.Yes(request.units(), grant.site(), replayed));
+  }
+
+  void onRefuse(Refuse refusal) {
+    Attempt attempt = parked.get(refusal.ticket());
+    if (attempt == null) {
+      return;
+    }
+    // The steward may see a cut that this site does not, or no longer does.
+    boolean unfounded = refusal.reason() == No.CUT_OFF && !site.partitioned();
+    refuse(attempt, unfounded ? No.UNDECIDED : refusal.reason());
+  }
+
+  private void refuse(Attempt attempt, No reason) {
+    unpark(attempt.ticket);
+    site.answer(attempt.ticket, reason);
+    boolean forLack = reason == No.CUT_OFF || reason == No.INSUFFICIENT;
+    if (forLack && site.partitioned() && site.nowMillis - attempt.sinceMillis > PATIENCE_MILLIS) {
+      for (Attempt retry : List.copyOf(parkedById.getOrDefault(attempt.id(), List.of()))) {
+        abandon(retry, No.CUT_OFF);
+      }
+      refusedTooLate.remove(attempt.id());
+      refusedTooLate.put(attempt.id(), site.nowMillis);
+    }
+  }
+
+  private void abandon(Attempt attempt, No reason) {
+    Key account = attempt.request.account();
+    if (!borrowing(attempt)) {
+      site.send(site.topology.stewardOf(account), new Withdraw(attempt.ticket));
+    }
+    unpark(attempt.ticket);
+    site.answer(attempt.ticket, reason);
+  }
+
+  private boolean borrowing(Attempt attempt) {
+    Round round = rounds.get(attempt.request.account());
+    return round != null && round.tickets.contains(attempt.ticket);
+  }
+
+  void onGift(int giver, Gift gift) {
+    holdings.onGift(gift);
+    Round round = rounds.get(gift.account());
+    if (round != null && round.number == gift.round()) {
+      round.awaitedSites &= ~(1 << giver);
+      changedRounds.add(gift.account());
+    }
+  }
+
+  void viewChanged() {
+    for (Attempt attempt : List.copyOf(parked.values())) {
+      if (borrowing(attempt) != (site.stewardReach(attempt.request.account()) == Reach.CUT)) {
+        abandon(attempt, No.UNDECIDED);
+      }
+    }
+    rounds.values().forEach(round -> round.awaitedSites &= site.upSites());
+    changedRounds.addAll(rounds.keySet());
+  }
+
+  /** Spends what a round has brought in. Once it is over, refuses its requests and starts anew. */
+  private void advanceRound(Key account, Round round) {
+    int peers = site.upSites() & ~(1 << site.self);
+    for (long ticket : List.copyOf(round.tickets)) {
+      Attempt attempt = parked.get(ticket);
+      if (attempt == null) {
+        continue;
+      }
+      Answer answer = answerLocally(attempt.request, true);
+      if (answer != null) {
+        unpark(ticket);
+        site.answer(ticket, answer);
+      } else if (round.awaitedSites == 0 && (ticket <= round.number || peers == 0)) {
+        refuse(attempt, No.CUT_OFF);
+      }
+    }
+    if (round.tickets.isEmpty()) {
+      rounds.remove(account);
+    } else if (round.awaitedSites == 0) {
+      long wanted = 0;
+      for (long ticket : round.tickets) {
+        wanted = Units.addWants(wanted, requireNonNull(parked.get(ticket)).request.units());
+        round.number = ticket;
+      }
+      round.awaitedSites = peers;
+      site.sendToAll(peers, new Borrow(account, round.number, wanted - holdings.held(account)));
+    }
+  }
+
+  /** Sends what the entry's requests have in common once, instead of once for each. */
+  void flush() {
+    changedRounds.forEach(account -> advanceRound(account, requireNonNull(rounds.get(account))));
+    changedRounds.clear();
+    helpWanted.forEach(this::callForHelp);
+    helpWanted.clear();
+  }
+
+  private void callForHelp(Key account, long units) {
+    int steward = site.topology.stewardOf(account);
+    if (!site.view.up(steward)) {
+      return; // Rights sent now could be stranded in an outbox for the whole of a cut.
+    }
+    for (int holder = 0; holder < site.topology.size(); holder++) {
+      if (site.view.up(holder) && site.topology.tooFarToRecall(site.self, steward, holder)) {
+        site.send(holder, new Help(account, units));
+      }
+    }
+  }
+
+  void endEntry() {
+    for (Attempt attempt : newlyParked) {
+      if (parked.containsKey(attempt.ticket)) {
+        site.observer.waited(attempt.request);
+      }
+    }
+    newlyParked.clear();
+    Iterator<Long> oldest = refusedTooLate.values().iterator();
+    while (oldest.hasNext()
+        && (site.nowMillis - oldest.next() > RETRY_MILLIS || refusedTooLate.size() > MAX_PARKED)) {
+      oldest.remove();
+    }
+  }
+
+  private void park(Attempt attempt) {
+    parked.put(attempt.ticket, attempt);
+    parkedById.computeIfAbsent(attempt.id(), _ -> new ArrayList<>(1)).add(attempt);
+  }
+
+  private @Nullable Attempt unpark(long ticket) {
+    Attempt attempt = parked.remove(ticket);
+    if (attempt != null) {
+      List<Attempt> sameId = requireNonNull(parkedById.get(attempt.id()));
+      sameId.remove(attempt);
+      if (sameId.isEmpty()) {
+        parkedById.remove(attempt.id());
+      }
+      Round round = rounds.get(attempt.request.account());
+      if (round != null) {
+        round.tickets.remove(ticket);
+      }
+    }
+    return attempt;
+  }
+
+  void save(Encoder out) {
+    out.all(parked.values(), attempt -> attempt.save(out));
+    out.all(
+        rounds.entrySet(),
+        entry -> {
+          Round round = entry.getValue();
+          entry.getKey().encode(out);
+          out.count(round.number).count(round.awaitedSites).all(round.tickets, out::count);
+        });
+    out.all(
+        refusedTooLate.entrySet(),
+        entry -> {
+          entry.getKey().encode(out);
+          out.count(entry.getValue());
+        });
+  }
+
+  void load(Decoder in) {
+    in.repeat(() -> park(Attempt.load(in)));
+    in.repeat(
+        () -> {
+          Round round = new Round();
+          rounds.put(Key.decode(in), round);
+          round.number = in.count();
+          round.awaitedSites = (int) in.count();
+          round.tickets.addAll(in.all(in::count));
+        });
+    in.repeat(() -> refusedTooLate.put(Key.decode(in), in.count()));
+  }
+}

@@ -1,0 +1,61 @@
+package dev.escrow.core;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+
+/** A caller's question, as the ledger sees it. */
+public sealed interface Request {
+  Key account();
+
+  record Redeem(Key account, RequestId id, long units) implements Request {}
+
+  /** The name travels with a purchase so that the steward can list its accounts. */
+  record Purchase(Key account, String name, RequestId id, long units) implements Request {}
+
+  record Lookup(Key account, RequestId id) implements Request {}
+
+  record Balance(Key account) implements Request {}
+
+  record LocalBalance(Key account) implements Request {}
+
+  /** The site whose log must decide this request, when it arrives at {@code here}. */
+  default int decidedBy(Topology topology, int here) {
+    return switch (this) {
+      case Redeem r -> r.id.minted() ? r.id.mintedFor() : here;
+      case Purchase p -> p.id.minted() ? p.id.mintedFor() : topology.stewardOf(p.account);
+      case Lookup l -> l.id.minted() ? l.id.mintedFor() : topology.stewardOf(l.account);
+      case Balance b -> topology.stewardOf(b.account);
+      case LocalBalance _ -> here;
+    };
+  }
+
+  default void encode(Encoder out) {
+    account().encode(out);
+    switch (this) {
+      case Redeem r -> r.id.encode(out.tag(0).count(r.units));
+      case Purchase p -> p.id.encode(out.tag(1).count(p.units).text(p.name));
+      case Lookup l -> l.id.encode(out.tag(2));
+      case Balance _ -> out.tag(3);
+      case LocalBalance _ -> out.tag(4);
+    }
+  }
+
+  static Request decode(Decoder in) {
+    Key account = Key.decode(in);
+    return switch (in.tag()) {
+      case 0 -> {
+        long units = Units.decodePositive(in);
+        yield new Redeem(account, RequestId.decode(in), units);
+      }
+      case 1 -> {
+        long units = Units.decodePositive(in);
+        yield new Purchase(account, in.text(), RequestId.decode(in), units);
+      }
+      case 2 -> new Lookup(account, RequestId.decode(in));
+      case 3 -> new Balance(account);
+      case 4 -> new LocalBalance(account);
+      default -> throw new MalformedException("unknown kind of request");
+    };
+  }
+}

@@ -1,0 +1,108 @@
+package dev.escrow.core;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that this site has said yes to.
+ *
+ * <p>They are forgotten by the ledger's own clock, so a wrong wall clock can never drop one early.
+ * And no minted ID is accepted unless it is newer than all that were forgotten, so a wrong wall
+ * clock can never have one charged again.
+ */
+final class RequestIds {
+  private static final int MARKS_PER_RETENTION = 64;
+
+  /** No ID charged before this second was minted after this time. */
+  private record Mark(long second, long newestMintedMillis) {}
+
+  private final Site site;
+  private final Shelf shelf;
+  private final long retentionSeconds;
+
+  /** How far ahead a minted ID's time may be: three hours, by default. */
+  private final long toleranceSeconds;
+
+  private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+  private long newestMintedMillis;
+  private long forgottenMintedMillis;
+  private long wallMillis;
+
+  RequestIds(Site site, Shelf shelf) {
+    this.site = site;
+    this.shelf = shelf;
+    retentionSeconds = site.topology.retentionSeconds();
+    toleranceSeconds = retentionSeconds / 8 + 1;
+  }
+
+  void advance(long wallMillis) {
+    this.wallMillis = wallMillis;
+    long now = site.nowSecond();
+    while (!marks.isEmpty()
+        && now - marks.getFirst().second > retentionSeconds + toleranceSeconds) {
+      Mark mark = marks.removeFirst();
+      shelf.forgetBefore(mark.second);
+      forgottenMintedMillis = mark.newestMintedMillis;
+    }
+    if (marks.isEmpty() || now - marks.getLast().second > retentionSeconds / MARKS_PER_RETENTION) {
+      marks.add(new Mark(now, newestMintedMillis));
+    }
+  }
+
+  @Nullable Charge charge(RequestId id) {
+    return shelf.charge(id.key());
+  }
+
+  /** The answer that the ID alone decides, or null if it is new. */
+  @Nullable Answer settled(RequestId id, long units) {
+    Charge charge = charge(id);
+    if (charge != null) {
+      return Answer.replay(charge, units);
+    }
+    if (expired(id)) {
+      return Answer.No.EXPIRED;
+    }
+    boolean future = id.minted() && id.mintedMillis() > wallMillis + 1000 * toleranceSeconds;
+    return future ? Answer.No.MINTED_IN_THE_FUTURE : null;
+  }
+
+  boolean expired(RequestId id) {
+    long horizonMillis = Math.max(forgottenMintedMillis, wallMillis - 1000 * retentionSeconds);
+    return id.minted() && id.mintedMillis() <= horizonMillis;
+  }
+
+  void remember(RequestId id, long units, int chargedAt) {
+    newestMintedMillis = Math.max(newestMintedMillis, id.mintedMillis());
+    shelf.put(id.key(), new Charge(units, chargedAt, site.nowSecond()));
+  }
+
+  /**
+   * The steward's record of a caller's own ID, across all sites. It lapses before any site's own
+   * record does, so that an ID reused after the retention period is not taken for a duplicate.
+   */
+  @Nullable Charge anywhere(Key id) {
+    Charge charge = shelf.charge(stewardKey(id));
+    return charge != null && site.nowSecond() - charge.second() <= retentionSeconds ? charge : null;
+  }
+
+  void rememberAnywhere(Key id, long units, int chargedAt) {
+    shelf.put(stewardKey(id), new Charge(units, chargedAt, site.nowSecond()));
+  }
+
+  private static Key stewardKey(Key id) {
+    return new Key(~id.high(), ~id.low());
+  }
+
+  void save(Encoder out) {
+    out.count(newestMintedMillis).count(forgottenMintedMillis);
+    out.all(marks, mark -> out.count(mark.second).count(mark.newestMintedMillis));
+  }
+
+  void load(Decoder in) {
+    newestMintedMillis = in.count();
+    forgottenMintedMillis = in.count();
+    marks.addAll(in.all(() -> new Mark(in.count(), in.count())));
+  }
+}

@@ -1,0 +1,60 @@
+package dev.escrow.core;
+
+/** What the parts of one ledger share: where they are, what time it is, and who can be reached. */
+final class Site {
+  final Topology topology;
+  final int self;
+  final Streams streams;
+  final Observer observer;
+
+  /** The sum of the entries' elapsed times. It may run slow, but never fast or backwards. */
+  long nowMillis;
+
+  View view = View.CONNECTED;
+
+  Site(Topology topology, int self, Streams streams, Observer observer) {
+    this.topology = topology;
+    this.self = self;
+    this.streams = streams;
+    this.observer = observer;
+  }
+
+  long nowSecond() {
+    return nowMillis / 1000;
+  }
+
+  /** The sites that are up, this one included. */
+  int upSites() {
+    return ((1 << topology.size()) - 1) & ~view.notUp();
+  }
+
+  boolean partitioned() {
+    return view.cut() != 0;
+  }
+
+  Reach stewardReach(Key account) {
+    return view.of(topology.stewardOf(account));
+  }
+
+  void answer(long ticket, Answer answer) {
+    observer.answered(ticket, answer);
+  }
+
+  void send(int to, Message message) {
+    streams.send(to, message);
+  }
+
+  void sendToAll(int sites, Message message) {
+    for (int rest = sites; rest != 0; rest &= rest - 1) {
+      send(Integer.numberOfTrailingZeros(rest), message);
+    }
+  }
+
+  /** Sends a message that carries rights, which the sender has already given up. */
+  void transfer(int to, Message.About message, long units) {
+    send(to, message);
+    if (to != self && units > 0) {
+      observer.transferred(message.account(), units);
+    }
+  }
+}

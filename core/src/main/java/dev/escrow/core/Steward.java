@@ -1,0 +1,277 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Claim.Asker;
+import dev.escrow.core.Claims.Line;
+import dev.escrow.core.Message.Ask;
+import dev.escrow.core.Message.Bought;
+import dev.escrow.core.Message.Charged;
+import dev.escrow.core.Message.Confirm;
+import dev.escrow.core.Message.Heard;
+import dev.escrow.core.Message.Offer;
+import dev.escrow.core.Message.Ping;
+import dev.escrow.core.Message.Release;
+import dev.escrow.core.Message.Report;
+import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Withdraw;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This site's duties to the accounts that it stewards: it hears of their spending, places their
+ * rights, gathers rights for requests that no one site can cover, and proves a balance too small.
+ *
+ * <p>All gathering ends in one pool, so racers can never each hold half of what either needs. The
+ * pool serves waiting claims by earliest deadline, and each claim has every holder asked for all of
+ * the shortfall. So by its deadline a claim is covered, or every holder has given all that it had.
+ */
+final class Steward {
+  /** A claim that only a backlog of IDs can decide is not kept for longer than this. */
+  private static final long MAX_WAIT_MILLIS = 3_000;
+
+  private static final Comparator<Claim> BY_DEADLINE = Comparator.comparingLong(c -> c.dueMillis);
+
+  final Table books;
+
+  private final Site site;
+  private final Placement placement;
+  private final Claims claims;
+  private final Shelf.Spool names;
+  private final Set<Key> changed = new LinkedHashSet<>();
+
+  /** A site may have taken purchases while out of reach, until these are answered. */
+  private final long[] unansweredPings;
+
+  private long lastReviewMillis;
+
+  Steward(Site site, Placement placement, Claims claims, Shelf.Spool names) {
+    this.site = site;
+    this.placement = placement;
+    this.claims = claims;
+    this.names = names;
+    books = new Table(Book.words(site.topology.size(), placement));
+    unansweredPings = new long[site.topology.size()];
+  }
+
+  /** The account's book. One that was never bought gets a blank that is not kept. */
+  Book read(Key account) {
+    Table.Row row = books.find(account);
+    if (row == null) {
+      row = new Table.Row(new long[Book.words(site.topology.size(), placement)], 0);
+    }
+    return new Book(site, account, row);
+  }
+
+  private Book open(Key account) {
+    return new Book(site, account, books.findOrAdd(account));
+  }
+
+  private Book change(Key account) {
+    changed.add(account);
+    return read(account);
+  }
+
+  long purchased(Key account) {
+    return read(account).row.get(Book.PURCHASED);
+  }
+
+  void purchase(Request.Purchase request) {
+    enter(request.account(), request.name(), request.units()).row.add(Book.POOL, request.units());
+  }
+
+  void onBought(int from, Bought bought) {
+    enter(bought.account(), bought.name(), bought.units()).addOut(from, bought.units());
+    site.send(from, new Heard(bought.id()));
+  }
+
+  private Book enter(Key account, String name, long units) {
+    Book book = open(account);
+    if (book.row.get(Book.PURCHASED) == 0) {
+      names.append(name.getBytes(StandardCharsets.US_ASCII));
+    }
+    book.row.add(Book.PURCHASED, units);
+    book.row.add(Book.CEILING, units);
+    changed.add(account);
+    return book;
+  }
+
+  void onCharged(int from, Charged charged) {
+    // It may overtake the news of the purchase that paid for it.
+    boolean returned = claims.onCharged(open(charged.account()), from, charged);
+    if (returned || claims.lines.containsKey(charged.account())) {
+      changed.add(charged.account());
+    }
+  }
+
+  void onReport(int from, Report report) {
+    // Rights can reach a site as a gift before the steward has heard that they were bought.
+    Book book = open(report.account());
+    changed.add(report.account());
+    book.addOut(from, report.change());
+    book.row.add(Book.CEILING, -report.spentMinted());
+  }
+
+  void onAsk(int from, Ask ask) {
+    changed.add(ask.account());
+    claims.onAsk(from, ask);
+  }
+
+  void onConfirm(int from, Confirm confirm) {
+    Claim claim = claims.of(new Asker(from, confirm.ticket()));
+    if (claim != null) {
+      claims.confirm(claim, from);
+    }
+  }
+
+  void onWithdraw(int from, Withdraw withdraw) {
+    Asker asker = new Asker(from, withdraw.ticket());
+    Claim claim = claims.of(asker);
+    if (claim != null) {
+      claims.withdraw(change(claim.account), claim, asker);
+    }
+  }
+
+  void onReturn(int from, Return returned) {
+    change(returned.account()).takeBack(from, returned.units());
+    Line line = claims.lines.get(returned.account());
+    if (line != null) {
+      line.recalled[from] = Math.max(0, line.recalled[from] - returned.wanted());
+    }
+  }
+
+  void onOffer(int from, Offer offer) {
+    Book book = change(offer.account());
+    book.takeBack(from, offer.units());
+    if (offer.pledges() > 0) {
+      // The site has just reported and holds nothing, so what is still out is on its way there.
+      book.takeBack(from, Math.min(offer.pledges(), book.out(from)));
+      site.send(from, new Release(offer.account()));
+    }
+  }
+
+  /** Finds out what these sites did while they could not be reached. */
+  void catchUpWith(int sites) {
+    for (int other = 0; other < unansweredPings.length; other++) {
+      if ((sites >> other & 1) != 0) {
+        unansweredPings[other]++;
+        site.send(other, new Ping());
+      }
+    }
+    reviewAll();
+  }
+
+  void onPong(int from) {
+    unansweredPings[from]--;
+    reviewAll();
+  }
+
+  boolean hasWaitingClaims() {
+    return !claims.lines.isEmpty();
+  }
+
+  private void reviewAll() {
+    lastReviewMillis = site.nowMillis;
+    changed.addAll(claims.lines.keySet());
+  }
+
+  /** Acts on every book that has changed. */
+  void flush() {
+    if (site.nowMillis - lastReviewMillis >= Ledger.TICK_MILLIS) {
+      reviewAll();
+    }
+    for (Key account : changed) {
+      Book book = read(account);
+      Line line = claims.lines.get(account);
+      if (line != null) {
+        book.reserve(serve(book, line));
+        if (line.claims.isEmpty()) {
+          claims.lines.remove(account);
+        }
+      }
+      placement.place(book);
+    }
+    changed.clear();
+  }
+
+  /** Decides the claims that can be decided, and returns what the rest are gathering. */
+  private long serve(Book book, Line line) {
+    line.claims.sort(BY_DEADLINE);
+    long gathering;
+    boolean grantedAny;
+    do {
+      // A grant lowers the ceiling, which may decide a claim that was passed over.
+      gathering = 0;
+      grantedAny = false;
+      long reachable = book.within(site.upSites());
+      long notCut = book.within(~site.view.cut());
+      // By position, since refusing a claim adds its rivals to the line.
+      for (int i = 0; i < line.claims.size(); i++) {
+        Claim claim = line.claims.get(i);
+        if (!claim.waiting()) {
+          continue;
+        }
+        if (claim.units <= book.pool() - gathering) {
+          claims.grant(book, claim);
+          reachable -= claim.units;
+          notCut -= claim.units;
+          grantedAny = true;
+          continue;
+        }
+        No refusal = refusal(claim, book.ceiling(), notCut);
+        if (refusal != null) {
+          claims.refuse(claim, refusal);
+        } else if (claim.units <= reachable) {
+          gathering = Units.addWants(gathering, claim.units);
+        }
+      }
+      line.claims.removeIf(claim -> !claim.waiting());
+    } while (grantedAny && !line.claims.isEmpty());
+    recall(book, line, gathering - book.pool());
+    return gathering;
+  }
+
+  private @Nullable No refusal(Claim claim, long ceiling, long notCut) {
+    if (claim.units > ceiling && heardFromEverySite()) {
+      return No.INSUFFICIENT;
+    }
+    if (site.partitioned() && claim.units > notCut) {
+      return No.CUT_OFF;
+    }
+    return site.nowMillis - claim.dueMillis > MAX_WAIT_MILLIS ? No.UNDECIDED : null;
+  }
+
+  private boolean heardFromEverySite() {
+    for (long pings : unansweredPings) {
+      if (pings > 0) {
+        return false;
+      }
+    }
+    return site.view.notUp() == 0;
+  }
+
+  private void recall(Book book, Line line, long shortfall) {
+    for (int holder = 0; holder < book.sites(); holder++) {
+      long more = Math.min(shortfall, book.out(holder)) - line.recalled[holder];
+      if (more > 0 && book.reachable(holder)) {
+        line.recalled[holder] += more;
+        book.recall(holder, more);
+      }
+    }
+  }
+
+  void save(Encoder out) {
+    out.count(lastReviewMillis);
+    Arrays.stream(unansweredPings).forEach(out::count);
+  }
+
+  void load(Decoder in) {
+    lastReviewMillis = in.count();
+    Arrays.setAll(unansweredPings, _ -> in.count());
+  }
+}

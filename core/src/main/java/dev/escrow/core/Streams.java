@@ -1,0 +1,140 @@
+package dev.escrow.core;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This site's ends of the streams between sites.
+ *
+ * <p>A message joins its outbox in the log entry that caused it, and takes effect in the entry that
+ * moves the receiver's cursor past it. So a crash can delay rights, but never copy or lose them.
+ * This is the bounded counter's cumulative total of transfers (Balegas et al., 2015), kept once for
+ * each link instead of once for each account.
+ */
+public final class Streams {
+  /** How many of the shelf's spools the streams take, from number 0. */
+  static final int SPOOLS = 2 * Topology.MAX_SITES;
+
+  private static final int RECORD_BYTES = 32 << 10;
+
+  private final int self;
+  private final Shelf.Spool[] outboxes;
+  private final MessageCodec[] unsealed;
+  private final long[] cursors;
+  private final ArrayDeque<Message> toSelf = new ArrayDeque<>();
+  private boolean wentBack;
+  private int hurriedSites;
+
+  Streams(int sites, int self, Shelf shelf) {
+    this.self = self;
+    outboxes = IntStream.range(0, 2 * sites).mapToObj(shelf::spool).toArray(Shelf.Spool[]::new);
+    unsealed = new MessageCodec[outboxes.length];
+    Arrays.setAll(unsealed, _ -> new MessageCodec());
+    cursors = new long[outboxes.length];
+  }
+
+  /** The records that the site has not yet confirmed. Only the ledger may change it. */
+  public Shelf.Spool outbox(int to, Lane lane) {
+    return outboxes[index(to, lane)];
+  }
+
+  /** How many of the site's records have been applied here. */
+  public long cursor(int from, Lane lane) {
+    return cursors[index(from, lane)];
+  }
+
+  /** Whether another site remembers more of this site's past than this site does. */
+  public boolean wentBack() {
+    return wentBack;
+  }
+
+  /** Whether the receipt would change anything. */
+  public boolean isNews(Receipt receipt) {
+    return receipt.received() > outbox(receipt.from(), receipt.lane()).start() || belies(receipt);
+  }
+
+  /** Whether the receipt speaks of records that this site has no memory of. */
+  public boolean belies(Receipt receipt) {
+    int index = index(receipt.from(), receipt.lane());
+    return receipt.received() > outboxes[index].end() || receipt.confirmed() > cursors[index];
+  }
+
+  /** The sites to which the last entry sent something that a caller may be waiting for. */
+  public int hurriedSites() {
+    return hurriedSites;
+  }
+
+  void beginEntry() {
+    hurriedSites = 0;
+  }
+
+  void send(int to, Message message) {
+    if (to == self) {
+      toSelf.add(message);
+      return;
+    }
+    int index = index(to, message instanceof Message.Charged ? Lane.BULK : Lane.URGENT);
+    unsealed[index].encode(message);
+    hurriedSites |= message instanceof Message.Leisurely ? 0 : 1 << to;
+    if (unsealed[index].size() >= RECORD_BYTES) {
+      seal(index);
+    }
+  }
+
+  /** The cursor that the site will have once it has applied every ID sent to it so far. */
+  long bulkEnd(int to) {
+    seal(index(to, Lane.BULK));
+    return outbox(to, Lane.BULK).end();
+  }
+
+  /** A steward and the holder at its own site talk like any others, only at once. */
+  @Nullable Message nextToSelf() {
+    return toSelf.poll();
+  }
+
+  void receive(Frame frame, Consumer<Message> receiver) {
+    int index = index(frame.from(), frame.lane());
+    while (frame.first() <= cursors[index] && cursors[index] < frame.end()) {
+      MessageCodec.decode(frame.records().get((int) (cursors[index]++ - frame.first())), receiver);
+    }
+  }
+
+  void receive(Receipt receipt) {
+    if (belies(receipt)) {
+      wentBack = true;
+    } else if (isNews(receipt)) {
+      outbox(receipt.from(), receipt.lane()).trim(receipt.received());
+    }
+  }
+
+  void sealAll() {
+    for (int index = 0; index < outboxes.length; index++) {
+      seal(index);
+    }
+  }
+
+  private void seal(int index) {
+    if (unsealed[index].size() > 0) {
+      outboxes[index].append(unsealed[index].takeRecord());
+    }
+  }
+
+  private static int index(int site, Lane lane) {
+    return 2 * site + lane.ordinal();
+  }
+
+  void save(Encoder out) {
+    out.flag(wentBack);
+    Arrays.stream(cursors).forEach(out::count);
+  }
+
+  void load(Decoder in) {
+    wentBack = in.flag();
+    Arrays.setAll(cursors, _ -> in.count());
+  }
+}

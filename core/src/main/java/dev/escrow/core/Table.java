@@ -1,0 +1,176 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Invariants.check;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows of a few longs each, by key, for millions of accounts. Rows start as zeros and never go.
+ *
+ * <p>It is many small open-addressed arrays, so that growing never pauses for long and the garbage
+ * collector has nothing to trace. It can be saved as of one moment while it goes on changing: until
+ * a shard has been written out, the first touch of each of its rows sets the old values aside.
+ */
+final class Table {
+  private static final int SHARD_BITS = 10;
+  private static final int SHARDS = 1 << SHARD_BITS;
+  private static final int KEY_WORDS = 2;
+  private static final int BLOCK_BYTES = 128 << 10;
+  private static final long[] ABSENT = {};
+
+  /** A row's words. It is good until the next row is added to the table. */
+  record Row(long[] words, int offset) {
+    long get(int word) {
+      return words[offset + word];
+    }
+
+    void set(int word, long value) {
+      words[offset + word] = value;
+    }
+
+    void add(int word, long change) {
+      words[offset + word] = Math.addExact(words[offset + word], change);
+    }
+  }
+
+  private final int stride;
+  private final long[][] shards = new long[SHARDS][];
+  private final int[] sizes = new int[SHARDS];
+  private final Map<Integer, Map<Key, long[]>> setAside = new HashMap<>();
+  private int nextShardToSave = SHARDS;
+
+  Table(int words) {
+    stride = KEY_WORDS + words;
+    Arrays.fill(shards, ABSENT);
+  }
+
+  @Nullable Row find(Key key) {
+    int shard = shardOf(key);
+    long[] words = shards[shard];
+    if (words.length == 0) {
+      return null;
+    }
+    int at = slotOf(words, key.high(), key.low());
+    if (isFree(words, at)) {
+      return null;
+    }
+    if (shard >= nextShardToSave) {
+      setAside(shard).computeIfAbsent(key, _ -> Arrays.copyOfRange(words, at, at + stride));
+    }
+    return new Row(words, at + KEY_WORDS);
+  }
+
+  Row findOrAdd(Key key) {
+    Row row = find(key);
+    if (row != null) {
+      return row;
+    }
+    int shard = shardOf(key);
+    if (shard >= nextShardToSave) {
+      setAside(shard).put(key, ABSENT);
+    }
+    if (5L * ++sizes[shard] * stride > 4L * shards[shard].length) {
+      resize(shard, sizes[shard] * 9 / 5 + 1);
+    }
+    long[] words = shards[shard];
+    int at = slotOf(words, key.high(), key.low());
+    words[at] = key.high();
+    words[at + 1] = key.low();
+    return new Row(words, at + KEY_WORDS);
+  }
+
+  private Map<Key, long[]> setAside(int shard) {
+    return setAside.computeIfAbsent(shard, _ -> new HashMap<>());
+  }
+
+  private void resize(int shard, int slots) {
+    long[] old = shards[shard];
+    long[] words = new long[slots * stride];
+    for (int at = 0; at < old.length; at += stride) {
+      if (!isFree(old, at)) {
+        System.arraycopy(old, at, words, slotOf(words, old[at], old[at + 1]), stride);
+      }
+    }
+    shards[shard] = words;
+  }
+
+  private int slotOf(long[] words, long high, long low) {
+    int at = (int) (((low & 0xffffffffL) * (words.length / stride)) >>> 32) * stride;
+    while ((words[at] != high || words[at + 1] != low) && !isFree(words, at)) {
+      at = at + stride == words.length ? 0 : at + stride;
+    }
+    return at;
+  }
+
+  private static boolean isFree(long[] words, int at) {
+    return (words[at] | words[at + 1]) == 0;
+  }
+
+  private static int shardOf(Key key) {
+    return (int) (key.high() >>> (Long.SIZE - SHARD_BITS));
+  }
+
+  /** Fixes the moment that {@link #saveMore} describes. */
+  void beginSaving() {
+    check(nextShardToSave == SHARDS, "one image is taken at a time");
+    nextShardToSave = 0;
+  }
+
+  /** Writes about a block's worth of shards, and tells whether there were any left. */
+  boolean saveMore(Encoder out) {
+    if (nextShardToSave == SHARDS) {
+      return false;
+    }
+    while (nextShardToSave < SHARDS && out.size() < BLOCK_BYTES) {
+      saveShard(nextShardToSave++, out);
+    }
+    return true;
+  }
+
+  private void saveShard(int shard, Encoder out) {
+    long[] words = shards[shard];
+    if (words.length == 0) {
+      return;
+    }
+    Map<Key, long[]> old = Objects.requireNonNullElse(setAside.remove(shard), Map.of());
+    out.count(shard).count(sizes[shard] - old.values().stream().filter(r -> r.length == 0).count());
+    for (int at = 0; at < words.length; at += stride) {
+      if (!isFree(words, at)) {
+        long[] oldRow = old.isEmpty() ? null : old.get(new Key(words[at], words[at + 1]));
+        if (oldRow == null) {
+          saveRow(words, at, out);
+        } else if (oldRow.length > 0) {
+          saveRow(oldRow, 0, out);
+        }
+      }
+    }
+  }
+
+  private void saveRow(long[] words, int at, Encoder out) {
+    out.word(words[at]).word(words[at + 1]);
+    for (int word = KEY_WORDS; word < stride; word++) {
+      out.signed(words[at + word]);
+    }
+  }
+
+  void load(Decoder in) {
+    while (in.hasMore()) {
+      int shard = in.below(SHARDS);
+      int rows = in.below(1 << 20);
+      // Rows come in the order of their slots, which would pile up in a shard that had to grow.
+      resize(shard, (sizes[shard] + rows) * 3 / 2 + 1);
+      for (int i = 0; i < rows; i++) {
+        Row row = findOrAdd(Key.decode(in));
+        for (int word = 0; word < stride - KEY_WORDS; word++) {
+          row.set(word, in.signed());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.escrow.core;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+
+/**
+ * Which sites the leader can reach. It only steers waiting; no right depends on it.
+ *
+ * @param notUp the sites that are {@link Reach#SILENT} or {@link Reach#CUT}
+ */
+public record View(int notUp, int cut) {
+  public static final View CONNECTED = new View(0, 0);
+
+  public Reach of(int site) {
+    if ((cut >> site & 1) != 0) {
+      return Reach.CUT;
+    }
+    return (notUp >> site & 1) != 0 ? Reach.SILENT : Reach.UP;
+  }
+
+  public boolean up(int site) {
+    return (notUp >> site & 1) == 0;
+  }
+
+  void encode(Encoder out) {
+    out.count(notUp).count(cut);
+  }
+
+  static View decode(Decoder in) {
+    return new View(in.below(1 << Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES));
+  }
+}

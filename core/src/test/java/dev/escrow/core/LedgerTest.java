@@ -1,0 +1,179 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Answer.Yes;
+import dev.escrow.core.Sites.Pending;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+  private static final int WEST = 2;
+  private static final long HOUR_MILLIS = 3_600_000;
+  private static final Key ACME = Sites.key("acme");
+
+  private final Sites sites = new Sites(3, 250, new EvenSplit());
+
+  private static Request redeem(RequestId id, long units) {
+    return new Request.Redeem(ACME, id, units);
+  }
+
+  private static Request purchase(RequestId id, long units) {
+    return new Request.Purchase(ACME, "acme", id, units);
+  }
+
+  private void buy(long units) {
+    sites.settle(STEWARD, purchase(own("order-" + units), units));
+  }
+
+  @Test
+  void localRightsAnswerAtOnceAndARetryReplays() {
+    buy(100);
+    assertThat(sites.send(EAST, redeem(own("a"), 5)).answer).isEqualTo(new Yes(5, EAST, false));
+    assertThat(sites.send(EAST, redeem(own("a"), 5)).answer).isEqualTo(new Yes(5, EAST, true));
+    assertThat(sites.send(EAST, redeem(own("a"), 6)).answer).isEqualTo(No.ID_REUSED);
+    sites.runUntilQuiet();
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(95);
+  }
+
+  @Test
+  void oneOfTwoRacersTakesTheWholeBalance() {
+    buy(100);
+    Pending east = sites.send(EAST, redeem(own("a"), 100));
+    Pending west = sites.send(WEST, redeem(own("b"), 100));
+    sites.runUntilQuiet();
+    assertThat(east.isYes()).isNotEqualTo(west.isYes());
+    assertThat(east.isYes() ? west.answer : east.answer).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  void aRefusedIdWorksAfterATopUp() {
+    assertThat(sites.settle(EAST, redeem(own("a"), 1))).isEqualTo(No.INSUFFICIENT);
+    sites.settle(WEST, purchase(sites.minted("order", WEST), 1));
+    assertThat(sites.settle(EAST, redeem(own("a"), 1))).isEqualTo(new Yes(1, EAST, false));
+  }
+
+  @Test
+  void aLoanOnItsWayOutCostsTheAskerNoFourthHop() {
+    sites.send(STEWARD, purchase(own("order"), 100));
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+
+    Pending all = sites.send(EAST, redeem(own("a"), 100));
+    sites.deliver(EAST, WEST, Lane.URGENT);
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+
+    assertThat(all.isYes()).isTrue();
+    sites.runUntilQuiet();
+    assertThat(sites.heldEverywhere(ACME)).isZero();
+  }
+
+  @Test
+  void anIdAcceptedOnBothSidesOfACutCostsTheLargerAmountOnce() {
+    buy(100);
+    sites.isolate(WEST);
+    assertThat(sites.settle(EAST, redeem(own("a"), 5))).isInstanceOf(Yes.class);
+    assertThat(sites.settle(WEST, redeem(own("a"), 7))).isInstanceOf(Yes.class);
+    sites.heal();
+    sites.runUntilQuiet();
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(93);
+    assertThat(sites.settle(STEWARD, new Request.Lookup(ACME, own("a"))))
+        .isEqualTo(new Yes(7, WEST, true));
+  }
+
+  @Test
+  void aRetryElsewhereOfTheLastUnitsIsNotToldInsufficient() {
+    buy(4);
+    sites.send(EAST, redeem(own("a"), 1));
+    sites.settle(WEST, redeem(own("rest"), 3));
+    assertThat(sites.settle(WEST, redeem(own("a"), 1))).isEqualTo(new Yes(1, EAST, true));
+  }
+
+  @Test
+  void whatOnlyAReturnedDuplicateCouldCoverWaitsForTheBacklog() {
+    buy(100);
+    sites.send(EAST, redeem(own("a"), 10));
+    sites.send(WEST, redeem(own("a"), 10));
+    Pending rest = sites.send(EAST, redeem(own("rest"), 90));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    assertThat(rest.answer).isNull();
+    sites.runUntilQuiet();
+    assertThat(rest.isYes()).isTrue();
+  }
+
+  @Test
+  void aGrantCaughtByACutIsUndone() {
+    buy(100);
+    Pending caught = sites.send(WEST, redeem(own("a"), 30));
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    sites.isolate(WEST);
+    assertThat(caught.answer).isEqualTo(No.UNDECIDED);
+    assertThat(sites.settle(WEST, redeem(own("a"), 30))).isEqualTo(No.CUT_OFF);
+    sites.heal();
+    assertThat(sites.settle(EAST, redeem(own("all"), 100))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void aPurchaseMadeDuringACutIsHeardOfBeforeAnyoneIsToldInsufficient() {
+    sites.isolate(WEST);
+    assertThat(sites.settle(WEST, purchase(sites.minted("order", WEST), 9)))
+        .isInstanceOf(Yes.class);
+    assertThat(sites.settle(EAST, redeem(own("a"), 9))).isEqualTo(No.CUT_OFF);
+    sites.heal();
+    assertThat(sites.settle(STEWARD, redeem(own("a"), 9))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void sitesKeepSharingWhileTheStewardIsCutOff() {
+    buy(100);
+    sites.isolate(STEWARD);
+    assertThat(sites.settle(EAST, redeem(own("a"), 45))).isInstanceOf(Yes.class);
+    assertThat(sites.settle(WEST, redeem(own("b"), 6))).isEqualTo(No.CUT_OFF);
+    sites.heal();
+    assertThat(sites.settle(WEST, redeem(own("rest"), 55))).isInstanceOf(Yes.class);
+    assertThat(sites.settle(WEST, redeem(own("more"), 1))).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  void aBalanceReflectsSpendingThatWasNeverReported() {
+    buy(100);
+    sites.send(EAST, redeem(sites.minted("a", EAST), 3));
+    assertThat(sites.settle(STEWARD, new Request.Balance(ACME)))
+        .isEqualTo(new Answer.Balance(100, List.of(50L, 22L, 25L), true));
+  }
+
+  @Test
+  void afterTheRetentionPeriodOwnIdsAreNewAndMintedOnesExpiredWhateverTheClockSays() {
+    buy(100);
+    RequestId minted = sites.minted("m", EAST);
+    sites.settle(EAST, redeem(minted, 1));
+    sites.settle(EAST, redeem(own("a"), 1));
+    sites.wallMillis += 1000 * HOUR_MILLIS;
+    sites.elapse(23 * HOUR_MILLIS);
+    assertThat(sites.settle(EAST, redeem(minted, 1))).isEqualTo(new Yes(1, EAST, true));
+
+    sites.elapse(28 * HOUR_MILLIS);
+    sites.wallMillis = Sites.EPOCH_MILLIS;
+    assertThat(sites.settle(EAST, redeem(minted, 1))).isEqualTo(No.EXPIRED);
+    assertThat(sites.settle(EAST, redeem(own("a"), 1))).isEqualTo(new Yes(1, EAST, false));
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(97);
+  }
+
+  @Test
+  void aSiteThatOthersRememberMoreOfStopsServing() {
+    buy(100);
+    sites.apply(EAST, 0, List.of(new Receipt(STEWARD, Lane.BULK, 1, 0)), List.of(), List.of());
+    assertThat(sites.send(EAST, redeem(own("a"), 1)).answer).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
+  void anAccountCannotOverflow() {
+    buy(Units.MAX);
+    assertThat(sites.settle(STEWARD, purchase(own("more"), 1))).isEqualTo(No.ACCOUNT_FULL);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.escrow.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TableTest {
+  @Test
+  void anImageShowsOneMomentThoughTheTableGoesOnChanging() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Key> keys =
+        IntStream.range(0, 100_000)
+            .mapToObj(_ -> new Key(random.nextLong(), random.nextLong()))
+            .toList();
+    Table table = new Table(2);
+    for (int i = 0; i < keys.size() / 2; i++) {
+      table.findOrAdd(keys.get(i)).set(1, -i);
+    }
+
+    Table copy = new Table(2);
+    table.beginSaving();
+    for (Encoder block = new Encoder(); table.saveMore(block); ) {
+      copy.load(new Decoder(block.take()));
+      random.ints(9_000, 0, keys.size()).forEach(i -> table.findOrAdd(keys.get(i)).add(1, 7));
+    }
+
+    for (int i = 0; i < keys.size(); i++) {
+      Table.Row row = copy.find(keys.get(i));
+      assertThat(row == null ? null : row.get(1))
+          .isEqualTo(i < keys.size() / 2 ? (Long) (long) -i : null);
+    }
+  }
+}
