@@ -13,7 +13,15 @@ import picocli.CommandLine.ScopeType;
     name = "escrow",
     description = "Prepaid units that can be spent at any site, even one that is cut off.",
     footer = {"", "Start with: ./escrow demo"},
-    subcommands = {})
+    subcommands = {
+      DemoCommand.class,
+      FaultCommand.class,
+      BuyCommand.class,
+      RedeemCommand.class,
+      BalanceCommand.class,
+      StatusCommand.class,
+      AuditCommand.class,
+    })
 public final class Main {
   @Option(
       names = {"-h", "--help"},

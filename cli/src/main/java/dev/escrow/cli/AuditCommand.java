@@ -1,0 +1,148 @@
+package dev.escrow.cli;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.escrow.api.Call;
+import dev.escrow.api.Reply;
+import dev.escrow.client.EscrowClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "audit",
+    description = {
+      "Check that held plus redeemed equals purchased, and that every site agrees.",
+      "Sites are read at slightly different moments, so an account that disagrees is read again"
+          + " until the timeout. One that is being spent all that time may never agree."
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      Exit.YES + ":every account is sound",
+      Exit.BAD_INPUT + ":bad input or token",
+      Exit.NO + ":an account does not add up",
+      Exit.UNDECIDED + ":an account could not be checked"
+    },
+    footer = {"", "Example: ./escrow audit acme globex"})
+final class AuditCommand implements Callable<Integer> {
+  private static final int ACCOUNTS_AT_ONCE = 2000;
+  private static final Duration REREAD_GAP = Duration.ofMillis(200);
+
+  @Parameters(paramLabel = "ACCOUNT")
+  List<String> named = new ArrayList<>();
+
+  @Option(names = "--file", paramLabel = "FILE", description = "More accounts, one on each line.")
+  @Nullable Path file;
+
+  @Mixin ClusterOptions cluster = new ClusterOptions();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    List<String> accounts = accounts();
+    Map<String, EscrowClient> clients = new LinkedHashMap<>();
+    try (EscrowClient asked = cluster.connect(cluster.site())) {
+      for (String site : cluster.sites().keySet()) {
+        clients.put(site, cluster.connect(site));
+      }
+      return report(audit(accounts, asked, clients));
+    } finally {
+      clients.values().forEach(EscrowClient::close);
+    }
+  }
+
+  private List<String> accounts() throws IOException {
+    List<String> accounts = new ArrayList<>(named);
+    if (file != null) {
+      if (!Files.isReadable(file)) {
+        throw new IllegalArgumentException("cannot read " + file);
+      }
+      Files.readAllLines(file).stream()
+          .map(String::strip)
+          .filter(line -> !line.isEmpty())
+          .forEach(accounts::add);
+    }
+    if (accounts.isEmpty()) {
+      throw new IllegalArgumentException("name at least one account, or a --file of them");
+    }
+    return accounts;
+  }
+
+  private Collection<Finding> audit(
+      List<String> accounts, EscrowClient asked, Map<String, EscrowClient> clients)
+      throws InterruptedException {
+    Map<String, Finding> findings = new LinkedHashMap<>();
+    List<String> doubted = read(accounts, asked, clients, findings);
+    long limitNanos = System.nanoTime() + cluster.timeout().toNanos();
+    while (!doubted.isEmpty() && System.nanoTime() - limitNanos < 0) {
+      Thread.sleep(REREAD_GAP);
+      doubted = read(doubted, asked, clients, findings);
+    }
+    return findings.values();
+  }
+
+  /** Records a finding for each account, and returns those that another reading could clear. */
+  private static List<String> read(
+      List<String> accounts,
+      EscrowClient asked,
+      Map<String, EscrowClient> clients,
+      Map<String, Finding> findings) {
+    List<String> doubted = new ArrayList<>();
+    for (var window : accounts.stream().gather(Gatherers.windowFixed(ACCOUNTS_AT_ONCE)).toList()) {
+      for (var reading : window.stream().map(one -> startReading(one, asked, clients)).toList()) {
+        Finding finding = reading.get();
+        findings.put(finding.account(), finding);
+        if (finding.exit() == Exit.NO || finding.exit() == Exit.UNDECIDED) {
+          doubted.add(finding.account());
+        }
+      }
+    }
+    return doubted;
+  }
+
+  private static Supplier<Finding> startReading(
+      String account, EscrowClient asked, Map<String, EscrowClient> clients) {
+    CompletableFuture<Reply> global = asked.callAsync(Call.balance(account));
+    Map<String, CompletableFuture<Reply>> pending = new LinkedHashMap<>();
+    clients.forEach(
+        (site, client) -> pending.put(site, client.callAsync(Call.localBalance(account))));
+    return () -> {
+      Map<String, Reply> local = new LinkedHashMap<>();
+      pending.forEach((site, reply) -> local.put(site, reply.join()));
+      return Finding.of(account, global.join(), local);
+    };
+  }
+
+  private int report(Collection<Finding> findings) {
+    long sound = findings.stream().filter(finding -> finding.exit() == Exit.YES).count();
+    ObjectNode json = Output.object().put("audited", findings.size()).put("sound", sound);
+    ArrayNode accounts = json.putArray("accounts");
+    var text = new StringBuilder();
+    for (Finding finding : findings) {
+      accounts
+          .addObject()
+          .put("account", finding.account())
+          .put("verdict", finding.verdict())
+          .put("detail", finding.detail());
+      text.append(
+          "%-9s %s: %s%n".formatted(finding.verdict(), finding.account(), finding.detail()));
+    }
+    output.print(json, text + "%d of %d sound".formatted(sound, findings.size()));
+    return Exit.ofAll(findings.stream().mapToInt(Finding::exit));
+  }
+}

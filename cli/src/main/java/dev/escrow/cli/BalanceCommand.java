@@ -1,0 +1,59 @@
+package dev.escrow.cli;
+
+import dev.escrow.api.Reply;
+import dev.escrow.client.EscrowClient;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "balance",
+    description = "Show what an account has left, and which sites hold it.",
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      Exit.YES + ":shown, though perhaps incomplete",
+      Exit.BAD_INPUT + ":bad input or token",
+      Exit.UNDECIDED + ":no answer"
+    },
+    footer = {"", "Example: ./escrow balance acme --site fra --local"})
+final class BalanceCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "ACCOUNT")
+  String account = "";
+
+  @Option(names = "--local", description = "Only the site's own rights, with no wide-area call.")
+  boolean local;
+
+  @Mixin ClusterOptions cluster = new ClusterOptions();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    try (EscrowClient client = cluster.connect(cluster.site())) {
+      Reply reply = local ? client.localBalance(account) : client.balance(account);
+      var json = Output.toJson(reply).put("account", account);
+      switch (reply) {
+        case Reply.Balance balance -> output.print(json, describe(balance));
+        case Reply.LocalBalance(String site, long held) ->
+            output.print(json, "%s: %d held at %s".formatted(account, held, site));
+        case Reply.Problem problem -> output.printProblem(json, Output.toText(problem));
+        case Reply.Yes yes -> throw new IllegalStateException("a balance was answered " + yes);
+      }
+      return Exit.of(reply);
+    }
+  }
+
+  private String describe(Reply.Balance balance) {
+    var text =
+        new StringBuilder(
+            "%s: %d remaining (%d purchased, %d redeemed)"
+                .formatted(account, balance.remaining(), balance.purchased(), balance.redeemed()));
+    balance.held().forEach((site, held) -> text.append("%n  %-8s %d".formatted(site, held)));
+    if (!balance.complete()) {
+      text.append("\nA site is out of reach, so these figures may be behind.");
+    }
+    return text.toString();
+  }
+}

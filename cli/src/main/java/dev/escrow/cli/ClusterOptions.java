@@ -1,0 +1,98 @@
+package dev.escrow.cli;
+
+import dev.escrow.bench.demo.DemoFile;
+import dev.escrow.client.EscrowClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Where the cluster is: the running demo, unless addresses are given. */
+final class ClusterOptions {
+  @Option(names = "--dir", paramLabel = "DIR", description = "The demo's folder (default: .demo).")
+  Path dir = DemoCommand.DEFAULT_DIR;
+
+  @Option(names = "--site", paramLabel = "SITE", description = "The site to ask.")
+  @Nullable String site;
+
+  @Option(
+      names = "--at",
+      paramLabel = "SITE=HOST:PORT,...",
+      description = "A site's gRPC addresses, in place of the demo. Repeat it for more sites.")
+  Map<String, String> addresses = new LinkedHashMap<>();
+
+  @Option(
+      names = "--token",
+      paramLabel = "TOKEN",
+      description = "The bearer token (default: the demo's, or with --at, $ESCROW_TOKEN).")
+  @Nullable String token;
+
+  @Option(names = "--tls", description = "Use TLS, trusting the authorities that the JVM does.")
+  boolean tls;
+
+  @Option(names = "--ca", paramLabel = "PEM", description = "Use TLS, trusting only this file.")
+  @Nullable Path authorities;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to keep trying (default: 10).")
+  double timeoutSeconds = 10;
+
+  Duration timeout() {
+    if (!(timeoutSeconds > 0 && timeoutSeconds <= 86_400)) {
+      throw new IllegalArgumentException("--timeout must be above 0 and at most 86400");
+    }
+    return Duration.ofNanos(Math.round(timeoutSeconds * 1e9));
+  }
+
+  /** Each site's addresses, in the order given. */
+  Map<String, List<String>> sites() {
+    if (addresses.isEmpty()) {
+      return DemoFile.read(dir).grpc();
+    }
+    Map<String, List<String>> sites = new LinkedHashMap<>();
+    addresses.forEach((name, list) -> sites.put(name, List.of(list.split(","))));
+    return sites;
+  }
+
+  /** The site that was named, or else the first. */
+  String site() {
+    return site == null ? sites().keySet().iterator().next() : site;
+  }
+
+  List<String> nodes(String siteName) {
+    Map<String, List<String>> sites = sites();
+    List<String> nodes = sites.get(siteName);
+    if (nodes == null) {
+      throw new IllegalArgumentException(
+          "unknown site '" + siteName + "'; the sites are " + String.join(", ", sites.keySet()));
+    }
+    return nodes;
+  }
+
+  EscrowClient connect(String siteName) throws IOException {
+    var client = EscrowClient.builder(siteName, nodes(siteName)).token(token()).timeout(timeout());
+    if (authorities != null) {
+      client.tls(authorities);
+    } else if (tls) {
+      client.tls();
+    }
+    return client.build();
+  }
+
+  private String token() {
+    if (token != null) {
+      return token;
+    }
+    String found = addresses.isEmpty() ? DemoFile.read(dir).token() : System.getenv("ESCROW_TOKEN");
+    if (found == null) {
+      throw new IllegalArgumentException("--at needs a token: set ESCROW_TOKEN or give --token");
+    }
+    return found;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.escrow.cli;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.escrow.api.Reply;
+import picocli.CommandLine.Option;
+
+/** Prints a command's result for people, or as one line of JSON for scripts. */
+final class Output {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  @Option(names = "--json", description = "Print one line of JSON.")
+  boolean json;
+
+  static ObjectNode object() {
+    return JSON.createObjectNode();
+  }
+
+  /** The members are those of the HTTP API's bodies. */
+  static ObjectNode toJson(Reply reply) {
+    return switch (reply) {
+      case Reply.Yes yes -> JSON.valueToTree(yes);
+      case Reply.LocalBalance local -> JSON.valueToTree(local);
+      case Reply.Balance balance ->
+          JSON.<ObjectNode>valueToTree(balance).put("remaining", balance.remaining());
+      case Reply.Problem problem ->
+          object().put("code", problem.code().text()).put("detail", problem.detail());
+    };
+  }
+
+  static String toText(Reply.Problem problem) {
+    return problem.code().text() + ": " + problem.detail();
+  }
+
+  void print(Object data, String text) {
+    System.out.println(json ? JSON.valueToTree(data) : text);
+  }
+
+  /** As text it goes to standard error, but a script finds every JSON result in one place. */
+  void printProblem(Object data, String text) {
+    if (json) {
+      print(data, text);
+    } else {
+      System.err.println(text);
+    }
+  }
+}

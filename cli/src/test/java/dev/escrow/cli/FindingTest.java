@@ -1,0 +1,41 @@
+package dev.escrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class FindingTest {
+  private static final Map<String, Long> HELD = Map.of("iad", 4L, "fra", 3L);
+  private static final Reply BALANCE = new Reply.Balance(10, 3, HELD, true);
+  private static final Reply AT_IAD = new Reply.LocalBalance("iad", 4);
+  private static final Reply AT_FRA = new Reply.LocalBalance("fra", 3);
+
+  @Test
+  void anAccountThatAddsUpEverywhereIsSound() {
+    assertThat(verdict(BALANCE, AT_FRA)).isEqualTo("sound");
+  }
+
+  @Test
+  void aMissingUnitIsFound() {
+    assertThat(verdict(new Reply.Balance(11, 3, HELD, true), AT_FRA)).isEqualTo("unsound");
+  }
+
+  @Test
+  void aSiteThatDisagreesIsFound() {
+    assertThat(verdict(BALANCE, new Reply.LocalBalance("fra", 4))).isEqualTo("unsound");
+  }
+
+  @Test
+  void whatCannotBeSeenIsNotCalledSound() {
+    assertThat(verdict(new Reply.Balance(10, 3, HELD, false), AT_FRA)).isEqualTo("unchecked");
+    assertThat(verdict(BALANCE, new Reply.Problem(Code.UNAVAILABLE, ""))).isEqualTo("unchecked");
+    assertThat(Finding.of("acme", BALANCE, Map.of("iad", AT_IAD)).verdict()).isEqualTo("unchecked");
+  }
+
+  private static String verdict(Reply balance, Reply atFra) {
+    return Finding.of("acme", balance, Map.of("iad", AT_IAD, "fra", atFra)).verdict();
+  }
+}
