@@ -25,8 +25,9 @@ record Finding(String account, int exit, String detail) {
       }
       long booked = balance.held().getOrDefault(site, 0L);
       if (local.held() != booked) {
-        String detail = "%s holds %d, but the balance says %d";
-        return new Finding(account, Exit.NO, detail.formatted(site, local.held(), booked));
+        String detail =
+            "%s holds %d, but the balance says %d".formatted(site, local.held(), booked);
+        return new Finding(account, Exit.NO, detail);
       }
     }
     for (String site : balance.held().keySet()) {
