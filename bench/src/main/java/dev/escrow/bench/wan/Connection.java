@@ -6,6 +6,7 @@ import dev.escrow.host.NodeId;
 import dev.escrow.server.machine.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import java.net.InetSocketAddress;
@@ -70,7 +71,7 @@ final class Connection {
     ChannelFuture attempt =
         new Bootstrap()
             .group(dialler.eventLoop())
-            .channel(Sockets.connecting())
+            .channelFactory((ChannelFactory<Channel>) Sockets::connecting)
             .handler(
                 new ChannelInitializer<>() {
                   @Override

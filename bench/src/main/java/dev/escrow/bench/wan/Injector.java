@@ -4,12 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.Address;
+import dev.escrow.server.machine.ConnectionLimit;
 import dev.escrow.server.machine.Sockets;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Set;
@@ -36,22 +34,15 @@ public final class Injector implements AutoCloseable {
   /** Returns the address that {@code from} must dial to reach {@code to}, who listens at target. */
   public Address route(NodeId from, NodeId to, Address target) {
     Channel listener =
-        new ServerBootstrap()
-            .group(threads)
-            .channel(Sockets.listening())
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel dialler) {
-                    var connection =
-                        new Connection(Injector.this, from, to, target.resolve(), dialler);
-                    connections.add(connection);
-                    connection.open();
-                  }
-                })
-            .bind(InetAddress.getLoopbackAddress(), 0)
-            .syncUninterruptibly()
-            .channel();
+        Sockets.listen(
+            Address.loopback(0),
+            threads,
+            new ConnectionLimit(Integer.MAX_VALUE),
+            dialler -> {
+              var connection = new Connection(this, from, to, target.resolve(), dialler);
+              connections.add(connection);
+              connection.open();
+            });
     return Address.loopback(((InetSocketAddress) listener.localAddress()).getPort());
   }
 
