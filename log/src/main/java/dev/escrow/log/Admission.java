@@ -1,0 +1,193 @@
+package dev.escrow.log;
+
+import dev.escrow.log.Message.Present;
+import dev.escrow.log.Message.RollCall;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a started node may take part in decisions. It cannot tell whether its disk is
+ * current, so it may have forgotten votes and acknowledgements that others rely on. Until it is
+ * <em>proven</em> it follows the log, but counts for nothing. There are two ways out.
+ *
+ * <ol>
+ *   <li>It applies a {@link Content.Rejoin} that names this run. A majority committed that without
+ *       it and after its restart, so it now holds whatever it promised before.
+ *   <li>When too few are proven for that, every member answers two roll calls in a row without
+ *       restarting. At some instant between the two, all the answering runs were alive together,
+ *       and one of them held each committed entry and each term that still matters. The node spends
+ *       its vote in the highest term heard, and takes the best log heard as its <em>floor</em>. It
+ *       then counts, votes only for logs that reach the floor, and is proven when its own does. It
+ *       goes on calling the roll until then, in case the owner of the floor loses its disk too.
+ * </ol>
+ *
+ * <p>This is safe while fewer than a majority of disks are old, empty or damaged at one time. It is
+ * checked in {@code models/rejoin.pml}.
+ */
+final class Admission {
+  private static final int CALL_EVERY_TICKS = 3;
+  private static final Comparator<Present> BY_LOG =
+      Comparator.comparing(Present::last).thenComparingInt(answer -> -answer.members().size());
+
+  interface Listener {
+    /** The node may have voted in any term up to this one, and must not do so again. */
+    void spendVotesThrough(int term);
+  }
+
+  private final Peers peers;
+  private final Replica replica;
+  private final RandomGenerator random;
+  private final Listener listener;
+  private Members wanted = Members.NONE;
+  private long run;
+  private boolean proven;
+  private boolean damaged;
+  private boolean tooDamaged;
+  private @Nullable Position floor;
+  private long round;
+  private Map<Integer, Present> answers = new TreeMap<>();
+  private Map<Integer, Present> earlierAnswers = new TreeMap<>();
+  private int ticks;
+
+  Admission(Peers peers, Replica replica, RandomGenerator random, Listener listener) {
+    this.peers = peers;
+    this.replica = replica;
+    this.random = random;
+    this.listener = listener;
+  }
+
+  /** Begins a run, on a log that has just been read from disk. */
+  void begin(boolean knownDamaged, boolean trusted) {
+    run = random.nextLong();
+    proven = trusted;
+    damaged = knownDamaged;
+    floor = null;
+    answers.clear();
+    nextRound();
+    callRoll();
+  }
+
+  /** An old disk may name only some of today's members, so the roll includes these too. */
+  void want(Members members) {
+    wanted = members;
+  }
+
+  long run() {
+    return run;
+  }
+
+  boolean proven() {
+    if (!proven && floor != null && replica.last().reaches(floor)) {
+      proven = true;
+    }
+    return proven;
+  }
+
+  /** Whether this node's acknowledgements may count towards a majority. */
+  boolean counts() {
+    return proven || floor != null;
+  }
+
+  boolean mayVoteFor(Position candidatesLast) {
+    return proven() || (floor != null && candidatesLast.reaches(floor));
+  }
+
+  void applied(Content.Rejoin rejoin) {
+    proven |= rejoin.run() == run;
+  }
+
+  /** Why the roll call has not succeeded, for operators. */
+  String obstacle() {
+    return tooDamaged
+        ? "a majority of the site's disks are damaged, so entries may be lost for good"
+        : "there is no leader, and no answer from nodes " + absent();
+  }
+
+  private List<Integer> absent() {
+    return roll().nodes().stream().filter(node -> !answers.containsKey(node)).toList();
+  }
+
+  void tick() {
+    if (++ticks % CALL_EVERY_TICKS == 0) {
+      callRoll();
+    }
+  }
+
+  void answer(int from, RollCall call) {
+    peers.send(from, present(call.round()));
+  }
+
+  void hear(int from, Present answer) {
+    if (!proven() && answer.round() == round) {
+      answers.put(from, answer);
+      concludeIfAllPresent();
+    }
+  }
+
+  private void callRoll() {
+    if (!proven()) {
+      peers.sendAll(roll().nodes(), new RollCall(round));
+      concludeIfAllPresent();
+    }
+  }
+
+  private void concludeIfAllPresent() {
+    answers.put(peers.self(), present(round));
+    if (!absent().isEmpty()) {
+      return;
+    }
+    Members roll = roll();
+    boolean steady = roll.nodes().stream().allMatch(this::sameRunAsEarlier);
+    if (steady) {
+      conclude(answers.values());
+    }
+    nextRound();
+    if (!steady) {
+      peers.sendAll(roll.nodes(), new RollCall(round));
+    }
+  }
+
+  private boolean sameRunAsEarlier(int node) {
+    Present earlier = earlierAnswers.get(node);
+    Present now = answers.get(node);
+    return earlier != null && now != null && earlier.run() == now.run();
+  }
+
+  private void conclude(Collection<Present> all) {
+    Present best = best();
+    tooDamaged = all.stream().filter(Present::damaged).count() >= best.members().majority();
+    if (tooDamaged) {
+      return; // Committed entries may be gone for good, and only an operator can accept that.
+    }
+    if (floor == null) {
+      floor = best.last();
+      listener.spendVotesThrough(all.stream().mapToInt(Present::term).max().orElseThrow());
+    } else if (floor.reaches(best.last())) {
+      floor = best.last();
+    }
+  }
+
+  private void nextRound() {
+    round = random.nextLong();
+    earlierAnswers = answers;
+    answers = new TreeMap<>();
+  }
+
+  private Members roll() {
+    return best().members().and(wanted);
+  }
+
+  private Present best() {
+    return answers.values().stream().max(BY_LOG).orElseGet(() -> present(round));
+  }
+
+  private Present present(long inRound) {
+    Members members = replica.members().and(replica.committedMembers());
+    return new Present(inRound, run, replica.term(), replica.last(), members, damaged && !proven());
+  }
+}

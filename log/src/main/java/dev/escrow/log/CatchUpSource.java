@@ -1,0 +1,119 @@
+package dev.escrow.log;
+
+import dev.escrow.host.Disk;
+import dev.escrow.host.Host;
+import dev.escrow.log.Checkpoints.Checkpoint;
+import dev.escrow.log.Message.Answer;
+import dev.escrow.log.Message.Chunk;
+import dev.escrow.log.Message.Complaint;
+import dev.escrow.log.Message.Entries;
+import dev.escrow.log.Message.Nothing;
+import dev.escrow.log.Message.Offer;
+import dev.escrow.log.Message.WantChunk;
+import dev.escrow.log.Message.WantEntries;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves committed entries and checkpoints, from disk and off the loop, to a {@link CatchUp}. */
+final class CatchUpSource {
+  private static final Logger LOG = LoggerFactory.getLogger(CatchUpSource.class);
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private final Host host;
+  private final Peers peers;
+  private final Replica replica;
+  private final Segments segments;
+  private final Checkpoints checkpoints;
+
+  /** The log up to here has proved unreadable, so only a checkpoint can stand for it. */
+  private long unreadableIndex;
+
+  CatchUpSource(
+      Host host, Peers peers, Replica replica, Segments segments, Checkpoints checkpoints) {
+    this.host = host;
+    this.peers = peers;
+    this.replica = replica;
+    this.segments = segments;
+    this.checkpoints = checkpoints;
+  }
+
+  void serve(int peer, Message.Request request) {
+    switch (request) {
+      case WantEntries want -> serveEntries(peer, want);
+      case WantChunk want -> serveChunk(peer, want);
+      case Complaint complaint -> {
+        Checkpoint latest = checkpoints.latest();
+        if (latest != null && latest.number() == complaint.checkpoint()) {
+          checkpoints.hasten();
+        }
+      }
+    }
+  }
+
+  private void serveEntries(int peer, WantEntries want) {
+    long ticket = want.ticket();
+    long after = want.afterIndex();
+    long through = Math.min(replica.committed().index(), replica.syncedIndex());
+    checkpoints.renew(peer);
+    checkpoints.passed(peer, after);
+    Segment.Reading reading =
+        after < through && after >= unreadableIndex ? segments.reading(after + 1, through) : null;
+    if (reading != null) {
+      read(
+          peer,
+          new Range(reading.path(), reading.startOffset(), reading.endOffset()),
+          bytes -> {
+            Stretch stretch = reading.decode(bytes).firstSlice();
+            return new Entries(ticket, stretch, stretch.last().index() < through);
+          },
+          () -> {
+            unreadableIndex = through;
+            peers.send(peer, new Nothing(ticket));
+          });
+      return;
+    }
+    Checkpoint latest = checkpoints.latest();
+    if (latest != null && latest.index() > after) {
+      checkpoints.lend(peer, latest);
+      peers.send(peer, new Offer(ticket, latest.number(), latest.manifest()));
+    } else {
+      peers.send(peer, new Nothing(ticket));
+    }
+  }
+
+  private void serveChunk(int peer, WantChunk want) {
+    Checkpoint lent = checkpoints.renew(peer);
+    Runnable refuse = () -> peers.send(peer, new Nothing(want.ticket()));
+    if (lent == null
+        || lent.number() != want.checkpoint()
+        || want.part() >= lent.manifest().parts().size()) {
+      refuse.run();
+      return;
+    }
+    Manifest.Part part = lent.manifest().parts().get(want.part());
+    String path = Checkpoints.folder(lent.number()) + "/" + part.name();
+    long start = Math.min(want.offset(), part.bytes());
+    Range range = new Range(path, start, Math.min(start + CHUNK_BYTES, part.bytes()));
+    read(peer, range, bytes -> new Chunk(want.ticket(), bytes), refuse);
+  }
+
+  private record Range(String path, long start, long end) {}
+
+  private void read(int peer, Range range, Function<byte[], Answer> answer, Runnable unreadable) {
+    Disk.File file = host.disk().open(range.path()); // Here, before anything can delete it.
+    Files.inBackground(
+        host,
+        () -> {
+          try (file) {
+            return answer.apply(Files.read(file, range.start(), range.end() - range.start()));
+          }
+        },
+        made -> peers.send(peer, made),
+        failure -> {
+          LOG.warn("{} found {} damaged: {}", host.self(), range.path(), failure.getMessage());
+          checkpoints.hasten();
+          unreadable.run();
+        });
+  }
+}

@@ -1,0 +1,243 @@
+package dev.escrow.log;
+
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.host.Disk;
+import dev.escrow.host.Host;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state machine's checkpoints, which bound the log on disk. Each is a numbered folder, and
+ * counts once the manifest beside it is durable.
+ *
+ * <p>We keep the latest, the log since the one before it (for peers that are a little behind), and
+ * whatever a peer is still copying.
+ */
+final class Checkpoints {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
+  private static final String FOLDER = "checkpoints/";
+  private static final String MANIFEST = ".manifest";
+  private static final int LOAN_TICKS = 200;
+
+  record Checkpoint(long number, Manifest manifest) {
+    long index() {
+      return manifest.position().index();
+    }
+  }
+
+  private record Loan(Checkpoint checkpoint, long untilTick) {}
+
+  private final Host host;
+  private final StateMachine machine;
+  private final Replica replica;
+  private final Segments segments;
+  private final long intervalBytes;
+  private final Map<Integer, Loan> loansByPeer = new TreeMap<>();
+  private @Nullable Checkpoint latest;
+  private long keepLogAfterIndex;
+  private long lastNumber;
+  private long bytesUntilDue;
+  private long ticks;
+  private boolean filling;
+
+  Checkpoints(
+      Host host, StateMachine machine, Replica replica, Segments segments, long intervalBytes) {
+    this.host = host;
+    this.machine = machine;
+    this.replica = replica;
+    this.segments = segments;
+    this.intervalBytes = intervalBytes;
+  }
+
+  static String folder(long number) {
+    return Files.numbered(FOLDER, number);
+  }
+
+  @Nullable Checkpoint latest() {
+    return latest;
+  }
+
+  /**
+   * Resets the machine and the replica to the latest sound checkpoint, or else to nothing.
+   *
+   * @return whether a later one was damaged
+   */
+  boolean restore(Members founders) {
+    loansByPeer.clear();
+    postpone();
+    List<String> paths = host.disk().list(FOLDER);
+    paths.forEach(path -> lastNumber = Math.max(lastNumber, Files.numberOf(FOLDER, path)));
+    boolean damaged = false;
+    for (String path : paths.reversed()) {
+      long number = Files.numberOf(FOLDER, path);
+      if (path.equals(folder(number) + MANIFEST)) {
+        try {
+          restore(number);
+          return damaged;
+        } catch (MalformedException | UncheckedIOException e) {
+          LOG.warn("{} cannot use {}: {}", host.self(), folder(number), e.getMessage());
+          damaged = true;
+        }
+      }
+    }
+    latest = null;
+    machine.restore(null);
+    replica.reset(Position.ORIGIN, founders);
+    return damaged;
+  }
+
+  private void restore(long number) {
+    Manifest manifest;
+    try (Disk.File file = host.disk().open(folder(number) + MANIFEST)) {
+      manifest = Manifest.read(Seal.open(Files.read(file, 0, file.size()), 0, 0));
+    }
+    if (!partsOf(number).containsAll(manifest.parts())) {
+      throw new MalformedException("a file is missing or has the wrong size");
+    }
+    machine.restore(folder(number));
+    replica.reset(manifest.position(), manifest.members());
+    latest = new Checkpoint(number, manifest);
+    keepLogAfterIndex = latest.index();
+  }
+
+  void applied(Entry entry) {
+    bytesUntilDue -= entry.bytes();
+  }
+
+  /** Has the next checkpoint taken soon, to supersede something found damaged. */
+  void hasten() {
+    bytesUntilDue = 0;
+  }
+
+  void tick(boolean roomToSave) {
+    long now = ++ticks;
+    if (loansByPeer.values().removeIf(loan -> loan.untilTick() < now)) {
+      discardUnused();
+    }
+    if (bytesUntilDue <= 0 && roomToSave && !filling) {
+      save();
+    }
+  }
+
+  private void save() {
+    long number = beginFolder();
+    Position position = replica.committed();
+    Members members = replica.committedMembers();
+    postpone();
+    machine.checkpoint(
+        folder(number),
+        () -> {
+          Manifest manifest = new Manifest(position, members, partsOf(number));
+          seal(number, manifest, () -> adopt(new Checkpoint(number, manifest)), this::endFolder);
+        });
+  }
+
+  private void adopt(Checkpoint checkpoint) {
+    keepLogAfterIndex = latest == null ? 0 : latest.index();
+    latest = checkpoint;
+    endFolder();
+  }
+
+  /** The interval varies, so that a site's nodes do not all save at once. */
+  private void postpone() {
+    bytesUntilDue = intervalBytes + host.loop().random().nextLong(intervalBytes / 2 + 1);
+  }
+
+  /** Whether a folder is being filled, by the machine or from a peer. Only one is at a time. */
+  boolean filling() {
+    return filling;
+  }
+
+  long beginFolder() {
+    filling = true;
+    return ++lastNumber;
+  }
+
+  /** Deletes the folder being filled, unless it has become the latest. */
+  void endFolder() {
+    filling = false;
+    discardUnused();
+  }
+
+  /** Makes a folder whose files are durable into a checkpoint. */
+  void seal(long number, Manifest manifest, Runnable done, Runnable diskFull) {
+    Disk disk = host.disk();
+    String draft = folder(number) + ".draft";
+    try (Disk.File file = disk.open(draft)) {
+      file.write(0, ByteBuffer.wrap(Seal.around(manifest::write, new Encoder(), 0)));
+    } catch (UncheckedIOException e) {
+      LOG.error("{} cannot save a checkpoint: {}", host.self(), e.getMessage());
+      diskFull.run();
+      return;
+    }
+    Disk.File file = disk.open(draft);
+    Runnable publish =
+        () -> {
+          file.close();
+          disk.rename(draft, folder(number) + MANIFEST);
+          disk.syncNames(done);
+        };
+    file.sync(() -> disk.syncNames(publish));
+  }
+
+  /** Keeps a checkpoint, and the log after it, for as long as the peer goes on asking. */
+  void lend(int peer, Checkpoint checkpoint) {
+    loansByPeer.put(peer, new Loan(checkpoint, ticks + LOAN_TICKS));
+  }
+
+  /** Extends the peer's loan, if it has one. */
+  @Nullable Checkpoint renew(int peer) {
+    Loan loan =
+        loansByPeer.computeIfPresent(
+            peer, (same, old) -> new Loan(old.checkpoint(), ticks + LOAN_TICKS));
+    return loan == null ? null : loan.checkpoint();
+  }
+
+  /** Ends the loan of a peer that has copied the log beyond the latest checkpoint. */
+  void passed(int peer, long index) {
+    if (latest != null && index > latest.index() && loansByPeer.remove(peer) != null) {
+      discardUnused();
+    }
+  }
+
+  private void discardUnused() {
+    List<Long> kept = new ArrayList<>();
+    long trimIndex = 0;
+    if (latest != null) {
+      kept.add(latest.number());
+      trimIndex = keepLogAfterIndex;
+    }
+    if (filling) {
+      kept.add(lastNumber);
+    }
+    for (Loan loan : loansByPeer.values()) {
+      kept.add(loan.checkpoint().number());
+      trimIndex = Math.min(trimIndex, loan.checkpoint().index());
+    }
+    List<String> unused =
+        host.disk().list(FOLDER).stream()
+            .filter(path -> !kept.contains(Files.numberOf(FOLDER, path)))
+            .toList();
+    unused.forEach(host.disk()::delete);
+    segments.trimThrough(trimIndex);
+  }
+
+  private List<Manifest.Part> partsOf(long number) {
+    String prefix = folder(number) + "/";
+    List<Manifest.Part> parts = new ArrayList<>();
+    for (String path : host.disk().list(prefix)) {
+      try (Disk.File file = host.disk().open(path)) {
+        parts.add(new Manifest.Part(path.substring(prefix.length()), file.size()));
+      }
+    }
+    return parts;
+  }
+}

@@ -1,0 +1,43 @@
+package dev.escrow.log;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+
+/** What an entry says. Only {@link Data} reaches the state machine. */
+sealed interface Content {
+  record Data(byte[] bytes) implements Content {}
+
+  /**
+   * A leader's first entry. The very first one fixes the founders, whatever nodes are told later.
+   */
+  record Opening(Members members) implements Content {}
+
+  /** Shows the node that it has caught up since it began this run. See {@link Admission}. */
+  record Rejoin(long run) implements Content {}
+
+  /** The members from here on, who differ from those before by the one node. */
+  record Change(Members members, int node) implements Content {}
+
+  default void write(Encoder out) {
+    switch (this) {
+      case Data data -> out.tag(0).blob(data.bytes());
+      case Opening opening -> opening.members().write(out.tag(1));
+      case Rejoin rejoin -> out.tag(2).word(rejoin.run());
+      case Change change -> {
+        change.members().write(out.tag(3));
+        out.count(change.node());
+      }
+    }
+  }
+
+  static Content read(Decoder in) {
+    return switch (in.tag()) {
+      case 0 -> new Data(in.blob());
+      case 1 -> new Opening(Members.read(in));
+      case 2 -> new Rejoin(in.word());
+      case 3 -> new Change(Members.read(in), Members.readNode(in));
+      default -> throw new MalformedException("unknown kind of entry");
+    };
+  }
+}

@@ -1,0 +1,54 @@
+package dev.escrow.log;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.host.Disk;
+import dev.escrow.host.Host;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Small conveniences over {@link Disk}. */
+final class Files {
+  private static final int DIGITS = 12;
+
+  private Files() {}
+
+  /** A name that sorts by its number. */
+  static String numbered(String prefix, long number) {
+    return prefix + String.format(Locale.ROOT, "%012d", number);
+  }
+
+  /** The number in a path that starts with a {@link #numbered} name, or 0. */
+  static long numberOf(String prefix, String path) {
+    String rest = path.substring(prefix.length());
+    return rest.matches("\\d{12}.*") ? Long.parseLong(rest.substring(0, DIGITS)) : 0;
+  }
+
+  static byte[] read(Disk.File file, long offset, long length) {
+    byte[] bytes = new byte[Math.toIntExact(length)];
+    file.read(offset, ByteBuffer.wrap(bytes));
+    return bytes;
+  }
+
+  /** Works off the loop, and reports the result, or a failing disk or damaged file, back on it. */
+  static <T> void inBackground(
+      Host host, Supplier<T> work, Consumer<T> done, Consumer<RuntimeException> failed) {
+    AtomicReference<Runnable> outcome = new AtomicReference<>(() -> {});
+    host.loop()
+        .offload(
+            () -> {
+              try {
+                T result = work.get();
+                outcome.set(() -> done.accept(result));
+              } catch (UncheckedIOException | MalformedException e) {
+                outcome.set(() -> failed.accept(e));
+              }
+            },
+            () -> requireNonNull(outcome.get()).run());
+  }
+}

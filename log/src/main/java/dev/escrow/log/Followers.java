@@ -1,0 +1,137 @@
+package dev.escrow.log;
+
+import dev.escrow.log.Message.Footing;
+import dev.escrow.log.Message.Standing;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** What a leader knows of the site's other nodes, members or not, and what that adds up to. */
+final class Followers {
+  /** A leader gives up after this long without a majority. */
+  private static final int DESERTED_TICKS = 2 * Elections.SILENCE_TICKS;
+
+  static final class Follower {
+    long run;
+    boolean counts;
+    Footing footing = Footing.FOLLOWING;
+    long syncedIndex;
+    long commitIndex;
+    long heardTick;
+    long countedTick;
+    long nextResendTick;
+    long nextRejoinTick;
+  }
+
+  private final int self;
+  private final Replica replica;
+  private final List<Follower> byNumber = new ArrayList<>();
+  private long now;
+
+  Followers(int self, Replica replica) {
+    this.self = self;
+    this.replica = replica;
+  }
+
+  /** Ticks since the election. */
+  long now() {
+    return now;
+  }
+
+  void tick() {
+    now++;
+  }
+
+  Follower get(int node) {
+    while (byNumber.size() <= node) {
+      byNumber.add(new Follower());
+    }
+    return byNumber.get(node);
+  }
+
+  Follower hear(int node, Standing standing) {
+    Follower follower = get(node);
+    if (follower.run != standing.run()) {
+      follower.run = standing.run();
+      follower.syncedIndex = 0;
+      follower.nextResendTick = 0;
+      follower.nextRejoinTick = 0;
+    }
+    follower.counts = standing.counts();
+    follower.syncedIndex = Math.max(follower.syncedIndex, standing.syncedIndex());
+    follower.commitIndex = standing.commitIndex();
+    follower.heardTick = now;
+    if (standing.counts()) {
+      follower.countedTick = now;
+    }
+    return follower;
+  }
+
+  /** Whether new entries are sent to it. The others get only heartbeats. */
+  boolean streaming(int node) {
+    return get(node).footing == Footing.FOLLOWING && heardLately(node);
+  }
+
+  boolean heardLately(int node) {
+    return now - get(node).heardTick < Elections.SILENCE_TICKS;
+  }
+
+  /** Whether it could help to commit the next entry. */
+  boolean healthy(int node) {
+    return node == self || (get(node).counts && streaming(node));
+  }
+
+  /** The members other than the leader that pass a test. */
+  List<Integer> members(Predicate<Integer> test) {
+    List<Integer> passed = new ArrayList<>(replica.members().size());
+    for (Integer node : replica.members().nodes()) {
+      if (node != self && test.test(node)) {
+        passed.add(node);
+      }
+    }
+    return passed;
+  }
+
+  /** How much of the log the node has synced, as far as that counts. */
+  long countedIndex(int node) {
+    if (node == self) {
+      return replica.syncedIndex();
+    }
+    Follower follower = get(node);
+    return follower.counts ? follower.syncedIndex : 0;
+  }
+
+  /** The last entry that more than half of the members have synced, or else the committed one. */
+  long majorityIndex() {
+    List<Integer> nodes = replica.members().nodes();
+    int majority = replica.members().majority();
+    long commitIndex = replica.committed().index();
+    long[] ahead = new long[nodes.size()];
+    int count = 0;
+    for (int i = 0; i < nodes.size(); i++) {
+      long index = countedIndex(nodes.get(i));
+      if (index > commitIndex) {
+        ahead[count++] = index;
+      }
+    }
+    if (count < majority) {
+      return commitIndex;
+    }
+    Arrays.sort(ahead, 0, count);
+    return ahead[count - majority];
+  }
+
+  boolean deserted() {
+    int loyal = members(node -> now - get(node).countedTick < DESERTED_TICKS).size();
+    return 1 + loyal < replica.members().majority();
+  }
+
+  /** The healthy member that is furthest on, from among the preferred if possible, or nobody. */
+  int successor(Members preferred) {
+    return members(this::healthy).stream()
+        .max(Comparator.comparing(preferred::contains).thenComparingLong(this::countedIndex))
+        .orElse(ReplicatedLog.NOBODY);
+  }
+}

@@ -1,0 +1,256 @@
+package dev.escrow.log;
+
+import dev.escrow.log.Followers.Follower;
+import dev.escrow.log.Message.Append;
+import dev.escrow.log.Message.Behind;
+import dev.escrow.log.Message.Footing;
+import dev.escrow.log.Message.Standing;
+import dev.escrow.log.Message.TakeOver;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * One term as leader: feeds the followers, counts what they have synced, lets restarted nodes
+ * rejoin, changes the members and hands over.
+ */
+final class Leadership {
+  private static final int RESEND_EVERY_TICKS = 4;
+  private static final int REJOIN_EVERY_TICKS = 10;
+  private static final int NEAR_TICKS = 8;
+  private static final int SLOW_DISK_TICKS = 40;
+  static final int HAND_OVER_TICKS = 20;
+
+  private final Peers peers;
+  private final Replica replica;
+  private final Syncer syncer;
+  private final Consensus consensus;
+  private final RandomGenerator random;
+  private final Followers followers;
+  private final Position opening;
+  private Members wanted = Members.NONE;
+
+  /** What was committed at each of the last few ticks. */
+  private final long[] recentCommits = new long[NEAR_TICKS];
+
+  private int slowDiskTicks;
+  private int handOverTicksLeft;
+  private long nextHandOverTick;
+
+  Leadership(
+      Peers peers, Replica replica, Syncer syncer, Consensus consensus, RandomGenerator random) {
+    this.peers = peers;
+    this.replica = replica;
+    this.syncer = syncer;
+    this.consensus = consensus;
+    this.random = random;
+    followers = new Followers(peers.self(), replica);
+    opening = replica.last();
+    Arrays.fill(recentCommits, replica.committed().index());
+    send(replica.members().nodes(), new Stretch(replica.committed(), List.copyOf(replica.tail())));
+  }
+
+  int term() {
+    return opening.term();
+  }
+
+  /** Whether every entry of earlier terms has been applied. */
+  boolean established() {
+    return replica.committed().index() >= opening.index();
+  }
+
+  boolean paused() {
+    return handOverTicksLeft > 0
+        || syncer.congested()
+        || replica.lastIndex() - replica.committed().index() >= Consensus.MAX_UNCOMMITTED;
+  }
+
+  void want(Members members) {
+    wanted = members;
+  }
+
+  void propose(Content content) {
+    Append append = consensus.propose(content);
+    peers.sendAll(followers.members(followers::streaming), append);
+    syncer.flush();
+  }
+
+  void hear(int node, Standing standing) {
+    Follower follower = followers.hear(node, standing);
+    if (standing.footing() != Footing.ADRIFT) {
+      follower.footing = standing.footing();
+    } else if (followers.now() >= follower.nextResendTick) {
+      rescue(node, follower);
+    }
+    if (standing.syncedIndex() > replica.committed().index()) {
+      countAcknowledgements();
+    }
+    if (!follower.counts && near(node) && followers.now() >= follower.nextRejoinTick) {
+      offerRejoin(follower);
+    }
+  }
+
+  /**
+   * MicroRaft would commit on half of an even group, on the word of unproven nodes, and before the
+   * leader's own sync. So it hears of nothing beyond what a true majority has synced.
+   */
+  void countAcknowledgements() {
+    long majorityIndex = followers.majorityIndex();
+    if (majorityIndex > replica.committed().index()) {
+      consensus.acknowledge(node -> Math.min(followers.countedIndex(node), majorityIndex));
+    }
+  }
+
+  /** Lets a node that was removed, and does not know it, find out. */
+  void greet(int node) {
+    if (!replica.members().contains(node)) {
+      send(List.of(node), Stretch.emptyAfter(replica.last()));
+    }
+  }
+
+  void tick() {
+    watchOwnDisk();
+    followers.tick();
+    recentCommits[(int) (followers.now() % NEAR_TICKS)] = replica.committed().index();
+    if (followers.deserted()) {
+      consensus.standDown(term());
+      return;
+    }
+    send(replica.members().and(wanted).nodes(), Stretch.emptyAfter(replica.last()));
+    if (handOverTicksLeft > 0) {
+      handOverTicksLeft--;
+      urgeSuccessor();
+    } else if (syncer.shortOfDisk() || slowDiskTicks >= SLOW_DISK_TICKS) {
+      tryHandOver();
+    } else if (established() && !paused() && replica.members().equals(replica.committedMembers())) {
+      changeMembers();
+    }
+  }
+
+  /** Stops taking entries for a while and calls on a successor, if there is one. */
+  boolean handOver() {
+    if (followers.successor(wanted) == ReplicatedLog.NOBODY) {
+      return false;
+    }
+    handOverTicksLeft = HAND_OVER_TICKS;
+    nextHandOverTick = followers.now() + 5L * HAND_OVER_TICKS;
+    urgeSuccessor();
+    return true;
+  }
+
+  /** Once every entry is committed, so that no caller is left in doubt. */
+  void urgeSuccessor() {
+    if (handOverTicksLeft == 0 || replica.committed().index() < replica.lastIndex()) {
+      return;
+    }
+    int successor = followers.successor(wanted);
+    if (successor != ReplicatedLog.NOBODY) {
+      peers.send(successor, new TakeOver(term(), replica.last()));
+    }
+  }
+
+  Map<Integer, Long> lagByMember() {
+    Map<Integer, Long> lags = new TreeMap<>();
+    for (int node : replica.members().nodes()) {
+      long synced = node == peers.self() ? replica.syncedIndex() : followers.get(node).syncedIndex;
+      lags.put(node, replica.lastIndex() - synced);
+    }
+    return lags;
+  }
+
+  private void send(List<Integer> nodes, Stretch stretch) {
+    Stretch rest = stretch;
+    do {
+      Stretch slice = rest.firstSlice();
+      peers.sendAll(nodes, new Append(term(), replica.committed().index(), slice));
+      rest = rest.after(slice.last().index());
+    } while (!rest.isEmpty());
+  }
+
+  /** A follower's committed entries match ours, so there is no need to probe for where it is. */
+  private void rescue(int node, Follower follower) {
+    Stretch missing =
+        replica.members().contains(node)
+            ? consensus.entriesAfter(node, follower.commitIndex)
+            : null;
+    if (missing != null) {
+      follower.footing = Footing.FOLLOWING;
+      follower.nextResendTick = followers.now() + RESEND_EVERY_TICKS;
+      send(List.of(node), missing);
+      return;
+    }
+    follower.footing = Footing.ADRIFT;
+    // Bulk copies are kept off the leader's own link where possible.
+    List<Integer> sources =
+        followers.members(
+            other ->
+                followers.streaming(other)
+                    && followers.get(other).commitIndex > follower.commitIndex);
+    int source = sources.isEmpty() ? peers.self() : sources.get(random.nextInt(sources.size()));
+    peers.send(node, new Behind(source));
+  }
+
+  private void offerRejoin(Follower follower) {
+    if (established() && !paused()) {
+      follower.nextRejoinTick = followers.now() + REJOIN_EVERY_TICKS;
+      propose(new Content.Rejoin(follower.run));
+    }
+  }
+
+  /** Whether the node has all that was committed a moment ago. */
+  private boolean near(int node) {
+    long earlier = recentCommits[(int) ((followers.now() + 1) % NEAR_TICKS)];
+    return followers.heardLately(node) && followers.get(node).commitIndex >= earlier;
+  }
+
+  /**
+   * A disk is slow if it mostly lacks what a majority had a tick ago. Equally slow ones are not.
+   */
+  private void watchOwnDisk() {
+    boolean lagging = replica.syncedIndex() < recentCommits[(int) (followers.now() % NEAR_TICKS)];
+    slowDiskTicks = Math.clamp(slowDiskTicks + (lagging ? 1L : -1L), 0, 2 * SLOW_DISK_TICKS);
+  }
+
+  private void tryHandOver() {
+    if (followers.now() >= nextHandOverTick) {
+      handOver();
+    }
+  }
+
+  /**
+   * Takes one step towards the wanted members, and never one that leaves no healthy majority. A
+   * newcomer is added once it is proven and near. Working members go only when all have come, and
+   * the leader leaves its own removal to a successor.
+   */
+  private void changeMembers() {
+    Members members = replica.members();
+    if (wanted.size() == 0 || wanted.equals(members)) {
+      return;
+    }
+    List<Integer> newcomers =
+        wanted.nodes().stream().filter(node -> !members.contains(node)).toList();
+    for (int node : newcomers) {
+      if (followers.get(node).counts && near(node)) {
+        propose(new Content.Change(members.with(node), node));
+        return;
+      }
+    }
+    List<Integer> leavers =
+        followers.members(node -> !wanted.contains(node) && !followers.heardLately(node));
+    if (leavers.isEmpty() && newcomers.isEmpty()) {
+      leavers = followers.members(node -> !wanted.contains(node));
+    }
+    for (int node : leavers) {
+      Members rest = members.without(node);
+      if (rest.nodes().stream().filter(followers::healthy).count() >= rest.majority()) {
+        propose(new Content.Change(rest, node));
+        return;
+      }
+    }
+    if (newcomers.isEmpty() && !wanted.contains(peers.self())) {
+      tryHandOver();
+    }
+  }
+}

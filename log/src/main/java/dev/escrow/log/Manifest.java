@@ -1,0 +1,31 @@
+package dev.escrow.log;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import java.util.Arrays;
+import java.util.List;
+
+/** What a checkpoint consists of, and where in the log it was taken. */
+record Manifest(Position position, Members members, List<Part> parts) {
+  /** A file, named relative to the checkpoint's folder. */
+  record Part(String name, long bytes) {
+    Part {
+      // The name may come from another node, and must not lead out of the folder.
+      if (!Arrays.stream(name.split("/", -1)).allMatch(step -> step.matches("\\w[\\w.-]*"))) {
+        throw new MalformedException("a checkpoint cannot hold a file named " + name);
+      }
+    }
+  }
+
+  void write(Encoder out) {
+    position.write(out);
+    members.write(out);
+    out.all(parts, part -> out.text(part.name()).count(part.bytes()));
+  }
+
+  static Manifest read(Decoder in) {
+    return new Manifest(
+        Position.read(in), Members.read(in), in.all(() -> new Part(in.text(), in.count())));
+  }
+}

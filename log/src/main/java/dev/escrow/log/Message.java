@@ -1,0 +1,80 @@
+package dev.escrow.log;
+
+/** What a site's nodes say to each other about their log. {@link Wire} encodes it. */
+sealed interface Message {
+  /** Raft's AppendEntries. Without entries it is a heartbeat. */
+  record Append(int term, long commitIndex, Stretch stretch) implements Message {}
+
+  /**
+   * A follower's report to its leader.
+   *
+   * @param run tells this run of the follower from its others
+   * @param counts whether it may count towards a majority
+   * @param syncedIndex how far its disk is known to match the leader's log
+   */
+  record Standing(
+      int term, long run, boolean counts, Footing footing, long syncedIndex, long commitIndex)
+      implements Message {}
+
+  enum Footing {
+    FOLLOWING,
+    /** The last message did not follow on from its log. */
+    ADRIFT,
+    /** It is catching up, or its disk is full or slow, and wants only heartbeats. */
+    BUSY
+  }
+
+  /** Raft's RequestVote. The answer echoes the run, lest a later run of the candidate count it. */
+  record Canvass(Poll poll, int term, long run, Position last) implements Message {}
+
+  record Vote(Poll poll, int term, long run, boolean granted) implements Message {}
+
+  enum Poll {
+    /** A pre-vote, which changes nothing. */
+    STRAW,
+    ELECTION,
+    /** An election that the leader asked for, and so is not held back by loyalty to it. */
+    SUCCESSION
+  }
+
+  /** The leader asks a follower that has its whole log to stand for election. */
+  record TakeOver(int term, Position last) implements Message {}
+
+  /** The leader no longer has in memory what the follower lacks, and names a node to copy from. */
+  record Behind(int source) implements Message {}
+
+  record RollCall(long round) implements Message {}
+
+  /**
+   * The answer to a roll call.
+   *
+   * @param members who may be voting, by this node's log
+   * @param damaged whether it knows that it has lost entries
+   */
+  record Present(long round, long run, int term, Position last, Members members, boolean damaged)
+      implements Message {}
+
+  /** A request made to catch up. Its answer carries the same ticket. */
+  sealed interface Request extends Message {}
+
+  record WantEntries(long ticket, long afterIndex) implements Request {}
+
+  record WantChunk(long ticket, long checkpoint, int part, long offset) implements Request {}
+
+  /** The copy of this checkpoint turned out to be damaged. It has no answer. */
+  record Complaint(long checkpoint) implements Request {}
+
+  sealed interface Answer extends Message {
+    long ticket();
+  }
+
+  /** Committed entries. */
+  record Entries(long ticket, Stretch stretch, boolean more) implements Answer {}
+
+  /** The entries asked for are gone, and this checkpoint stands for them. */
+  record Offer(long ticket, long checkpoint, Manifest manifest) implements Answer {}
+
+  record Chunk(long ticket, byte[] bytes) implements Answer {}
+
+  record Nothing(long ticket) implements Answer {}
+}

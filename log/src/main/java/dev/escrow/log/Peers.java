@@ -1,0 +1,69 @@
+package dev.escrow.log;
+
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.host.Host;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Messages to and from the other nodes of this site. */
+final class Peers {
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+
+  interface Listener {
+    void receive(int from, Message message);
+  }
+
+  private final Host host;
+  private final Encoder scratch = new Encoder();
+
+  Peers(Host host) {
+    this.host = host;
+  }
+
+  int self() {
+    return host.self().number();
+  }
+
+  void listen(Listener listener) {
+    for (Channel channel : List.of(Channel.LOG, Channel.CATCH_UP)) {
+      host.network().listen(channel, (from, bytes) -> deliver(from, bytes, listener));
+    }
+  }
+
+  void send(int to, Message message) {
+    boolean bulk = message instanceof Message.Request || message instanceof Message.Answer;
+    send(to, bulk ? Channel.CATCH_UP : Channel.LOG, Wire.encode(message, scratch));
+  }
+
+  /** Sends the very same bytes to each node but this one. */
+  void sendAll(List<Integer> nodes, Message message) {
+    byte[] bytes = Wire.encode(message, scratch);
+    for (int to : nodes) {
+      send(to, Channel.LOG, bytes);
+    }
+  }
+
+  private void send(int to, Channel channel, byte[] bytes) {
+    if (to != self()) {
+      host.network().send(new NodeId(host.self().site(), to), channel, bytes);
+    }
+  }
+
+  private void deliver(NodeId from, byte[] bytes, Listener listener) {
+    if (from.site() != host.self().site()) {
+      return;
+    }
+    Message message;
+    try {
+      message = Wire.decode(bytes);
+    } catch (MalformedException e) {
+      LOG.warn("{} dropped a message from {}: {}", host.self(), from, e.getMessage());
+      return;
+    }
+    listener.receive(from.number(), message);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.escrow.log;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+
+/** A place in the log. Two logs that share a position share everything before it. */
+record Position(int term, long index) implements Comparable<Position> {
+  /** The end of an empty log. MicroRaft treats index 0 specially, so we start past it. */
+  static final Position ORIGIN = new Position(0, 1);
+
+  /** Orders logs by how up to date they are (Raft, section 5.4.1). */
+  @Override
+  public int compareTo(Position other) {
+    return term != other.term
+        ? Integer.compare(term, other.term)
+        : Long.compare(index, other.index);
+  }
+
+  boolean reaches(Position other) {
+    return compareTo(other) >= 0;
+  }
+
+  void write(Encoder out) {
+    out.count(term).count(index);
+  }
+
+  static Position read(Decoder in) {
+    return new Position(readTerm(in), in.count());
+  }
+
+  static int readTerm(Decoder in) {
+    return in.below(Integer.MAX_VALUE);
+  }
+}

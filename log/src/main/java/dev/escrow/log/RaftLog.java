@@ -1,0 +1,455 @@
+package dev.escrow.log;
+
+import static dev.escrow.core.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.host.Host;
+import dev.escrow.log.Message.Append;
+import dev.escrow.log.Message.Footing;
+import dev.escrow.log.Message.Standing;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A site's log, on MicroRaft. This class routes each event (a message, a tick, a finished sync) to
+ * the part that it concerns, and then {@linkplain #settle settles} what follows from it.
+ *
+ * <ul>
+ *   <li>{@link Replica} is the log in memory. {@link Syncer} saves it in {@link Segments}, {@link
+ *       Checkpoints} bound those, and {@link Replay} reads them back.
+ *   <li>{@link Consensus} is MicroRaft, driven by {@link Elections} and {@link Leadership}.
+ *   <li>{@link Admission} keeps a restarted node from counting until that is safe.
+ *   <li>{@link CatchUp} copies from a peer what the leader no longer has at hand.
+ * </ul>
+ */
+public final class RaftLog implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
+  private static final long TICK_NANOS = 25_000_000;
+  private static final int CHECK_ROOM_EVERY_TICKS = 4;
+  private static final int EXPLAIN_WAIT_EVERY_TICKS = 400;
+
+  /**
+   * How the log uses its disk.
+   *
+   * @param checkpointBytes a checkpoint is taken after this much log, or up to half as much again
+   * @param segmentBytes the size at which a new file of the log is begun
+   * @param reserveBytes the node takes no entries while less than this is free
+   * @param trustDisk an operator's word that this disk is current, so that the node votes at once.
+   *     It is for one start of a site that lost its majority and has a machine that will never
+   *     return. If it is wrong, committed entries can be lost.
+   */
+  public record Settings(
+      long checkpointBytes, int segmentBytes, long reserveBytes, boolean trustDisk) {
+    public static final Settings DEFAULT = new Settings(64 << 20, 8 << 20, 64 << 20, false);
+
+    public Settings checkpointingEvery(long bytes) {
+      return new Settings(bytes, (int) Math.min(bytes / 8, segmentBytes), reserveBytes, trustDisk);
+    }
+
+    public Settings trustingDisk() {
+      return new Settings(checkpointBytes, segmentBytes, reserveBytes, true);
+    }
+  }
+
+  private record Reign(int leader, int term, boolean leads) {}
+
+  private final Host host;
+  private final Members founders;
+  private final StateMachine machine;
+  private final Settings settings;
+  private final Peers peers;
+  private final Replica replica;
+  private final Segments segments;
+  private final Syncer syncer;
+  private final Checkpoints checkpoints;
+  private final Consensus consensus;
+  private final Admission admission;
+  private final Elections elections;
+  private final CatchUp catchUp;
+  private final CatchUpSource catchUpSource;
+  private final List<Runnable> awaitingHandOver = new ArrayList<>();
+
+  private @Nullable Leadership leadership;
+  private Members wanted = Members.NONE;
+  private Reign announced = new Reign(NOBODY, 0, false);
+  private boolean loading = true;
+  private boolean caughtUp;
+  private long ticks;
+  private long handOverDeadlineTick;
+
+  // As a follower.
+  private int leader = NOBODY;
+  private int leaderTerm;
+  private long heardNanos;
+  private long heardTick;
+  private long matchedIndex;
+  private long reportedIndex;
+  private boolean adrift;
+
+  public RaftLog(Host host, Set<Integer> founders, StateMachine machine) {
+    this(host, founders, machine, Settings.DEFAULT);
+  }
+
+  /** The founders are the members of a site whose log is still empty. */
+  public RaftLog(Host host, Set<Integer> founders, StateMachine machine, Settings settings) {
+    this.host = host;
+    this.founders = Members.of(founders);
+    this.machine = machine;
+    this.settings = settings;
+    RandomGenerator random = host.loop().random();
+    peers = new Peers(host);
+    replica = new Replica(this.founders, this::apply);
+    segments = new Segments(host.disk(), settings.segmentBytes());
+    syncer = new Syncer(host, replica, segments, settings.reserveBytes(), this::synced);
+    checkpoints = new Checkpoints(host, machine, replica, segments, settings.checkpointBytes());
+    consensus = new Consensus(peers.self(), replica, host.loop());
+    admission = new Admission(peers, replica, random, this::spendVotesThrough);
+    elections = new Elections(peers, replica, syncer, admission, consensus, random);
+    catchUp = new CatchUp(host, peers, replica, syncer, checkpoints, new Copies());
+    catchUpSource = new CatchUpSource(host, peers, replica, segments, checkpoints);
+  }
+
+  /** Restores the machine from this node's disk, and joins the site. Call it on the loop. */
+  public void start() {
+    heardNanos = host.loop().nanos();
+    peers.listen(this::receive);
+    host.loop().schedule(host.loop().random().nextLong(TICK_NANOS), this::tick);
+    load(damaged -> admission.begin(damaged, settings.trustDisk()));
+  }
+
+  @Override
+  public boolean leads() {
+    return announced.leads();
+  }
+
+  @Override
+  public void append(byte[] entry) {
+    check(leads(), "only a leader appends");
+    requireNonNull(leadership).propose(new Content.Data(entry));
+  }
+
+  @Override
+  public boolean paused() {
+    return leadership != null && (leadership.paused() || !awaitingHandOver.isEmpty());
+  }
+
+  @Override
+  public int leader() {
+    return announced.leader();
+  }
+
+  @Override
+  public long term() {
+    return announced.term();
+  }
+
+  @Override
+  public long leaderSilenceNanos() {
+    return leadership != null ? 0 : host.loop().nanos() - heardNanos;
+  }
+
+  @Override
+  public boolean ready() {
+    return caughtUp && !loading && !catchUp.active() && replica.members().contains(peers.self());
+  }
+
+  @Override
+  public void handOver(Runnable done) {
+    if (leadership == null) {
+      host.loop().execute(done);
+      return;
+    }
+    awaitingHandOver.add(done);
+    handOverDeadlineTick = ticks + (leadership.handOver() ? Leadership.HAND_OVER_TICKS : 0);
+  }
+
+  /**
+   * {@inheritDoc}
+   *
+   * <p>Tell every node, and before {@link #start}: a roll call waits for these nodes too, which is
+   * what stops founders that have all lost their disks from founding the site a second time.
+   */
+  @Override
+  public void wantMembers(Set<Integer> members) {
+    wanted = Members.of(members);
+    admission.want(wanted);
+  }
+
+  @Override
+  public Progress progress() {
+    return new Progress(
+        replica.committed().index(),
+        Collections.unmodifiableSet(new TreeSet<>(replica.committedMembers().nodes())),
+        leadership == null ? Map.of() : leadership.lagByMember());
+  }
+
+  private void load(Replay.Outcome outcome) {
+    Replay.Outcome resume =
+        damaged ->
+            syncer.onceSynced(
+                () -> {
+                  consensus.rebuild();
+                  loading = false;
+                  outcome.replayed(damaged);
+                });
+    new Replay(host, replica, segments, checkpoints.restore(founders), resume).start();
+  }
+
+  private void receive(int from, Message message) {
+    if (loading) {
+      return;
+    }
+    switch (message) {
+      case Append append -> follow(from, append);
+      case Standing standing -> hear(from, standing);
+      case Message.Canvass canvass -> {
+        greet(from);
+        elections.consider(from, canvass);
+      }
+      case Message.Vote vote -> elections.count(from, vote);
+      case Message.TakeOver takeOver -> elections.takeOver(from, takeOver);
+      case Message.RollCall call -> {
+        greet(from);
+        admission.answer(from, call);
+      }
+      case Message.Present answer -> admission.hear(from, answer);
+      case Message.Behind behind -> {
+        if (from == leader && adrift) {
+          catchUp.startFrom(behind.source());
+        }
+      }
+      case Message.Request request -> catchUpSource.serve(from, request);
+      case Message.Answer answer -> catchUp.receive(from, answer);
+    }
+    settle();
+  }
+
+  private void follow(int from, Append append) {
+    if (append.term() < replica.term()) {
+      peers.send(from, new Standing(replica.term(), admission.run(), false, Footing.BUSY, 0, 0));
+      return;
+    }
+    Stretch stretch = busy() ? Stretch.emptyAfter(append.stretch().previous()) : append.stretch();
+    long matched = consensus.follow(from, new Append(append.term(), append.commitIndex(), stretch));
+    if (append.term() != leaderTerm) {
+      leaderTerm = append.term();
+      matchedIndex = 0;
+    }
+    leader = from;
+    heardNanos = host.loop().nanos();
+    heardTick = ticks;
+    elections.heardLeader();
+    adrift = matched == Consensus.MISMATCH;
+    matchedIndex = Math.max(matchedIndex, matched);
+    settle();
+    // The first entry names the founders, who may not be those that MicroRaft was built with.
+    if (consensus.retired() || (!stretch.isEmpty() && stretch.previous().equals(Position.ORIGIN))) {
+      consensus.rebuild();
+    }
+    if (replica.committed().index() >= append.commitIndex()) {
+      noteCaughtUp();
+    }
+    if (adrift || stretch.isEmpty() || matchedIndex <= replica.syncedIndex()) {
+      report(); // Otherwise the sync will.
+    }
+  }
+
+  private boolean busy() {
+    return catchUp.active() || syncer.congested();
+  }
+
+  private long acknowledgedIndex() {
+    return Math.min(Math.max(matchedIndex, replica.committed().index()), replica.syncedIndex());
+  }
+
+  private void report() {
+    if (leader == NOBODY || leaderTerm != replica.term()) {
+      return;
+    }
+    Footing footing = busy() ? Footing.BUSY : adrift ? Footing.ADRIFT : Footing.FOLLOWING;
+    reportedIndex = acknowledgedIndex();
+    peers.send(
+        leader,
+        new Standing(
+            leaderTerm,
+            admission.run(),
+            admission.counts(),
+            footing,
+            reportedIndex,
+            replica.committed().index()));
+  }
+
+  private void hear(int from, Standing standing) {
+    if (standing.term() > replica.term()) {
+      consensus.standDown(standing.term());
+    } else if (leadership != null && standing.term() == leadership.term()) {
+      leadership.hear(from, standing);
+    }
+  }
+
+  private void greet(int node) {
+    if (leadership != null) {
+      leadership.greet(node);
+    }
+  }
+
+  private void synced() {
+    if (loading) {
+      return;
+    }
+    if (leadership != null) {
+      leadership.countAcknowledgements();
+      settle();
+    } else if (acknowledgedIndex() != reportedIndex) {
+      report();
+    }
+  }
+
+  private void tick() {
+    host.loop().schedule(TICK_NANOS, this::tick);
+    if (ticks++ % CHECK_ROOM_EVERY_TICKS == 0) {
+      syncer.checkRoom();
+    }
+    if (loading) {
+      return;
+    }
+    if (ticks - heardTick > Elections.SILENCE_TICKS) {
+      leader = NOBODY;
+    }
+    admission.tick();
+    catchUp.tick();
+    checkpoints.tick(!syncer.shortOfDisk());
+    if (leadership == null) {
+      elections.tick();
+    } else if (!awaitingHandOver.isEmpty() && ticks > handOverDeadlineTick) {
+      consensus.standDown(replica.term());
+    } else {
+      heardNanos = host.loop().nanos();
+      elections.heardLeader();
+      leadership.want(wanted);
+      leadership.tick();
+    }
+    if (ticks % EXPLAIN_WAIT_EVERY_TICKS == 0 && leader == NOBODY && !admission.counts()) {
+      LOG.warn("{} cannot vote yet: {}", host.self(), admission.obstacle());
+    }
+    settle();
+  }
+
+  /** Acts on whatever the last event changed. A deposed leader hears so before it applies more. */
+  private void settle() {
+    if (loading) {
+      return;
+    }
+    if (!consensus.isLeader()) {
+      leadership = null;
+    } else if (leadership == null) {
+      leadership = new Leadership(peers, replica, syncer, consensus, host.loop().random());
+      LOG.info("{} leads in term {}", host.self(), replica.term());
+    }
+    if (leaderTerm != replica.term()) {
+      leader = NOBODY;
+    }
+    announce();
+    if (consensus.commitIndex() > replica.committed().index()) {
+      replica.commitThrough(consensus.commitIndex());
+      if (leadership != null) {
+        leadership.urgeSuccessor();
+        noteCaughtUp();
+        announce();
+      }
+    }
+    syncer.flush();
+    if (!awaitingHandOver.isEmpty()
+        && leadership == null
+        && (leader != NOBODY || ticks > handOverDeadlineTick)) {
+      awaitingHandOver.forEach(host.loop()::execute);
+      awaitingHandOver.clear();
+    }
+  }
+
+  private void announce() {
+    Reign reign =
+        leadership == null
+            ? new Reign(leader, replica.term(), false)
+            : new Reign(peers.self(), replica.term(), leadership.established());
+    if (!reign.equals(announced)) {
+      announced = reign;
+      machine.leadershipChanged();
+    }
+  }
+
+  private void apply(Entry entry) {
+    checkpoints.applied(entry);
+    consensus.applied(entry);
+    if (entry.content() instanceof Content.Data data) {
+      machine.apply(data.bytes());
+    } else if (entry.content() instanceof Content.Rejoin rejoin) {
+      admission.applied(rejoin);
+    }
+  }
+
+  /** The node has applied all that the leader has. That is everything, once its term has begun. */
+  private void noteCaughtUp() {
+    if (!caughtUp && admission.proven() && replica.committed().term() == replica.term()) {
+      if (leadership != null) {
+        caughtUp = true;
+      } else {
+        syncer.onceSynced(() -> caughtUp = true);
+      }
+    }
+  }
+
+  private void spendVotesThrough(int term) {
+    if (term >= replica.term()) {
+      replica.cast(new Ballot(term, peers.self()));
+      consensus.rebuild();
+    }
+  }
+
+  private final class Copies implements CatchUp.Listener {
+    @Override
+    public boolean copied(Stretch stretch) {
+      if (leadership != null) {
+        return false;
+      }
+      replica.merge(stretch);
+      if (replica.holds(stretch.last())) {
+        replica.commitThrough(stretch.last().index());
+      }
+      consensus.rebuild();
+      syncer.flush();
+      return true;
+    }
+
+    @Override
+    public void reload(Runnable done) {
+      consensus.standDown(replica.term());
+      settle();
+      loading = true;
+      Position before = replica.last();
+      Replay.Outcome outcome =
+          damaged -> {
+            matchedIndex = 0;
+            if (damaged || !replica.last().reaches(before)) {
+              caughtUp = false;
+              admission.begin(damaged, false);
+            }
+            done.run();
+          };
+      syncer.onceSynced(() -> host.loop().execute(() -> load(outcome)));
+    }
+
+    @Override
+    public void caughtUp() {
+      report();
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.escrow.log;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.host.Disk;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log's files. A frame is written only when all before it are synced, so a crash can tear only
+ * the last one; and each run starts a file of its own, so a torn frame is never written over.
+ */
+final class Segments {
+  /** A sync is cheaper if the file need not grow, so small frames land on zeros written earlier. */
+  private static final byte[] ZEROS = new byte[256 << 10];
+
+  private final Disk disk;
+  private final int segmentBytes;
+  private final List<Segment> segments = new ArrayList<>();
+  private final Encoder scratch = new Encoder();
+  private Disk.@Nullable File file;
+  private long fileBytes;
+  private boolean nameSynced;
+
+  Segments(Disk disk, int segmentBytes) {
+    this.disk = disk;
+    this.segmentBytes = segmentBytes;
+  }
+
+  /** Forgets everything, so that the files can be read afresh. No write may be under way. */
+  void reset() {
+    closeFile();
+    segments.clear();
+  }
+
+  /** Takes on a file, which comes after all the others. */
+  Segment add(String path) {
+    segments.add(new Segment(path));
+    return segments.getLast();
+  }
+
+  /** Notes that the log now ends with these entries, held by a frame of the last segment. */
+  void note(long fromIndex, long throughIndex, int frameOffset) {
+    for (Segment segment : segments) {
+      segment.forgetFrom(fromIndex);
+    }
+    segments.getLast().note(fromIndex, throughIndex, frameOffset);
+  }
+
+  /**
+   * Writes and syncs a frame. One runs at a time.
+   *
+   * @throws java.io.UncheckedIOException if the disk is full, after which it may be tried again
+   */
+  void write(Frame frame, Runnable synced) {
+    if (file == null || segments.getLast().endOffset >= segmentBytes) {
+      startSegment();
+    }
+    Disk.File target = requireNonNull(file);
+    Segment segment = segments.getLast();
+    int offset = segment.endOffset;
+    byte[] record = Seal.around(frame::write, scratch, offset);
+    int end = offset + record.length;
+    target.write(offset, ByteBuffer.wrap(record));
+    if (end > fileBytes && record.length < ZEROS.length / 4) {
+      int ahead = Math.min(end, ZEROS.length);
+      target.write(end, ByteBuffer.wrap(ZEROS, 0, ahead));
+      fileBytes = (long) end + ahead;
+    }
+    segment.endOffset = end;
+    Stretch stretch = frame.stretch();
+    if (!stretch.isEmpty()) {
+      note(stretch.previous().index() + 1, stretch.last().index(), offset);
+    }
+    target.sync(nameSynced ? synced : () -> disk.syncNames(synced));
+    nameSynced = true;
+  }
+
+  /** How to read from an index on, or null if that entry is not here. */
+  Segment.@Nullable Reading reading(long fromIndex, long throughIndex) {
+    for (Segment segment : segments) {
+      if (segment.holds(fromIndex)) {
+        return segment.reading(fromIndex, throughIndex);
+      }
+    }
+    return null;
+  }
+
+  /** Deletes files that hold nothing after the index. One of the last two has the synced ballot. */
+  void trimThrough(long index) {
+    while (segments.size() > 2 && !segments.getFirst().holdsAnyAfter(index)) {
+      disk.delete(segments.removeFirst().path);
+    }
+  }
+
+  private void startSegment() {
+    long last = segments.isEmpty() ? 0 : Files.numberOf(Segment.FOLDER, segments.getLast().path);
+    String path = Files.numbered(Segment.FOLDER, last + 1);
+    closeFile();
+    file = disk.open(path);
+    fileBytes = 0;
+    nameSynced = false;
+    add(path);
+  }
+
+  private void closeFile() {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
+  }
+}

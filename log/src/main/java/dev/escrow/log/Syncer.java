@@ -1,0 +1,113 @@
+package dev.escrow.log;
+
+import dev.escrow.host.Host;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Saves the replica's changes without blocking the loop. Whatever changes during one sync shares
+ * the next. On a full disk the changes wait in memory, unacknowledged, until there is room.
+ */
+final class Syncer {
+  private static final Logger LOG = LoggerFactory.getLogger(Syncer.class);
+  private static final long MAX_BACKLOG_BYTES = 8 << 20;
+
+  private final Host host;
+  private final Replica replica;
+  private final Segments segments;
+  private final long reserveBytes;
+  private final Runnable onSynced;
+  private final Runnable finish = this::finish;
+  private List<Runnable> awaitingThis = List.of();
+  private final List<Runnable> awaitingNext = new ArrayList<>();
+  private boolean syncing;
+  private boolean writeFailed;
+  private boolean belowReserve;
+  private boolean reportedFull;
+
+  Syncer(Host host, Replica replica, Segments segments, long reserveBytes, Runnable onSynced) {
+    this.host = host;
+    this.replica = replica;
+    this.segments = segments;
+    this.reserveBytes = reserveBytes;
+    this.onSynced = onSynced;
+  }
+
+  /** Starts to save what has changed, unless a sync is under way. */
+  void flush() {
+    if (syncing || writeFailed || !replica.changed()) {
+      return;
+    }
+    try {
+      segments.write(replica.nextFrame(), finish);
+    } catch (UncheckedIOException e) {
+      writeFailed = true;
+      reportFull(String.valueOf(e.getMessage()));
+      return;
+    }
+    replica.frameWritten();
+    syncing = true;
+    if (!awaitingNext.isEmpty()) {
+      awaitingThis = new ArrayList<>(awaitingNext);
+      awaitingNext.clear();
+    }
+  }
+
+  /** Runs the task once everything that has changed so far is durable. */
+  void onceSynced(Runnable task) {
+    if (replica.changed()) {
+      awaitingNext.add(task);
+      flush();
+    } else if (syncing) {
+      awaitingThis = new ArrayList<>(awaitingThis);
+      awaitingThis.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  /** Whether the node should take no more entries for now. */
+  boolean congested() {
+    return shortOfDisk() || replica.unwrittenBytes() > MAX_BACKLOG_BYTES;
+  }
+
+  boolean shortOfDisk() {
+    return belowReserve || writeFailed;
+  }
+
+  /** Looks at the free space, and tries a failed write again. */
+  void checkRoom() {
+    long freeBytes = host.disk().freeBytes();
+    belowReserve = freeBytes < reserveBytes;
+    if (writeFailed) {
+      writeFailed = false;
+      flush();
+    }
+    if (belowReserve) {
+      reportFull(freeBytes + " bytes are free, and it keeps " + reserveBytes + " in reserve");
+    } else if (reportedFull && !writeFailed) {
+      reportedFull = false;
+      LOG.info("{} has room on its disk again", host.self());
+    }
+  }
+
+  private void finish() {
+    List<Runnable> tasks = awaitingThis;
+    awaitingThis = List.of();
+    syncing = false;
+    replica.frameSynced();
+    tasks.forEach(Runnable::run);
+    onSynced.run();
+    flush();
+  }
+
+  private void reportFull(String detail) {
+    if (!reportedFull) {
+      reportedFull = true;
+      LOG.error("{} takes no entries until its disk has more room: {}", host.self(), detail);
+    }
+  }
+}

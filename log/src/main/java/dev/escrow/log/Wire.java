@@ -1,0 +1,106 @@
+package dev.escrow.log;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.log.Message.Append;
+import dev.escrow.log.Message.Behind;
+import dev.escrow.log.Message.Canvass;
+import dev.escrow.log.Message.Chunk;
+import dev.escrow.log.Message.Complaint;
+import dev.escrow.log.Message.Entries;
+import dev.escrow.log.Message.Footing;
+import dev.escrow.log.Message.Nothing;
+import dev.escrow.log.Message.Offer;
+import dev.escrow.log.Message.Poll;
+import dev.escrow.log.Message.Present;
+import dev.escrow.log.Message.RollCall;
+import dev.escrow.log.Message.Standing;
+import dev.escrow.log.Message.TakeOver;
+import dev.escrow.log.Message.Vote;
+import dev.escrow.log.Message.WantChunk;
+import dev.escrow.log.Message.WantEntries;
+
+/** Messages as bytes: a version, a tag, and the fields. The network adds the checksum. */
+final class Wire {
+  private static final int VERSION = 1;
+  private static final Footing[] FOOTINGS = Footing.values();
+  private static final Poll[] POLLS = Poll.values();
+
+  private Wire() {}
+
+  static byte[] encode(Message message, Encoder out) {
+    out.tag(VERSION);
+    switch (message) {
+      case Append m -> m.stretch().write(out.tag(0).count(m.term()).count(m.commitIndex()));
+      case Standing m -> {
+        out.tag(1).count(m.term()).word(m.run()).flag(m.counts()).count(m.footing().ordinal());
+        out.count(m.syncedIndex()).count(m.commitIndex());
+      }
+      case Canvass m ->
+          m.last().write(out.tag(2).count(m.poll().ordinal()).count(m.term()).word(m.run()));
+      case Vote m ->
+          out.tag(3).count(m.poll().ordinal()).count(m.term()).word(m.run()).flag(m.granted());
+      case TakeOver m -> m.last().write(out.tag(4).count(m.term()));
+      case Behind m -> out.tag(5).count(m.source());
+      case RollCall m -> out.tag(6).word(m.round());
+      case Present m -> {
+        m.last().write(out.tag(7).word(m.round()).word(m.run()).count(m.term()));
+        m.members().write(out);
+        out.flag(m.damaged());
+      }
+      case WantEntries m -> out.tag(8).word(m.ticket()).count(m.afterIndex());
+      case WantChunk m ->
+          out.tag(9).word(m.ticket()).count(m.checkpoint()).count(m.part()).count(m.offset());
+      case Complaint m -> out.tag(10).count(m.checkpoint());
+      case Entries m -> {
+        m.stretch().write(out.tag(11).word(m.ticket()));
+        out.flag(m.more());
+      }
+      case Offer m -> m.manifest().write(out.tag(12).word(m.ticket()).count(m.checkpoint()));
+      case Chunk m -> out.tag(13).word(m.ticket()).blob(m.bytes());
+      case Nothing m -> out.tag(14).word(m.ticket());
+    }
+    return out.take();
+  }
+
+  static Message decode(byte[] bytes) {
+    Decoder in = new Decoder(bytes);
+    int version = in.tag();
+    if (version != VERSION) {
+      throw new MalformedException("it is in format " + version + ", not " + VERSION);
+    }
+    return switch (in.tag()) {
+      case 0 -> new Append(Position.readTerm(in), in.count(), Stretch.read(in));
+      case 1 ->
+          new Standing(
+              Position.readTerm(in),
+              in.word(),
+              in.flag(),
+              in.oneOf(FOOTINGS),
+              in.count(),
+              in.count());
+      case 2 -> new Canvass(in.oneOf(POLLS), Position.readTerm(in), in.word(), Position.read(in));
+      case 3 -> new Vote(in.oneOf(POLLS), Position.readTerm(in), in.word(), in.flag());
+      case 4 -> new TakeOver(Position.readTerm(in), Position.read(in));
+      case 5 -> new Behind(Members.readNode(in));
+      case 6 -> new RollCall(in.word());
+      case 7 ->
+          new Present(
+              in.word(),
+              in.word(),
+              Position.readTerm(in),
+              Position.read(in),
+              Members.read(in),
+              in.flag());
+      case 8 -> new WantEntries(in.word(), in.count());
+      case 9 -> new WantChunk(in.word(), in.count(), in.below(Integer.MAX_VALUE), in.count());
+      case 10 -> new Complaint(in.count());
+      case 11 -> new Entries(in.word(), Stretch.read(in), in.flag());
+      case 12 -> new Offer(in.word(), in.count(), Manifest.read(in));
+      case 13 -> new Chunk(in.word(), in.blob());
+      case 14 -> new Nothing(in.word());
+      default -> throw new MalformedException("unknown kind of message");
+    };
+  }
+}

@@ -1,0 +1,146 @@
+package dev.escrow.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicationTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 20})
+  void aSiteThatLosesPowerKeepsEveryEntry(int size) {
+    Site site = Site.running(size, size);
+    for (int round = 0; round < 3; round++) {
+      site.awaitEntries(400);
+      site.losePower(site.founders);
+      site.start(site.founders);
+      site.awaitRecovery();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 20})
+  void halfOfAnEvenSiteIsNotAMajority(int size) {
+    Site site = Site.running(1, size);
+    List<Integer> half = site.followers().subList(0, size / 2);
+    half.forEach(node -> site.machine(node).pause());
+    site.assertStalled();
+
+    site.machine(half.getFirst()).resume();
+    site.awaitEntries(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void aKilledLeaderIsReplacedWithinHalfASecond(int size) {
+    Site site = Site.running(2, size);
+    List<Long> outagesMillis = new ArrayList<>();
+    for (int kill = 0; kill < 31; kill++) {
+      int leader = site.leader();
+      site.machine(leader).kill();
+      outagesMillis.add(site.awaitEntries(3));
+      site.machine(leader).start();
+      site.awaitRecovery();
+    }
+    Collections.sort(outagesMillis);
+    assertThat(outagesMillis.get(15)).isLessThan(400);
+    assertThat(outagesMillis.getLast()).isLessThan(1000);
+  }
+
+  @Test
+  void aFollowerThatWakesDoesNotDisturbTheLeader() {
+    Site site = Site.running(3, 3);
+    long term = site.log(site.leader()).term();
+    int follower = site.followers().getFirst();
+    site.machine(follower).pause();
+    site.runMillis(5000);
+    site.machine(follower).resume();
+    site.awaitRecovery();
+    assertThat(site.log(site.leader()).term()).isEqualTo(term);
+  }
+
+  @Test
+  void aStallOfTheWholeSiteChangesNoLeader() {
+    Site site = Site.running(4, 5);
+    long term = site.log(site.leader()).term();
+    site.founders.forEach(node -> site.machine(node).pause());
+    site.runMillis(2000);
+    site.founders.forEach(node -> site.machine(node).resume());
+    site.runMillis(2000);
+    assertThat(site.log(site.leader()).term()).isEqualTo(term);
+  }
+
+  @Test
+  void aLeaderCutFromItsSiteGivesUpAndLosesItsLastEntries() {
+    Site site = Site.running(5, 3);
+    int leader = site.leader();
+    var cut = site.unplug(Set.of(leader));
+    site.runMillis(1000);
+    assertThat(site.log(leader).leads()).isFalse();
+    assertThat(site.leader()).isNotNegative();
+    cut.heal();
+    site.awaitRecovery();
+  }
+
+  @Test
+  void aLeaderWithASlowDiskHandsOver() {
+    Site site = Site.running(6, 3);
+    int slow = site.leader();
+    site.disk(slow).slowDown(50_000_000);
+    site.runMillis(2000);
+    assertThat(site.leader()).isNotNegative().isNotEqualTo(slow);
+  }
+
+  @Test
+  void aSiteOfSlowDisksElectsALeaderAndKeepsIt() {
+    Site site = Site.running(7, 5);
+    site.founders.forEach(node -> site.disk(node).slowDown(300_000_000));
+    site.machine(site.leader()).kill();
+    site.awaitEntries(5);
+    long term = site.log(site.leader()).term();
+    site.runMillis(10_000);
+    assertThat(site.log(site.leader()).term()).isEqualTo(term);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void aRollingRestartCostsOnlyMilliseconds(int size) {
+    Site site = Site.running(8, size);
+    for (int restart = 0; restart < 5; restart++) {
+      int leader = site.leader();
+      var done = new AtomicBoolean();
+      site.log(leader).handOver(() -> done.set(true));
+      long outageMillis = site.awaitMillis("it hands over", done::get);
+      site.machine(leader).kill();
+      assertThat(outageMillis + site.awaitEntries(1)).isLessThan(30);
+      site.machine(leader).start();
+      site.awaitRecovery();
+    }
+  }
+
+  @Test
+  void aLoneLeaderStepsDownWhenAskedToHandOver() {
+    Site site = Site.running(9, 1);
+    var done = new AtomicBoolean();
+    site.log(0).handOver(() -> done.set(true));
+    site.awaitMillis("it hands over", done::get);
+    assertThat(site.log(0).leads()).isFalse();
+  }
+
+  @Test
+  void anEntryCostsEachFollowerOneMessageAndOneAnswer() {
+    Site site = new Site(10, 3);
+    site.entryEveryNanos = 2_000_000;
+    site.found();
+    int[] messages = {0};
+    site.world.wires().filter((from, to, channel, message) -> ++messages[0] < 0);
+    long heartbeats = site.awaitEntries(1000) / 25 + 2;
+    assertThat((long) messages[0]).isLessThanOrEqualTo(4 * (1000 + heartbeats));
+  }
+}

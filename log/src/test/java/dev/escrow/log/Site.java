@@ -1,0 +1,189 @@
+package dev.escrow.log;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.host.Host;
+import dev.escrow.host.NodeId;
+import dev.escrow.world.Machine;
+import dev.escrow.world.MemoryDisk;
+import dev.escrow.world.Wires;
+import dev.escrow.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** One simulated site under steady load, with {@link History} watching. */
+final class Site {
+  static final RaftLog.Settings SMALL = new RaftLog.Settings(32 << 10, 4 << 10, 64 << 10, false);
+
+  final World world;
+  final History history = new History();
+
+  // These take effect at the next start or entry.
+  RaftLog.Settings settings = SMALL;
+  Set<Integer> founders;
+  int stateBytes = 64;
+  int entryBytes = 50;
+  long entryEveryNanos = 5_000_000;
+  boolean loaded = true;
+
+  private final List<Machine> machines = new ArrayList<>();
+  private final Map<Integer, Tally> tallies = new HashMap<>();
+  private Set<Integer> wanted;
+
+  /** A site whose machines are all switched off. */
+  Site(long seed, int size) {
+    world = new World(seed);
+    world.wires().setDelays((from, to) -> 200_000);
+    founders = range(0, size);
+    wanted = founders;
+    offerLoad();
+  }
+
+  static Site running(long seed, int size) {
+    return new Site(seed, size).found();
+  }
+
+  static Set<Integer> range(int from, int until) {
+    return new TreeSet<>(IntStream.range(from, until).boxed().toList());
+  }
+
+  Site found() {
+    start(founders);
+    awaitRecovery();
+    return this;
+  }
+
+  Machine machine(int node) {
+    while (machines.size() <= node) {
+      addMachine(machines.size());
+    }
+    return machines.get(node);
+  }
+
+  MemoryDisk disk(int node) {
+    return machine(node).disk();
+  }
+
+  Tally tally(int node) {
+    return requireNonNull(tallies.get(node));
+  }
+
+  RaftLog log(int node) {
+    return tally(node).log;
+  }
+
+  Set<Integer> wanted() {
+    return wanted;
+  }
+
+  void want(Set<Integer> members) {
+    wanted = members;
+    tallies.values().forEach(tally -> tally.log.wantMembers(members));
+  }
+
+  void start(Iterable<Integer> nodes) {
+    nodes.forEach(node -> machine(node).start());
+  }
+
+  void losePower(Iterable<Integer> nodes) {
+    nodes.forEach(node -> machine(node).losePower());
+  }
+
+  Wires.Fault unplug(Set<Integer> nodes) {
+    return world.wires().unplug(id -> nodes.contains(id.number()));
+  }
+
+  /** The node that leads in the highest term, or nobody. */
+  int leader() {
+    int leader = ReplicatedLog.NOBODY;
+    for (int node = 0; node < machines.size(); node++) {
+      if (machine(node).isUp()
+          && log(node).leads()
+          && (leader < 0 || log(node).term() > log(leader).term())) {
+        leader = node;
+      }
+    }
+    return leader;
+  }
+
+  List<Integer> followers() {
+    int leader = leader();
+    return wanted.stream().filter(node -> node != leader).toList();
+  }
+
+  boolean ready(int node) {
+    return machine(node).isUp() && log(node).ready();
+  }
+
+  void runMillis(long millis) {
+    world.runFor(Duration.ofMillis(millis));
+  }
+
+  /** Runs until the condition holds, which it must within 20 s, and returns the time taken. */
+  long awaitMillis(String what, BooleanSupplier condition) {
+    long startNanos = world.nanos();
+    for (int millis = 0; millis < 20_000 && !condition.getAsBoolean(); millis++) {
+      runMillis(1);
+    }
+    assertThat(condition.getAsBoolean()).as(what).isTrue();
+    return (world.nanos() - startNanos) / 1_000_000;
+  }
+
+  long awaitEntries(int more) {
+    int goal = history.length() + more;
+    return awaitMillis("entries are committed", () -> history.length() >= goal);
+  }
+
+  /** Waits until the wanted nodes are the members, are ready, and have applied new entries. */
+  void awaitRecovery() {
+    int goal = history.length() + 5;
+    awaitMillis(
+        "every member recovers",
+        () ->
+            leader() != ReplicatedLog.NOBODY
+                && log(leader()).progress().members().equals(wanted)
+                && wanted.stream().allMatch(node -> ready(node) && tally(node).count >= goal));
+  }
+
+  void assertStalled() {
+    runMillis(100);
+    int length = history.length();
+    runMillis(3000);
+    assertThat(history.length()).as("entries committed").isEqualTo(length);
+  }
+
+  private void addMachine(int node) {
+    List<WatchedDisk> disk = new ArrayList<>();
+    Machine machine =
+        world.addMachine(
+            new NodeId(0, node),
+            host -> boot(new Host(host.self(), host.loop(), disk.getFirst(), host.network())));
+    disk.add(new WatchedDisk(machine.disk(), id -> history.synced(node, id)));
+    machines.add(machine);
+  }
+
+  private void boot(Host host) {
+    Tally tally = new Tally(host, founders, settings, history, stateBytes);
+    tallies.put(host.self().number(), tally);
+    tally.log.wantMembers(wanted);
+    tally.log.start();
+  }
+
+  private void offerLoad() {
+    world.schedule(entryEveryNanos, this::offerLoad);
+    for (int node = 0; loaded && node < machines.size(); node++) {
+      if (machine(node).isUp() && log(node).leads()) {
+        Tally tally = tally(node);
+        machine(node).execute(() -> tally.offer(entryBytes));
+      }
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package dev.escrow.log;
+
+import static dev.escrow.log.History.expect;
+
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.host.Disk;
+import dev.escrow.host.Host;
+import dev.escrow.log.ReplicatedLog.Progress;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a node whose state is how many entries it has applied. It checks what it is told. */
+final class Tally implements StateMachine {
+  private static final long SAVE_NANOS = 20_000_000;
+
+  final RaftLog log;
+  int count;
+  int restores;
+
+  private final Host host;
+  private final History history;
+  private final int stateBytes;
+  private final Queue<Long> inFlight = new ArrayDeque<>();
+  private boolean leading;
+  private boolean saving;
+
+  Tally(
+      Host host,
+      Set<Integer> founders,
+      RaftLog.Settings settings,
+      History history,
+      int stateBytes) {
+    this.host = host;
+    this.history = history;
+    this.stateBytes = stateBytes;
+    log = new RaftLog(host, founders, this, settings);
+  }
+
+  /** Appends an entry if it may, keeping at most two in flight as a real node does. */
+  void offer(int bytes) {
+    if (log.leads() && !log.paused() && inFlight.size() < 2) {
+      byte[] entry = history.newEntry(bytes);
+      inFlight.add(History.idOf(entry));
+      log.append(entry);
+    }
+  }
+
+  @Override
+  public void apply(byte[] entry) {
+    long id = History.idOf(entry);
+    expect(leading == log.leads(), "a change of leader is announced");
+    expect(
+        !leading || Long.valueOf(id).equals(inFlight.poll()), "a leader applies its own entries");
+    Progress progress = log.progress();
+    // A change of members counts from when it is appended, and only the leader's lags show that.
+    int members =
+        progress.lagByMember().isEmpty()
+            ? progress.members().size()
+            : progress.lagByMember().size();
+    history.applied(count++, id, members);
+  }
+
+  @Override
+  public void leadershipChanged() {
+    inFlight.clear();
+    leading = log.leads();
+    if (leading) {
+      history.leads(host.self().number(), log.term());
+    }
+  }
+
+  @Override
+  public void checkpoint(String folder, Runnable done) {
+    expect(!saving, "one checkpoint is saved at a time");
+    saving = true;
+    save(folder, count, done);
+  }
+
+  private void save(String folder, int savedCount, Runnable done) {
+    host.loop()
+        .schedule(
+            SAVE_NANOS,
+            () -> {
+              host.disk().open(folder + "/empty").close();
+              Disk.File file = host.disk().open(folder + "/state");
+              try {
+                file.write(0, ByteBuffer.wrap(state(savedCount)));
+              } catch (UncheckedIOException diskFull) {
+                save(folder, savedCount, done);
+                return;
+              }
+              Runnable saved =
+                  () -> {
+                    file.close();
+                    saving = false;
+                    done.run();
+                  };
+              file.sync(() -> host.disk().syncNames(saved));
+            });
+  }
+
+  @Override
+  public void restore(@Nullable String folder) {
+    expect(!saving && !leading, "nothing is restored while saving or leading");
+    restores++;
+    count = 0;
+    if (folder != null) {
+      try (Disk.File file = host.disk().open(folder + "/state")) {
+        byte[] state = Files.read(file, 0, file.size());
+        count = ByteBuffer.wrap(state).getInt();
+        if (!Arrays.equals(state, state(count))) {
+          throw new MalformedException("the state is damaged");
+        }
+      }
+    }
+  }
+
+  private byte[] state(int ofCount) {
+    ByteBuffer state = ByteBuffer.allocate(stateBytes);
+    while (state.hasRemaining()) {
+      state.putInt(ofCount + state.position());
+    }
+    return state.array();
+  }
+}
