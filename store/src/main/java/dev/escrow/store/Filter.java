@@ -1,7 +1,5 @@
 package dev.escrow.store;
 
-
-
 /**
  * Says of most keys that a run does not hold them, at the cost of one cache miss.
  *

@@ -1,6 +1,5 @@
 package dev.escrow.store;
 
-
 import dev.escrow.core.Charge;
 import dev.escrow.core.bytes.Decoder;
 import java.util.Arrays;

@@ -1,0 +1,87 @@
+package dev.escrow.node;
+
+import dev.escrow.core.Answer;
+import dev.escrow.host.Loop;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The attempts that wait at this node. Each is answered once, and in time. */
+final class Attempts {
+  /**
+   * What is left of the promised 200 ms after a tick's delay and the trips to and from a caller.
+   */
+  private static final long PARTITIONED_PATIENCE_NANOS = Millis.toNanos(170);
+
+  private static final int MAX_WAITING = 200_000;
+
+  private final Loop loop;
+  private final List<Attempt> oldestFirst = new ArrayList<>();
+  private final Set<Attempt.Origin> unflushed = new LinkedHashSet<>();
+  private Attempt.@Nullable Origin lastAnswered;
+  private int waiting;
+
+  Attempts(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Takes charge of the attempt, and tells whether there was room for it. */
+  boolean admit(Attempt attempt) {
+    oldestFirst.add(attempt);
+    if (++waiting > MAX_WAITING) {
+      answer(attempt, Answer.No.OVERLOADED);
+    }
+    return !attempt.done;
+  }
+
+  void answer(Attempt attempt, Answer answer) {
+    if (attempt.done) {
+      return;
+    }
+    drop(attempt);
+    // To be turned away means not to be charged, which is more than is known of an earlier copy.
+    boolean unsure = attempt.resent && answer == Answer.No.OVERLOADED;
+    attempt.origin.answer(attempt.tag, unsure ? Answer.No.UNDECIDED : answer);
+    if (!attempt.origin.equals(lastAnswered)) {
+      if (unflushed.isEmpty()) {
+        loop.execute(this::flush);
+      }
+      unflushed.add(attempt.origin);
+      lastAnswered = attempt.origin;
+    }
+  }
+
+  /** Forgets an attempt whose sender will find out for itself. */
+  void drop(Attempt attempt) {
+    attempt.done = true;
+    waiting--;
+  }
+
+  void flush() {
+    unflushed.forEach(Attempt.Origin::flush);
+    unflushed.clear();
+    lastAnswered = null;
+  }
+
+  List<Attempt> unanswered() {
+    return oldestFirst.stream().filter(attempt -> !attempt.done).toList();
+  }
+
+  /** Tells those that have waited too long to retry. They may still be decided. */
+  void expire(long nowNanos, boolean partitioned) {
+    for (Attempt attempt : oldestFirst) {
+      if (attempt.done) {
+        continue;
+      }
+      boolean hurried =
+          partitioned && !attempt.isRead() && attempt.source != Attempt.Source.OTHER_SITE;
+      if (nowNanos - attempt.deadlineNanos >= 0
+          || (hurried && nowNanos - attempt.arrivedNanos >= PARTITIONED_PATIENCE_NANOS)) {
+        answer(attempt, Answer.No.UNDECIDED);
+      }
+    }
+    oldestFirst.removeIf(attempt -> attempt.done);
+  }
+}

@@ -1,0 +1,21 @@
+package dev.escrow.node;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** A node's running totals. */
+final class Counters {
+  long transfers;
+  long movedUnits;
+  long wanWaits;
+  long malformedMessages;
+
+  Map<String, Long> byName() {
+    Map<String, Long> counters = new LinkedHashMap<>();
+    counters.put("escrow_transfers_total", transfers);
+    counters.put("escrow_moved_units_total", movedUnits);
+    counters.put("escrow_wan_waits_total", wanWaits);
+    counters.put("escrow_malformed_messages_total", malformedMessages);
+    return counters;
+  }
+}

@@ -1,0 +1,186 @@
+package dev.escrow.node;
+
+import dev.escrow.core.Answer;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.host.Host;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import dev.escrow.log.ReplicatedLog;
+import dev.escrow.node.Forwarded.Answered;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Carries attempts from a follower to its leader in batches, and their answers back.
+ *
+ * <p>A batch names the term that it is for. So it either enters the log before any later leader's
+ * entries or never does, and it is safe to send its attempts again when the leader changes.
+ */
+final class Forwarding {
+  private static final int ATTEMPTS = 1;
+  private static final int ANSWERS = 2;
+  private static final int MAX_BATCH = 8192;
+
+  /** Clocks drift, so an old reading of the leader's is taken again. */
+  private static final long CLOCK_GOOD_NANOS = Millis.toNanos(10_000);
+
+  private final Host host;
+  private final int sites;
+  private final ReplicatedLog log;
+  private final Attempts attempts;
+  private final Consumer<Attempt> toLeader;
+  private final Encoder out = new Encoder();
+
+  // As a follower.
+  private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
+  private final Map<Long, Attempt> sent = new HashMap<>();
+  private long nextNumber;
+  private boolean flushScheduled;
+  private long clockTerm = -1;
+  private long clockReadNanos;
+  private long leaderAheadNanos;
+
+  // As the leader.
+  private final Map<Integer, Follower> followers = new HashMap<>();
+
+  Forwarding(
+      Host host, int sites, ReplicatedLog log, Attempts attempts, Consumer<Attempt> toLeader) {
+    this.host = host;
+    this.sites = sites;
+    this.log = log;
+    this.attempts = attempts;
+    this.toLeader = toLeader;
+    // An answer meant for this node's previous process must not match one of its own attempts.
+    nextNumber = host.loop().random().nextLong(1L << 55);
+  }
+
+  void forward(Attempt attempt) {
+    unsent.add(attempt);
+    if (!flushScheduled) {
+      flushScheduled = true;
+      host.loop().execute(this::flush);
+    }
+  }
+
+  void forgetAll() {
+    unsent.clear();
+    sent.clear();
+    followers.clear();
+  }
+
+  void tick() {
+    if (!sent.isEmpty()) {
+      sent.values().removeIf(attempt -> attempt.done);
+    }
+    unsent.removeIf(attempt -> attempt.done);
+    flush();
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    int leader = log.leader();
+    if (unsent.isEmpty() || leader == ReplicatedLog.NOBODY || leader == host.self().number()) {
+      return;
+    }
+    boolean knowsClock =
+        clockTerm == log.term() && host.loop().nanos() - clockReadNanos < CLOCK_GOOD_NANOS;
+    do {
+      // An empty batch asks for the leader's clock.
+      List<Forwarded> batch = knowsClock ? nextBatch() : List.of();
+      send(
+          leader,
+          out.tag(ATTEMPTS).count(log.term()).all(batch, forwarded -> forwarded.encode(out)));
+    } while (knowsClock && !unsent.isEmpty());
+  }
+
+  private List<Forwarded> nextBatch() {
+    List<Forwarded> batch = new ArrayList<>();
+    while (!unsent.isEmpty() && batch.size() < MAX_BATCH) {
+      Attempt attempt = unsent.remove();
+      if (!attempt.done) {
+        attempt.passedOn = true;
+        sent.put(nextNumber, attempt);
+        batch.add(
+            new Forwarded(nextNumber++, attempt.deadlineNanos + leaderAheadNanos, attempt.request));
+      }
+    }
+    return batch;
+  }
+
+  void receive(NodeId from, byte[] message) {
+    Decoder in = new Decoder(message);
+    int kind = in.tag();
+    if (in.count() != log.term()) {
+      return;
+    }
+    switch (kind) {
+      case ATTEMPTS -> receiveAttempts(from.number(), in.all(() -> Forwarded.decode(in)));
+      case ANSWERS -> receiveAnswers(in.word(), in.all(() -> Answered.decode(in, sites)));
+      default -> throw new MalformedException("unknown kind of message about calls");
+    }
+  }
+
+  private void receiveAttempts(int from, List<Forwarded> batch) {
+    if (!log.leads()) {
+      return;
+    }
+    Follower follower = followers.computeIfAbsent(from, number -> new Follower(number, log.term()));
+    if (batch.isEmpty()) {
+      follower.flush();
+    }
+    long now = host.loop().nanos();
+    for (Forwarded f : batch) {
+      toLeader.accept(
+          new Attempt(
+              f.request(), now, f.deadlineNanos(), Attempt.Source.FOLLOWER, follower, f.number()));
+    }
+  }
+
+  private void receiveAnswers(long leaderNanos, List<Answered> answers) {
+    // The message took time to come, so this errs towards earlier deadlines.
+    clockTerm = log.term();
+    clockReadNanos = host.loop().nanos();
+    leaderAheadNanos = leaderNanos - clockReadNanos;
+    for (Answered answered : answers) {
+      Attempt attempt = sent.remove(answered.number());
+      if (attempt != null) {
+        attempts.answer(attempt, answered.answer());
+      }
+    }
+    attempts.flush();
+    flush();
+  }
+
+  private void send(int node, Encoder message) {
+    host.network().send(new NodeId(host.self().site(), node), Channel.CALLS, message.take());
+  }
+
+  private final class Follower implements Attempt.Origin {
+    private final int number;
+    private final long term;
+    private final List<Answered> answers = new ArrayList<>();
+
+    Follower(int number, long term) {
+      this.number = number;
+      this.term = term;
+    }
+
+    @Override
+    public void answer(long tag, Answer answer) {
+      answers.add(new Answered(tag, answer));
+    }
+
+    @Override
+    public void flush() {
+      out.tag(ANSWERS).count(term).word(host.loop().nanos());
+      send(number, out.all(answers, answered -> answered.encode(out)));
+      answers.clear();
+    }
+  }
+}

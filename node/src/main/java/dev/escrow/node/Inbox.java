@@ -1,0 +1,87 @@
+package dev.escrow.node;
+
+import dev.escrow.core.Frame;
+import dev.escrow.core.Lane;
+import dev.escrow.core.Receipt;
+import dev.escrow.core.Streams;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/** Frames that have come from other sites in order, on their way into the log. */
+final class Inbox {
+  /** A backlog is taken a little at a time, so that local requests do not wait behind it. */
+  private static final int BYTES_PER_LANE_PER_ENTRY = 128 << 10;
+
+  private final Streams streams;
+  private final long[][] queuedEnds;
+  private final List<ArrayDeque<Frame>> lanes = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+  private final Receipt[] receipts;
+
+  Inbox(int sites, Streams streams) {
+    this.streams = streams;
+    queuedEnds = new long[sites][Lane.ALL.size()];
+    receipts = new Receipt[sites * Lane.ALL.size()];
+  }
+
+  Packet.Position position(int site, Lane lane) {
+    long received = streams.cursor(site, lane);
+    long queued = Math.max(0, queuedEnds[site][lane.ordinal()] - received);
+    return new Packet.Position(received, queued, streams.outbox(site, lane).start());
+  }
+
+  void offer(Frame frame) {
+    int lane = frame.lane().ordinal();
+    long wanted =
+        Math.max(queuedEnds[frame.from()][lane], streams.cursor(frame.from(), frame.lane()));
+    if (frame.first() <= wanted && wanted < frame.end()) {
+      frame.validate();
+      lanes.get(lane).add(frame);
+      queuedEnds[frame.from()][lane] = frame.end();
+    }
+  }
+
+  void offer(Receipt receipt) {
+    if (streams.isNews(receipt)) {
+      receipts[receipt.from() * Lane.ALL.size() + receipt.lane().ordinal()] = receipt;
+    }
+  }
+
+  /** Whether something here should have an entry of its own, and not wait for the next. */
+  boolean pressing() {
+    return !lanes.get(Lane.URGENT.ordinal()).isEmpty()
+        || lanes.get(Lane.BULK.ordinal()).size() > queuedEnds.length;
+  }
+
+  boolean isEmpty() {
+    return lanes.stream().allMatch(ArrayDeque::isEmpty)
+        && Arrays.stream(receipts).allMatch(Objects::isNull);
+  }
+
+  List<Frame> takeFrames() {
+    List<Frame> frames = new ArrayList<>();
+    for (ArrayDeque<Frame> lane : lanes) {
+      int bytes = 0;
+      while (!lane.isEmpty() && bytes < BYTES_PER_LANE_PER_ENTRY) {
+        frames.add(lane.remove());
+        for (byte[] record : frames.getLast().records()) {
+          bytes += record.length;
+        }
+      }
+    }
+    return frames;
+  }
+
+  List<Receipt> takeReceipts() {
+    List<Receipt> taken = new ArrayList<>();
+    for (int i = 0; i < receipts.length; i++) {
+      if (receipts[i] != null) {
+        taken.add(receipts[i]);
+      }
+    }
+    Arrays.fill(receipts, null);
+    return taken;
+  }
+}

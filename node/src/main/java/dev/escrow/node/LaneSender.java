@@ -1,0 +1,90 @@
+package dev.escrow.node;
+
+import dev.escrow.core.Frame;
+import dev.escrow.core.Lane;
+import dev.escrow.core.Shelf;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Sends one outbox in order, and goes back to the first missing record when progress stops. */
+final class LaneSender {
+  private static final int FRAME_BYTES = 64 << 10;
+  private static final long SLACK_NANOS = Millis.toNanos(150);
+  private static final int MAX_DOUBLINGS = 4;
+
+  private record Sent(long end, int bytes) {}
+
+  private final int self;
+  private final Lane lane;
+  private final Shelf.Spool outbox;
+
+  /** It also bounds what the receiver holds in memory for its log. */
+  private final int windowBytes;
+
+  private final ArrayDeque<Sent> unapplied = new ArrayDeque<>();
+  private int unappliedBytes;
+  private long next;
+  private long taken;
+  private long progressNanos;
+  private int doublings;
+
+  LaneSender(int self, Lane lane, Shelf.Spool outbox) {
+    this.self = self;
+    this.lane = lane;
+    this.outbox = outbox;
+    windowBytes = lane == Lane.URGENT ? 2 << 20 : 1 << 20;
+    next = outbox.start();
+    taken = next;
+  }
+
+  boolean hasMore() {
+    return Math.max(next, outbox.start()) < outbox.end() && unappliedBytes < windowBytes;
+  }
+
+  Frame nextFrame(long nowNanos) {
+    next = Math.max(next, outbox.start());
+    if (next <= taken) {
+      progressNanos = nowNanos;
+    }
+    long first = next;
+    List<byte[]> records = new ArrayList<>();
+    int bytes = 0;
+    while (next < outbox.end() && bytes < FRAME_BYTES) {
+      records.add(outbox.read(next++));
+      bytes += records.getLast().length;
+    }
+    unapplied.add(new Sent(next, bytes));
+    unappliedBytes += bytes;
+    return new Frame(self, lane, first, records);
+  }
+
+  void heard(Packet.Position position, long nowNanos) {
+    long nowTaken = position.received() + position.queued();
+    if (nowTaken > taken) {
+      progressNanos = nowNanos;
+      doublings = 0;
+    }
+    taken = nowTaken;
+    next = Math.max(next, taken);
+    while (!unapplied.isEmpty() && unapplied.getFirst().end <= position.received()) {
+      unappliedBytes -= unapplied.removeFirst().bytes;
+    }
+  }
+
+  void rewindIfStuck(long nowNanos, long rttNanos) {
+    if (next > taken && nowNanos - progressNanos > (rttNanos + SLACK_NANOS) << doublings) {
+      int soFar = doublings;
+      rewind();
+      doublings = Math.min(MAX_DOUBLINGS, soFar + 1);
+    }
+  }
+
+  void rewind() {
+    next = taken;
+    doublings = 0;
+    while (!unapplied.isEmpty() && unapplied.getLast().end > taken) {
+      unappliedBytes -= unapplied.removeLast().bytes;
+    }
+  }
+}

@@ -1,0 +1,280 @@
+package dev.escrow.node;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.core.Answer;
+import dev.escrow.core.Entry;
+import dev.escrow.core.Ledger;
+import dev.escrow.core.Request;
+import dev.escrow.core.Topology;
+import dev.escrow.core.View;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.host.Host;
+import dev.escrow.host.Loop;
+import dev.escrow.log.ReplicatedLog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node does for one term as its site's leader: it gathers requests and frames into entries,
+ * and hands the ledger's answers to the attempts that wait for them.
+ *
+ * <p>One entry is in flight at a time, and whatever arrives meanwhile shares the next. So batches
+ * grow with the load, and a light load waits for nothing.
+ */
+final class Leader {
+  private static final int MAX_REQUESTS_PER_ENTRY = 8192;
+
+  /** Each entry costs the leader a message to and from every node. */
+  private static final long GAP_NANOS_PER_NODE = 80_000;
+
+  private static final long MIN_GAP_NANOS = Millis.toNanos(1);
+
+  /** How long receipts and IDs wait for an entry that is needed anyway. */
+  private static final long LEISURE_NANOS = Millis.toNanos(50);
+
+  /** A queue that is both this long and this old will not be cleared in time. */
+  private static final long MAX_QUEUE_NANOS = Millis.toNanos(150);
+
+  private static final long STALL_NANOS = Millis.toNanos(40);
+
+  private record Proposal(Entry entry, List<Attempt> attempts) {}
+
+  private final Loop loop;
+  private final Topology topology;
+  private final int self;
+  private final ReplicatedLog log;
+  private final Ledger ledger;
+  private final Attempts attempts;
+  private final Inbox inbox;
+  private final Links links;
+  private final long gapNanos;
+  private final Encoder out = new Encoder();
+
+  private final ArrayDeque<Attempt> queue = new ArrayDeque<>();
+  private final Map<Long, Attempt> parked = new HashMap<>();
+  private @Nullable Proposal inFlight;
+  private List<Attempt> applying = List.of();
+  private long firstTicket;
+
+  private View proposedView;
+  private int seenNotUp;
+
+  /** An earlier leader may have seen a cut that never reached the log. */
+  private boolean wasAway = true;
+
+  private long holdUntilNanos;
+  private long proposedNanos;
+  private long ledgerClockNanos;
+  private long runningNanos;
+  private boolean proposalScheduled;
+  private boolean deposed;
+
+  /**
+   * @param afterAbsence whether the site has been without a leader for long
+   */
+  Leader(
+      Host host,
+      Cluster cluster,
+      ReplicatedLog log,
+      Ledger ledger,
+      Attempts attempts,
+      boolean afterAbsence) {
+    this.log = log;
+    this.ledger = ledger;
+    this.attempts = attempts;
+    loop = host.loop();
+    topology = cluster.topology();
+    self = host.self().site();
+    gapNanos = Math.max(MIN_GAP_NANOS, GAP_NANOS_PER_NODE * cluster.nodeCounts().get(self));
+    inbox = new Inbox(topology.size(), ledger.streams());
+    proposedView = ledger.view();
+    links =
+        new Links(
+            host,
+            cluster,
+            log.term(),
+            ledger.streams(),
+            inbox,
+            afterAbsence ? allSilent() : proposedView,
+            attempts,
+            this::enqueue);
+    runningNanos = loop.nanos();
+    ledgerClockNanos = runningNanos;
+    proposedNanos = runningNanos - gapNanos;
+    // If the whole site has gone back in time, let the others say so before it spends anything.
+    holdUntilNanos = runningNanos + (afterAbsence ? Reachability.AWAY_NANOS : 0);
+  }
+
+  private View allSilent() {
+    return new View(((1 << topology.size()) - 1) & ~(1 << self), 0);
+  }
+
+  Links links() {
+    return links;
+  }
+
+  View view() {
+    return links.reachability().view();
+  }
+
+  void depose() {
+    deposed = true;
+  }
+
+  void accept(Attempt attempt) {
+    int decider = attempt.request.decidedBy(topology, self);
+    if (decider == self) {
+      enqueue(attempt);
+    } else {
+      links.forward(decider, attempt);
+    }
+  }
+
+  private void enqueue(Attempt attempt) {
+    if (queue.size() >= MAX_REQUESTS_PER_ENTRY
+        && attempt.arrivedNanos - queue.getFirst().arrivedNanos > MAX_QUEUE_NANOS) {
+      attempts.answer(attempt, Answer.No.OVERLOADED);
+    } else {
+      queue.add(attempt);
+      proposeSoon();
+    }
+  }
+
+  void receive(Packet.Envelope envelope, Decoder packet) {
+    noticeStall();
+    links.receive(envelope, packet);
+    if (inbox.pressing()) {
+      proposeSoon();
+    }
+  }
+
+  void tick() {
+    long now = noticeStall();
+    if (!ledger.streams().wentBack()) {
+      links.tick(now);
+    }
+    seenNotUp |= view().notUp();
+    if (!parked.isEmpty()) {
+      parked.values().removeIf(attempt -> attempt.done);
+    }
+    while (!queue.isEmpty() && queue.getFirst().done) {
+      queue.removeFirst();
+    }
+    long idleNanos = now - proposedNanos;
+    if (pressing()
+        || (idleNanos >= LEISURE_NANOS && !inbox.isEmpty())
+        || (idleNanos >= Millis.toNanos(Ledger.TICK_MILLIS) && ledger.wantsTicks())) {
+      proposeSoon();
+    }
+  }
+
+  private long noticeStall() {
+    long now = loop.nanos();
+    long stalledNanos = now - runningNanos;
+    runningNanos = now;
+    if (stalledNanos >= Reachability.AWAY_NANOS) {
+      links.startOver(allSilent(), now);
+      wasAway = true;
+    } else if (stalledNanos >= STALL_NANOS) {
+      links.reachability().excuse(stalledNanos);
+    }
+    return now;
+  }
+
+  private boolean pressing() {
+    return !queue.isEmpty() || inbox.pressing() || wasAway || !view().equals(proposedView);
+  }
+
+  private void proposeSoon() {
+    if (proposalScheduled || inFlight != null) {
+      return;
+    }
+    proposalScheduled = true;
+    long waitNanos = proposedNanos + gapNanos - loop.nanos();
+    if (waitNanos > 0) {
+      loop.schedule(waitNanos, this::propose);
+    } else {
+      loop.execute(this::propose);
+    }
+  }
+
+  private void propose() {
+    proposalScheduled = false;
+    if (deposed || log.paused()) {
+      return;
+    }
+    long now = noticeStall();
+    boolean holding = holdUntilNanos - now > 0 && !links.heardFromAll();
+    List<Attempt> batch = holding ? List.of() : nextBatch(now);
+    List<Request> requests = new ArrayList<>(batch.size());
+    batch.forEach(attempt -> requests.add(attempt.request));
+
+    // A link may have failed and come back between two entries.
+    wasAway |= (seenNotUp & ~proposedView.notUp() & ~view().notUp()) != 0;
+    long elapsedMillis = (now - ledgerClockNanos) / Millis.toNanos(1);
+    Entry entry =
+        new Entry(
+            elapsedMillis,
+            loop.wallMillis(),
+            view(),
+            wasAway,
+            inbox.takeReceipts(),
+            inbox.takeFrames(),
+            requests);
+    ledgerClockNanos += Millis.toNanos(elapsedMillis);
+    proposedNanos = now;
+    proposedView = entry.view();
+    seenNotUp = 0;
+    wasAway = false;
+    inFlight = new Proposal(entry, batch);
+    log.append(entry.encode(out));
+  }
+
+  private List<Attempt> nextBatch(long nowNanos) {
+    List<Attempt> batch = new ArrayList<>(Math.min(queue.size(), MAX_REQUESTS_PER_ENTRY));
+    while (!queue.isEmpty() && batch.size() < MAX_REQUESTS_PER_ENTRY) {
+      Attempt attempt = queue.remove();
+      if (nowNanos - attempt.deadlineNanos >= 0) {
+        attempts.answer(attempt, Answer.No.UNDECIDED);
+      } else if (!attempt.done) {
+        attempt.passedOn = true;
+        batch.add(attempt);
+      }
+    }
+    return batch;
+  }
+
+  /** Applies the entry in flight, which has just been committed. */
+  void applyCommitted() {
+    Proposal proposal = requireNonNull(inFlight);
+    inFlight = null;
+    applying = proposal.attempts;
+    firstTicket = ledger.nextTicket();
+    ledger.apply(proposal.entry);
+    for (int i = 0; i < applying.size(); i++) {
+      if (!applying.get(i).done) {
+        parked.put(firstTicket + i, applying.get(i));
+      }
+    }
+    applying = List.of();
+    attempts.flush();
+    links.hurry(ledger.streams().hurriedSites());
+    if (pressing()) {
+      proposeSoon();
+    }
+  }
+
+  void answered(long ticket, Answer answer) {
+    Attempt attempt =
+        ticket >= firstTicket ? applying.get((int) (ticket - firstTicket)) : parked.remove(ticket);
+    if (attempt != null) {
+      attempts.answer(attempt, answer);
+    }
+  }
+}

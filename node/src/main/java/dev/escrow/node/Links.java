@@ -1,0 +1,351 @@
+package dev.escrow.node;
+
+import dev.escrow.core.Answer;
+import dev.escrow.core.Frame;
+import dev.escrow.core.Lane;
+import dev.escrow.core.Reach;
+import dev.escrow.core.Receipt;
+import dev.escrow.core.Streams;
+import dev.escrow.core.View;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.host.Host;
+import dev.escrow.host.Network;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import dev.escrow.node.Packet.Envelope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * A leader's links to the other sites: heartbeats, both lanes of each stream, and the attempts that
+ * another site must decide.
+ *
+ * <p>Only what the log has committed is ever sent, so even a deposed leader tells no lies. Packets
+ * go straight to the other site's leader. When that is in doubt they also go to its gateways, which
+ * pass them on.
+ */
+final class Links {
+  private static final long HEARTBEAT_NANOS = Millis.toNanos(20);
+
+  /** Long enough to open a connection to a new leader on the far side of the world. */
+  private static final long INTRODUCTION_NANOS = Millis.toNanos(1_500);
+
+  private static final long MAX_CLOCK_ERROR_MINUTES = 61;
+
+  private final Host host;
+  private final Cluster cluster;
+  private final int self;
+  private final long term;
+  private final Attempts attempts;
+  private final Consumer<Attempt> toLedger;
+  private final Inbox inbox;
+  private final List<Link> links;
+  private final Encoder out = new Encoder();
+  private Reachability reachability;
+
+  /**
+   * Attempts for the ledger here, the reads that could not be sent included, go to {@code
+   * toLedger}.
+   */
+  Links(
+      Host host,
+      Cluster cluster,
+      long term,
+      Streams streams,
+      Inbox inbox,
+      View inherited,
+      Attempts attempts,
+      Consumer<Attempt> toLedger) {
+    this.host = host;
+    this.cluster = cluster;
+    this.term = term;
+    this.inbox = inbox;
+    this.attempts = attempts;
+    this.toLedger = toLedger;
+    self = host.self().site();
+    links =
+        IntStream.range(0, cluster.topology().size())
+            .mapToObj(site -> new Link(site, streams))
+            .toList();
+    reachability = new Reachability(cluster.topology(), self, inherited, host.loop().nanos());
+  }
+
+  Reachability reachability() {
+    return reachability;
+  }
+
+  /** After a long stall nothing that was known of the links can be trusted. */
+  void startOver(View view, long nowNanos) {
+    reachability = new Reachability(cluster.topology(), self, view, nowNanos);
+  }
+
+  void tick(long nowNanos) {
+    Packet.Hearing before = reachability.hearing();
+    reachability.update(nowNanos);
+    boolean news = !before.equals(reachability.hearing());
+    for (Link link : links) {
+      if (link.site != self) {
+        link.tick(nowNanos, news);
+      }
+    }
+  }
+
+  void hurry(int sites) {
+    for (int rest = sites; rest != 0; rest &= rest - 1) {
+      links.get(Integer.numberOfTrailingZeros(rest)).send(host.loop().nanos());
+    }
+  }
+
+  void forward(int site, Attempt attempt) {
+    links.get(site).forward(attempt);
+  }
+
+  /** Whether every site that is not known to be cut off has said what it remembers of this one. */
+  boolean heardFromAll() {
+    return links.stream()
+        .allMatch(link -> link.site == self || link.theirTerm >= 0 || link.reach == Reach.CUT);
+  }
+
+  List<String> sitesWithOtherClocks() {
+    return links.stream()
+        .filter(link -> Math.abs(link.wallAheadMinutes) > MAX_CLOCK_ERROR_MINUTES)
+        .map(link -> cluster.topology().sites().get(link.site))
+        .toList();
+  }
+
+  void receive(Envelope envelope, Decoder in) {
+    long now = host.loop().nanos();
+    Link link = links.get(envelope.from());
+    if (envelope.kind() == Envelope.Kind.ALIVE) {
+      reachability.heard(link.site, true, now);
+      return;
+    }
+    Packet packet = Packet.decode(in, links.size(), cluster.nodeCounts().get(link.site));
+    if (packet.term() >= link.theirTerm) {
+      reachability.heard(link.site, envelope.kind() == Envelope.Kind.DIRECT, now);
+      link.receive(packet, now);
+      if (link.reach != Reach.UP) {
+        // The log must learn that the link is up no later than it gets the link's frames.
+        reachability.update(now);
+      }
+    }
+  }
+
+  void relay(Envelope envelope, byte[] packet) {
+    links.get(envelope.to()).transmit(packet, host.loop().nanos());
+  }
+
+  private final class Link {
+    final int site;
+    final List<LaneSender> lanes;
+    final RemoteCalls calls;
+
+    /** Attempts that wait for a first reading of the other leader's clock. */
+    final List<Attempt> early = new ArrayList<>();
+
+    Reach reach = Reach.UP;
+    int relay = Reachability.NO_RELAY;
+    long theirTerm = -1;
+    int theirLeader;
+    long theirClockNanos;
+    long clockAheadNanos;
+    long wallAheadMinutes;
+    long introducedNanos;
+    long sentNanos;
+    int probes;
+    boolean sendScheduled;
+
+    Link(int site, Streams streams) {
+      this.site = site;
+      lanes =
+          Lane.ALL.stream()
+              .map(lane -> new LaneSender(self, lane, streams.outbox(site, lane)))
+              .toList();
+      calls = new RemoteCalls(attempts, host.loop().random(), this::sendSoon);
+      sentNanos = host.loop().nanos() - HEARTBEAT_NANOS;
+    }
+
+    void forward(Attempt attempt) {
+      if (!reachability.view().up(site)) {
+        fail(attempt);
+      } else if (theirTerm < 0) {
+        early.add(attempt);
+      } else {
+        calls.send(attempt, clockAheadNanos);
+      }
+    }
+
+    /** A read gets what this site can say alone. */
+    private void fail(Attempt attempt) {
+      if (attempt.isRead() && !reachability.view().up(site)) {
+        toLedger.accept(attempt);
+      } else {
+        attempts.answer(attempt, Answer.No.UNDECIDED);
+      }
+    }
+
+    void tick(long nowNanos, boolean news) {
+      Reach newReach = reachability.view().of(site);
+      int newRelay = reachability.relayTo(site);
+      if (newRelay != relay || (newReach == Reach.UP && reach != Reach.UP)) {
+        lanes.forEach(LaneSender::rewind);
+      }
+      reach = newReach;
+      relay = newRelay;
+      if (reach != Reach.UP) {
+        calls.giveUp().forEach(this::fail);
+        early.forEach(this::fail);
+        early.clear();
+      }
+      if (news || nowNanos - sentNanos >= HEARTBEAT_NANOS) {
+        for (LaneSender lane : lanes) {
+          lane.rewindIfStuck(nowNanos, Millis.toNanos(reachability.rttMillis(relay, site)));
+        }
+        calls.forgetOld(nowNanos);
+        send(nowNanos);
+      }
+    }
+
+    private void sendSoon() {
+      if (!sendScheduled) {
+        sendScheduled = true;
+        host.loop()
+            .execute(
+                () -> {
+                  sendScheduled = false;
+                  send(host.loop().nanos());
+                });
+      }
+    }
+
+    void send(long nowNanos) {
+      sentNanos = nowNanos;
+      boolean loaded = reach != Reach.CUT;
+      if (relay != Reachability.NO_RELAY) {
+        // The direct route is still tried, to find out when it is back.
+        transmit(
+            packet(nowNanos, false).encode(new Envelope(Envelope.Kind.DIRECT, self, site), out),
+            nowNanos);
+      }
+      boolean direct = relay == Reachability.NO_RELAY;
+      Envelope envelope =
+          new Envelope(direct ? Envelope.Kind.DIRECT : Envelope.Kind.RELAYED, self, site);
+      do {
+        (direct ? this : links.get(relay))
+            .transmit(packet(nowNanos, loaded).encode(envelope, out), nowNanos);
+      } while (loaded && (lanes.get(0).hasMore() || lanes.get(1).hasMore() || calls.hasMore()));
+    }
+
+    private Packet packet(long nowNanos, boolean loaded) {
+      List<Frame> frames = new ArrayList<>();
+      for (LaneSender lane : lanes) {
+        if (loaded && lane.hasMore()) {
+          frames.add(lane.nextFrame(nowNanos));
+        }
+      }
+      return new Packet(
+          term,
+          host.self().number(),
+          nowNanos,
+          host.loop().wallMillis() / 60_000,
+          reachability.hearing(),
+          List.of(inbox.position(site, Lane.BULK), inbox.position(site, Lane.URGENT)),
+          frames,
+          Math.max(0, theirTerm),
+          loaded ? calls.takeCalls() : List.of(),
+          loaded ? calls.takeAnswers() : List.of());
+    }
+
+    void transmit(byte[] packet, long nowNanos) {
+      int nodes = cluster.nodeCounts().get(site);
+      int gateways = Math.min(nodes, Network.GATEWAYS);
+      transmitTo(theirLeader, packet);
+      if (theirTerm < 0
+          || (theirLeader >= gateways && nowNanos - introducedNanos < INTRODUCTION_NANOS)) {
+        for (int gateway = 0; gateway < gateways; gateway++) {
+          transmitToOther(gateway, packet);
+        }
+      }
+      if (reach != Reach.UP || theirTerm < 0) {
+        // Both sites may have changed leaders, and the gateways may all be down.
+        probes = (probes + 1) % (2 * gateways * nodes);
+        transmitToOther(probes / 2 % (probes % 2 == 0 ? gateways : nodes), packet);
+      }
+    }
+
+    private void transmitToOther(int node, byte[] packet) {
+      if (node != theirLeader) {
+        transmitTo(node, packet);
+      }
+    }
+
+    private void transmitTo(int node, byte[] packet) {
+      host.network().send(new NodeId(site, node), Channel.SITES, packet);
+    }
+
+    void receive(Packet packet, long nowNanos) {
+      boolean newLeader = packet.term() > theirTerm;
+      if (newLeader || packet.clockNanos() - theirClockNanos >= 0) {
+        takeStatus(packet, nowNanos);
+      }
+      if (newLeader) {
+        meet(packet, nowNanos);
+      }
+      for (Frame frame : packet.frames()) {
+        if (frame.from() != site) {
+          throw new MalformedException("a frame from one site in a packet from another");
+        }
+        inbox.offer(frame);
+      }
+      packet.answers().forEach(answered -> calls.receive(answered, nowNanos));
+      for (Forwarded call : packet.calls()) {
+        if (packet.callsTerm() == term && calls.isFirstCopy(call)) {
+          Attempt attempt =
+              new Attempt(
+                  call.request(),
+                  nowNanos,
+                  call.deadlineNanos(),
+                  Attempt.Source.OTHER_SITE,
+                  calls,
+                  call.number());
+          if (attempts.admit(attempt)) {
+            toLedger.accept(attempt);
+          }
+        }
+      }
+    }
+
+    private void takeStatus(Packet packet, long nowNanos) {
+      theirClockNanos = packet.clockNanos();
+      clockAheadNanos = packet.clockNanos() - nowNanos;
+      wallAheadMinutes = packet.wallMinutes() - host.loop().wallMillis() / 60_000;
+      reachability.says(site, packet.hearing());
+      for (Lane lane : Lane.ALL) {
+        Packet.Position position = packet.lanes().get(lane.ordinal());
+        lanes.get(lane.ordinal()).heard(position, nowNanos);
+        inbox.offer(new Receipt(site, lane, position.received(), position.confirmed()));
+      }
+    }
+
+    /** Whatever was on its way to the old leader is lost. */
+    private void meet(Packet packet, long nowNanos) {
+      if (theirTerm >= 0) {
+        lanes.forEach(LaneSender::rewind);
+      }
+      theirTerm = packet.term();
+      theirLeader = packet.leader();
+      introducedNanos = nowNanos;
+      calls.senderChanged();
+      calls.giveUp().forEach(this::fail);
+      early.stream()
+          .filter(attempt -> !attempt.done)
+          .forEach(attempt -> calls.send(attempt, clockAheadNanos));
+      early.clear();
+      sendSoon();
+    }
+  }
+}

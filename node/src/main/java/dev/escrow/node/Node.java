@@ -1,0 +1,368 @@
+package dev.escrow.node;
+
+import static dev.escrow.core.Invariants.check;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.core.Answer;
+import dev.escrow.core.Entry;
+import dev.escrow.core.EvenSplit;
+import dev.escrow.core.Key;
+import dev.escrow.core.Ledger;
+import dev.escrow.core.Observer;
+import dev.escrow.core.Placement;
+import dev.escrow.core.Reach;
+import dev.escrow.core.Request;
+import dev.escrow.core.View;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.host.Host;
+import dev.escrow.host.Loop;
+import dev.escrow.host.Network;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import dev.escrow.log.RaftLog;
+import dev.escrow.log.ReplicatedLog;
+import dev.escrow.log.StateMachine;
+import dev.escrow.node.Packet.Envelope;
+import dev.escrow.store.Store;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node: a replica of its site's log and ledger, and a way in for callers. It touches the world
+ * only through its {@link Host}, and runs on that host's loop, except for {@link #prepare}.
+ */
+public final class Node {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+  private static final long TICK_NANOS = Millis.toNanos(10);
+
+  /** Two missed heartbeats from the site's leader. */
+  private static final long LEADER_DOUBTED_NANOS = Millis.toNanos(55);
+
+  /** A site that has had no leader for this long is down, and lets the others see it as cut off. */
+  private static final long SITE_DOWN_NANOS = Millis.toNanos(1_500);
+
+  /** How many of a site's nodes speak for it during an election. */
+  private static final int SPOKESMEN = 5;
+
+  private final Cluster cluster;
+  private final Host host;
+  private final Loop loop;
+  private final int site;
+  private final Placement placement;
+  private final Observer observer;
+  private final Translator translator;
+  private final Store store;
+  private final RaftLog log;
+  private final Attempts attempts;
+  private final Forwarding forwarding;
+  private final Counters counters = new Counters();
+
+  private Ledger ledger;
+  private @Nullable Leader leader;
+  private long routedTerm = -1;
+  private long ledNanos;
+
+  public Node(Cluster cluster, Host host) {
+    this(cluster, host, new EvenSplit(), new Observer() {});
+  }
+
+  /** Every node of a site must be given the same placement. */
+  public Node(Cluster cluster, Host host, Placement placement, Observer observer) {
+    this.cluster = cluster;
+    this.host = host;
+    this.placement = placement;
+    this.observer = observer;
+    loop = host.loop();
+    site = host.self().site();
+    translator = new Translator(cluster);
+    store = new Store(host);
+    Set<Integer> founders =
+        new LinkedHashSet<>(IntStream.range(0, cluster.nodeCounts().get(site)).boxed().toList());
+    log = new RaftLog(host, founders, new Replica());
+    attempts = new Attempts(loop);
+    forwarding = new Forwarding(host, cluster.topology().size(), log, attempts, this::admit);
+    ledger = emptyLedger();
+    ledNanos = loop.nanos() - SITE_DOWN_NANOS;
+  }
+
+  public void start() {
+    listen(Channel.CALLS, forwarding::receive);
+    listen(Channel.SITES, this::receivePacket);
+    log.start();
+    tick();
+  }
+
+  /** Checks and fingerprints a call, on any thread. */
+  public Submission prepare(Call call) {
+    return translator.prepare(call);
+  }
+
+  /** The call gets exactly one reply, and does not enter the log after its deadline. */
+  public void submit(Submission submission, long deadlineNanos, Caller caller, long tag) {
+    switch (submission) {
+      case Submission.Invalid(String problem) -> {
+        caller.reply(tag, new Reply.Problem(Code.INVALID, problem));
+        caller.flush();
+      }
+      case Submission.Valid(Request request) ->
+          admit(
+              new Attempt(
+                  request,
+                  loop.nanos(),
+                  deadlineNanos,
+                  Attempt.Source.CALLER,
+                  new Replying(caller, translator, site),
+                  tag));
+    }
+  }
+
+  public boolean leads() {
+    return leader != null;
+  }
+
+  public void handOver(Runnable done) {
+    log.handOver(done);
+  }
+
+  /** For looking at only. */
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public NodeStatus status() {
+    Map<String, Reach> reach = new LinkedHashMap<>();
+    for (int other = 0; other < cluster.topology().size(); other++) {
+      reach.put(cluster.topology().sites().get(other), view().of(other));
+    }
+    List<String> alarms = new ArrayList<>();
+    if (ledger.streams().wentBack()) {
+      alarms.add(
+          "this site's data is older than another site remembers, so it has stopped serving; put its newest disks back");
+    }
+    if (leader != null) {
+      for (String other : leader.links().sitesWithOtherClocks()) {
+        alarms.add("the clocks here and at " + other + " differ by over an hour; set them right");
+      }
+    }
+    return new NodeStatus(
+        serving(), log.leader(), log.term(), log.progress(), reach, alarms, counters.byName());
+  }
+
+  private boolean serving() {
+    return log.ready() && !ledger.streams().wentBack();
+  }
+
+  private View view() {
+    return leader != null ? leader.view() : ledger.view();
+  }
+
+  private void admit(Attempt attempt) {
+    if (attempts.admit(attempt)) {
+      route(attempt);
+    }
+  }
+
+  private void route(Attempt attempt) {
+    if (leader != null) {
+      leader.accept(attempt);
+    } else if (serving() && log.leaderSilenceNanos() < SITE_DOWN_NANOS) {
+      forwarding.forward(attempt);
+    } else {
+      attempts.answer(attempt, Answer.No.UNDECIDED);
+    }
+  }
+
+  /** Sends the callers' attempts to the new leader, so that an election costs them no retry. */
+  private void reroute() {
+    forwarding.forgetAll();
+    for (Attempt attempt : attempts.unanswered()) {
+      if (attempt.source != Attempt.Source.CALLER) {
+        attempts.drop(attempt);
+      } else if (attempt.passedOn
+          && !attempt.isRead()
+          && attempt.request.decidedBy(cluster.topology(), site) != site) {
+        // Its first copy could reach the other site after the second.
+        attempts.answer(attempt, Answer.No.UNDECIDED);
+      } else {
+        attempt.resent = attempt.passedOn;
+        route(attempt);
+      }
+    }
+  }
+
+  private void tick() {
+    loop.schedule(TICK_NANOS, this::tick);
+    long now = loop.nanos();
+    if (leader != null) {
+      leader.tick();
+      ledNanos = now;
+    } else {
+      forwarding.tick();
+      long silenceNanos = log.leaderSilenceNanos();
+      boolean elected = log.leader() == host.self().number();
+      if (!elected && log.leader() != ReplicatedLog.NOBODY && silenceNanos < LEADER_DOUBTED_NANOS) {
+        ledNanos = now;
+      } else if (now - ledNanos < SITE_DOWN_NANOS
+          && (elected || host.self().number() < SPOKESMEN)) {
+        sayAlive();
+      }
+    }
+    attempts.expire(now, view().notUp() != 0);
+  }
+
+  private void sayAlive() {
+    for (int other = 0; other < cluster.topology().size(); other++) {
+      if (other != site && !ledger.streams().wentBack()) {
+        byte[] alive = new Envelope(Envelope.Kind.ALIVE, site, other).encode(new Encoder()).take();
+        for (int node = 0;
+            node < Math.min(Network.GATEWAYS, cluster.nodeCounts().get(other));
+            node++) {
+          host.network().send(new NodeId(other, node), Channel.SITES, alive);
+        }
+      }
+    }
+  }
+
+  private void receivePacket(NodeId from, byte[] packet) {
+    Decoder in = new Decoder(packet);
+    Envelope envelope = Envelope.decode(in, cluster.topology().size());
+    boolean passedOn =
+        from.site() == site || (envelope.kind() == Envelope.Kind.RELAYED && envelope.to() == site);
+    if (envelope.from() == site || (!passedOn && envelope.from() != from.site())) {
+      throw new MalformedException("a packet that is not from the site that it names");
+    }
+    if (leader == null) {
+      int to = log.leader();
+      if (from.site() != site && to != ReplicatedLog.NOBODY && to != host.self().number()) {
+        host.network().send(new NodeId(site, to), Channel.SITES, packet);
+      }
+    } else if (envelope.to() == site) {
+      leader.receive(envelope, in);
+    } else if (envelope.kind() == Envelope.Kind.RELAYED) {
+      leader.links().relay(envelope, packet);
+    }
+  }
+
+  private void listen(Channel channel, Network.Receiver receiver) {
+    host.network()
+        .listen(
+            channel,
+            (from, message) -> {
+              try {
+                receiver.receive(from, message);
+              } catch (MalformedException e) {
+                if (counters.malformedMessages++ == 0) {
+                  LOGGER.warn(
+                      "Ignoring a message from {}: {}. Check its version.", from, e.getMessage());
+                }
+              }
+            });
+  }
+
+  private Ledger emptyLedger() {
+    return new Ledger(cluster.topology(), site, placement, store.shelf(), new Listener());
+  }
+
+  private record Replying(Caller caller, Translator translator, int site)
+      implements Attempt.Origin {
+    @Override
+    public void answer(long tag, Answer answer) {
+      caller.reply(tag, translator.reply(answer, site));
+    }
+
+    @Override
+    public void flush() {
+      caller.flush();
+    }
+  }
+
+  /** Only the leader counts, so that the figures of a site's nodes add up to the site's. */
+  private final class Listener implements Observer {
+    @Override
+    public void answered(long ticket, Answer answer) {
+      observer.answered(ticket, answer);
+      if (leader != null) {
+        leader.answered(ticket, answer);
+      }
+    }
+
+    @Override
+    public void transferred(Key account, long units) {
+      observer.transferred(account, units);
+      if (leader != null) {
+        counters.transfers++;
+        counters.movedUnits += units;
+      }
+    }
+
+    @Override
+    public void waited(Request.Redeem request) {
+      observer.waited(request);
+      if (leader != null) {
+        counters.wanWaits++;
+      }
+    }
+  }
+
+  private final class Replica implements StateMachine {
+    @Override
+    public void apply(byte[] entry) {
+      if (leader != null) {
+        leader.applyCommitted();
+      } else {
+        ledger.apply(Entry.decode(entry));
+      }
+    }
+
+    @Override
+    public void checkpoint(String folder, Runnable done) {
+      store.checkpoint(folder, ledger.image(), done);
+    }
+
+    @Override
+    public void restore(@Nullable String folder) {
+      check(leader == null, "a leader's ledger is never replaced");
+      Iterator<byte[]> image = store.restore(folder);
+      ledger = emptyLedger();
+      ledger.load(image);
+    }
+
+    @Override
+    public void leadershipChanged() {
+      boolean newTerm = log.term() != routedTerm;
+      if (!newTerm && log.leads() == leads()) {
+        return;
+      }
+      routedTerm = log.term();
+      if (leader != null) {
+        leader.depose();
+        leader = null;
+      }
+      if (log.leads()) {
+        leader =
+            new Leader(
+                host,
+                cluster,
+                log,
+                ledger,
+                attempts,
+                loop.nanos() - ledNanos >= Reachability.AWAY_NANOS);
+      }
+      reroute();
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.escrow.node;
+
+import dev.escrow.core.Frame;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.node.Forwarded.Answered;
+import java.util.List;
+
+/**
+ * All that one site's leader has for another's at the moment. An empty one is a heartbeat.
+ *
+ * @param leader the number of the node that sent it
+ * @param clockNanos its monotonic clock
+ * @param wallMinutes its wall clock, only for raising an alarm
+ * @param lanes how far it has got with each {@link Lane}
+ * @param calls attempts and answers that cross sites, for the receiver's term {@code callsTerm}
+ */
+record Packet(
+    long term,
+    int leader,
+    long clockNanos,
+    long wallMinutes,
+    Hearing hearing,
+    List<Position> lanes,
+    List<Frame> frames,
+    long callsTerm,
+    List<Forwarded> calls,
+    List<Answered> answers) {
+
+  /**
+   * The sender's links, as sets of sites.
+   *
+   * @param direct those that it hears directly
+   * @param anyhow those that it hears directly or through a third
+   * @param heardBy those that say that they hear it directly
+   */
+  record Hearing(int direct, int anyhow, int heardBy) {
+    static final Hearing NONE = new Hearing(0, 0, 0);
+  }
+
+  /**
+   * @param received how many of the receiver's records the sender has applied
+   * @param queued how many more are on their way into its log
+   * @param confirmed how many of its own records it has dropped as applied
+   */
+  record Position(long received, long queued, long confirmed) {}
+
+  /** The first bytes of anything sent between sites, which is all that a relay reads. */
+  record Envelope(Kind kind, int from, int to) {
+    private static final int VERSION = 1;
+    private static final Kind[] KINDS = Kind.values();
+
+    enum Kind {
+      DIRECT,
+      RELAYED,
+      /** From a follower that has lost its leader: this is an election, and not a cut. */
+      ALIVE
+    }
+
+    Encoder encode(Encoder out) {
+      return out.tag(VERSION).count(kind.ordinal()).count(from).count(to);
+    }
+
+    static Envelope decode(Decoder in, int sites) {
+      if (in.tag() != VERSION) {
+        throw new MalformedException("a packet of an unknown version");
+      }
+      return new Envelope(in.oneOf(KINDS), in.below(sites), in.below(sites));
+    }
+  }
+
+  byte[] encode(Envelope envelope, Encoder out) {
+    envelope.encode(out).count(term).count(leader).word(clockNanos).signed(wallMinutes);
+    out.count(hearing.direct).count(hearing.anyhow).count(hearing.heardBy);
+    lanes.forEach(lane -> out.count(lane.received).count(lane.queued).count(lane.confirmed));
+    return out.all(frames, frame -> frame.encode(out))
+        .count(callsTerm)
+        .all(calls, call -> call.encode(out))
+        .all(answers, answer -> answer.encode(out))
+        .take();
+  }
+
+  static Packet decode(Decoder in, int sites, int senderNodes) {
+    return new Packet(
+        in.count(),
+        in.below(senderNodes),
+        in.word(),
+        in.signed(),
+        new Hearing(in.below(1 << sites), in.below(1 << sites), in.below(1 << sites)),
+        List.of(decodePosition(in), decodePosition(in)),
+        in.all(() -> Frame.decode(in)),
+        in.count(),
+        in.all(() -> Forwarded.decode(in)),
+        in.all(() -> Answered.decode(in, sites)));
+  }
+
+  private static Position decodePosition(Decoder in) {
+    return new Position(in.count(), in.count(), in.count());
+  }
+}

@@ -1,0 +1,151 @@
+package dev.escrow.node;
+
+import dev.escrow.core.Reach;
+import dev.escrow.core.Topology;
+import dev.escrow.core.View;
+import dev.escrow.node.Packet.Hearing;
+
+/**
+ * Works out from heartbeats which sites can be reached, and by which route.
+ *
+ * <p>A site is up while it is heard and says that it hears us, directly or through a third site.
+ * Silence must be noticed within the promised 200 ms, which is too soon to be sure of a cut. So a
+ * site is first silent, which only makes callers retry, and is cut only once that has lasted and no
+ * third site offers a way round.
+ */
+final class Reachability {
+  static final int NO_RELAY = -1;
+
+  /** A gap in this node's own running after which others may have taken its site for cut off. */
+  static final long AWAY_NANOS = Millis.toNanos(600);
+
+  private static final long SILENT_AFTER_NANOS = Millis.toNanos(140);
+  private static final long CUT_AFTER_NANOS = Millis.toNanos(550);
+  private static final long LONG_AGO_NANOS = Millis.toNanos(3_600_000);
+
+  private static final class Peer {
+    long heardDirectNanos;
+    long heardNanos;
+    long upNanos;
+    Hearing says = Hearing.NONE;
+  }
+
+  private final Topology topology;
+  private final int self;
+  private final Peer[] peers;
+  private Hearing hearing = Hearing.NONE;
+  private View view;
+
+  Reachability(Topology topology, int self, View inherited, long nowNanos) {
+    this.topology = topology;
+    this.self = self;
+    view = inherited;
+    peers = new Peer[topology.size()];
+    for (int site = 0; site < peers.length; site++) {
+      // Nothing can be heard until the others have learnt where this site's leader is.
+      long graceEndNanos = nowNanos + Millis.toNanos(topology.rttMillis(self, site) + 100L);
+      Peer peer = new Peer();
+      peer.heardNanos = inherited.up(site) ? graceEndNanos : nowNanos - LONG_AGO_NANOS;
+      peer.heardDirectNanos = peer.heardNanos;
+      peer.upNanos = inherited.of(site) == Reach.CUT ? nowNanos - LONG_AGO_NANOS : graceEndNanos;
+      peer.says = inherited.up(site) ? new Hearing(1 << self, 1 << self, 0) : Hearing.NONE;
+      peers[site] = peer;
+    }
+    update(nowNanos);
+  }
+
+  void heard(int site, boolean direct, long nowNanos) {
+    Peer peer = peers[site];
+    peer.heardNanos = later(peer.heardNanos, nowNanos);
+    if (direct) {
+      peer.heardDirectNanos = later(peer.heardDirectNanos, nowNanos);
+    }
+  }
+
+  void says(int site, Hearing says) {
+    peers[site].says = says;
+  }
+
+  /** This node was not running for a while, so that much silence says nothing of the others. */
+  void excuse(long stalledNanos) {
+    for (Peer peer : peers) {
+      peer.heardNanos += stalledNanos;
+      peer.heardDirectNanos += stalledNanos;
+      peer.upNanos += stalledNanos;
+    }
+  }
+
+  void update(long nowNanos) {
+    int direct = 0;
+    int anyhow = 0;
+    int heardBy = 0;
+    for (int site = 0; site < peers.length; site++) {
+      Peer peer = peers[site];
+      if (site != self && nowNanos - peer.heardNanos < SILENT_AFTER_NANOS) {
+        anyhow |= 1 << site;
+        direct |= nowNanos - peer.heardDirectNanos < SILENT_AFTER_NANOS ? 1 << site : 0;
+        heardBy |= has(peer.says.direct(), self) ? 1 << site : 0;
+      }
+    }
+    hearing = new Hearing(direct, anyhow, heardBy);
+
+    int notUp = 0;
+    int cut = 0;
+    for (int site = 0; site < peers.length; site++) {
+      Peer peer = peers[site];
+      if (site == self || (has(anyhow, site) && has(peer.says.anyhow(), self))) {
+        peer.upNanos = later(peer.upNanos, nowNanos);
+      } else {
+        notUp |= 1 << site;
+        cut |= nowNanos - peer.upNanos >= CUT_AFTER_NANOS && !wayRound(site) ? 1 << site : 0;
+      }
+    }
+    view = new View(notUp, cut);
+  }
+
+  View view() {
+    return view;
+  }
+
+  Hearing hearing() {
+    return hearing;
+  }
+
+  /** The nearest site that can pass packets on to this one, if it does not hear them directly. */
+  int relayTo(int site) {
+    int best = NO_RELAY;
+    if (has(hearing.heardBy(), site)) {
+      return best;
+    }
+    for (int relay = 0; relay < peers.length; relay++) {
+      if (has(hearing.heardBy(), relay)
+          && has(peers[relay].says.heardBy(), site)
+          && (best == NO_RELAY || rttMillis(relay, site) < rttMillis(best, site))) {
+        best = relay;
+      }
+    }
+    return best;
+  }
+
+  int rttMillis(int relay, int site) {
+    return relay == NO_RELAY
+        ? topology.rttMillis(self, site)
+        : topology.rttMillis(self, relay) + topology.rttMillis(relay, site);
+  }
+
+  private boolean wayRound(int site) {
+    boolean wayIn = has(hearing.anyhow(), site);
+    for (int relay = 0; relay < peers.length; relay++) {
+      wayIn |= has(hearing.direct(), relay) && has(peers[relay].says.direct(), site);
+    }
+    return wayIn && (has(hearing.heardBy(), site) || relayTo(site) != NO_RELAY);
+  }
+
+  private static boolean has(int sites, int site) {
+    return (sites >> site & 1) != 0;
+  }
+
+  private static long later(long aNanos, long bNanos) {
+    return aNanos - bNanos > 0 ? aNanos : bNanos;
+  }
+}

@@ -1,0 +1,10 @@
+package dev.escrow.node;
+
+import dev.escrow.core.Request;
+
+/** A call that has been checked and fingerprinted, off the node's loop. */
+public sealed interface Submission {
+  record Valid(Request request) implements Submission {}
+
+  record Invalid(String problem) implements Submission {}
+}

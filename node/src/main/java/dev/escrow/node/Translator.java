@@ -1,0 +1,103 @@
+package dev.escrow.node;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.MintedId;
+import dev.escrow.api.Reply;
+import dev.escrow.core.Answer;
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Key;
+import dev.escrow.core.Request;
+import dev.escrow.core.RequestId;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns callers' names into the ledger's keys, and its answers into replies. Thread-safe. */
+public final class Translator {
+  private final List<String> sites;
+  private final Fingerprints fingerprints;
+  private final Reply[] problems =
+      Arrays.stream(No.values()).map(Translator::problem).toArray(Reply[]::new);
+
+  public Translator(Cluster cluster) {
+    sites = cluster.topology().sites();
+    fingerprints = new Fingerprints(cluster.secret());
+  }
+
+  public Key account(String name) {
+    return fingerprints.account(name);
+  }
+
+  public Submission prepare(Call call) {
+    String problem = call.problem();
+    if (problem != null) {
+      return new Submission.Invalid(problem);
+    }
+    MintedId minted = MintedId.parse(call.id());
+    if (minted != null && !sites.contains(minted.site())) {
+      return new Submission.Invalid(
+          "the ID names site " + minted.site() + ", which is not among " + sites);
+    }
+    Key account = account(call.account());
+    return new Submission.Valid(
+        switch (call.kind()) {
+          case REDEEM -> new Request.Redeem(account, id(account, call, minted), call.units());
+          case PURCHASE ->
+              new Request.Purchase(
+                  account, call.account(), id(account, call, minted), call.units());
+          case LOOKUP -> new Request.Lookup(account, id(account, call, minted));
+          case BALANCE -> new Request.Balance(account);
+          case LOCAL_BALANCE -> new Request.LocalBalance(account);
+        });
+  }
+
+  private RequestId id(Key account, Call call, @Nullable MintedId minted) {
+    Key key =
+        call.kind() == Call.Kind.PURCHASE
+            ? fingerprints.purchase(account, call.id())
+            : fingerprints.redemption(account, call.id());
+    return minted == null
+        ? RequestId.own(key)
+        : new RequestId(key, sites.indexOf(minted.site()), minted.millis());
+  }
+
+  Reply reply(Answer answer, int here) {
+    return switch (answer) {
+      case Answer.Yes yes -> new Reply.Yes(yes.units(), sites.get(yes.site()), yes.replayed());
+      case No no -> problems[no.ordinal()];
+      case Answer.Held held -> new Reply.LocalBalance(sites.get(here), held.units());
+      case Answer.Balance balance -> {
+        Map<String, Long> held = new LinkedHashMap<>();
+        long redeemed = balance.purchased();
+        for (int site = 0; site < sites.size(); site++) {
+          held.put(sites.get(site), balance.heldBySite().get(site));
+          redeemed -= balance.heldBySite().get(site);
+        }
+        yield new Reply.Balance(
+            balance.purchased(), Math.max(0, redeemed), held, balance.complete());
+      }
+    };
+  }
+
+  private static Reply problem(No no) {
+    return switch (no) {
+      case INSUFFICIENT -> new Reply.Problem(Code.INSUFFICIENT, "the account has too few units");
+      case CUT_OFF ->
+          new Reply.Problem(Code.CUT_OFF, "too few units are within reach while a site is cut off");
+      case ID_REUSED -> new Reply.Problem(Code.ID_REUSED, "this ID was used with other units");
+      case EXPIRED ->
+          new Reply.Problem(Code.EXPIRED, "this ID was minted before the retention period");
+      case MINTED_IN_THE_FUTURE ->
+          new Reply.Problem(Code.INVALID, "this ID was minted in the future; check the clocks");
+      case ACCOUNT_FULL ->
+          new Reply.Problem(Code.INVALID, "an account may buy " + Call.MAX_UNITS + " units in all");
+      case NOT_CHARGED -> new Reply.Problem(Code.NOT_FOUND, "this ID was not charged");
+      case OVERLOADED -> new Reply.Problem(Code.OVERLOADED, "the site is over its capacity");
+      case UNDECIDED ->
+          new Reply.Problem(Code.UNAVAILABLE, "no decision yet; retry with the same ID");
+    };
+  }
+}
