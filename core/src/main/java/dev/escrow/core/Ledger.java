@@ -49,6 +49,7 @@ public final class Ledger {
   private final Steward steward;
   private final Reads reads;
   private final List<Table> tables;
+  private long entries;
   private long nextTicket = 1;
 
   /** An empty ledger. The shelf must be empty too, unless an image is then loaded. */
@@ -65,6 +66,12 @@ public final class Ledger {
   }
 
   public void apply(Entry entry) {
+    site.observer.applying(entries++, entry);
+    take(entry);
+    site.observer.applied();
+  }
+
+  private void take(Entry entry) {
     site.streams.beginEntry();
     entry.receipts().forEach(site.streams::receive);
     if (site.streams.wentBack()) {
@@ -178,7 +185,7 @@ public final class Ledger {
   /** Everything that is not on the shelf. Its first block is the small parts, the rest are rows. */
   public Image image() {
     Encoder out = new Encoder();
-    site.view.encode(out.tag(IMAGE_VERSION).count(nextTicket).count(site.nowMillis));
+    site.view.encode(out.tag(IMAGE_VERSION).count(entries).count(nextTicket).count(site.nowMillis));
     site.streams.save(out);
     ids.save(out);
     holdings.save(out);
@@ -211,6 +218,7 @@ public final class Ledger {
     if (in.tag() != IMAGE_VERSION) {
       throw new MalformedException("a checkpoint of an unknown version");
     }
+    entries = in.count();
     nextTicket = in.count();
     site.nowMillis = in.count();
     site.view = View.decode(in);

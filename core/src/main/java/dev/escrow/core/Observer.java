@@ -2,6 +2,11 @@ package dev.escrow.core;
 
 /** Hears what a ledger does. Every replica of a site tells its own observer the same story. */
 public interface Observer {
+  /** What follows, up to {@link #applied}, is the work of this entry. They count from 0. */
+  default void applying(long number, Entry entry) {}
+
+  default void applied() {}
+
   /**
    * Each request gets exactly one answer, in its own entry or a later one. Tickets number the
    * requests in the order of the log.
@@ -9,7 +14,7 @@ public interface Observer {
   default void answered(long ticket, Answer answer) {}
 
   /** Rights left for another site. */
-  default void transferred(Key account, long units) {}
+  default void transferred(int to, Key account, long units) {}
 
   /** A redemption could not be answered in its own entry. */
   default void waited(Request.Redeem request) {}

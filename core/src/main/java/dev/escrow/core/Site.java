@@ -54,7 +54,7 @@ final class Site {
   void transfer(int to, Message.About message, long units) {
     send(to, message);
     if (to != self && units > 0) {
-      observer.transferred(message.account(), units);
+      observer.transferred(to, message.account(), units);
     }
   }
 }

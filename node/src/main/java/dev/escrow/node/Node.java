@@ -76,23 +76,28 @@ public final class Node {
   private long routedTerm = -1;
   private long ledNanos;
 
-  public Node(Cluster cluster, Host host) {
-    this(cluster, host, new EvenSplit(), new Observer() {});
+  /** Every node of a site must be given the same placement. The rest is each node's own affair. */
+  public record Settings(Placement placement, RaftLog.Settings log, Store.Settings store) {
+    public static final Settings DEFAULT =
+        new Settings(new EvenSplit(), RaftLog.Settings.DEFAULT, Store.Settings.DEFAULTS);
   }
 
-  /** Every node of a site must be given the same placement. */
-  public Node(Cluster cluster, Host host, Placement placement, Observer observer) {
+  public Node(Cluster cluster, Host host) {
+    this(cluster, host, Settings.DEFAULT, new Observer() {});
+  }
+
+  public Node(Cluster cluster, Host host, Settings settings, Observer observer) {
     this.cluster = cluster;
     this.host = host;
-    this.placement = placement;
+    this.placement = settings.placement();
     this.observer = observer;
     loop = host.loop();
     site = host.self().site();
     translator = new Translator(cluster);
-    store = new Store(host);
+    store = new Store(host, settings.store());
     Set<Integer> founders =
         new LinkedHashSet<>(IntStream.range(0, cluster.nodeCounts().get(site)).boxed().toList());
-    log = new RaftLog(host, founders, new Replica());
+    log = new RaftLog(host, founders, new Replica(), settings.log());
     attempts = new Attempts(loop);
     forwarding = new Forwarding(host, cluster.topology().size(), log, attempts, this::admit);
     ledger = emptyLedger();
@@ -293,6 +298,16 @@ public final class Node {
   /** Only the leader counts, so that the figures of a site's nodes add up to the site's. */
   private final class Listener implements Observer {
     @Override
+    public void applying(long number, Entry entry) {
+      observer.applying(number, entry);
+    }
+
+    @Override
+    public void applied() {
+      observer.applied();
+    }
+
+    @Override
     public void answered(long ticket, Answer answer) {
       observer.answered(ticket, answer);
       if (leader != null) {
@@ -301,8 +316,8 @@ public final class Node {
     }
 
     @Override
-    public void transferred(Key account, long units) {
-      observer.transferred(account, units);
+    public void transferred(int to, Key account, long units) {
+      observer.transferred(to, account, units);
       if (leader != null) {
         counters.transfers++;
         counters.movedUnits += units;
