@@ -1,0 +1,110 @@
+package dev.escrow.workload.check;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** One call to the service: what a client sent, where and when, and what it got back. */
+public class Attempt {
+  /** The node of an attempt that leaves the choice to the client library. */
+  public static final int ANY_NODE = -1;
+
+  static final long PENDING = Long.MAX_VALUE;
+
+  final Request request;
+  private final Call call;
+  private final int site;
+  private int node;
+  private boolean waitedOnWan;
+
+  @Nullable Attempt previous;
+  long sentNanos;
+  long endedNanos = PENDING;
+
+  /** Null while pending, and after a timeout. */
+  @Nullable Reply reply;
+
+  /** The account's acknowledged purchases when this was sent. */
+  long boughtWhenSent;
+
+  public Attempt(Request request, Call call, int site, int node) {
+    this.request = request;
+    this.call = call;
+    this.site = site;
+    this.node = node;
+  }
+
+  public final Call call() {
+    return call;
+  }
+
+  public final int site() {
+    return site;
+  }
+
+  /** The node's number in its site, or {@link #ANY_NODE} until one is picked. */
+  public final int node() {
+    return node;
+  }
+
+  /** The account's number in the workload, and its group, are the request's. */
+  public final Request request() {
+    return request;
+  }
+
+  /** Names the node that got the attempt. If that stays unknown, no node's fault excuses it. */
+  public final void sentTo(int node) {
+    this.node = node;
+  }
+
+  /** For runners that can tell, before they deliver the answer. No check reads it. */
+  public final void markWaitedOnWan() {
+    waitedOnWan = true;
+  }
+
+  public final boolean waitedOnWan() {
+    return waitedOnWan;
+  }
+
+  public final @Nullable Reply reply() {
+    return reply;
+  }
+
+  public final boolean isYes() {
+    return reply instanceof Reply.Yes;
+  }
+
+  public final boolean got(Code code) {
+    return reply instanceof Reply.Problem problem && problem.code() == code;
+  }
+
+  public final boolean isRefusal() {
+    return got(Code.INSUFFICIENT) || got(Code.CUT_OFF) || got(Code.ID_REUSED);
+  }
+
+  /** Whether it ended in a yes or a refusal. */
+  public final boolean isFinal() {
+    return isYes() || isRefusal();
+  }
+
+  /** A yes that says that no earlier attempt had counted. */
+  final boolean isFreshYes() {
+    return reply instanceof Reply.Yes yes && !yes.replayed();
+  }
+
+  /** Whether it is a purchase or a redemption, as opposed to a read. */
+  final boolean isWrite() {
+    return call.units() > 0;
+  }
+
+  /** Whether, for all that its answer says, it may have changed the account. */
+  final boolean mayCount() {
+    return isWrite() && !isRefusal() && !got(Code.OVERLOADED);
+  }
+
+  /** The site that a redemption is decided by. */
+  final int decidingSite() {
+    return request.isMinted() ? request.mintedAt : site;
+  }
+}

@@ -1,0 +1,95 @@
+package dev.escrow.workload.check;
+
+import dev.escrow.api.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ID of one account, and every attempt made with it. It is garbage as soon as the driver has no
+ * more to send for it, so that a long run keeps nothing per request.
+ */
+public class Request {
+  /** The {@code mintedAt} of a caller's own ID. */
+  public static final int OWN_ID = -1;
+
+  final int account;
+  final int group;
+  final int mintedAt;
+  final Call call;
+
+  @Nullable Attempt latest;
+
+  /** The largest amount that it is known to count for. */
+  long countedUnits;
+
+  /** The largest amount that any attempt has asked for. */
+  long askedUnits;
+
+  /**
+   * Starts the history of an ID.
+   *
+   * @param call the purchase or redemption as first sent
+   * @param mintedAt the site that the ID names, or {@link #OWN_ID}
+   */
+  public Request(int account, int group, int mintedAt, Call call) {
+    this.account = account;
+    this.group = group;
+    this.mintedAt = mintedAt;
+    this.call = call;
+  }
+
+  public final int account() {
+    return account;
+  }
+
+  public final int group() {
+    return group;
+  }
+
+  public final Call call() {
+    return call;
+  }
+
+  public final boolean isPurchase() {
+    return call.kind() == Call.Kind.PURCHASE;
+  }
+
+  public final long countedUnits() {
+    return countedUnits;
+  }
+
+  /**
+   * The amounts that may count although no answer has said so: those of unresolved attempts for
+   * more than any yes. A purchase is credited once, so any yes leaves no doubt about it.
+   */
+  public final List<Long> doubtfulUnits() {
+    if (askedUnits == countedUnits || (isPurchase() && countedUnits > 0)) {
+      return List.of();
+    }
+    List<Long> amounts = new ArrayList<>();
+    for (Attempt attempt = latest; attempt != null; attempt = attempt.previous) {
+      long units = attempt.call().units();
+      if (!attempt.isFinal() && units > countedUnits && !amounts.contains(units)) {
+        amounts.add(units);
+      }
+    }
+    return amounts;
+  }
+
+  /** The first attempt that passes the test, or null. */
+  final @Nullable Attempt earliest(Predicate<Attempt> test) {
+    Attempt earliest = null;
+    for (Attempt attempt = latest; attempt != null; attempt = attempt.previous) {
+      if (test.test(attempt)) {
+        earliest = attempt;
+      }
+    }
+    return earliest;
+  }
+
+  final boolean isMinted() {
+    return mintedAt != OWN_ID;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.escrow.workload.model;
+
+import static dev.escrow.workload.model.InvalidWorkloadException.require;
+
+import java.util.List;
+
+/** How long callers wait for an attempt, and how they retry. */
+public record Client(double timeoutMs, double backoffMs, List<Target> retryTo) {
+  private static final double LONGEST_BACKOFF_MS = 4000;
+
+  public Client {
+    retryTo = List.copyOf(retryTo);
+    require(timeoutMs > 0 && backoffMs > 0, "timeout_ms and backoff_ms must be above 0");
+    require(!retryTo.isEmpty(), "retry_to needs a target");
+  }
+
+  public long timeoutNanos() {
+    return Math.round(timeoutMs * 1e6);
+  }
+
+  /** The pause before retry number {@code retry}, counted from 0. */
+  public long backoffNanos(int retry, double u) {
+    double longestMs = Math.min(LONGEST_BACKOFF_MS, Math.scalb(backoffMs, retry));
+    return Math.round(longestMs * (0.5 + u / 2) * 1e6);
+  }
+
+  public Target target(int retry) {
+    return retryTo.get(retry % retryTo.size());
+  }
+}
