@@ -90,7 +90,8 @@ final class DemoCommand implements Callable<Void> {
           ./escrow fault%1$s heal
           ./escrow fault%1$s kill %2$s leader
           ./escrow balance%1$s acme
-          curl -H 'Authorization: Bearer %4$s' %5$s/v1/accounts/acme
+          curl %5$s/v1/accounts/acme \\
+            -H 'Authorization: Bearer %4$s'
 
         Ready. Ctrl-C stops every node.
         """,

@@ -33,7 +33,7 @@ public record Endpoint(String name, URI http, String grpc, String token) {
 
   /** Whether it believes that it leads its site. */
   public boolean leads() {
-    return metrics().getOrDefault("escrow_leader", 0.0) > 0;
+    return metrics().getOrDefault("escrow_leads", 0.0) > 0;
   }
 
   /** Each metric, summed over its labels. There are none if the node does not answer. */

@@ -3,7 +3,6 @@ package dev.escrow.bench.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.Stream;
 
 /** Work on whole trees of files. */
@@ -12,21 +11,11 @@ public final class Folders {
 
   public static void delete(Path folder) throws IOException {
     if (Files.exists(folder)) {
-      for (Path path : walk(folder).reversed()) {
-        Files.delete(path);
+      try (Stream<Path> paths = Files.walk(folder)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
       }
-    }
-  }
-
-  static void copy(Path from, Path to) throws IOException {
-    for (Path path : walk(from)) {
-      Files.copy(path, to.resolve(from.relativize(path)));
-    }
-  }
-
-  private static List<Path> walk(Path folder) throws IOException {
-    try (Stream<Path> paths = Files.walk(folder)) {
-      return paths.toList();
     }
   }
 }

@@ -15,11 +15,14 @@ final class Launcher {
 
   private final Path script;
   private final String flags;
+  private final String security;
 
   /**
    * @param forLoad whether speed under load matters more than a quick and cheap start
+   * @param security the option that tells a node whom to trust
    */
-  Launcher(int nodes, boolean forLoad) {
+  Launcher(int nodes, boolean forLoad, String security) {
+    this.security = security;
     script = Path.of(System.getenv().getOrDefault("ESCROW_HOME", "."), "escrow").toAbsolutePath();
     var machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     long heapMib =
@@ -37,7 +40,12 @@ final class Launcher {
   ProcessBuilder node(Path config, String name, Path data) {
     var command =
         new ProcessBuilder(
-            script.toString(), "node", "--config=" + config, "--name=" + name, "--data=" + data);
+            script.toString(),
+            "node",
+            "--config=" + config,
+            "--name=" + name,
+            "--data=" + data,
+            security);
     command
         .environment()
         .putAll(Map.of("JAVA_HOME", System.getProperty("java.home"), "ESCROW_JAVA_OPTS", flags));

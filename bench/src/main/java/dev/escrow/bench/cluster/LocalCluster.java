@@ -7,15 +7,19 @@ import dev.escrow.bench.wan.Injector;
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.ClusterFile.Member;
+import dev.escrow.server.config.SecretFiles;
 import dev.escrow.server.config.SetupException;
+import dev.escrow.server.security.Access;
+import dev.escrow.server.security.Keyring;
+import dev.escrow.server.security.Role;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -33,6 +37,7 @@ import java.util.function.Function;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration START_LIMIT = Duration.ofMinutes(3);
+  private static final Duration TOKEN_LIFE = Duration.ofDays(365);
   private static final Duration POLL = Duration.ofMillis(50);
 
   /** What costs something, and so is there only when asked for. */
@@ -46,10 +51,10 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private final Layout layout;
-  private final Set<Extra> extras;
-  private final FileChannel lock;
-  private final Ports ports;
   private final ClusterFile file;
+  private final String token;
+  private final Set<Extra> extras;
+  private final List<Closeable> claims;
   private final Optional<Path> shimLibrary;
   private final Injector injector;
   private final Reaper reaper;
@@ -58,51 +63,101 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns once every node is ready. */
   public static LocalCluster start(Path folder, Layout layout, Extra... extras)
       throws IOException, InterruptedException {
-    var cluster = new LocalCluster(folder.toAbsolutePath(), layout, Set.of(extras));
+    FileChannel lock = lock(folder);
+    // One left by a demo that was killed would tell scripts that this cluster is ready already.
+    Files.deleteIfExists(folder.resolve("demo.json"));
+    String secret = resumeOrMakeSecret(folder.resolve("cluster.json"), layout);
+    List<NodeId> ids = layout.nodes();
+    var ports = new Ports(ids.size());
+    var sites = sites(layout, id -> ports.member(layout.name(id), ids.indexOf(id)));
+    var file = new ClusterFile(secret, null, null, layout.rttMillis(), sites);
+    file.write(folder.resolve("cluster.json"));
+    Path keys = folder.toAbsolutePath().resolve("token-keys.json");
+    var cluster =
+        new LocalCluster(
+            folder, file, layout, issueToken(keys), Set.of(extras), List.of(ports, lock));
     try {
-      cluster.nodes.forEach(NodeProcess::restart);
+      cluster.launch(folder, ids, "--token-keys=" + keys);
       cluster.awaitReady();
       return cluster;
-    } catch (RuntimeException | InterruptedException e) {
+    } catch (IOException | RuntimeException | InterruptedException e) {
       cluster.close();
       throw e;
     }
   }
 
-  private LocalCluster(Path folder, Layout layout, Set<Extra> extras)
+  /**
+   * Starts this machine's share of a cluster that spans several, and does not wait for it. The
+   * injector adds no delay here, since the network between the machines has its own. That network
+   * must be private, for these nodes use neither TLS nor tokens.
+   */
+  public static LocalCluster startShare(
+      Path folder, ClusterFile file, List<String> nodeNames, Extra... extras)
       throws IOException, InterruptedException {
+    List<NodeId> ids = nodeNames.stream().map(file::find).toList();
+    int sites = file.sites().size();
+    var layout =
+        new Layout(file.topology().sites(), file.cluster().nodeCounts(), new int[sites][sites]);
+    var cluster = new LocalCluster(folder, file, layout, "", Set.of(extras), List.of(lock(folder)));
+    cluster.launch(folder, ids, "--insecure");
+    return cluster;
+  }
+
+  private LocalCluster(
+      Path folder,
+      ClusterFile file,
+      Layout layout,
+      String token,
+      Set<Extra> extras,
+      List<Closeable> claims)
+      throws IOException, InterruptedException {
+    this.file = file;
     this.layout = layout;
+    this.token = token;
     this.extras = extras;
-    lock = FileChannel.open(Files.createDirectories(folder).resolve("lock"), CREATE, WRITE);
-    if (lock.tryLock() == null) {
-      throw new SetupException("a cluster is already running in " + folder);
-    }
-    // One left by a demo that was killed would tell scripts that this cluster is ready already.
-    Files.deleteIfExists(folder.resolve("demo.json"));
-    String secret = resumeOrMakeSecret(folder.resolve("cluster.json"), layout);
-    List<NodeId> ids = layout.nodes();
-    ports = new Ports(ids.size());
-    file = describe(secret, id -> ports.member(layout.name(id), ids.indexOf(id)));
-    file.write(folder.resolve("cluster.json"));
-    shimLibrary = extras.contains(Extra.DEEP_FAULTS) ? Shim.compile(folder) : Optional.empty();
+    this.claims = claims;
+    shimLibrary =
+        extras.contains(Extra.DEEP_FAULTS)
+            ? Shim.compile(folder.toAbsolutePath())
+            : Optional.empty();
     injector = new Injector(layout.rttMillis());
     reaper = new Reaper();
-    var launcher = new Launcher(ids.size(), extras.contains(Extra.LOAD));
+  }
+
+  private void launch(Path folder, List<NodeId> ids, String security) throws IOException {
+    var launcher = new Launcher(ids.size(), extras.contains(Extra.LOAD), security);
     for (NodeId id : ids) {
-      Path home = Files.createDirectories(folder.resolve(layout.name(id)));
+      Path home = Files.createDirectories(folder.toAbsolutePath().resolve(file.member(id).name()));
       Shim shim = hasDeepFaults() ? new Shim(shimLibrary.get(), home.resolve("dials")) : null;
       var node =
           new NodeProcess(id, Endpoint.of(file.member(id), token()), home, launcher, reaper, shim);
-      describe(secret, other -> asSeenFrom(id, other)).write(node.config());
+      var sites = sites(layout, other -> asSeenFrom(id, other));
+      new ClusterFile(file.secret(), file.retentionS(), file.stewards(), file.topology().rttMillis(), sites)
+          .write(node.config());
       nodes.add(node);
     }
+    nodes.forEach(NodeProcess::restart);
+  }
+
+  private static String issueToken(Path keys) {
+    if (!Files.exists(keys)) {
+      Keyring.fresh().write(keys);
+    }
+    var grant = new Access.Granted(Set.of(Role.ADMIN), null, Instant.now().plus(TOKEN_LIFE));
+    return Keyring.read(keys).issue(grant);
+  }
+
+  private static FileChannel lock(Path folder) throws IOException {
+    var lock = FileChannel.open(Files.createDirectories(folder).resolve("lock"), CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      throw new SetupException("a cluster is already running in " + folder);
+    }
+    return lock;
   }
 
   private static String resumeOrMakeSecret(Path clusterFile, Layout layout) {
     if (!Files.exists(clusterFile)) {
-      byte[] secret = new byte[16];
-      new SecureRandom().nextBytes(secret);
-      return HexFormat.of().formatHex(secret);
+      return SecretFiles.randomHex(16);
     }
     ClusterFile earlier = ClusterFile.read(clusterFile);
     List<String> sites = earlier.topology().sites();
@@ -114,14 +169,14 @@ public final class LocalCluster implements AutoCloseable {
     return earlier.secret();
   }
 
-  private ClusterFile describe(String secret, Function<NodeId, Member> member) {
+  private static List<ClusterFile.Site> sites(Layout layout, Function<NodeId, Member> member) {
     List<ClusterFile.Site> sites = new ArrayList<>();
     for (String name : layout.sites()) {
       int site = layout.site(name);
       var members = layout.nodes().stream().filter(id -> id.site() == site).map(member);
       sites.add(new ClusterFile.Site(name, members.toList()));
     }
-    return new ClusterFile(secret, null, null, layout.rttMillis(), sites);
+    return sites;
   }
 
   private Member asSeenFrom(NodeId viewer, NodeId other) {
@@ -143,8 +198,9 @@ public final class LocalCluster implements AutoCloseable {
     return file;
   }
 
+  /** It allows every call. */
   public String token() {
-    return file.secret();
+    return token;
   }
 
   public Injector injector() {
@@ -162,10 +218,6 @@ public final class LocalCluster implements AutoCloseable {
   public List<NodeProcess> nodes(String site) {
     int position = layout.site(site);
     return nodes.stream().filter(node -> node.id().site() == position).toList();
-  }
-
-  public NodeProcess node(NodeId id) {
-    return nodes(layout.sites().get(id.site())).get(id.number());
   }
 
   /** A running node that believes it leads the site. There is none during an election. */
@@ -202,7 +254,8 @@ public final class LocalCluster implements AutoCloseable {
     reaper.close();
     nodes.forEach(NodeProcess::kill);
     injector.close();
-    ports.close();
-    lock.close();
+    for (Closeable claim : claims) {
+      claim.close();
+    }
   }
 }

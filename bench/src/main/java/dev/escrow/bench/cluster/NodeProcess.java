@@ -121,14 +121,14 @@ public final class NodeProcess {
     resume();
   }
 
-  /** Steps its wall clock, on top of earlier steps and across restarts. */
-  public synchronized void stepClock(Duration step) {
-    shim().stepClock(step.toNanos());
+  /** Makes its wall clock wrong by this much, across restarts too. */
+  public void setClockOffset(Duration offset) {
+    shim().setClockOffset(offset);
   }
 
-  /** Adds to the time that each sync takes. A negative delay takes an earlier one back. */
-  public synchronized void slowSyncs(Duration delay) {
-    shim().slowSyncs(delay.toNanos());
+  /** Makes each sync take this much longer, across restarts too. */
+  public void setSyncDelay(Duration delay) {
+    shim().setSyncDelay(delay);
   }
 
   /** Kills it and takes its data away. */
@@ -137,22 +137,28 @@ public final class NodeProcess {
     Folders.delete(data());
   }
 
-  /** Keeps its disk as it is at one instant, which freezes it for as long as the copy takes. */
-  public synchronized void copyDisk(String copyName) throws IOException {
-    boolean wasRunning = isRunning();
-    if (wasRunning) {
+  /**
+   * Keeps its disk as it is at one instant. Most is copied while it runs, and what changed
+   * meanwhile while it is frozen. Returns how long that was.
+   */
+  public Duration copyDisk(String copyName) throws IOException {
+    var mirror = new Mirror(data(), folder.resolve(copyName));
+    mirror.update();
+    synchronized (this) {
+      long startNanos = System.nanoTime();
+      boolean wasRunning = isRunning();
       pause();
-    }
-    try {
-      if (process != null) {
-        awaitFrozen(process);
+      try {
+        if (process != null) {
+          awaitFrozen(process);
+        }
+        mirror.update();
+      } finally {
+        if (wasRunning) {
+          resume();
+        }
       }
-      Files.createDirectories(data());
-      Folders.copy(data(), folder.resolve(copyName));
-    } finally {
-      if (wasRunning) {
-        resume();
-      }
+      return Duration.ofNanos(System.nanoTime() - startNanos);
     }
   }
 

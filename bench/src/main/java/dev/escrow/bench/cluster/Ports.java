@@ -3,6 +3,7 @@ package dev.escrow.bench.cluster;
 import static dev.escrow.server.config.Address.loopback;
 
 import dev.escrow.server.config.ClusterFile.Member;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -15,7 +16,7 @@ import java.util.List;
  * system hands to outgoing connections, in blocks that a cluster claims by listening just below the
  * block. The first block has HTTP from 8100, gRPC from 8200 and peers from 8300.
  */
-final class Ports implements AutoCloseable {
+final class Ports implements Closeable {
   private static final int FIRST = 8100;
   private static final int LAST = 32_000;
   private static final int NODES_PER_BLOCK = 100;

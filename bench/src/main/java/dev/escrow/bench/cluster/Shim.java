@@ -14,6 +14,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 
@@ -59,15 +60,11 @@ final class Shim {
     return environment;
   }
 
-  void stepClock(long nanos) {
-    turn(CLOCK_OFFSET, nanos);
+  void setClockOffset(Duration offset) {
+    dials.putLong(CLOCK_OFFSET, offset.toNanos());
   }
 
-  void slowSyncs(long nanos) {
-    turn(SYNC_DELAY, nanos);
-  }
-
-  private void turn(int dial, long nanos) {
-    dials.putLong(dial, dials.getLong(dial) + nanos);
+  void setSyncDelay(Duration delay) {
+    dials.putLong(SYNC_DELAY, delay.toNanos());
   }
 }

@@ -46,8 +46,8 @@ final class ShimTest {
     Optional<Path> library = Shim.compile(folder);
     assumeTrue(library.isPresent(), "the shim needs Linux and a C compiler");
     var shim = new Shim(library.get(), folder.resolve("dials"));
-    shim.stepClock(CLOCK_STEP.toNanos());
-    shim.slowSyncs(SYNC_DELAY.toNanos());
+    shim.setClockOffset(CLOCK_STEP);
+    shim.setSyncDelay(SYNC_DELAY);
     Path file = folder.resolve("file");
     var command =
         new ProcessBuilder(
