@@ -3,6 +3,7 @@ package dev.escrow.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.escrow.host.Host;
 import dev.escrow.node.NodeStatus;
 import dev.escrow.server.door.Backend;
@@ -145,6 +146,8 @@ public final class Server {
         "process_start_time_seconds",
         "When this process started.",
         () -> ManagementFactory.getRuntimeMXBean().getStartTime() / 1e3);
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    metrics.watchTotal("process_cpu_seconds_total", () -> system.getProcessCpuTime() / 1e9);
     if (tls != null) {
       metrics.watch(
           "escrow_certificate_expiry_timestamp_seconds",

@@ -132,7 +132,8 @@ public final class LocalCluster implements AutoCloseable {
       var node =
           new NodeProcess(id, Endpoint.of(file.member(id), token()), home, launcher, reaper, shim);
       var sites = sites(layout, other -> asSeenFrom(id, other));
-      new ClusterFile(file.secret(), file.retentionS(), file.stewards(), file.topology().rttMillis(), sites)
+      new ClusterFile(
+              file.secret(), file.retentionS(), file.stewards(), file.topology().rttMillis(), sites)
           .write(node.config());
       nodes.add(node);
     }

@@ -58,7 +58,7 @@ public final class Metrics {
           .build();
   private final List<List<CounterDataPoint>> requestsByKind = new ArrayList<>();
   private final List<DistributionDataPoint> waitsByKind = new ArrayList<>();
-  private final List<Supplier<MetricSnapshot>> gauges = new CopyOnWriteArrayList<>();
+  private final List<Supplier<MetricSnapshot>> watched = new CopyOnWriteArrayList<>();
 
   public Metrics() {
     for (Call.Kind kind : Call.Kind.values()) {
@@ -84,13 +84,17 @@ public final class Metrics {
 
   /** Adds a gauge, which is read at each scrape. */
   public void watch(String name, String help, DoubleSupplier value) {
-    gauges.add(() -> gauge(name, help, value.getAsDouble()));
+    watched.add(() -> gauge(name, help, value.getAsDouble()));
+  }
+
+  public void watchTotal(String name, DoubleSupplier total) {
+    watched.add(() -> counter(name, total.getAsDouble()));
   }
 
   public byte[] scrape(View view) {
     var all = new ArrayList<MetricSnapshot>(List.of(requests.collect(), waits.collect()));
-    gauges.forEach(gauge -> all.add(gauge.get()));
-    view.counters().forEach((name, value) -> all.add(counter(name, value)));
+    watched.forEach(gauge -> all.add(gauge.get()));
+    view.counters().forEach((name, value) -> all.add(counter(name, value.doubleValue())));
     all.addAll(describe(view));
     var text = new ByteArrayOutputStream();
     try {
@@ -134,11 +138,11 @@ public final class Metrics {
         gauge("escrow_alarms", "How many alarms /v1/status lists.", view.alarms().size()));
   }
 
-  private static MetricSnapshot counter(String name, long value) {
+  private static MetricSnapshot counter(String name, double value) {
     return CounterSnapshot.builder()
         .name(name.replaceFirst("_total$", "")) // The writer puts it back.
         .help("A running total since this process started.")
-        .dataPoint(CounterDataPointSnapshot.builder().value((double) value).build())
+        .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
         .build();
   }
 
