@@ -12,7 +12,6 @@ import dev.escrow.log.RaftModels.Node;
 import dev.escrow.log.RaftPorts.Outgoing;
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
-import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
@@ -44,10 +43,8 @@ final class Consensus {
   /** A node that heard its leader this recently will not vote for another. */
   private static final long LOYALTY_NANOS = 150_000_000;
 
-  /** MicroRaft's heap holds committed entries up to this number, and twice these bytes. */
+  /** MicroRaft's heap holds committed entries up to this number. */
   private static final int RECENT_ENTRIES = 4096;
-
-  private static final long RECENT_BYTES = 4 << 20;
 
   private static final RaftConfig CONFIG =
       RaftConfig.newBuilder()
@@ -61,15 +58,18 @@ final class Consensus {
   private final int self;
   private final Replica replica;
   private final Loop loop;
+  private final long recentBytes;
   private RaftPorts ports;
   private RaftNodeImpl raft;
   private Position nextMarker = Position.ORIGIN;
   private long bytesSinceMarker;
 
-  Consensus(int self, Replica replica, Loop loop) {
+  /** It keeps between one and two times {@code recentBytes} of committed entries in memory. */
+  Consensus(int self, Replica replica, Loop loop, long recentBytes) {
     this.self = self;
     this.replica = replica;
     this.loop = loop;
+    this.recentBytes = recentBytes;
     rebuild();
   }
 
@@ -96,11 +96,6 @@ final class Consensus {
 
   boolean isLeader() {
     return raft.state().role() == RaftRole.LEADER;
-  }
-
-  /** Whether MicroRaft has stopped itself, as it does on seeing this node removed. */
-  boolean retired() {
-    return raft.getStatus() == RaftNodeStatus.TERMINATED;
   }
 
   long commitIndex() {
@@ -200,7 +195,7 @@ final class Consensus {
   /** Bounds MicroRaft's heap in bytes, since it only counts entries. */
   void applied(Entry entry) {
     bytesSinceMarker += entry.bytes();
-    if (bytesSinceMarker < RECENT_BYTES || entry.index() > commitIndex()) {
+    if (bytesSinceMarker < recentBytes || entry.index() > commitIndex()) {
       return;
     }
     if (nextMarker.index() > raft.state().log().snapshotIndex()) {

@@ -16,18 +16,15 @@ sealed interface Content {
   /** Shows the node that it has caught up since it began this run. See {@link Admission}. */
   record Rejoin(long run) implements Content {}
 
-  /** The members from here on, who differ from those before by the one node. */
-  record Change(Members members, int node) implements Content {}
+  /** The members from here on, who differ from those before by one node. */
+  record Change(Members members) implements Content {}
 
   default void write(Encoder out) {
     switch (this) {
       case Data data -> out.tag(0).blob(data.bytes());
       case Opening opening -> opening.members().write(out.tag(1));
       case Rejoin rejoin -> out.tag(2).word(rejoin.run());
-      case Change change -> {
-        change.members().write(out.tag(3));
-        out.count(change.node());
-      }
+      case Change change -> change.members().write(out.tag(3));
     }
   }
 
@@ -36,7 +33,7 @@ sealed interface Content {
       case 0 -> new Data(in.blob());
       case 1 -> new Opening(Members.read(in));
       case 2 -> new Rejoin(in.word());
-      case 3 -> new Change(Members.read(in), Members.readNode(in));
+      case 3 -> new Change(Members.read(in));
       default -> throw new MalformedException("unknown kind of entry");
     };
   }

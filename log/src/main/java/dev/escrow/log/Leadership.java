@@ -233,7 +233,7 @@ final class Leadership {
         wanted.nodes().stream().filter(node -> !members.contains(node)).toList();
     for (int node : newcomers) {
       if (followers.get(node).counts && near(node)) {
-        propose(new Content.Change(members.with(node), node));
+        propose(new Content.Change(members.with(node)));
         return;
       }
     }
@@ -245,7 +245,7 @@ final class Leadership {
     for (int node : leavers) {
       Members rest = members.without(node);
       if (rest.nodes().stream().filter(followers::healthy).count() >= rest.majority()) {
-        propose(new Content.Change(rest, node));
+        propose(new Content.Change(rest));
         return;
       }
     }

@@ -57,6 +57,11 @@ public final class RaftLog implements ReplicatedLog {
     public Settings trustingDisk() {
       return new Settings(checkpointBytes, segmentBytes, reserveBytes, true);
     }
+
+    /** How much committed log stays in memory, for followers that miss a few messages. */
+    long recentBytes() {
+      return Math.min(checkpointBytes / 4, 4 << 20);
+    }
   }
 
   private record Reign(int leader, int term, boolean leads) {}
@@ -110,7 +115,7 @@ public final class RaftLog implements ReplicatedLog {
     segments = new Segments(host.disk(), settings.segmentBytes());
     syncer = new Syncer(host, replica, segments, settings.reserveBytes(), this::synced);
     checkpoints = new Checkpoints(host, machine, replica, segments, settings.checkpointBytes());
-    consensus = new Consensus(peers.self(), replica, host.loop());
+    consensus = new Consensus(peers.self(), replica, host.loop(), settings.recentBytes());
     admission = new Admission(peers, replica, random, this::spendVotesThrough);
     elections = new Elections(peers, replica, syncer, admission, consensus, random);
     catchUp = new CatchUp(host, peers, replica, syncer, checkpoints, new Copies());
@@ -249,9 +254,12 @@ public final class RaftLog implements ReplicatedLog {
     elections.heardLeader();
     adrift = matched == Consensus.MISMATCH;
     matchedIndex = Math.max(matchedIndex, matched);
+    if (stretch.entries().size() == 1 && replica.members().equals(replica.committedMembers())) {
+      syncer.flush(); // The usual case: the disk can work while earlier entries are applied.
+    }
     settle();
     // The first entry names the founders, who may not be those that MicroRaft was built with.
-    if (consensus.retired() || (!stretch.isEmpty() && stretch.previous().equals(Position.ORIGIN))) {
+    if (!stretch.isEmpty() && stretch.previous().equals(Position.ORIGIN)) {
       consensus.rebuild();
     }
     if (replica.committed().index() >= append.commitIndex()) {

@@ -30,6 +30,10 @@ final class RaftModels {
     }
   }
 
+  /**
+   * MicroRaft uses the endpoint and mode only to shut down a node that sees itself removed. Ours
+   * may have been added again since, so the change names nobody.
+   */
   private record ChangeOperation(Content.Change change) implements UpdateRaftGroupMembersOp {
     @Override
     public Collection<RaftEndpoint> getMembers() {
@@ -43,14 +47,12 @@ final class RaftModels {
 
     @Override
     public RaftEndpoint getEndpoint() {
-      return new Node(change.node());
+      return new Node(ReplicatedLog.NOBODY);
     }
 
     @Override
     public MembershipChangeMode getMode() {
-      return change.members().contains(change.node())
-          ? MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER
-          : MembershipChangeMode.REMOVE_MEMBER;
+      return MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
     }
   }
 

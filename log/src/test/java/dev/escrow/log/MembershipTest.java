@@ -1,0 +1,72 @@
+package dev.escrow.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+  @Test
+  void aSiteGrowsFromThreeToTwentyAndBackWithoutPausing() {
+    Site site = Site.running(1, 3);
+    site.awaitEntries(2000);
+    site.want(Site.range(0, 20));
+    site.start(Site.range(3, 20));
+    assertNoPauseFor(site, 1000);
+    assertThat(site.log(site.leader()).progress().members()).hasSize(20);
+
+    site.want(Site.range(17, 20));
+    assertNoPauseFor(site, 1000);
+    assertThat(site.log(site.leader()).progress().members()).containsExactly(17, 18, 19);
+    assertThat(Site.range(0, 17)).noneMatch(site::ready);
+
+    site.losePower(Site.range(0, 20));
+    site.start(site.wanted());
+    site.awaitRecovery();
+  }
+
+  @Test
+  void aDeadNodeIsReplaced() {
+    Site site = Site.running(2, 3);
+    int dead = site.followers().getFirst();
+    site.machine(dead).kill();
+    Set<Integer> members = new TreeSet<>(Site.range(0, 4));
+    members.remove(dead);
+    site.want(members);
+    site.machine(3).start();
+    site.awaitRecovery();
+
+    site.machine(site.leader()).kill();
+    site.awaitEntries(10);
+  }
+
+  @Test
+  void aLoneNodeGrowsIntoASiteAndARemovedOneComesBack() {
+    Site site = Site.running(3, 1);
+    site.want(Site.range(0, 3));
+    site.start(Site.range(1, 3));
+    site.awaitRecovery();
+    site.want(Set.of(2));
+    site.awaitRecovery();
+    site.want(Site.range(0, 3));
+    site.awaitRecovery();
+  }
+
+  @Test
+  void theLogOutranksALaterListOfFounders() {
+    Site site = Site.running(4, 3);
+    site.losePower(site.founders);
+    site.disk(0).wipe();
+    site.founders = Site.range(0, 5);
+    site.start(site.wanted());
+    site.awaitRecovery();
+    assertThat(site.log(0).progress().members()).containsExactly(0, 1, 2);
+  }
+
+  private static void assertNoPauseFor(Site site, int entries) {
+    for (int entry = 0; entry < entries; entry++) {
+      assertThat(site.awaitEntries(1)).isLessThan(50);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.escrow.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes come back with old or empty disks, and are not told so. */
+class RestartTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aForgetfulNodeCannotElectAStaleOne(boolean empty) {
+    Site site = Site.running(1, 3);
+    int leader = site.leader();
+    int stale = site.followers().get(0);
+    int forgetful = site.followers().get(1);
+    var oldDisk = site.disk(forgetful).snapshot();
+    site.machine(stale).pause();
+    var cut = site.unplug(Set.of(stale));
+    site.awaitEntries(100);
+
+    site.losePower(List.of(leader, forgetful));
+    if (empty) {
+      site.disk(forgetful).wipe();
+    } else {
+      site.disk(forgetful).restore(oldDisk);
+    }
+    site.machine(forgetful).start();
+    site.machine(stale).resume();
+    cut.heal();
+    site.assertStalled();
+    assertThat(site.ready(forgetful)).isFalse();
+
+    site.machine(leader).start();
+    site.awaitRecovery();
+  }
+
+  @Test
+  void aForgetfulNodeCannotHelpADeposedLeaderCommit() {
+    Site site = Site.running(2, 3);
+    int deposed = site.leader();
+    site.machine(deposed).pause();
+    site.awaitEntries(50);
+    int successor = site.leader();
+    int forgetful = 3 - deposed - successor;
+
+    var cut = site.unplug(Set.of(successor));
+    site.machine(forgetful).losePower();
+    site.disk(forgetful).wipe();
+    site.machine(forgetful).start();
+    site.machine(deposed).resume();
+    site.assertStalled();
+
+    cut.heal();
+    site.awaitRecovery();
+  }
+
+  @Test
+  void aRestartedNodeRejoinsWhileAnotherIsDown() {
+    Site site = Site.running(3, 5);
+    List<Integer> followers = site.followers();
+    site.losePower(followers.subList(0, 2));
+    site.disk(followers.get(0)).wipe();
+    site.machine(followers.get(0)).start();
+    site.awaitMillis("it rejoins", () -> site.ready(followers.get(0)));
+
+    site.machine(site.leader()).kill();
+    site.awaitEntries(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 30, 300})
+  void nineOfTwentyLoseTheirDisksAndThenAllLosePower(int millisBetween) {
+    Site site = Site.running(millisBetween, 20);
+    // Only a bare majority has the latest entries, and nine of its eleven will forget them.
+    List<Integer> followers = site.followers();
+    var cut = site.unplug(Set.copyOf(followers.subList(0, 9)));
+    site.awaitEntries(1000);
+    List<Integer> wiped = new ArrayList<>(followers.subList(9, 17));
+    wiped.add(site.leader());
+    site.losePower(wiped);
+    wiped.forEach(node -> site.disk(node).wipe());
+    site.start(wiped);
+    cut.heal();
+    site.runMillis(millisBetween);
+
+    site.losePower(site.founders);
+    site.start(site.founders);
+    site.awaitRecovery();
+  }
+
+  @Test
+  void foundersThatAllLoseTheirDisksDoNotFoundTheSiteAgain() {
+    Site site = Site.running(4, 3);
+    site.want(Site.range(0, 7));
+    site.start(Site.range(3, 7));
+    site.awaitRecovery();
+
+    site.losePower(site.wanted());
+    site.founders.forEach(node -> site.disk(node).wipe());
+    site.start(site.founders);
+    site.assertStalled();
+
+    site.start(Site.range(3, 7));
+    site.awaitRecovery();
+  }
+
+  @Test
+  void anOperatorCanVouchForDisksWhenAMachineWillNeverReturn() {
+    Site site = Site.running(5, 3);
+    site.losePower(site.founders);
+    site.start(List.of(0, 1));
+    site.assertStalled();
+
+    site.losePower(List.of(0, 1));
+    site.settings = site.settings.trustingDisk();
+    site.start(List.of(0, 1));
+    site.awaitEntries(10);
+  }
+}

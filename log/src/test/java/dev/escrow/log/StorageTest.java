@@ -1,0 +1,180 @@
+package dev.escrow.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.host.Network.Channel;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checkpoints, catching up, damage and full disks. */
+class StorageTest {
+  private static final int FIRST_FRAME_BYTE = 20;
+
+  @Test
+  void theDiskStaysBounded() {
+    Site site = Site.running(1, 3);
+    site.entryBytes = 1000;
+    site.machine(site.followers().getFirst()).kill();
+    site.awaitEntries(3000);
+    assertThat(site.disk(site.leader()).usedBytes()).isLessThan(8 * Site.SMALL.checkpointBytes());
+  }
+
+  @Test
+  void aNodeFarBehindCopiesEntriesIfAPeerStillHasThem() {
+    Site site = new Site(2, 3);
+    site.settings = RaftLog.Settings.DEFAULT;
+    site.entryEveryNanos = 1_000_000;
+    int follower = site.found().followers().getFirst();
+    site.machine(follower).kill();
+    site.awaitEntries(10_000);
+    site.machine(follower).start();
+    site.awaitRecovery();
+    assertThat(site.tally(follower).restores).isEqualTo(1);
+  }
+
+  @Test
+  void aSlowCopyOutlastsManyOfItsSourcesCheckpoints() {
+    Site site = new Site(3, 3);
+    site.stateBytes = 5 << 20;
+    site.entryBytes = 500;
+    site.found().awaitEntries(200);
+    int empty = site.followers().getFirst();
+    site.world.wires().throttle((from, to) -> to.number() == empty, 3 << 20);
+    wipeAndRestart(site, empty);
+    site.awaitRecovery();
+    assertThat(site.tally(empty).restores).as("the empty state and one copy").isEqualTo(2);
+  }
+
+  @Test
+  void aCopyGoesOnFromAnotherPeerWhenItsSourceDies() {
+    Site site = new Site(4, 5);
+    site.stateBytes = 3 << 20;
+    site.found().awaitEntries(2000);
+    int empty = site.followers().getFirst();
+    int[] source = {ReplicatedLog.NOBODY};
+    var watch =
+        site.world
+            .wires()
+            .filter(
+                (from, to, channel, message) -> {
+                  if (channel == Channel.CATCH_UP && message.length > 1 << 20) {
+                    source[0] = from.number();
+                  }
+                  return false;
+                });
+    wipeAndRestart(site, empty);
+    site.awaitMillis("a copy begins", () -> source[0] != ReplicatedLog.NOBODY);
+    watch.heal();
+    site.machine(source[0]).kill();
+    site.awaitMillis("it catches up", () -> site.ready(empty));
+  }
+
+  @Test
+  void entriesOfAMegabyteSurviveAPausedFollowerAndARestart() {
+    Site site = new Site(5, 3);
+    site.settings = RaftLog.Settings.DEFAULT.checkpointingEvery(16 << 20);
+    site.found().entryBytes = 1 << 20;
+    int follower = site.followers().getFirst();
+    site.machine(follower).pause();
+    site.awaitEntries(70);
+    site.machine(follower).resume();
+    site.awaitRecovery();
+    site.losePower(site.founders);
+    site.start(site.founders);
+    site.awaitRecovery();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log/", "checkpoints/"})
+  void aNodeRepairsAnyDamagedFileFromItsPeers(String folder) {
+    Site site = Site.running(6, 3);
+    for (int file = 0; file < 12; file++) {
+      site.awaitEntries(700);
+      site.machine(0).losePower();
+      List<String> paths = filesWithData(site, 0, folder);
+      site.disk(0).corrupt(paths.get(file % paths.size()), FIRST_FRAME_BYTE);
+      site.machine(0).start();
+      site.awaitRecovery();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log/", "checkpoints/"})
+  void aSourceThatProvesDamagedTakesANewCheckpoint(String folder) {
+    Site site = Site.running(7, 2);
+    site.awaitEntries(1400);
+    int source = site.leader();
+    site.loaded = false;
+    site.runMillis(100);
+    for (String path : filesWithData(site, source, folder)) {
+      site.disk(source).corrupt(path, FIRST_FRAME_BYTE);
+    }
+    wipeAndRestart(site, 1 - source);
+    site.awaitMillis("it catches up", () -> site.ready(1 - source));
+    site.loaded = true;
+    site.awaitRecovery();
+  }
+
+  @Test
+  void aLoneNodeTellsATornTailFromCorruption() {
+    Site site = new Site(8, 1);
+    site.settings = RaftLog.Settings.DEFAULT;
+    site.entryBytes = 3000;
+    site.disk(0).setSyncNanos(10_000_000); // So that a write is nearly always under way.
+    site.found();
+    for (int tear = 0; tear < 20; tear++) {
+      site.machine(0).losePower();
+      site.machine(0).start();
+      site.awaitRecovery();
+    }
+
+    site.machine(0).losePower();
+    site.disk(0).corrupt(site.disk(0).list("log/").getLast(), FIRST_FRAME_BYTE);
+    site.machine(0).start();
+    site.assertStalled();
+    assertThat(site.ready(0)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 64 << 10})
+  void aSiteOfFullDisksWaitsForRoomAndLosesNothing(long reserveBytes) {
+    Site site = new Site(9, 3);
+    site.settings = new RaftLog.Settings(1 << 20, 64 << 10, reserveBytes, false);
+    site.entryBytes = 1000;
+    site.founders.forEach(node -> site.disk(node).setCapacity(256 << 10));
+    site.found().runMillis(2000);
+    site.assertStalled();
+
+    site.founders.forEach(node -> site.disk(node).setCapacity(1 << 30));
+    site.awaitRecovery();
+    site.losePower(site.founders);
+    site.start(site.founders);
+    site.awaitRecovery();
+  }
+
+  @Test
+  void aLeaderWithAFullDiskHandsOver() {
+    Site site = Site.running(10, 3);
+    int full = site.leader();
+    site.disk(full).setCapacity(site.disk(full).usedBytes());
+    site.awaitEntries(1000);
+    assertThat(site.leader()).isNotEqualTo(full);
+
+    site.disk(full).setCapacity(1 << 30);
+    site.awaitRecovery();
+  }
+
+  private static void wipeAndRestart(Site site, int node) {
+    site.machine(node).losePower();
+    site.disk(node).wipe();
+    site.machine(node).start();
+  }
+
+  private static List<String> filesWithData(Site site, int node, String folder) {
+    return site.disk(node).list(folder).stream()
+        .filter(path -> site.disk(node).open(path).size() > FIRST_FRAME_BYTE)
+        .toList();
+  }
+}
