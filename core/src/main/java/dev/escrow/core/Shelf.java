@@ -10,6 +10,12 @@ public interface Shelf {
   /** The latest charge put under this key, if it is not forgotten. */
   @Nullable Charge charge(Key request);
 
+  /**
+   * A hint that this key will soon be looked up. A lookup mostly waits for memory, and hints for a
+   * few dozen keys in a row share that wait.
+   */
+  default void expect(Key request) {}
+
   /** Seconds never fall from one call to the next. */
   void put(Key request, Charge charge);
 

@@ -27,35 +27,53 @@ final class Charges {
     }
   }
 
+  private record Sealed(Table table, Filter cover) {}
+
   /** A snapshot that lacks the tables up to and including {@code lastTable}. */
   private record AwaitedSnapshot(Table lastTable, Consumer<Snapshot> taker) {}
 
   private final Workspace workspace;
   private final int maxTableCharges;
-  private final Ring<Table> sealed = new Ring<>();
+  private final Ring<Sealed> sealed = new Ring<>();
   private final Runs runs;
+  private final Cover cover;
   private Table active;
   private @Nullable Table spare;
   private @Nullable AwaitedSnapshot awaited;
   private long horizonSecond;
   private long latestSecond;
 
+  /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
   Charges(Workspace workspace, Store.Settings settings) {
     this.workspace = workspace;
     maxTableCharges = settings.tableCharges();
     runs = new Runs(workspace, settings.filterBytes());
+    cover = new Cover(workspace, runs);
     active = new Table(Math.min(FIRST_TABLE_CHARGES, maxTableCharges));
   }
 
+  /**
+   * Loads every cache line that a lookup will need. Nothing here waits for what it loads, so the
+   * misses overlap, as do those of the next few keys.
+   */
+  void touch(long high) {
+    long sum = runs.touch(high) + active.touch(high);
+    for (int i = 0; i < sealed.size(); i++) {
+      sum += sealed.get(i).table().touch(high);
+    }
+    touched += sum;
+  }
+
   @Nullable Charge get(long high, long low) {
-    // Filters go first although they matter last. Their branches are predictable and a table's are
-    // not, so this way the processor waits for all the cache misses at once.
-    boolean mayBeInRuns = runs.mayHold(high, low);
+    touch(high);
     Charge latest = active.get(high, low);
     for (int i = sealed.size() - 1; latest == null && i >= 0; i--) {
-      latest = sealed.get(i).get(high, low);
+      latest = sealed.get(i).table().get(high, low);
     }
-    if (latest == null && mayBeInRuns) {
+    if (latest == null && runs.mayHold(high, low)) {
       latest = runs.get(high, low);
     }
     return latest != null && latest.second() >= horizonSecond ? latest : null;
@@ -65,6 +83,7 @@ final class Charges {
     check(charge.second() >= latestSecond, "the seconds of charges never fall");
     check(charge.site() >>> Cursor.SITE_BITS == 0, "a charge names a site");
     latestSecond = charge.second();
+    cover.add(high, low);
     active.put(high, low, charge);
     if (active.isFull()) {
       seal();
@@ -90,7 +109,7 @@ final class Charges {
     if (sealed.isEmpty()) {
       taker.accept(runs.snapshot());
     } else {
-      awaited = new AwaitedSnapshot(sealed.getLast(), taker);
+      awaited = new AwaitedSnapshot(sealed.getLast().table(), taker);
     }
   }
 
@@ -106,7 +125,7 @@ final class Charges {
   }
 
   private void seal() {
-    sealed.add(active);
+    sealed.add(new Sealed(active, cover.endTable()));
     boolean spareFits = spare != null && spare.capacity() >= active.capacity();
     active = spare != null && spareFits ? spare : new Table(capacityAfter(active));
     spare = null;
@@ -116,14 +135,14 @@ final class Charges {
   }
 
   private void writeOldestSealed() {
-    Table table = sealed.getFirst();
+    Table table = sealed.getFirst().table();
     RunWriter.write(workspace, table.extent(), table::cursor, this::written);
   }
 
   @SuppressWarnings("ReferenceEquality")
   private void written(Run run) {
-    Table table = sealed.removeFirst();
-    runs.add(run);
+    Table table = sealed.getFirst().table();
+    runs.add(run.withCover(sealed.removeFirst().cover()));
     if (!sealed.isEmpty()) {
       writeOldestSealed();
     }

@@ -23,10 +23,4 @@ abstract class Cursor {
   static Charge charge(long units, long stamp) {
     return new Charge(units, (int) stamp & ((1 << SITE_BITS) - 1), stamp >>> SITE_BITS);
   }
-
-  static boolean precedes(long high, long low, long otherHigh, long otherLow) {
-    return high == otherHigh
-        ? Long.compareUnsigned(low, otherLow) < 0
-        : Long.compareUnsigned(high, otherHigh) < 0;
-  }
 }

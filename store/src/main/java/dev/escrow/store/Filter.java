@@ -49,6 +49,11 @@ final class Filter {
     }
   }
 
+  /** Loads the key's cache line, and returns some of it. */
+  long touch(long high) {
+    return chunkOf(high)[blockOf(high)];
+  }
+
   /** Half a block is tested with one branch, which nearly always goes the same way. */
   boolean mayHold(long high, long low) {
     long[] chunk = chunkOf(high);

@@ -2,36 +2,48 @@ package dev.escrow.store;
 
 import java.util.List;
 
-/** The latest charge of each key in several runs, unless it is forgotten. */
+/**
+ * The latest charge of each key in many runs, unless it is forgotten. The runs meet in a tree of
+ * losers (Knuth, volume 3, 5.4.1), where the newer of two equal keys comes out first.
+ */
 final class MergeCursor extends Cursor {
-  /**
-   * Those with charges left come first, oldest run first. Merges are narrow, so they are scanned.
-   */
   private final Cursor[] inputs;
+  private final boolean[] ended;
+
+  /** The high half of each input's key as a fence, or the greatest there is after its last. */
+  private final long[] fronts;
+
+  /** Node 1 is the root, and input i is the leaf {@code inputs.length + i}. */
+  private final int[] losers;
 
   private final long earliestStamp;
-  private int live;
+  private int winner;
+  private boolean begun;
 
   MergeCursor(List<Run> oldestFirst, long horizonSecond) {
-    inputs = new Cursor[oldestFirst.size()];
+    inputs = oldestFirst.stream().map(Run::cursor).toArray(Cursor[]::new);
+    ended = new boolean[inputs.length];
+    fronts = new long[inputs.length];
+    losers = new int[inputs.length];
     earliestStamp = stamp(horizonSecond, 0);
-    for (Run run : oldestFirst) {
-      inputs[live++] = run.cursor();
-      advanceInput(live - 1);
+    for (int i = 0; i < inputs.length; i++) {
+      advanceInput(i);
     }
+    winner = play(1);
   }
 
   @Override
   boolean advance() {
-    while (live > 0) {
-      int least = leastInput();
-      Cursor input = inputs[least];
+    while (!ended[winner]) {
+      Cursor input = inputs[winner];
+      boolean superseded = begun && input.high == high && input.low == low;
+      begun = true;
       high = input.high;
       low = input.low;
       units = input.units;
       stamp = input.stamp;
-      boolean superseded = laterInputHasKey(least);
-      advanceInput(least);
+      advanceInput(winner);
+      replay();
       if (!superseded && stamp >= earliestStamp) {
         return true;
       }
@@ -39,30 +51,45 @@ final class MergeCursor extends Cursor {
     return false;
   }
 
-  /** Of inputs with equal keys, the oldest. */
-  private int leastInput() {
-    int least = 0;
-    for (int i = 1; i < live; i++) {
-      if (precedes(inputs[i].high, inputs[i].low, inputs[least].high, inputs[least].low)) {
-        least = i;
-      }
-    }
-    return least;
-  }
-
-  private boolean laterInputHasKey(int than) {
-    for (int i = than + 1; i < live; i++) {
-      if (inputs[i].high == high && inputs[i].low == low) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   private void advanceInput(int number) {
-    if (!inputs[number].advance()) {
-      live--;
-      System.arraycopy(inputs, number + 1, inputs, number, live - number);
+    ended[number] = !inputs[number].advance();
+    fronts[number] = ended[number] ? Long.MAX_VALUE : Run.fenceOf(inputs[number].high);
+  }
+
+  /** Plays every match under the node, and returns the winner. */
+  private int play(int node) {
+    if (node >= inputs.length) {
+      return node - inputs.length;
     }
+    int left = play(2 * node);
+    int right = play(2 * node + 1);
+    boolean leftWins =
+        fronts[left] == fronts[right] ? winsTie(left, right) : fronts[left] < fronts[right];
+    losers[node] = leftWins ? right : left;
+    return leftWins ? left : right;
+  }
+
+  /** Plays the winner's matches again. Each is a coin toss, so a mask stands in for a branch. */
+  private void replay() {
+    int holder = winner;
+    for (int node = (inputs.length + holder) >> 1; node > 0; node >>= 1) {
+      int rival = losers[node];
+      int rivalWins = fronts[rival] < fronts[holder] ? -1 : 0;
+      if (fronts[rival] == fronts[holder] && winsTie(rival, holder)) {
+        rivalWins = -1;
+      }
+      int swap = (rival ^ holder) & rivalWins;
+      losers[node] = rival ^ swap;
+      holder ^= swap;
+    }
+    winner = holder;
+  }
+
+  private boolean winsTie(int one, int other) {
+    if (ended[one] || ended[other]) {
+      return ended[other];
+    }
+    int order = Long.compareUnsigned(inputs[one].low, inputs[other].low);
+    return order == 0 ? one > other : order < 0;
   }
 }

@@ -63,7 +63,7 @@ final class Page {
 
   /** Walks a range of a run's pages. */
   static final class Reader extends Cursor {
-    private static final int PAGES_PER_READ = 64;
+    private static final int PAGES_PER_READ = 16;
 
     private final FrameFile file;
     private final long baseStamp;

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * filter. The last two are also kept in memory, so a lookup reads one page at most.
  *
  * @param fences the high half of each page's first key, made to sort as a signed number
+ * @param cover a filter that it shares with its neighbours, which spares a probe of each of theirs
  */
-record Run(FrameFile file, Extent extent, long[] fences, Filter filter) {
+record Run(FrameFile file, Extent extent, long[] fences, Filter filter, @Nullable Filter cover) {
   /** Bounds on what a run holds. */
   record Extent(long charges, long firstSecond, long lastSecond) {
     Extent followedBy(Extent later) {
@@ -50,7 +51,16 @@ record Run(FrameFile file, Extent extent, long[] fences, Filter filter) {
   }
 
   Run withFoldedFilter() {
-    return new Run(file, extent, fences, filter.folded());
+    return new Run(file, extent, fences, filter.folded(), cover);
+  }
+
+  Run withCover(@Nullable Filter newCover) {
+    return new Run(file, extent, fences, filter, newCover);
+  }
+
+  /** The filter that a lookup probes first. */
+  Filter outerFilter() {
+    return cover != null ? cover : filter;
   }
 
   void save(Manifest.Writer manifest) {
@@ -68,6 +78,6 @@ record Run(FrameFile file, Extent extent, long[] fences, Filter filter) {
     long filterAt = file.readWords((long) pages * Page.BYTES, fences, 0);
     Filter filter = Filter.read(file, filterAt, extent.charges());
     file.retain();
-    return new Run(file, extent, fences, filter);
+    return new Run(file, extent, fences, filter, null);
   }
 }

@@ -42,7 +42,7 @@ final class RunWriter {
         this::addFrames,
         complete -> {
           if (complete) {
-            file.finish(() -> done.accept(new Run(file, extent, fences, filter)));
+            file.finish(() -> done.accept(new Run(file, extent, fences, filter, null)));
           } else {
             file.flush(() -> step(done));
           }

@@ -3,6 +3,7 @@ package dev.escrow.store;
 import dev.escrow.core.Charge;
 import dev.escrow.core.bytes.MalformedException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -15,21 +16,20 @@ import org.slf4j.LoggerFactory;
 /**
  * The charges on disk, and their upkeep.
  *
- * <p>Every lookup probes every run's filter, so runs are merged to keep them few: a run joins those
- * after it once they hold three times as much. Only neighbours in time are merged, so a run grows
- * old as a whole and is dropped without being rewritten.
+ * <p>Each filter probed is a cache miss, and merging small runs over and over to keep them few
+ * costs as much again. So the newest runs stay as they were written, under one {@link Cover}. When
+ * the next cover takes over they are merged, all at once, and most charges are written just twice.
  *
  * <p>When the filters outgrow their budget the largest is folded in half, as often as it takes.
  * That costs more reads of the disk, and never a wrong answer.
  */
 final class Runs {
   private static final Logger LOG = LoggerFactory.getLogger(Runs.class);
-  private static final int MERGE_WIDTH = 4;
 
-  /**
-   * No run outgrows this fraction of the filters' budget or of the retention period, which bounds
-   * the memory that a merge needs and the space that forgotten charges keep.
-   */
+  /** Frequent checkpoints make many small runs, and a restore has no cover for them. */
+  private static final int MAX_RUNS_UNDER_COVER = 64;
+
+  /** No run outgrows this fraction of the filters' budget, or of the retention period. */
   private static final int LARGEST_RUN_DIVISOR = 4;
 
   private final Workspace workspace;
@@ -37,7 +37,7 @@ final class Runs {
   private final List<Run> oldestFirst = new ArrayList<>();
   private final Set<FrameFile> beingMerged = new HashSet<>();
 
-  /** The runs' filters again, one step nearer to the hottest loop of all. */
+  /** The fewest filters that between them speak for every run. */
   private Filter[] filters = new Filter[0];
 
   private long horizonSecond;
@@ -46,6 +46,14 @@ final class Runs {
   Runs(Workspace workspace, long filterBudgetBytes) {
     this.workspace = workspace;
     this.filterBudgetBytes = filterBudgetBytes;
+  }
+
+  long touch(long high) {
+    long sum = 0;
+    for (Filter filter : filters) {
+      sum += filter.touch(high);
+    }
+    return sum;
   }
 
   boolean mayHold(long high, long low) {
@@ -72,6 +80,14 @@ final class Runs {
     }
   }
 
+  long charges() {
+    return oldestFirst.stream().mapToLong(run -> run.extent().charges()).sum();
+  }
+
+  long maxRunCharges() {
+    return filterBudgetBytes / LARGEST_RUN_DIVISOR / Filter.BYTES_PER_KEY;
+  }
+
   void add(Run newest) {
     oldestFirst.add(newest);
     tidy();
@@ -96,9 +112,15 @@ final class Runs {
 
   private void tidy() {
     dropForgotten();
-    maybeMerge();
+    int firstYoung = firstUnderNewestCover();
+    dropLoneCovers(firstYoung);
+    maybeMerge(oldestFirst.subList(0, firstYoung), null);
+    if (oldestFirst.size() - firstYoung > MAX_RUNS_UNDER_COVER) {
+      maybeMerge(
+          oldestFirst.subList(firstYoung, oldestFirst.size()), oldestFirst.getLast().cover());
+    }
     maybeFold();
-    filters = oldestFirst.stream().map(Run::filter).toArray(Filter[]::new);
+    filters = oldestFirst.stream().map(Run::outerFilter).distinct().toArray(Filter[]::new);
   }
 
   private void dropForgotten() {
@@ -113,37 +135,47 @@ final class Runs {
     return run.extent().lastSecond() < horizonSecond;
   }
 
-  /** A long merge of old runs does not hold up short ones of newer runs. */
-  private void maybeMerge() {
-    int firstFree = oldestFirst.size();
-    while (firstFree > 0
-        && !beingMerged.contains(oldestFirst.get(firstFree - 1).file())
-        && !isForgotten(oldestFirst.get(firstFree - 1))) {
-      firstFree--;
-    }
-    for (int first = firstFree; first + MERGE_WIDTH <= oldestFirst.size(); first++) {
-      Run.Extent oldest = oldestFirst.get(first).extent();
-      Run.Extent merged = oldest;
-      int end = first + 1;
-      while (end < oldestFirst.size() && fits(merged.followedBy(oldestFirst.get(end).extent()))) {
-        merged = merged.followedBy(oldestFirst.get(end++).extent());
-      }
-      List<Run> inputs = oldestFirst.subList(first, end);
-      if (inputs.size() >= MERGE_WIDTH
-          && merged.charges() >= MERGE_WIDTH * oldest.charges()
-          && diskHasRoomToMerge(inputs)) {
-        merge(List.copyOf(inputs), merged);
-        return;
+  private int firstUnderNewestCover() {
+    List<@Nullable Filter> covers = covers();
+    return covers.isEmpty() || covers.getLast() == null
+        ? covers.size()
+        : covers.indexOf(covers.getLast());
+  }
+
+  /** An old cover with one run left under it saves no probe, and wastes its memory. */
+  private void dropLoneCovers(int end) {
+    List<@Nullable Filter> covers = covers();
+    for (int i = 0; i < end; i++) {
+      if (Collections.frequency(covers, covers.get(i)) == 1) {
+        oldestFirst.set(i, oldestFirst.get(i).withCover(null));
       }
     }
   }
 
-  private boolean fits(Run.Extent run) {
-    long retentionSeconds = oldestFirst.getLast().extent().lastSecond() - horizonSecond;
-    boolean retentionKnown = horizonSecond > 0;
-    return run.charges() * Filter.BYTES_PER_KEY <= filterBudgetBytes / LARGEST_RUN_DIVISOR
-        && (!retentionKnown
-            || run.lastSecond() - run.firstSecond() <= retentionSeconds / LARGEST_RUN_DIVISOR);
+  private List<@Nullable Filter> covers() {
+    return oldestFirst.stream().<@Nullable Filter>map(Run::cover).toList();
+  }
+
+  /** A long merge of old runs does not hold up one of newer runs. */
+  private void maybeMerge(List<Run> runs, @Nullable Filter cover) {
+    int firstFree = runs.size();
+    while (firstFree > 0
+        && !beingMerged.contains(runs.get(firstFree - 1).file())
+        && !isForgotten(runs.get(firstFree - 1))) {
+      firstFree--;
+    }
+    var policy = new MergePolicy(maxRunCharges(), retentionSeconds() / LARGEST_RUN_DIVISOR);
+    List<Run> inputs = policy.choose(runs.subList(firstFree, runs.size()));
+    if (!inputs.isEmpty() && diskHasRoomToMerge(inputs)) {
+      merge(inputs, cover);
+    }
+  }
+
+  /** The period shows only once something has been forgotten. */
+  private long retentionSeconds() {
+    return horizonSecond == 0 || oldestFirst.isEmpty()
+        ? Long.MAX_VALUE
+        : oldestFirst.getLast().extent().lastSecond() - horizonSecond;
   }
 
   /** A merge can wait, so it leaves at least as much room as it takes. */
@@ -151,18 +183,18 @@ final class Runs {
     return workspace.disk().freeBytes() / 2 > inputs.stream().mapToLong(r -> r.file().size()).sum();
   }
 
-  private void merge(List<Run> inputs, Run.Extent extent) {
+  private void merge(List<Run> inputs, @Nullable Filter cover) {
     List<FrameFile> files = inputs.stream().map(Run::file).toList();
     beingMerged.addAll(files);
     long horizon = horizonSecond;
     RunWriter.write(
         workspace,
-        extent,
+        inputs.stream().map(Run::extent).reduce(Run.Extent::followedBy).orElseThrow(),
         () -> new MergeCursor(inputs, horizon),
         merged -> {
           int first = positionOf(files.getFirst());
           oldestFirst.subList(first, first + files.size()).clear();
-          oldestFirst.add(first, merged);
+          oldestFirst.add(first, merged.withCover(cover));
           files.forEach(beingMerged::remove);
           files.forEach(FrameFile::release);
           tidy();
@@ -196,7 +228,7 @@ final class Runs {
   private void replace(Run folded) {
     int position = positionOf(folded.file());
     if (position >= 0) {
-      oldestFirst.set(position, folded);
+      oldestFirst.set(position, folded.withCover(oldestFirst.get(position).cover()));
       LOG.warn(
           "The filters of request IDs outgrow their {} bytes, so lookups read the disk more often."
               + " Give the node more heap, or shorten the retention period.",

@@ -109,6 +109,11 @@ public final class Store {
     }
 
     @Override
+    public void expect(Key request) {
+      charges.touch(request.high());
+    }
+
+    @Override
     public void put(Key request, Charge charge) {
       charges.put(request.high(), request.low(), charge);
     }

@@ -59,6 +59,11 @@ final class Table {
     return new Run.Extent(size, firstSecond, lastSecond);
   }
 
+  /** Loads the key's cache line, and returns some of it. */
+  long touch(long high) {
+    return index[homeSlot(high)];
+  }
+
   @Nullable Charge get(long high, long low) {
     int entry = index[slotOf(high, low)];
     if (entry == EMPTY) {
@@ -101,7 +106,7 @@ final class Table {
   /** The key's slot, or the empty one that it would take. */
   private int slotOf(long high, long low) {
     int tag = tagOf(low);
-    for (int slot = (int) Math.unsignedMultiplyHigh(high, 2L * capacity); ; slot++) {
+    for (int slot = homeSlot(high); ; slot++) {
       int entry = index[slot];
       if (entry == EMPTY
           || ((entry & ~NUMBER_MASK) == tag
@@ -110,6 +115,10 @@ final class Table {
         return slot;
       }
     }
+  }
+
+  private int homeSlot(long high) {
+    return (int) Math.unsignedMultiplyHigh(high, 2L * capacity);
   }
 
   private static int tagOf(long low) {
@@ -125,7 +134,7 @@ final class Table {
     private static final int STRETCH_SLOTS = 512;
 
     private int[] order = new int[0];
-    private long[] highs = new long[0];
+    private long[] copies = new long[0];
     private int count;
     private int next;
     private int slot;
@@ -140,10 +149,10 @@ final class Table {
         sortStretch();
       }
       int at = order[next++];
-      high = words[at + HIGH];
-      low = words[at + LOW];
-      units = words[at + UNITS];
-      stamp = words[at + STAMP];
+      high = copies[at + HIGH];
+      low = copies[at + LOW];
+      units = copies[at + UNITS];
+      stamp = copies[at + STAMP];
       return true;
     }
 
@@ -155,7 +164,7 @@ final class Table {
       }
       if (order.length < end - slot) {
         order = new int[end - slot];
-        highs = new long[end - slot];
+        copies = new long[WORDS * order.length];
       }
       int found = 0;
       for (int i = slot; i < end; i++) {
@@ -163,7 +172,12 @@ final class Table {
         found += Integer.signum(order[found]);
       }
       for (int i = 0; i < found; i++) {
-        highs[i] = words[order[i] + HIGH];
+        int from = order[i];
+        int to = WORDS * i;
+        copies[to + HIGH] = words[from + HIGH];
+        copies[to + LOW] = words[from + LOW];
+        copies[to + UNITS] = words[from + UNITS];
+        copies[to + STAMP] = words[from + STAMP];
       }
       slot = end;
       count = found;
@@ -171,19 +185,18 @@ final class Table {
     }
 
     private void sortStretch() {
-      for (int i = 1; i < count; i++) {
-        int at = order[i];
-        long key = highs[i];
+      for (int i = 0; i < count; i++) {
         int to = i;
-        while (to > 0
-            && precedes(key, words[at + LOW], highs[to - 1], words[order[to - 1] + LOW])) {
+        for (; to > 0 && precedes(WORDS * i, order[to - 1]); to--) {
           order[to] = order[to - 1];
-          highs[to] = highs[to - 1];
-          to--;
         }
-        order[to] = at;
-        highs[to] = key;
+        order[to] = WORDS * i;
       }
+    }
+
+    private boolean precedes(int one, int other) {
+      int half = copies[one + HIGH] == copies[other + HIGH] ? LOW : HIGH;
+      return Long.compareUnsigned(copies[one + half], copies[other + half]) < 0;
     }
   }
 }

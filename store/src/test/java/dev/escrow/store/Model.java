@@ -69,6 +69,7 @@ final class Model {
 
   private void charge(Shelf shelf, RandomGenerator random) {
     Key key = pickKey(random);
+    shelf.expect(key);
     verify(shelf, key);
     long units = random.nextLong() >>> (random.nextInt(4) == 0 ? random.nextInt(1, 64) : 60);
     var charge = new Charge(units, random.nextInt(30), second);
@@ -123,6 +124,19 @@ final class Model {
   private void verify(Shelf shelf, Key key) {
     Charge charge = charges.get(key);
     assertEquals(charge != null && charge.second() >= horizon ? charge : null, shelf.charge(key));
+  }
+
+  /** Looks up some of the keys and reads each spool, whatever the answers. */
+  void askAround(Shelf shelf) {
+    for (int i = 0; i < keys.size(); i += 20) {
+      shelf.charge(keys.get(i));
+    }
+    for (int i = 0; i < SPOOLS; i++) {
+      Shelf.Spool spool = shelf.spool(i);
+      for (long number = spool.start(); number < spool.end(); number++) {
+        spool.read(number);
+      }
+    }
   }
 
   /** Lets everything go, which should give all the space back. */

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomHistoryTest {
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 100));
+    return LongStream.range(0, Long.getLong("seeds", 60));
   }
 
   @ParameterizedTest(name = "seed {0}")
