@@ -135,7 +135,10 @@ public final class EscrowClient implements AutoCloseable {
                   future.complete(reply);
                 });
     if (!inbox.admit(start)) {
-      future.complete(new Reply.Problem(Code.OVERLOADED, "this client has too many calls open"));
+      future.complete(
+          inbox.isClosed()
+              ? new Reply.Problem(Code.UNAVAILABLE, "the client was closed")
+              : new Reply.Problem(Code.OVERLOADED, "this client has too many calls open"));
     }
     return future;
   }
@@ -144,7 +147,8 @@ public final class EscrowClient implements AutoCloseable {
    * Sends a call once, with no retry, for callers that have a policy of their own.
    *
    * @param node a position in the list of addresses, or {@link #ANY_NODE}
-   * @return false if the client has too many calls open; the listener then hears nothing
+   * @return false if the client is closed or has too many calls open; the listener then hears
+   *     nothing
    */
   public boolean attempt(Call call, int node, long timeoutNanos, AttemptListener listener) {
     if (node != ANY_NODE) {

@@ -26,12 +26,9 @@ final class Inbox {
     this.maxUnfinished = maxUnfinished;
   }
 
-  /** Returns false if the bound is reached. Work that is admitted must call {@link #finish}. */
+  /** Returns false if closed or full. Work that is admitted must call {@link #finish}. */
   synchronized boolean admit(Runnable work) {
-    if (closed) {
-      throw new IllegalStateException("the client is closed");
-    }
-    if (admitted - finished.get() >= maxUnfinished) {
+    if (closed || admitted - finished.get() >= maxUnfinished) {
       return false;
     }
     admitted++;
@@ -41,6 +38,10 @@ final class Inbox {
       thread.execute(this::drain);
     }
     return true;
+  }
+
+  synchronized boolean isClosed() {
+    return closed;
   }
 
   /** Only the client's thread calls this. */

@@ -84,7 +84,7 @@ class EscrowClientTest {
 
     client.close();
     assertThat(open).isCompletedWithValueMatching(reply -> code(reply) == Code.UNAVAILABLE);
-    assertThatThrownBy(() -> client.call(REDEEM)).isInstanceOf(IllegalStateException.class);
+    assertThat(code(client.call(REDEEM))).isEqualTo(Code.UNAVAILABLE);
   }
 
   @Test

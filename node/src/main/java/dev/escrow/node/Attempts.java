@@ -15,6 +15,12 @@ final class Attempts {
    */
   private static final long PARTITIONED_PATIENCE_NANOS = Millis.toNanos(170);
 
+  /**
+   * A write that may be in a log gets the promised 500 ms and some slack, however short its
+   * deadline. Its retry could only start the same wide-area wait again.
+   */
+  private static final long ENTERED_PATIENCE_NANOS = Millis.toNanos(600);
+
   private static final int MAX_WAITING = 200_000;
 
   private final Loop loop;
@@ -77,8 +83,11 @@ final class Attempts {
       }
       boolean hurried =
           partitioned && !attempt.isRead() && attempt.source != Attempt.Source.OTHER_SITE;
-      if (nowNanos - attempt.deadlineNanos >= 0
-          || (hurried && nowNanos - attempt.arrivedNanos >= PARTITIONED_PATIENCE_NANOS)) {
+      long waitedNanos = nowNanos - attempt.arrivedNanos;
+      boolean spared =
+          attempt.passedOn && !attempt.isRead() && waitedNanos < ENTERED_PATIENCE_NANOS;
+      if ((nowNanos - attempt.deadlineNanos >= 0 && !spared)
+          || (hurried && waitedNanos >= PARTITIONED_PATIENCE_NANOS)) {
         answer(attempt, Answer.No.UNDECIDED);
       }
     }

@@ -13,6 +13,9 @@ final class Attempt {
   /** Null until it is pinned or sent. */
   @Nullable Link link;
 
+  /** Until then its answer is awaited even past its deadline, unless the node falls silent. */
+  long awaitedUntilNanos;
+
   boolean sent;
   boolean ended;
 

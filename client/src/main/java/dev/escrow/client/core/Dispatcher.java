@@ -44,7 +44,7 @@ public final class Dispatcher {
       String site, int nodeCount, Connector connector, Timers timers, RandomGenerator random) {
     this.timers = timers;
     this.nextFlushNanos = timers.nanos();
-    this.open = new OpenAttempts(timers, attempt -> abandon(attempt, Silence.TIMED_OUT));
+    this.open = new OpenAttempts(timers, this::expire);
     var events = new LinkEvents();
     for (int node = 0; node < nodeCount; node++) {
       links.add(new Link(node, site, connector, timers, events));
@@ -59,11 +59,18 @@ public final class Dispatcher {
    * further attempts.
    */
   public void attempt(Call call, int node, long deadlineNanos, AttemptListener listener) {
+    attempt(call, node, deadlineNanos, deadlineNanos, listener);
+  }
+
+  /** Likewise, but a node that stays responsive has until a later time to answer. */
+  void attempt(
+      Call call, int node, long deadlineNanos, long awaitedUntilNanos, AttemptListener listener) {
     if (closed) {
       listener.unanswered(node == ANY_NODE ? router.lastTried() : node, Silence.NOT_SENT);
       return;
     }
     Attempt attempt = open.open(call, deadlineNanos, listener);
+    attempt.awaitedUntilNanos = awaitedUntilNanos;
     if (node == ANY_NODE) {
       unpinned.add(attempt);
     } else {
@@ -148,6 +155,16 @@ public final class Dispatcher {
     if (attempt.link == null) {
       attempt.link = link;
       link.attempts++;
+    }
+  }
+
+  private void expire(Attempt attempt) {
+    long leftNanos = attempt.awaitedUntilNanos - timers.nanos();
+    boolean inGoodHands = attempt.sent && attempt.link != null && attempt.link.hint() != null;
+    if (leftNanos > 0 && inGoodHands && !attempt.ended) {
+      timers.schedule(Math.min(leftNanos, TICK_NANOS), () -> expire(attempt));
+    } else {
+      abandon(attempt, Silence.TIMED_OUT);
     }
   }
 

@@ -16,11 +16,14 @@ import java.util.random.RandomGenerator;
  *
  * <p>A retry waits until no earlier attempt can enter the log. Otherwise the retry could be
  * refused, the caller told so, and the earlier attempt charged afterwards. That wait is the price
- * of losing an attempt, so the first is given little time, and each later one twice as much.
+ * of losing an attempt, so the first is given little time to enter, and each later one twice as
+ * much. One that has entered may wait longer than that for rights from another site.
  */
 public final class Retrier {
-  /** Enough for any answer from the site's own rights, and for a cut-off site's 200 ms. */
   private static final long FIRST_WRITE_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Longer than a node takes over a call that is in the log. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(700);
 
   /** Most reads cross the wide area. */
   private static final long FIRST_READ_NANOS = MILLISECONDS.toNanos(1000);
@@ -80,8 +83,10 @@ public final class Retrier {
 
     void attempt() {
       long nowNanos = timers.nanos();
-      attemptDeadlineNanos = nowNanos + Math.min(attemptNanos, deadlineNanos - nowNanos);
-      dispatcher.attempt(call, Dispatcher.ANY_NODE, attemptDeadlineNanos, this);
+      long leftNanos = deadlineNanos - nowNanos;
+      attemptDeadlineNanos = nowNanos + Math.min(attemptNanos, leftNanos);
+      long awaitedUntilNanos = nowNanos + Math.min(PATIENCE_NANOS, leftNanos);
+      dispatcher.attempt(call, Dispatcher.ANY_NODE, attemptDeadlineNanos, awaitedUntilNanos, this);
     }
 
     @Override

@@ -26,6 +26,7 @@ final class FakeSite implements Connector, Timers {
   final List<Admitted> admitted = new ArrayList<>();
   final List<Integer> batchSizes = new ArrayList<>();
   Function<Call, Reply> decide = call -> YES;
+  long decisionMillis;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
@@ -170,7 +171,7 @@ final class FakeSite implements Connector, Timers {
         }
         Reply reply =
             admits ? decide.apply(timed.call()) : new Reply.Problem(Code.UNAVAILABLE, "not now");
-        schedule(MS, () -> stream.reply(timed.tag(), reply));
+        schedule((1 + decisionMillis) * MS, () -> stream.reply(timed.tag(), reply));
       }
     }
   }

@@ -63,6 +63,14 @@ class RetrierTest {
   }
 
   @Test
+  void aCallThatWaitsForAnotherSiteIsNotStartedOver() {
+    site.decisionMillis = 480;
+    call(5000);
+    assertAllYesWithinMillis(500);
+    assertThat(site.admitted).hasSize(1);
+  }
+
+  @Test
   void aRefusalIsFinal() {
     var refusal = new Reply.Problem(Code.CUT_OFF, "fra is out of reach");
     site.decide = call -> refusal;
