@@ -28,6 +28,9 @@ public class Attempt {
   /** The account's acknowledged purchases when this was sent. */
   long boughtWhenSent;
 
+  /** Whether its {@code unavailable} was put down to rights being fetched. */
+  boolean fetching;
+
   public Attempt(Request request, Call call, int site, int node) {
     this.request = request;
     this.call = call;
@@ -106,5 +109,19 @@ public class Attempt {
   /** The site that a redemption is decided by. */
   final int decidingSite() {
     return request.isMinted() ? request.mintedAt : site;
+  }
+
+  /** Whether one site decides both attempts, and so must remember one when it gets the other. */
+  final boolean sharesDecider(Attempt other) {
+    return request.hasOneDecider() || site == other.site;
+  }
+
+  /** Whether any other attempt has been made with this ID. */
+  final boolean hasSiblings() {
+    return previous != null || !equals(request.latest);
+  }
+
+  final boolean endedBefore(Attempt other) {
+    return endedNanos < other.sentNanos;
   }
 }

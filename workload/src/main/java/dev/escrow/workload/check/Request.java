@@ -27,6 +27,9 @@ public class Request {
   /** The largest amount that any attempt has asked for. */
   long askedUnits;
 
+  /** Whether a cut may have caught units that were granted to it. */
+  boolean stranded;
+
   /**
    * Starts the history of an ID.
    *
@@ -91,5 +94,16 @@ public class Request {
 
   final boolean isMinted() {
     return mintedAt != OWN_ID;
+  }
+
+  /** Only a redemption with an own ID is decided wherever it is sent. */
+  final boolean hasOneDecider() {
+    return isMinted() || isPurchase();
+  }
+
+  /** When the first attempt that may have been charged was sent. */
+  final long chargeableSinceNanos() {
+    Attempt first = earliest(Attempt::mayCount);
+    return first == null ? Long.MAX_VALUE : first.sentNanos;
   }
 }

@@ -1,0 +1,182 @@
+package dev.escrow.workload.check;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.workload.faults.Timeline;
+import dev.escrow.workload.model.Accounts;
+import dev.escrow.workload.model.Workload;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the contract's checks to a history as it unfolds. It reads only what clients sent and got
+ * back, and the fault timeline. Times are nanoseconds from the start of load. Lookups and global
+ * balances are judged as settled figures, so make them only in the closing audit.
+ *
+ * <p>{@code journal/reading-the-checks.md} says how each open point of the contract is read.
+ */
+public final class Checker {
+  private final Books books;
+  private final Past past;
+  private final Verdicts verdicts;
+  private final Overspent overspent;
+  private final Lost lost;
+  private final ChargedTwice chargedTwice;
+  private final EnoughBalance enoughBalance;
+  private final EnoughRights enoughRights;
+  private final WrongRefusal wrongRefusal;
+  private final Late late;
+  private final Unsettled unsettled;
+
+  /** A checker for one of every {@code shards} consecutive accounts. */
+  public Checker(Workload workload, int shards, Timeline timeline) {
+    books = new Books(new Accounts(workload).count(), shards);
+    past = new Past(workload, timeline);
+    verdicts = new Verdicts(workload);
+    overspent = new Overspent(books, verdicts);
+    lost = new Lost(books, verdicts);
+    chargedTwice = new ChargedTwice(books, verdicts);
+    enoughBalance = new EnoughBalance(workload.sites(), books, past, verdicts);
+    enoughRights = new EnoughRights(workload, past, verdicts);
+    wrongRefusal = new WrongRefusal(past, verdicts, enoughBalance, enoughRights);
+    late = new Late(past, verdicts);
+    unsettled = new Unsettled(verdicts);
+  }
+
+  public void sent(Attempt attempt, long nowNanos) {
+    Request request = attempt.request;
+    attempt.sentNanos = nowNanos;
+    attempt.boughtWhenSent = books.bought(request.account);
+    attempt.previous = request.latest;
+    request.latest = attempt;
+    books.ask(request, attempt.call().units());
+    if (request.isPurchase()) {
+      enoughRights.buying(attempt, nowNanos);
+    }
+  }
+
+  /** Judges what an attempt got back: null if it timed out. */
+  public void ended(Attempt attempt, @Nullable Reply reply, long nowNanos) {
+    if (attempt.endedNanos != Attempt.PENDING) {
+      throw new IllegalStateException("an attempt ended twice: " + attempt.call());
+    }
+    attempt.reply = reply;
+    attempt.endedNanos = nowNanos;
+    if (attempt.isWrite()) {
+      written(attempt);
+    } else if (attempt.call().kind() == Call.Kind.LOOKUP) {
+      lookedUp(attempt);
+    } else if (reply instanceof Reply.LocalBalance balance) {
+      enoughRights.read(attempt, balance);
+    }
+  }
+
+  /** Judges how long an attempt that has ended took. Only the workload's own are held to this. */
+  public void time(Attempt attempt) {
+    late.judge(attempt);
+  }
+
+  /** Whether a read of the local balance could show this {@code cut_off} to be wrong. */
+  public boolean isWorthProbing(Attempt refusal) {
+    return enoughRights.isWatching(refusal);
+  }
+
+  /** The units bought less the units redeemed, as far as clients know. */
+  public long remaining(int account) {
+    return books.bought(account) - books.redeemed(account);
+  }
+
+  /** How long the audit may wait for a backlog: 0 unless a cut was very long and very busy. */
+  public long backlogNanos(long nowNanos) {
+    return past.at(nowNanos).backlogNanos;
+  }
+
+  /**
+   * A request that had no final answer when the audit was due, or a call that the audit gave up.
+   */
+  public void unanswered(Attempt last) {
+    unsettled.unanswered(last);
+  }
+
+  public boolean isUnsettled(int account) {
+    return unsettled.hasFailed(account);
+  }
+
+  /** The audit's read of the global balance, once the account has no ID in doubt. */
+  public void settled(Attempt read) {
+    if (read.reply instanceof Reply.Balance balance) {
+      lost.settled(read, balance);
+      chargedTwice.settled(read, balance);
+      unsettled.settled(read, balance);
+    } else if (!read.got(Code.NOT_FOUND)) {
+      unsettled.unanswered(read);
+    } else if (books.bought(read.request.account) > 0) {
+      verdicts.violation(Check.LOST, read, "the account is gone");
+    }
+  }
+
+  /** The audit's redemption of all that remains. */
+  public void drained(Attempt attempt) {
+    unsettled.drained(attempt);
+  }
+
+  /** The audit's redemption of one unit more. */
+  public void overdrawn(Attempt attempt) {
+    unsettled.overdrawn(attempt);
+  }
+
+  /** The violations so far. Some wrong refusals show only at {@link #finish}. */
+  public long violations() {
+    return verdicts.byGroup().stream().mapToLong(Findings::total).sum();
+  }
+
+  /** Call once, after the audit. Returns the findings for each group. */
+  public List<Findings> finish() {
+    enoughBalance.judge();
+    return verdicts.byGroup();
+  }
+
+  private void written(Attempt attempt) {
+    boolean purchase = attempt.request.isPurchase();
+    if (purchase) {
+      enoughRights.buying(attempt, attempt.endedNanos);
+    }
+    if (attempt.reply instanceof Reply.Yes yes) {
+      lost.decided(attempt);
+      chargedTwice.accepted(attempt, yes);
+      count(attempt, attempt.call().units());
+      return;
+    }
+    if (attempt.isRefusal()) {
+      lost.decided(attempt);
+      wrongRefusal.refused(attempt);
+    }
+    if (!purchase && (attempt.mayCount() || attempt.got(Code.CUT_OFF))) {
+      enoughBalance.unserved(attempt);
+    }
+  }
+
+  private void lookedUp(Attempt lookup) {
+    if (lookup.isYes() || lookup.got(Code.NOT_FOUND)) {
+      long units = lookup.reply instanceof Reply.Yes yes ? yes.units() : 0;
+      lost.lookedUp(lookup, units);
+      chargedTwice.lookedUp(lookup, units);
+      count(lookup, units);
+    }
+  }
+
+  private void count(Attempt attempt, long units) {
+    long added = books.count(attempt.request, units);
+    if (added == 0) {
+      return;
+    }
+    if (attempt.request.isPurchase()) {
+      enoughBalance.bought(attempt);
+    } else {
+      overspent.charged(attempt);
+      enoughBalance.charged(attempt, added);
+      enoughRights.charged(attempt, added);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package dev.escrow.workload.check;
+
+/** Why an attempt that would otherwise break a promise does not. Each is counted apart. */
+public enum Excuse {
+  // While partitioned, `unavailable` in time is an answer in these three cases.
+  FIRST_SECOND_OF_CUT,
+  DECIDER_OUT_OF_REACH,
+  FETCHING_RIGHTS,
+  /** Those of {@link #FETCHING_RIGHTS} whose retry was refused after all. */
+  FETCHED_IN_VAIN,
+
+  // These are excused from `late`. A client cannot see which other sites its attempt needed, so
+  // those that only may have needed the faulty one are kept apart as "elsewhere".
+  FAULTY_NODE,
+  NO_MAJORITY,
+  FAILOVER,
+  FAILOVER_ELSEWHERE,
+  PACKET_LOSS,
+  PACKET_LOSS_ELSEWHERE,
+  LINK_HEALING,
+  BACKLOG,
+
+  // These are refusals that the site could not have known to be wrong.
+  HEAL_UNHEARD,
+  PURCHASE_UNHEARD,
+  DECLINE_UNHEARD
+}

@@ -1,0 +1,170 @@
+package dev.escrow.workload.check;
+
+import static dev.escrow.workload.check.Limits.ADJUST_NANOS;
+import static dev.escrow.workload.check.Limits.CONNECTED_NANOS;
+import static dev.escrow.workload.check.Limits.PARTITIONED_NANOS;
+
+import dev.escrow.api.Code;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts attempts with no yes or refusal in 500 ms while connected, or no answer in 200 ms while
+ * partitioned. A fault excuses an attempt only if it came before the attempt was already late.
+ */
+final class Late {
+  private final Past past;
+  private final Verdicts verdicts;
+
+  /** Accounts with an own ID tried at two sites: only these can be waiting for a duplicate. */
+  private final BitSet mayHaveDuplicates = new BitSet();
+
+  Late(Past past, Verdicts verdicts) {
+    this.past = past;
+    this.verdicts = verdicts;
+  }
+
+  void judge(Attempt attempt) {
+    Attempt before = attempt.previous;
+    if (before != null) {
+      if (!attempt.sharesDecider(before)) {
+        mayHaveDuplicates.set(attempt.request.account);
+      } else if (before.fetching && attempt.isRefusal()) {
+        verdicts.excuse(Excuse.FETCHED_IN_VAIN, before);
+      }
+    }
+    if (attempt.isFinal() && attempt.endedNanos - attempt.sentNanos <= PARTITIONED_NANOS) {
+      return;
+    }
+    long allowedNanos = allowedWhileConnected(attempt);
+    long deadlineNanos = deadline(attempt, allowedNanos);
+    boolean inTime = attempt.endedNanos <= deadlineNanos;
+    if (inTime && attempt.isFinal()) {
+      return;
+    }
+    Excuse excuse =
+        inTime && attempt.got(Code.UNAVAILABLE) ? whyAnAnswer(attempt, allowedNanos) : null;
+    if (excuse == null) {
+      excuse = whyExcused(attempt, Math.min(attempt.endedNanos, deadlineNanos), allowedNanos);
+    }
+    if (excuse == null) {
+      long limitMs = (deadlineNanos - attempt.sentNanos) / 1_000_000;
+      verdicts.violation(Check.LATE, attempt, "no answer within " + limitMs + " ms");
+    } else {
+      attempt.fetching = excuse == Excuse.FETCHING_RIGHTS;
+      verdicts.excuse(excuse, attempt);
+    }
+  }
+
+  /** 500 ms, and the travel that forwarding, detours and delays add. */
+  private long allowedWhileConnected(Attempt attempt) {
+    int site = attempt.site();
+    int decider = attempt.decidingSite();
+    long allowed = CONNECTED_NANOS;
+    for (Stretch s = past.at(attempt.sentNanos);
+        s != null;
+        s = s.nextBy(attempt.sentNanos + allowed)) {
+      long forwarding =
+          Stretch.has(s.era.outOfReach(site), decider)
+              ? 0
+              : s.era.travelNanos(site, decider) + s.era.travelNanos(decider, site);
+      allowed = Math.max(allowed, CONNECTED_NANOS + forwarding + s.era.addedTravelNanos(decider));
+    }
+    return allowed;
+  }
+
+  /** Each cut or heal moves the deadline, if it comes while the attempt is still in time. */
+  private long deadline(Attempt attempt, long allowedNanos) {
+    int site = attempt.site();
+    long deadline = attempt.sentNanos;
+    for (Stretch s = past.at(attempt.sentNanos); s != null; s = s.nextBy(deadline)) {
+      deadline =
+          s.era.isPartitioned(site)
+              ? Math.max(attempt.sentNanos, s.cutNoticeableNanos[site]) + PARTITIONED_NANOS
+              : Math.max(deadline, attempt.sentNanos + allowedNanos);
+      if (s.nextBy(attempt.endedNanos) == null) {
+        break;
+      }
+    }
+    return deadline;
+  }
+
+  /** The three cases in which a partitioned site may answer {@code unavailable}. */
+  private @Nullable Excuse whyAnAnswer(Attempt attempt, long allowedNanos) {
+    int site = attempt.site();
+    Stretch end = past.at(attempt.endedNanos);
+    if (!end.era.isPartitioned(site)) {
+      return null;
+    }
+    if (attempt.sentNanos < end.cutBeganNanos[site] + ADJUST_NANOS) {
+      return Excuse.FIRST_SECOND_OF_CUT;
+    }
+    // Which site decides a purchase with an own ID is the service's secret.
+    boolean deciderUnknown = attempt.request.isPurchase() && !attempt.request.isMinted();
+    if (deciderUnknown || Stretch.has(end.era.outOfReach(site), attempt.decidingSite())) {
+      return Excuse.DECIDER_OUT_OF_REACH;
+    }
+    boolean fetching = end.era.reachesAnother(site) && !fetchIsOverdue(attempt, end, allowedNanos);
+    return fetching ? Excuse.FETCHING_RIGHTS : null;
+  }
+
+  /** Whether an earlier attempt at this site began a fetch that has had its time, undisturbed. */
+  private static boolean fetchIsOverdue(Attempt attempt, Stretch now, long allowedNanos) {
+    long disturbedNanos =
+        Math.max(
+            Math.max(now.cutBeganNanos[attempt.site()], now.reroutedNanos),
+            Arrays.stream(now.failoverNanos).max().orElseThrow());
+    for (Attempt a = attempt.previous; a != null && !a.isFinal(); a = a.previous) {
+      if (a.fetching
+          && a.site() == attempt.site()
+          && attempt.sentNanos - a.sentNanos > allowedNanos) {
+        return a.sentNanos > disturbedNanos + ADJUST_NANOS;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Excuse whyExcused(Attempt attempt, long untilNanos, long allowedNanos) {
+    int site = attempt.site();
+    int node = attempt.node();
+    long sent = attempt.sentNanos;
+    if (node != Attempt.ANY_NODE && past.ever(sent, untilNanos, era -> era.isFaulty(site, node))) {
+      return Excuse.FAULTY_NODE;
+    }
+    if (past.ever(sent, untilNanos, era -> era.lacksMajority(site))) {
+      return Excuse.NO_MAJORITY;
+    }
+    Stretch end = past.at(untilNanos);
+    long lossy = 0;
+    long audible = 0;
+    for (Stretch s = past.at(sent); s != null; s = s.nextBy(untilNanos)) {
+      lossy |= s.era.lossy();
+      audible |= s.era.audible(site);
+    }
+    long failingOver = 0;
+    for (int other = 0; other < end.failoverNanos.length; other++) {
+      failingOver |= sent <= end.failoverNanos[other] + ADJUST_NANOS ? 1L << other : 0;
+    }
+    long own = (1L << site) | (1L << attempt.decidingSite());
+    boolean answered = attempt.isFinal() || attempt.got(Code.UNAVAILABLE);
+    if ((failingOver & own) != 0) {
+      return Excuse.FAILOVER;
+    } else if ((lossy & own) != 0) {
+      return Excuse.PACKET_LOSS;
+    } else if (answered
+        && attempt.endedNanos - sent <= allowedNanos
+        && sent <= end.reroutedNanos + ADJUST_NANOS) {
+      return Excuse.LINK_HEALING;
+    } else if ((failingOver & audible) != 0) {
+      return Excuse.FAILOVER_ELSEWHERE;
+    } else if ((lossy & audible) != 0) {
+      return Excuse.PACKET_LOSS_ELSEWHERE;
+    }
+    boolean awaitsDuplicate =
+        attempt.got(Code.UNAVAILABLE)
+            && !attempt.request.isPurchase()
+            && mayHaveDuplicates.get(attempt.request.account);
+    return awaitsDuplicate && end.backlogNanos > 0 ? Excuse.BACKLOG : null;
+  }
+}

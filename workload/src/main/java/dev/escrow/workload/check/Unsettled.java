@@ -1,0 +1,52 @@
+package dev.escrow.workload.check;
+
+import dev.escrow.api.Reply;
+import java.util.BitSet;
+
+/** Counts the accounts that fail the closing audit, each once. */
+final class Unsettled {
+  private final Verdicts verdicts;
+  private final BitSet failed = new BitSet();
+
+  Unsettled(Verdicts verdicts) {
+    this.verdicts = verdicts;
+  }
+
+  boolean hasFailed(int account) {
+    return failed.get(account);
+  }
+
+  void unanswered(Attempt last) {
+    fail(last, "no final answer in time");
+  }
+
+  void settled(Attempt read, Reply.Balance balance) {
+    long held = balance.held().values().stream().mapToLong(units -> units).sum();
+    if (!balance.complete()) {
+      fail(read, "a site is still out of reach");
+    } else if (held + balance.redeemed() != balance.purchased()) {
+      fail(read, "held plus redeemed differs from purchased");
+    } else if (balance.held().values().stream().anyMatch(units -> units < 0)) {
+      fail(read, "a site holds less than nothing");
+    }
+  }
+
+  void drained(Attempt attempt) {
+    if (!attempt.isYes()) {
+      fail(attempt, "all that remains could not be redeemed");
+    }
+  }
+
+  void overdrawn(Attempt attempt) {
+    if (!attempt.isRefusal()) {
+      fail(attempt, "a unit more than was bought was not refused");
+    }
+  }
+
+  private void fail(Attempt attempt, String why) {
+    if (!failed.get(attempt.request.account)) {
+      failed.set(attempt.request.account);
+      verdicts.violation(Check.UNSETTLED, attempt, why);
+    }
+  }
+}

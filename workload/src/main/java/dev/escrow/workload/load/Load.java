@@ -1,0 +1,237 @@
+package dev.escrow.workload.load;
+
+import static dev.escrow.workload.check.Attempt.ANY_NODE;
+import static dev.escrow.workload.model.Draws.hash;
+import static dev.escrow.workload.model.Draws.uniform;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.workload.check.Attempt;
+import dev.escrow.workload.check.Checker;
+import dev.escrow.workload.check.Request;
+import dev.escrow.workload.load.Dispatcher.Sent;
+import dev.escrow.workload.model.Accounts;
+import dev.escrow.workload.model.Client;
+import dev.escrow.workload.model.Stream;
+import dev.escrow.workload.model.Target;
+import dev.escrow.workload.model.Weights;
+import dev.escrow.workload.model.Workload;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Plays a shard's streams open loop, with their repeats and retries. Times are from load start. */
+final class Load {
+  /** Probes are not part of the workload, so they stay too rare to be felt. */
+  private static final long PROBE_GAP_NANOS = 100_000_000;
+
+  private final Workload workload;
+  private final Accounts accounts;
+  private final Dispatcher dispatcher;
+  private final Checker checker;
+  private final Meter meter;
+  private final Keepsakes keepsakes;
+  private final RequestIds ids;
+  private final long durationNanos;
+  private final Arrivals[] streams;
+  private final Consumer<Attempt> onAttemptEnd = this::attemptEnded;
+  private final Consumer<Attempt> onRepeatEnd = this::repeatEnded;
+
+  private @Nullable Arrivals soonest;
+  private long stoppedNanos;
+  private long openJobs;
+  private long nextProbeNanos;
+
+  Load(Run run, Keepsakes keepsakes, long loadStartMillis) {
+    workload = run.workload();
+    accounts = run.accounts();
+    dispatcher = run.dispatcher();
+    checker = run.checker();
+    meter = run.meter();
+    this.keepsakes = keepsakes;
+    ids = new RequestIds(workload.wan().sites(), loadStartMillis);
+    durationNanos = Workload.nanos(workload.durationS());
+    stoppedNanos = durationNanos;
+    streams = new Arrivals[workload.streams().size()];
+    Arrays.setAll(streams, position -> new Arrivals(workload, accounts, position, run.shard()));
+    findSoonest();
+  }
+
+  long nextArrivalNanos() {
+    return soonest == null ? Long.MAX_VALUE : soonest.dueNanos();
+  }
+
+  long openJobs() {
+    return openJobs;
+  }
+
+  /** Ten seconds after the load stopped, which is later than planned if the driver fell behind. */
+  long auditDueNanos() {
+    return soonest == null ? stoppedNanos + Driver.QUIET_NANOS : Long.MAX_VALUE;
+  }
+
+  void sendNextArrival() {
+    Arrivals arrival = Objects.requireNonNull(soonest);
+    Stream stream = arrival.stream;
+    Call.Kind kind = stream.op() == Stream.Op.BUY ? Call.Kind.PURCHASE : Call.Kind.REDEEM;
+    String account = accounts.name(arrival.account());
+    int site = arrival.site();
+    for (long j = 0, batch = arrival.batch(); j < batch; j++) {
+      var place = new Job.Place(arrival.position, arrival.number(), j);
+      long requestHash = place.hash(workload.seed(), 6);
+      long units = stream.units().draw(uniform(requestHash, 0));
+      Call call = new Call(kind, account, ids.of(arrival, j, site, requestHash), units);
+      Job job = new Job(stream, place, arrival.account(), site, arrival.dueNanos(), call);
+      planRepeats(job);
+      start(job);
+    }
+    stoppedNanos = Math.max(stoppedNanos, dispatcher.loadTime());
+    arrival.next();
+    findSoonest();
+  }
+
+  private void findSoonest() {
+    soonest = null;
+    for (Arrivals stream : streams) {
+      if (stream.dueNanos() < nextArrivalNanos()) {
+        soonest = stream;
+      }
+    }
+  }
+
+  private void start(Job job) {
+    openJobs++;
+    meter.started(job, dispatcher.loadTime());
+    Sent first = new Sent(job, job.call(), job.site, ANY_NODE, onAttemptEnd);
+    job.first = first;
+    dispatcher.send(first);
+  }
+
+  private void planRepeats(Job job) {
+    List<Stream.Repeat> repeats = job.stream.repeats();
+    long repeatsHash = job.place.hash(workload.seed(), 7);
+    for (int q = 0; q < repeats.size(); q++) {
+      Stream.Repeat repeat = repeats.get(q);
+      long draws = hash(repeatsHash, q);
+      if (uniform(draws, 0) >= repeat.p()) {
+        continue;
+      }
+      long dueNanos = job.dueNanos + repeat.afterMs().draw(uniform(draws, 1)) * 1_000_000;
+      if (dueNanos < durationNanos) {
+        Call call = withUnits(job.call(), job.call().units() + repeat.addUnits());
+        job.unfinished++;
+        dispatcher.after(
+            dueNanos - dispatcher.loadTime(),
+            () -> resend(job, call, repeat.to(), uniform(draws, 2), onRepeatEnd));
+      }
+    }
+  }
+
+  private void attemptEnded(Attempt attempt) {
+    Job job = (Job) attempt.request();
+    heard(job, attempt);
+    job.waitedOnWan |= attempt.waitedOnWan();
+    long nowNanos = dispatcher.loadTime();
+    if (attempt.isFinal()) {
+      meter.answered(job, attempt.isYes(), nowNanos);
+      if (isOverdue(nowNanos)) {
+        checker.unanswered(attempt);
+      }
+      finish(job);
+      return;
+    }
+    Client client = workload.client();
+    int retry = job.retries++;
+    long draws = hash(job.place.hash(workload.seed(), job.followsPurchase() ? 9 : 8), retry);
+    long backoffNanos = client.backoffNanos(retry, uniform(draws, 0));
+    if (isOverdue(nowNanos + backoffNanos)) {
+      checker.unanswered(attempt);
+      finish(job);
+    } else {
+      dispatcher.after(
+          backoffNanos,
+          () -> resend(job, job.call(), client.target(retry), uniform(draws, 1), onAttemptEnd));
+    }
+  }
+
+  private boolean isOverdue(long nanos) {
+    return nanos > auditDueNanos() && nanos - checker.backlogNanos(nanos) > auditDueNanos();
+  }
+
+  private void repeatEnded(Attempt attempt) {
+    Job job = (Job) attempt.request();
+    heard(job, attempt);
+    finish(job);
+  }
+
+  private void heard(Job job, Attempt attempt) {
+    checker.time(attempt);
+    meter.ended(attempt);
+    if (attempt.isYes() && !job.hadYes) {
+      job.hadYes = true;
+      keepsakes.yes(attempt);
+      Weights thenRedeemAt = job.stream.thenRedeemAt();
+      if (thenRedeemAt != null && job.isPurchase() && dispatcher.loadTime() < durationNanos) {
+        redeemPurchase(job, thenRedeemAt, attempt.call().units());
+      }
+    } else if (attempt.got(Code.CUT_OFF)) {
+      maybeProbe(attempt);
+    }
+  }
+
+  private void redeemPurchase(Job purchase, Weights at, long units) {
+    long requestHash = purchase.place.hash(workload.seed(), 6);
+    int site = at.choose(uniform(requestHash, 3));
+    long nowNanos = dispatcher.loadTime();
+    String id =
+        purchase.stream.id() == Stream.IdForm.MINTED
+            ? ids.mint(site, nowNanos, hash(requestHash, 4))
+            : purchase.call().id() + "-r";
+    Call call = Call.redeem(purchase.call().account(), id, units);
+    start(new Job(purchase.stream, purchase.place, purchase.account(), site, nowNanos, call));
+  }
+
+  private void maybeProbe(Attempt refusal) {
+    if (dispatcher.loadTime() >= nextProbeNanos && checker.isWorthProbing(refusal)) {
+      nextProbeNanos = dispatcher.loadTime() + PROBE_GAP_NANOS;
+      Request refused = refusal.request();
+      Call call = Call.localBalance(refusal.call().account());
+      Request read = new Request(refused.account(), refused.group(), Request.OWN_ID, call);
+      // A moment later, so that the read comes strictly after the refusal on any clock.
+      dispatcher.after(
+          1, () -> dispatcher.send(new Sent(read, call, refusal.site(), ANY_NODE, attempt -> {})));
+    }
+  }
+
+  private void resend(Job job, Call call, Target target, double u, Consumer<Attempt> onEnd) {
+    int site = target == Target.OTHER_SITE ? other(job.site, workload.sites(), u) : job.site;
+    int first = job.firstNode();
+    int node =
+        switch (target) {
+          case SAME_NODE -> first;
+          case OTHER_NODE ->
+              first == ANY_NODE ? first : other(first, workload.nodes().get(site), u);
+          case ANY_NODE, OTHER_SITE -> ANY_NODE;
+        };
+    dispatcher.send(new Sent(job, call, site, node, onEnd));
+  }
+
+  /** One of {@code count} positions other than this one, if there is another. */
+  private static int other(int position, int count, double u) {
+    int chosen = (int) (u * (count - 1));
+    return count == 1 || chosen < position ? chosen : chosen + 1;
+  }
+
+  private void finish(Job job) {
+    if (--job.unfinished == 0) {
+      openJobs--;
+      keepsakes.finished(job);
+    }
+  }
+
+  static Call withUnits(Call call, long units) {
+    return new Call(call.kind(), call.account(), call.id(), units);
+  }
+}

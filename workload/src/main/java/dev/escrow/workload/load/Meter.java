@@ -1,0 +1,127 @@
+package dev.escrow.workload.load;
+
+import dev.escrow.api.Code;
+import dev.escrow.workload.check.Attempt;
+import dev.escrow.workload.check.Findings;
+import dev.escrow.workload.check.Waits;
+import dev.escrow.workload.faults.Timeline;
+import dev.escrow.workload.model.Fault;
+import dev.escrow.workload.model.Workload;
+import dev.escrow.workload.report.Count;
+import dev.escrow.workload.report.Tally;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Counts and times a shard's load, group by group. It judges nothing. */
+final class Meter {
+  /** A request sent this long after it was due shows that the driver could not keep the rate. */
+  private static final long BEHIND_NANOS = 100_000_000;
+
+  private final Timeline timeline;
+  private final long warmupNanos;
+  private final long durationNanos;
+  private final long[][] counts;
+  private final Waits[] yesWaits;
+  private final Waits[] noWaits;
+
+  /** Only a workload that cuts links is compared with the ideal. */
+  private final @Nullable CentralCounter ideal;
+
+  private long opened;
+  private long slowestNanos;
+
+  Meter(Workload workload, int accounts, Shard shard, Timeline timeline) {
+    this.timeline = timeline;
+    warmupNanos = Workload.nanos(workload.warmupS());
+    durationNanos = Workload.nanos(workload.durationS());
+    int groups = workload.groups().size();
+    counts = new long[groups][Count.values().length];
+    yesWaits = new Waits[groups];
+    noWaits = new Waits[groups];
+    Arrays.setAll(yesWaits, group -> new Waits());
+    Arrays.setAll(noWaits, group -> new Waits());
+    boolean cuts = workload.faults().stream().anyMatch(f -> f.action() instanceof Fault.Cut);
+    ideal = cuts ? new CentralCounter(accounts, shard.count()) : null;
+  }
+
+  void opened(int account, long units) {
+    opened++;
+    if (ideal != null) {
+      ideal.buy(account, units);
+    }
+  }
+
+  void started(Job job, long nowNanos) {
+    add(job, Count.REQUESTS, true);
+    add(job, Count.TIMED_REQUESTS, job.dueNanos >= warmupNanos);
+    add(job, Count.SENT_BEHIND, nowNanos - job.dueNanos > BEHIND_NANOS);
+    if (ideal == null) {
+      return;
+    }
+    if (job.isPurchase()) {
+      ideal.buy(job.account(), job.call().units());
+    } else {
+      job.dueInCut = timeline.latest().hasCut();
+      boolean served = ideal.redeem(job.account(), job.call().units());
+      add(job, Count.IDEAL_YESES_IN_CUTS, served && job.dueInCut);
+    }
+  }
+
+  void ended(Attempt attempt) {
+    Job job = (Job) attempt.request();
+    add(job, Count.ATTEMPTS, true);
+    if (!attempt.isYes()) {
+      add(job, Count.INSUFFICIENT, attempt.got(Code.INSUFFICIENT));
+      add(job, Count.CUT_OFF, attempt.got(Code.CUT_OFF));
+      add(job, Count.ID_REUSED, attempt.got(Code.ID_REUSED));
+      add(job, Count.UNAVAILABLE, attempt.got(Code.UNAVAILABLE));
+      add(job, Count.OVERLOADED, attempt.got(Code.OVERLOADED));
+      add(job, Count.TIMEOUTS, attempt.reply() == null);
+    } else if (!job.hadYes && !job.isPurchase()) {
+      add(job, Count.REDEEMED_IDS, true);
+      counts[job.group()][Count.UNITS_SPENT.ordinal()] += attempt.call().units();
+    }
+  }
+
+  /** The first final answer to a request or a retry. */
+  void answered(Job job, boolean yes, long nowNanos) {
+    long waitNanos = nowNanos - job.dueNanos;
+    slowestNanos = Math.max(slowestNanos, waitNanos);
+    add(job, yes ? Count.YESES : Count.REFUSALS, true);
+    add(job, Count.YESES_IN_CUTS, yes && job.dueInCut);
+    add(job, Count.ANSWERED_UNDER_LOAD, nowNanos >= warmupNanos && nowNanos < durationNanos);
+    if (job.dueNanos >= warmupNanos) {
+      (yes ? yesWaits : noWaits)[job.group()].record(waitNanos);
+      add(job, yes ? Count.WAN_YESES : Count.WAN_REFUSALS, job.waitedOnWan);
+    }
+  }
+
+  long opened() {
+    return opened;
+  }
+
+  long total(Count count) {
+    return Arrays.stream(counts).mapToLong(group -> group[count.ordinal()]).sum();
+  }
+
+  /** The longest wait since this was last asked. */
+  long takeSlowestNanos() {
+    long slowest = slowestNanos;
+    slowestNanos = 0;
+    return slowest;
+  }
+
+  Tally tally(int group, Findings findings) {
+    Map<Count, Long> named = new EnumMap<>(Count.class);
+    for (Count count : Count.values()) {
+      named.put(count, counts[group][count.ordinal()]);
+    }
+    return new Tally(named, yesWaits[group], noWaits[group], findings);
+  }
+
+  private void add(Job job, Count count, boolean happened) {
+    counts[job.group()][count.ordinal()] += happened ? 1 : 0;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.escrow.workload.report;
+
+import java.util.Locale;
+
+/**
+ * A glance at a run that is under way.
+ *
+ * @param timeS from the start of load
+ */
+public record Progress(
+    Stage stage,
+    double timeS,
+    long opened,
+    long requests,
+    long yeses,
+    long refusals,
+    double slowestMs,
+    long violations) {
+  public static final Progress START = new Progress(Stage.OPENING, 0, 0, 0, 0, 0, 0, 0);
+
+  public enum Stage {
+    OPENING,
+    LOAD,
+    AUDIT
+  }
+
+  /** Two shards together, which are only as far along as the slower. */
+  public Progress plus(Progress other) {
+    return new Progress(
+        stage.compareTo(other.stage) <= 0 ? stage : other.stage,
+        Math.max(timeS, other.timeS),
+        opened + other.opened,
+        requests + other.requests,
+        yeses + other.yeses,
+        refusals + other.refusals,
+        Math.max(slowestMs, other.slowestMs),
+        violations + other.violations);
+  }
+
+  /** One line, with the rate of answers since an earlier glance. */
+  public String line(Progress earlier) {
+    if (stage == Stage.OPENING || requests == 0) {
+      String next = stage == Stage.OPENING ? "" : "; waiting for the load to start";
+      return String.format(Locale.ROOT, "opened %,d accounts%s", opened, next);
+    }
+    double seconds = timeS - Math.max(0, earlier.timeS);
+    long answers = yeses + refusals - earlier.yeses - earlier.refusals;
+    return String.format(
+        Locale.ROOT,
+        "%s %6.1f s  %,9.0f/s  yes %,d  no %,d  waiting %,d  slowest %,.0f ms  violations %,d",
+        stage.name().toLowerCase(Locale.ROOT),
+        timeS,
+        seconds > 0 ? answers / seconds : 0,
+        yeses,
+        refusals,
+        requests - yeses - refusals,
+        slowestMs,
+        violations);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.escrow.workload.report;
+
+import dev.escrow.workload.check.Findings;
+import dev.escrow.workload.check.Waits;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** What was measured and found for some accounts. Waits run from the due time. */
+public record Tally(Map<Count, Long> counts, Waits yesWaits, Waits noWaits, Findings findings) {
+  public long count(Count count) {
+    return counts.getOrDefault(count, 0L);
+  }
+
+  public Waits waits() {
+    return yesWaits.plus(noWaits);
+  }
+
+  public Tally plus(Tally other) {
+    Map<Count, Long> sums = new EnumMap<>(Count.class);
+    for (Count count : Count.values()) {
+      sums.put(count, count(count) + other.count(count));
+    }
+    return new Tally(
+        sums,
+        yesWaits.plus(other.yesWaits),
+        noWaits.plus(other.noWaits),
+        findings.plus(other.findings));
+  }
+}
