@@ -1,0 +1,133 @@
+package dev.escrow.cli;
+
+import dev.escrow.bench.cluster.Layout;
+import dev.escrow.server.config.Address;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.config.SecretFiles;
+import dev.escrow.server.config.SetupException;
+import dev.escrow.server.security.Access;
+import dev.escrow.server.security.Authority;
+import dev.escrow.server.security.Keyring;
+import dev.escrow.server.security.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "init",
+    description = {
+      "Make a cluster file, certificates, token keys and a token for each role.",
+      "It replaces nothing. Run it again, without --site, to make what is missing: the certificate"
+          + " of a node added to the file, or one deleted so as to renew it."
+    },
+    footer = {
+      "",
+      "Example:",
+      "  ./escrow init prod --site iad=10.0.0.1,10.0.0.2,10.0.0.3 \\",
+      "      --site fra=10.1.0.1,10.1.0.2,10.1.0.3"
+    })
+@SuppressWarnings("NullAway.Init") // picocli fills in the required parameter.
+final class InitCommand implements Callable<Void> {
+  private static final int PEER_PORT = 7100;
+  private static final int HTTP_PORT = 8100;
+  private static final int GRPC_PORT = 8200;
+  private static final Duration TOKEN_LIFE = Duration.ofDays(365);
+
+  @Parameters(paramLabel = "DIR", description = "Where to put them.")
+  Path dir;
+
+  @Option(
+      names = "--site",
+      paramLabel = "NAME=HOST,...",
+      description =
+          "A site and its nodes' hosts. Ports are 7100 for peers, 8100 for HTTP and 8200 for gRPC,"
+              + " and one more each time that a host comes again.")
+  Map<String, String> hostsBySite = new LinkedHashMap<>();
+
+  @Option(
+      names = "--wan",
+      paramLabel = "FILE",
+      description = "Round trips between the sites, as in workloads/wan-12.json.")
+  @Nullable Path wan;
+
+  @Override
+  public Void call() throws IOException {
+    Path clusterFile = dir.resolve("cluster.json");
+    if (Files.exists(clusterFile) != hostsBySite.isEmpty()) {
+      throw new SetupException(
+          hostsBySite.isEmpty()
+              ? "name each site, as in --site iad=10.0.0.1,10.0.0.2,10.0.0.3"
+              : clusterFile + " exists already; edit it, and run this again without --site");
+    }
+    if (!hostsBySite.isEmpty()) {
+      describeCluster().write(clusterFile);
+    }
+    ClusterFile file = ClusterFile.read(clusterFile);
+    Authority.certify(dir.resolve("tls"), file);
+    makeTokens();
+    System.out.printf(
+        """
+        Made in %1$s:
+          cluster.json, token-keys.json, tls/ca.pem   for every node
+          tls/NAME.pem, tls/NAME.key                  for that node alone
+          tls/ca.pem, tokens/ROLE                     for callers; the tokens last a year
+          tls/ca.key                                  for no node: lock it away
+
+        Start each node like this:
+          ./escrow node --config %1$s/cluster.json --name %2$s --data DATA \\
+              --tls %1$s/tls --token-keys %1$s/token-keys.json
+        """,
+        dir, file.sites().getFirst().nodes().getFirst().name());
+    return null;
+  }
+
+  private ClusterFile describeCluster() throws IOException {
+    var sites = new ArrayList<ClusterFile.Site>();
+    var nodesByHost = new HashMap<String, Integer>();
+    for (var site : hostsBySite.entrySet()) {
+      var nodes = new ArrayList<ClusterFile.Member>();
+      for (String host : site.getValue().split(",", -1)) {
+        int offset = nodesByHost.merge(host, 1, Integer::sum) - 1;
+        nodes.add(
+            new ClusterFile.Member(
+                site.getKey() + "-" + nodes.size(),
+                Address.parse(host + ":" + (PEER_PORT + offset)),
+                Address.parse(host + ":" + (HTTP_PORT + offset)),
+                Address.parse(host + ":" + (GRPC_PORT + offset))));
+      }
+      sites.add(new ClusterFile.Site(site.getKey(), nodes));
+    }
+    List<String> names = List.copyOf(hostsBySite.keySet());
+    int[][] rtt = wan == null ? null : Layout.of(wan, names, 1).rttMillis();
+    String secret = SecretFiles.randomHex(16);
+    // Written out, so that the round trips can be corrected later without moving the stewards.
+    List<Integer> stewards = new ClusterFile(secret, null, null, rtt, sites).topology().stewards();
+    return new ClusterFile(secret, null, stewards.stream().map(names::get).toList(), rtt, sites);
+  }
+
+  private void makeTokens() {
+    Path keys = dir.resolve("token-keys.json");
+    if (Files.exists(keys)) {
+      return;
+    }
+    Keyring keyring = Keyring.fresh();
+    for (Role role : Role.values()) {
+      var grant = new Access.Granted(EnumSet.of(role), null, Instant.now().plus(TOKEN_LIFE));
+      SecretFiles.write(dir.resolve("tokens").resolve(role.text()), keyring.issue(grant) + "\n");
+    }
+    keyring.write(keys);
+  }
+}

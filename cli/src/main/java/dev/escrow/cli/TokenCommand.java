@@ -1,0 +1,91 @@
+package dev.escrow.cli;
+
+import dev.escrow.server.config.SetupException;
+import dev.escrow.server.security.Access;
+import dev.escrow.server.security.Keyring;
+import dev.escrow.server.security.Role;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "token",
+    description = {
+      "Issue and revoke callers' tokens, and rotate the keys that sign them.",
+      "A change to the keys' file takes effect at a node a second after you copy it there."
+    },
+    footer = {"", "Example:", "  ./escrow token issue prod/token-keys.json --role redeem,read"})
+final class TokenCommand {
+  private static final String KEYS = "The token-keys.json of escrow init.";
+
+  @Command(
+      description = "Print a new token.",
+      footer = {
+        "",
+        "Example:",
+        "  ./escrow token issue prod/token-keys.json --role redeem --account acme"
+      })
+  void issue(
+      @Parameters(paramLabel = "FILE", description = KEYS) Path keys,
+      @Option(
+              names = "--role",
+              required = true,
+              split = ",",
+              paramLabel = "ROLE",
+              description = "redeem (with lookups), purchase, read, or admin (everything).")
+          Set<Role> roles,
+      @Option(
+              names = "--account",
+              split = ",",
+              paramLabel = "ACCOUNT",
+              description = "The only accounts that it is good for.")
+          @Nullable Set<String> accounts,
+      @Option(
+              names = "--days",
+              defaultValue = "365",
+              paramLabel = "N",
+              description = "How long it lasts; ${DEFAULT-VALUE} by default.")
+          int days) {
+    if (days < 1) {
+      throw new SetupException("a token lasts at least a day");
+    }
+    Instant expiry = Instant.now().plus(Duration.ofDays(days));
+    System.out.println(Keyring.read(keys).issue(new Access.Granted(roles, accounts, expiry)));
+  }
+
+  @Command(
+      description = "Make one token worthless, even on connections that are open.",
+      footer = {"", "Example:", "  ./escrow token revoke prod/token-keys.json \"$(cat leaked)\""})
+  void revoke(
+      @Parameters(paramLabel = "FILE", description = KEYS) Path keys,
+      @Parameters(paramLabel = "TOKEN", description = "The token, or its jti.") String token) {
+    Keyring.read(keys).revoking(token.strip()).write(keys);
+    System.out.println("Revoked. Now copy " + keys + " to every node.");
+  }
+
+  @Command(
+      description = "Add a key, which signs from now on. Older tokens stay good.",
+      footer = {"", "Example:", "  ./escrow token rotate prod/token-keys.json"})
+  void rotate(@Parameters(paramLabel = "FILE", description = KEYS) Path keys) {
+    Keyring before = Keyring.read(keys);
+    before.withNewKey().write(keys);
+    System.out.printf(
+        "Now copy %s to every node, give callers new tokens, and then retire the old keys %s.%n",
+        keys, before.keys());
+  }
+
+  @Command(
+      description = "Remove a key, and with it every token that it signed.",
+      footer = {"", "Example:", "  ./escrow token retire prod/token-keys.json 5f0c21aa"})
+  void retire(
+      @Parameters(paramLabel = "FILE", description = KEYS) Path keys,
+      @Parameters(paramLabel = "KEY", description = "The key's ID.") String key) {
+    Keyring.read(keys).withoutKey(key).write(keys);
+    System.out.println("Retired. Now copy " + keys + " to every node.");
+  }
+}
