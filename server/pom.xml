@@ -11,6 +11,7 @@
 
   <properties>
     <prometheus.version>1.10.0</prometheus.version>
+    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
   </properties>
 
   <dependencies>

@@ -1,0 +1,294 @@
+openapi: 3.1.0
+info:
+  title: escrow
+  version: "1"
+  description: |
+    Prepaid units that can be spent at any site. Any node of a site answers, within 2 seconds.
+    contract.md says what the answers promise.
+
+    Requests may be pipelined. They are then answered in order but run at the same time, so wait
+    for a purchase's answer before you rely on it.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: http://127.0.0.1:8100
+    description: The first node of `./escrow demo`.
+security:
+  - token: []
+
+paths:
+  /v1/accounts/{account}/purchases:
+    post:
+      operationId: purchase
+      summary: Add units to an account. The first purchase opens it.
+      description: Takes the role `purchase`.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody: {$ref: "#/components/requestBodies/Units"}
+      responses:
+        "200":
+          description: The purchase counts, and is durable.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [units, replayed]
+                additionalProperties: false
+                properties:
+                  units: {type: integer}
+                  replayed: {type: boolean, description: An earlier attempt had already counted.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/IdReused"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts/{account}/redemptions:
+    post:
+      operationId: redeem
+      summary: Spend units, all or nothing.
+      description: Takes the role `redeem`.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody: {$ref: "#/components/requestBodies/Units"}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "402": {$ref: "#/components/responses/Insufficient"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/IdReused"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts/{account}/redemptions/{id}:
+    get:
+      operationId: lookup
+      summary: Find what a redemption was charged.
+      description: Takes the role `redeem` or `read`.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - name: id
+          in: path
+          required: true
+          description: Percent-encoded. A `+` is a plus.
+          schema: {$ref: "#/components/schemas/Id"}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts/{account}:
+    get:
+      operationId: balance
+      summary: An account across all sites, or at this one.
+      description: Takes the role `read`.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - name: view
+          in: query
+          description: Only this site's rights, with no wide-area call.
+          schema: {type: string, enum: [local]}
+      responses:
+        "200":
+          description: The first form, or with `view=local` the second.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - type: object
+                    required: [purchased, redeemed, remaining, held, complete]
+                    additionalProperties: false
+                    properties:
+                      purchased: {type: integer}
+                      redeemed: {type: integer}
+                      remaining: {type: integer}
+                      held:
+                        type: object
+                        description: Rights, by site.
+                        additionalProperties: {type: integer}
+                      complete: {type: boolean, description: False while a site is out of reach.}
+                  - type: object
+                    required: [site, held]
+                    additionalProperties: false
+                    properties:
+                      site: {type: string}
+                      held: {type: integer}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/status:
+    get:
+      operationId: status
+      summary: What this node knows of itself, its site and the other sites.
+      description: Takes any valid token.
+      responses:
+        "200":
+          description: As it was at most 25 ms ago, unless the node is stuck.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [site, name, number, ready, leads, leader, term, applied_index, members,
+                           lag, reach, alarms, counters]
+                additionalProperties: false
+                properties:
+                  site: {type: string}
+                  name: {type: string}
+                  number: {type: integer, description: "Its position in its site, from 0."}
+                  ready: {type: boolean}
+                  leads: {type: boolean}
+                  leader: {type: integer, description: "The number of the leader, or -1."}
+                  term: {type: integer}
+                  applied_index: {type: integer}
+                  members: {type: array, items: {type: integer}}
+                  lag:
+                    type: object
+                    description: Log entries that each member lacks. Only the leader knows.
+                    additionalProperties: {type: integer}
+                  reach:
+                    type: object
+                    additionalProperties: {type: string, enum: [up, silent, cut]}
+                  alarms: {type: array, items: {type: string}}
+                  counters: {type: object, additionalProperties: {type: integer}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+
+  /livez:
+    get:
+      operationId: live
+      summary: Whether the process runs.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+
+  /readyz:
+    get:
+      operationId: ready
+      summary: Whether to send calls here. A site that is cut off is still ready.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Prometheus metrics. They name no account.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      bearerFormat: JWT
+      description: From `./escrow token issue`. The role `admin` may do everything.
+
+  parameters:
+    Account:
+      name: account
+      in: path
+      required: true
+      schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$"}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      required: true
+      description: The request's ID, taken as it stands. Sent again, it counts once.
+      schema: {$ref: "#/components/schemas/Id"}
+
+  requestBodies:
+    Units:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [units]
+            additionalProperties: false
+            properties:
+              units: {type: integer, minimum: 1, maximum: 9007199254740991}
+
+  schemas:
+    Id: {type: string, pattern: "^[!-~]{1,255}$"}
+    Problem:
+      type: object
+      description: RFC 9457. Programs should act on `code`.
+      required: [type, title, status, code, detail]
+      additionalProperties: false
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        code:
+          type: string
+          enum: [insufficient, cut_off, unavailable, overloaded, id_reused, expired, not_found,
+                 invalid, unauthenticated, forbidden, too_large]
+        detail: {type: string}
+
+  responses:
+    Receipt:
+      description: The redemption counts, and is durable on a majority of its site's nodes.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [units, site, replayed]
+            additionalProperties: false
+            properties:
+              units: {type: integer}
+              site: {type: string, description: The site that decided it.}
+              replayed: {type: boolean, description: An earlier attempt had already counted.}
+    Text:
+      description: Plain text.
+      content: {text/plain: {schema: {type: string}}}
+    Invalid:
+      description: "`invalid`: the detail says what to change."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Unauthenticated:
+      description: "`unauthenticated`: the token is missing, wrong, expired or revoked."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Insufficient:
+      description: "`insufficient`: the global balance is proven too small."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Forbidden:
+      description: "`forbidden`: the token lacks the role, or is for other accounts."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    NotFound:
+      description: "`not_found`: it was not charged."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Expired:
+      description: "`expired`: the minted ID is older than the retention period."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    TooLarge:
+      description: "`too_large`: over 4 KiB of body or request line, or 8 KiB of headers."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    IdReused:
+      description: "`id_reused`: the ID was used with other units."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Overloaded:
+      description: "`overloaded`: turned away at the door, and not charged."
+      headers:
+        Retry-After: {required: true, schema: {type: integer}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Unavailable:
+      description: >-
+        `unavailable`: no decision yet, so retry with the same ID. Or `cut_off`: this site's rights
+        are too few and the rest is out of reach; not charged.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}

@@ -1,0 +1,96 @@
+package dev.escrow.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.server.config.Address;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.security.Authority;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Cluster files on free loopback ports, for tests on real sockets. */
+public final class Clusters {
+  /** Below the range from which the kernel picks ports for outgoing connections. */
+  private static final AtomicInteger NEXT_PORT =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(20_000, 30_000));
+
+  private Clusters() {}
+
+  /** The sites iad and fra. */
+  public static ClusterFile of(int nodesPerSite) {
+    return new ClusterFile(
+        "secret", null, null, null, List.of(site("iad", nodesPerSite), site("fra", nodesPerSite)));
+  }
+
+  public static void await(String what, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + Duration.ofSeconds(20).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(deadline - System.nanoTime()).as("time left until " + what).isPositive();
+      LockSupport.parkNanos(5_000_000);
+    }
+  }
+
+  /** TLS as a caller has it: with the folder's authority, and no certificate of its own. */
+  public static Socket secure(Socket socket, Path tls) throws IOException, GeneralSecurityException {
+    var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+    trusted.load(null, null);
+    try (var pem = Files.newInputStream(tls.resolve(Authority.CERTIFICATE_FILE))) {
+      trusted.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+    }
+    var trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trusted);
+    var context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    var secure =
+        (SSLSocket) context.getSocketFactory().createSocket(socket, "127.0.0.1", 0, true);
+    var parameters = secure.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    secure.setSSLParameters(parameters);
+    return secure;
+  }
+
+  private static ClusterFile.Site site(String name, int nodes) {
+    return new ClusterFile.Site(
+        name,
+        IntStream.range(0, nodes)
+            .mapToObj(n -> new ClusterFile.Member(name + "-" + n, free(), free(), free()))
+            .toList());
+  }
+
+  private static Address free() {
+    while (true) {
+      try (var probe =
+          new ServerSocket(NEXT_PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
+        return Address.loopback(probe.getLocalPort());
+      } catch (IOException taken) {
+        if (NEXT_PORT.get() > 32_000) {
+          throw new UncheckedIOException(taken);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package dev.escrow.server;
+
+import static dev.escrow.server.Clusters.await;
+import static java.util.Collections.nCopies;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.CallBatches;
+import dev.escrow.api.Code;
+import dev.escrow.api.Messages;
+import dev.escrow.api.Reply;
+import dev.escrow.api.v1.BalanceRequest;
+import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.EscrowGrpc;
+import dev.escrow.api.v1.RedeemRequest;
+import dev.escrow.api.v1.StatusRequest;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.reflection.v1.ServerReflectionGrpc;
+import io.grpc.reflection.v1.ServerReflectionRequest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GrpcDoorTest {
+  private static final Call HELD = Call.redeem("held", "job", 1);
+
+  @AutoClose private final TestServer server;
+  private final EscrowGrpc.EscrowBlockingStub stub;
+
+  GrpcDoorTest(@TempDir Path folder) throws Exception {
+    server = TestServer.plain(folder);
+    stub = EscrowGrpc.newBlockingStub(server.grpc(server.admin));
+  }
+
+  @Test
+  void answersSingleCalls() {
+    var acme = BalanceRequest.newBuilder().setAccount("acme").build();
+
+    assertThat(stub.redeem(redemption("acme")).getUnits()).isEqualTo(3);
+    assertThat(stub.getBalance(acme).getRemaining()).isEqualTo(70);
+    assertThat(stub.getLocalBalance(acme).getHeld()).isEqualTo(70);
+    assertThat(stub.status(StatusRequest.getDefaultInstance()).getName()).isEqualTo("iad-0");
+    assertThat(Messages.toProblem(catchThrowable(() -> stub.redeem(redemption("cut_off")))).code())
+        .isEqualTo(Code.CUT_OFF);
+  }
+
+  @Test
+  void givesASingleCallItsCallersDeadlineOrTwoSeconds() {
+    stub.redeem(redemption("acme"));
+    stub.withDeadlineAfter(30, SECONDS).redeem(redemption("acme"));
+
+    assertThat(Duration.ofNanos(server.node.seen.remove().timeLeftNanos()))
+        .isBetween(Duration.ZERO, Duration.ofSeconds(2));
+    assertThat(Duration.ofNanos(server.node.seen.remove().timeLeftNanos()))
+        .isBetween(Duration.ofSeconds(20), Duration.ofSeconds(30));
+  }
+
+  @Test
+  void aStreamSpeaksFirstAnswersPingsAndTellsWhoLeads() throws Exception {
+    var stream = new TestStream(server.grpc(server.admin));
+    await("its greeting", () -> stream.batches.size() == 1);
+    stream.send(List.of());
+    stream.send(List.of());
+    await("both pings are answered", () -> stream.batches.size() >= 3);
+
+    server.node.leader = 2;
+
+    await("the news", () -> stream.batches.getLast().getLeader() == 2);
+  }
+
+  @Test
+  void aStreamEndsOnlyOnceEveryCallIsAnswered() throws Exception {
+    var stream = new TestStream(server.grpc(server.admin));
+    stream.send(List.of(HELD));
+    assertThat(stream.ask(Call.redeem("acme", "job", 5))).isEqualTo(new Reply.Yes(5, "iad", false));
+    stream.out.onCompleted();
+
+    server.node.release();
+
+    assertThat(stream.end.get(20, SECONDS)).isEqualTo("ok");
+    assertThat(stream.replies).containsOnlyKeys(0L, 1L);
+  }
+
+  @Test
+  void aStreamWithManyOpenCallsIsHeldBack() throws Exception {
+    var stream = new TestStream(server.grpc(server.admin));
+    for (int batch = 0; batch < 40; batch++) {
+      stream.send(nCopies(1_024, HELD));
+    }
+    await("the window is full", () -> server.node.seen.size() >= 32_768);
+    stub.redeem(redemption("acme"));
+    assertThat(server.node.seen.size()).isEqualTo(32_768 + 1);
+
+    server.node.release();
+    await("the rest is taken", () -> server.node.seen.size() == 40 * 1_024 + 1);
+    server.node.release();
+
+    await("all are answered", () -> stream.replies.size() == 40 * 1_024);
+  }
+
+  @Test
+  void aStreamWhoseCallerDoesNotReadIsHeldBack() throws Exception {
+    var call = server.grpc(server.admin).newCall(EscrowGrpc.getExchangeMethod(), CallOptions.DEFAULT);
+    call.start(new ClientCall.Listener<>() {}, new Metadata());
+    var invalid = CallBatches.toMessage(1, Call.balance("?"), 0);
+    var batch = CallBatch.newBuilder().addAllCalls(nCopies(1_000, invalid)).build();
+    for (int n = 0; n < 300; n++) {
+      call.sendMessage(batch);
+    }
+
+    await("some were served", () -> !server.node.seen.isEmpty());
+    int served;
+    do {
+      served = server.node.seen.size();
+      Thread.sleep(300);
+    } while (server.node.seen.size() > served);
+    assertThat(served).isLessThan(300_000);
+  }
+
+  @Test
+  void healthFollowsReadinessAndNeedsNoToken() throws Exception {
+    var health = HealthGrpc.newBlockingStub(server.grpc(""));
+    var request = HealthCheckRequest.getDefaultInstance();
+    assertThat(health.check(request).getStatus()).isEqualTo(ServingStatus.SERVING);
+
+    server.node.ready = false;
+
+    await("it says so", () -> health.check(request).getStatus() == ServingStatus.NOT_SERVING);
+  }
+
+  @Test
+  void reflectionListsTheService() throws Exception {
+    var call =
+        ServerReflectionGrpc.newBlockingV2Stub(server.grpc(server.admin)).serverReflectionInfo();
+    call.write(ServerReflectionRequest.newBuilder().setListServices("").build());
+
+    assertThat(String.valueOf(call.read())).contains(EscrowGrpc.SERVICE_NAME);
+  }
+
+  private static RedeemRequest redemption(String account) {
+    return RedeemRequest.newBuilder().setAccount(account).setId("job").setUnits(3).build();
+  }
+}

@@ -1,0 +1,106 @@
+package dev.escrow.server;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.core.Reach;
+import dev.escrow.host.Loop;
+import dev.escrow.log.ReplicatedLog;
+import dev.escrow.node.Caller;
+import dev.escrow.node.NodeStatus;
+import dev.escrow.server.door.Backend;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Says yes to every valid call, except that an account named after a code gets that problem, and
+ * the account {@code held} gets nothing until it is released.
+ */
+final class ScriptedNode implements Backend {
+  record Seen(Call call, long timeLeftNanos) {}
+
+  final Queue<Seen> seen = new ConcurrentLinkedQueue<>();
+  volatile boolean ready = true;
+  volatile int leader = 0;
+
+  private final Loop loop;
+  private final List<Runnable> held = new ArrayList<>();
+
+  ScriptedNode(Loop loop) {
+    this.loop = loop;
+  }
+
+  List<Call> calls() {
+    return seen.stream().map(Seen::call).toList();
+  }
+
+  /** Answers the calls held so far, last first. */
+  void release() {
+    loop.execute(
+        () -> {
+          held.reversed().forEach(Runnable::run);
+          held.clear();
+        });
+  }
+
+  @Override
+  public Runnable prepare(Call call, long deadlineNanos, Caller caller, long tag) {
+    Runnable answer =
+        () -> {
+          caller.reply(tag, reply(call));
+          caller.flush();
+        };
+    return () -> {
+      seen.add(new Seen(call, deadlineNanos - loop.nanos()));
+      if (call.account().equals("held")) {
+        held.add(answer);
+      } else {
+        answer.run();
+      }
+    };
+  }
+
+  private static Reply reply(Call call) {
+    String problem = call.problem();
+    if (problem != null) {
+      return new Reply.Problem(Code.INVALID, problem);
+    }
+    for (Code code : Code.values()) {
+      if (call.account().equals(code.text())) {
+        return new Reply.Problem(code, "as \"scripted\"");
+      }
+    }
+    return switch (call.kind()) {
+      case PURCHASE, REDEEM -> new Reply.Yes(call.units(), "iad", false);
+      case LOOKUP -> new Reply.Yes(3, "fra", true);
+      case BALANCE -> new Reply.Balance(100, 30, Map.of("iad", 70L), true);
+      case LOCAL_BALANCE -> new Reply.LocalBalance("iad", 70);
+    };
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public NodeStatus status() {
+    var progress = new ReplicatedLog.Progress(42, Set.of(0, 1), Map.of(1, 5L));
+    Map<String, Long> counters = Map.of("escrow_transfers_total", 7L);
+    return new NodeStatus(
+        ready, leader, 3, progress, Map.of("fra", Reach.UP), List.of(), counters);
+  }
+
+  @Override
+  public boolean leads() {
+    return leader == 0;
+  }
+
+  @Override
+  public void handOver(Runnable done) {
+    leader = 1;
+    done.run();
+  }
+}

@@ -1,0 +1,119 @@
+package dev.escrow.server;
+
+import static dev.escrow.server.Clusters.await;
+import static dev.escrow.server.TestServer.SELF;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Reply;
+import dev.escrow.host.NodeId;
+import dev.escrow.server.config.Address;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.config.SetupException;
+import dev.escrow.server.machine.DataFolder;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ServerTest {
+  private final ClusterFile file = Clusters.of(2);
+  private final Path folder;
+  private final Path data;
+
+  ServerTest(@TempDir Path folder) {
+    this.folder = folder;
+    this.data = folder.resolve("data");
+  }
+
+  @Test
+  void aPortInUseChangesNothing() throws Exception {
+    Address grpc = file.member(SELF).grpc();
+    try (var squatter = new ServerSocket()) {
+      squatter.bind(grpc.resolve());
+
+      assertRefused(file, SELF, "cannot listen on " + grpc);
+    }
+    assertThat(data).doesNotExist();
+  }
+
+  @Test
+  void aFolderServesOneProcess() {
+    DataFolder held = DataFolder.claim(data, file, SELF);
+
+    assertRefused(file, SELF, "in use by another process");
+    held.close();
+  }
+
+  @Test
+  void aFolderServesOneNodeOfOneCluster() throws Exception {
+    DataFolder.claim(data, file, SELF).close();
+    String owner = Files.readString(data.resolve("owner.json"));
+    var sites = file.sites();
+    var swapped = new ClusterFile.Site("iad", sites.getFirst().nodes().reversed());
+
+    assertRefused(file, new NodeId(0, 1), "belongs to node iad-0, not iad-1");
+    assertRefused(new ClusterFile("other", null, null, null, sites), SELF, "another secret");
+    assertRefused(new ClusterFile("secret", null, List.of("fra"), null, sites), SELF, "stewards");
+    assertRefused(withSites(sites.reversed()), new NodeId(1, 0), "the sites [iad, fra]");
+    assertRefused(withSites(List.of(swapped, sites.getLast())), new NodeId(0, 1), "another place");
+
+    assertThat(data.resolve("owner.json")).hasContent(owner);
+    assertThat(owner).doesNotContain("secret");
+    DataFolder.claim(data, Clusters.of(2), SELF).close(); // Addresses may change.
+  }
+
+  @Test
+  void listensBeyondLoopbackOnlyWhenSecuredOrToldTo() {
+    var local = file.member(SELF);
+    var exposed =
+        new ClusterFile.Member("iad-0", new Address("0.0.0.0", 1), local.http(), local.grpc());
+    ClusterFile open = withSites(List.of(new ClusterFile.Site("iad", List.of(exposed))));
+
+    assertRefused(open, SELF, "--insecure");
+    assertThatThrownBy(new Settings(open, SELF, data, folder, null, false)::checkExposure)
+        .isInstanceOf(SetupException.class);
+    assertThatThrownBy(new Settings(open, SELF, data, null, folder, false)::checkExposure)
+        .isInstanceOf(SetupException.class);
+    new Settings(open, SELF, data, folder, folder, false).checkExposure();
+    new Settings(open, SELF, data, null, null, true).checkExposure();
+  }
+
+  @Test
+  void stoppingHandsOverAndAnswersTheOpenCalls() throws Exception {
+    try (var server = TestServer.plain(folder);
+        RawHttp http = server.http();
+        RawHttp latecomer = server.http()) {
+      var stream = new TestStream(server.grpc(server.admin));
+      stream.send(List.of(Call.redeem("held", "a", 1)));
+      http.send(http.posting("/v1/accounts/held/redemptions", "b", "{\"units\":1}"));
+      await("both are open", () -> server.node.seen.size() == 2);
+
+      Thread stopping = Thread.startVirtualThread(server::stop);
+      await("it turns calls away", () -> latecomer.get("/v1/accounts/acme").status() == 503);
+      assertThat(server.node.leads()).isFalse();
+      server.node.release();
+
+      assertThat(http.read().status()).isEqualTo(200);
+      stream.end.join();
+      assertThat(stream.replies).containsEntry(0L, new Reply.Yes(1, "iad", false));
+      assertThat(stream.batches.getLast().getReady()).isFalse();
+      stopping.join();
+    }
+  }
+
+  private static ClusterFile withSites(List<ClusterFile.Site> sites) {
+    return new ClusterFile("secret", null, null, null, sites);
+  }
+
+  private void assertRefused(ClusterFile cluster, NodeId self, String reason) {
+    var settings = new Settings(cluster, self, data, null, null, false);
+    assertThatThrownBy(() -> new Server(settings, host -> new ScriptedNode(host.loop()), e -> {}))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContaining(reason)
+        .hasMessageNotContaining("\n");
+  }
+}

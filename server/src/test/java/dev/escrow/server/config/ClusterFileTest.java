@@ -1,0 +1,70 @@
+package dev.escrow.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.escrow.host.NodeId;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterFileTest {
+  private static final String VALID =
+      """
+      {"secret": "s", "retention_s": 60, "stewards": ["fra"], "rtt_ms": [[0, 90], [90, 0]],
+       "sites": [
+        {"name": "iad", "nodes": [{"name": "iad-0", "peer": "a:1", "http": "a:2", "grpc": "a:3"}]},
+        {"name": "fra", "nodes": [{"name": "fra-0", "peer": "[::1]:1", "http": "b:2", "grpc": "b:3"}]}]}
+      """;
+
+  private final Path path;
+
+  ClusterFileTest(@TempDir Path folder) {
+    path = folder.resolve("cluster.json");
+  }
+
+  @Test
+  void readsWhatItWrites() throws Exception {
+    ClusterFile.read(Files.writeString(path, VALID)).write(path);
+    ClusterFile file = ClusterFile.read(path);
+
+    assertThat(file.topology().stewards()).containsExactly(1);
+    assertThat(file.topology().rttMillis(0, 1)).isEqualTo(90);
+    assertThat(file.topology().retentionSeconds()).isEqualTo(60);
+    assertThat(file.find("fra-0")).isEqualTo(new NodeId(1, 0));
+    assertThat(file.member(new NodeId(1, 0)).peer()).isEqualTo(new Address("::1", 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          "secret": "s",   | ``                  | secret is missing
+          "retention_s"    | "retention"         | retention: unknown member
+          : 60             | : 0                 | retention_s is from 1
+          : 60             | : 1.5               | line 1: retention_s: a value is missing or of the wrong type
+          ["fra"]          | ["sin"]             | stewards are one or more of the sites [iad, fra]
+          [90, 0]          | [90]                | a row and a column for each
+          "name": "fra",   | "name": "iad",      | site 'iad' is listed twice
+          "name": "fra",   | "name": "Fra!",     | sites[1]: a site's name is
+          "fra-0"          | "iad-0"             | node 'iad-0' is listed twice
+          [::1]:1          | a:1                 | peer address 'a:1' is listed twice
+          "b:2"            | "b"                 | sites[1].nodes[0].http: 'b' is not host:port
+          "http": "b:2",   | ``                  | sites[1].nodes[0]: http is missing
+          "sites": [       | "sites": [null,     | line 2: sites[0]: a value is missing
+          "sites": [       | "sites" [           | line 2: not JSON
+          """)
+  void saysWhatIsWrongInOneLine(String right, String wrong, String message) throws Exception {
+    Files.writeString(path, VALID.replace(right, wrong));
+
+    assertThatThrownBy(() -> ClusterFile.read(path))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContainingAll(path.toString(), message)
+        .hasMessageNotContaining("\n");
+  }
+}

@@ -1,0 +1,305 @@
+package dev.escrow.server.peer;
+
+import static dev.escrow.server.Clusters.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.escrow.host.Network;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import dev.escrow.server.Clusters;
+import dev.escrow.server.Mutations;
+import dev.escrow.server.config.Address;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.machine.NettyLoop;
+import dev.escrow.server.security.Authority;
+import dev.escrow.server.security.Tls;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PeerNetworkTest {
+  private static final NodeId IAD_0 = new NodeId(0, 0);
+  private static final NodeId IAD_1 = new NodeId(0, 1);
+  private static final NodeId FRA_0 = new NodeId(1, 0);
+  private static final NodeId FRA_3 = new NodeId(1, 3);
+
+  private record Heard(NodeId from, Channel channel, String text) {}
+
+  private final ClusterFile file = Clusters.of(4);
+  private final List<Peer> peers = new ArrayList<>();
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final Path folder;
+
+  PeerNetworkTest(@TempDir Path folder) {
+    this.folder = folder;
+  }
+
+  @AfterEach
+  void stopAll() {
+    peers.forEach(peer -> peer.loop.close());
+    assertThat(failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messagesArriveWholeAndInOrder(boolean secured) {
+    Peer receiver = new Peer(file, IAD_1, secured ? tls(IAD_1) : null);
+    Peer sender = new Peer(file, IAD_0, secured ? tls(IAD_0) : null);
+    sender.sendUntilHeard(receiver, Channel.LOG);
+    sender.sendUntilHeard(receiver, Channel.CATCH_UP);
+    List<String> texts = IntStream.range(0, 500).mapToObj("x"::repeat).toList();
+    String largest = "y".repeat(Network.MAX_MESSAGE_BYTES);
+
+    sender.send(IAD_1, Channel.CATCH_UP, largest);
+    texts.forEach(text -> sender.send(IAD_1, Channel.CALLS, text));
+
+    await("all", () -> receiver.texts(Channel.CALLS).size() == 500);
+    await("the copy", () -> receiver.texts(Channel.CATCH_UP).contains(largest));
+    assertThat(receiver.texts(Channel.CALLS)).isEqualTo(texts);
+    assertThat(receiver.heard).allMatch(heard -> heard.from().equals(IAD_0));
+    assertThat(sender.counter("escrow_wan_sent_bytes_total")).isZero();
+  }
+
+  @Test
+  void aMessageToAFarNodeWaitsForItsConnectionAndIsCounted() {
+    Peer receiver = new Peer(file, FRA_3, null);
+    Peer sender = new Peer(file, IAD_0, null);
+
+    sender.send(FRA_3, Channel.SITES, "grant");
+
+    await("it", () -> receiver.heard.contains(new Heard(IAD_0, Channel.SITES, "grant")));
+    assertThat(sender.counter("escrow_wan_sent_bytes_total"))
+        .isEqualTo(2 * Frames.HEADER_BYTES + Hello.BYTES + "grant".length());
+  }
+
+  @Test
+  void aRestartedPeerIsReachedAgain() {
+    Peer sender = new Peer(file, IAD_0, tls(IAD_0));
+    Peer first = new Peer(file, FRA_0, tls(FRA_0));
+    sender.sendUntilHeard(first, Channel.SITES);
+
+    first.loop.close();
+    Peer second = new Peer(file, FRA_0, tls(FRA_0));
+
+    sender.sendUntilHeard(second, Channel.SITES);
+    second.sendUntilHeard(sender, Channel.SITES);
+  }
+
+  @Test
+  void aPeerThatDoesNotReadCostsBoundedMemory() throws Exception {
+    try (var deaf = new ServerSocket()) {
+      deaf.bind(file.member(IAD_1).peer().resolve());
+      Peer sender = new Peer(file, IAD_0, null);
+      byte[] mebibyte = new byte[1 << 20];
+
+      for (int n = 0; n < 200; n++) {
+        sender.loop.execute(() -> sender.network.send(IAD_1, Channel.CATCH_UP, mebibyte));
+      }
+
+      assertThat(sender.counter("escrow_peer_dropped_messages_total")).isGreaterThan(150);
+    }
+  }
+
+  @Test
+  void anotherSiteMayUseOnlyItsChannel() throws Exception {
+    Peer receiver = new Peer(file, IAD_0, null);
+
+    inject(hello(FRA_0, IAD_0), Channel.SITES, Channel.LOG, Channel.SITES);
+
+    assertThat(receiver.heard).containsExactly(new Heard(FRA_0, Channel.SITES, "SITES"));
+  }
+
+  @Test
+  void aWrongHelloIsTheLastThingRead() throws Exception {
+    Peer receiver = new Peer(file, IAD_0, null);
+    String otherCluster = new ClusterFile("other", null, null, null, file.sites()).identity();
+
+    inject(new Hello(otherCluster, FRA_0, IAD_0, false, 1, 1), Channel.SITES);
+    inject(hello(new NodeId(7, 0), IAD_0), Channel.SITES);
+    inject(hello(IAD_0, IAD_0), Channel.SITES);
+    inject(hello(FRA_0, IAD_1), Channel.SITES);
+
+    assertThat(receiver.heard).isEmpty();
+    assertThat(receiver.counter("escrow_peer_refused_connections_total")).isEqualTo(4);
+  }
+
+  @Test
+  void knowingTheSecretIsNotEnoughWhereThereIsTls() throws Exception {
+    Peer receiver = new Peer(file, IAD_0, tls(IAD_0));
+
+    inject(hello(FRA_0, IAD_0), Channel.SITES);
+
+    assertThat(receiver.heard).isEmpty();
+  }
+
+  @Test
+  void aNodeCannotPassForOneOfAnotherSite() {
+    Peer receiver = new Peer(file, IAD_0, tls(IAD_0));
+    Peer impostor = new Peer(file, IAD_1, tls(FRA_0));
+
+    impostor.send(IAD_0, Channel.LOG, "vote");
+    receiver.send(IAD_1, Channel.LOG, "entries");
+
+    assertNeitherHears(receiver, impostor);
+  }
+
+  @Test
+  void aCertificateFromAnotherAuthorityIsWorthless() throws Exception {
+    Peer receiver = new Peer(file, IAD_0, tls(IAD_0));
+    Path forged = folder.resolve("forged");
+    Authority.certify(forged, file);
+    Files.copy(
+        folder.resolve("ca.pem"), forged.resolve("ca.pem"), StandardCopyOption.REPLACE_EXISTING);
+    Peer forger = new Peer(file, FRA_0, Tls.load(forged, file, FRA_0));
+
+    forger.send(IAD_0, Channel.SITES, "transfer");
+    receiver.send(FRA_0, Channel.SITES, "transfer");
+
+    assertNeitherHears(receiver, forger);
+  }
+
+  @Test
+  void aCallerWithNoCertificateIsNotAPeer() throws Exception {
+    Peer receiver = new Peer(file, IAD_0, tls(IAD_0));
+    Address address = file.member(IAD_0).peer();
+    var socket = new Socket(address.host(), address.port());
+
+    try (Socket caller = Clusters.secure(socket, folder)) {
+      caller.getOutputStream().write(stream(hello(FRA_0, IAD_0), Channel.SITES));
+      assertThat(caller.getInputStream().read()).isEqualTo(-1);
+    } catch (IOException refused) {
+      // It may be told in an alert or by a reset, and while it writes or reads.
+    }
+
+    await("a refusal", () -> receiver.counter("escrow_peer_refused_connections_total") > 0);
+    assertThat(receiver.heard).isEmpty();
+  }
+
+  @Test
+  void aNodeDoesNotStartWithAnothersCertificate() throws Exception {
+    tls(IAD_0);
+    Files.move(
+        folder.resolve("fra-0.pem"),
+        folder.resolve("iad-0.pem"),
+        StandardCopyOption.REPLACE_EXISTING);
+
+    assertThatThrownBy(() -> tls(IAD_0)).hasMessageContaining("spiffe://escrow/iad/iad-0");
+  }
+
+  @Test
+  void damagedStreamsDeliverOnlyWhatWasSent() throws Exception {
+    Peer receiver = new Peer(file, IAD_0, null);
+    var random = new SplittableRandom(Long.getLong("fuzz.seed", 1));
+    byte[] valid = stream(hello(IAD_1, IAD_0), Channel.values());
+
+    for (int round = Integer.getInteger("fuzz.rounds", 2_000); round > 0; round--) {
+      inject(Mutations.of(valid, random));
+    }
+
+    assertThat(receiver.heard)
+        .isNotEmpty()
+        .allMatch(
+            heard -> heard.from().equals(IAD_1) && heard.text().equals(heard.channel().name()));
+  }
+
+  private static void assertNeitherHears(Peer honest, Peer intruder) {
+    await("refusals", () -> honest.counter("escrow_peer_refused_connections_total") >= 6);
+    assertThat(honest.heard).isEmpty();
+    assertThat(intruder.heard).isEmpty();
+  }
+
+  private Tls tls(NodeId node) {
+    Authority.certify(folder, file);
+    return Tls.load(folder, file, node);
+  }
+
+  private Hello hello(NodeId from, NodeId to) {
+    return new Hello(file.identity(), from, to, false, 1, 1);
+  }
+
+  /** After the hello, each channel's name on that channel. */
+  private static byte[] stream(Hello hello, Channel... channels) {
+    ByteBuf bytes = Unpooled.buffer();
+    Frames.write(bytes, Frames.HELLO, hello.encode());
+    for (Channel channel : channels) {
+      Frames.write(bytes, channel.ordinal(), channel.name().getBytes(UTF_8));
+    }
+    return ByteBufUtil.getBytes(bytes);
+  }
+
+  private void inject(Hello hello, Channel... channels) throws IOException {
+    inject(stream(hello, channels));
+  }
+
+  /** Sends the bytes to iad-0, and waits until it has closed the connection. */
+  private void inject(byte[] bytes) throws IOException {
+    Address address = file.member(IAD_0).peer();
+    try (var socket = new Socket(address.host(), address.port())) {
+      socket.setSoTimeout(20_000);
+      socket.getOutputStream().write(bytes);
+      socket.shutdownOutput();
+      socket.getInputStream().readAllBytes();
+    } catch (SocketException reset) {
+      // It closed with bytes unread.
+    }
+  }
+
+  private final class Peer {
+    final NodeId self;
+    final NettyLoop loop = new NettyLoop(failures::add);
+    final PeerNetwork network;
+    final List<Heard> heard = new CopyOnWriteArrayList<>();
+
+    Peer(ClusterFile file, NodeId self, @Nullable Tls tls) {
+      this.self = self;
+      network = new PeerNetwork(file, self, tls, loop);
+      for (Channel channel : Channel.values()) {
+        network.listen(
+            channel, (from, bytes) -> heard.add(new Heard(from, channel, new String(bytes, UTF_8))));
+      }
+      peers.add(this);
+      network.open();
+    }
+
+    void send(NodeId to, Channel channel, String text) {
+      loop.execute(() -> network.send(to, channel, text.getBytes(UTF_8)));
+    }
+
+    void sendUntilHeard(Peer other, Channel channel) {
+      await(
+          "a connection",
+          () -> {
+            send(other.self, channel, "ping");
+            return !other.texts(channel).isEmpty();
+          });
+    }
+
+    List<String> texts(Channel channel) {
+      return heard.stream().filter(each -> each.channel() == channel).map(Heard::text).toList();
+    }
+
+    long counter(String name) {
+      return loop.call(network::counters).getOrDefault(name, -1L);
+    }
+  }
+}
