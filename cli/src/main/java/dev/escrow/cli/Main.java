@@ -21,6 +21,9 @@ import picocli.CommandLine.ScopeType;
       BalanceCommand.class,
       StatusCommand.class,
       AuditCommand.class,
+      InitCommand.class,
+      NodeCommand.class,
+      TokenCommand.class
     })
 public final class Main {
   @Option(

@@ -74,7 +74,8 @@ class AccessTest {
   @Test
   void noBadTokenOpensAnyDoor() throws Exception {
     Keyring.Key key = server.keyring.keys().getFirst();
-    var claims = JWT.create().withKeyId(key.id()).withJWTId("1").withClaim("roles", List.of("admin"));
+    var claims =
+        JWT.create().withKeyId(key.id()).withJWTId("1").withClaim("roles", List.of("admin"));
     String endless = claims.sign(Algorithm.HMAC256(key.secret()));
     claims.withExpiresAt(TOMORROW);
     String[] reader = server.token(Role.READ).split("\\.", -1);

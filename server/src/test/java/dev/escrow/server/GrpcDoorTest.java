@@ -110,7 +110,8 @@ class GrpcDoorTest {
 
   @Test
   void aStreamWhoseCallerDoesNotReadIsHeldBack() throws Exception {
-    var call = server.grpc(server.admin).newCall(EscrowGrpc.getExchangeMethod(), CallOptions.DEFAULT);
+    var call =
+        server.grpc(server.admin).newCall(EscrowGrpc.getExchangeMethod(), CallOptions.DEFAULT);
     call.start(new ClientCall.Listener<>() {}, new Metadata());
     var invalid = CallBatches.toMessage(1, Call.balance("?"), 0);
     var batch = CallBatch.newBuilder().addAllCalls(nCopies(1_000, invalid)).build();

@@ -96,7 +96,8 @@ class HttpDoorTest {
 
   @Test
   void takesAChunkedBodyAfterAContinue() {
-    String head = "Idempotency-Key: a\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n";
+    String head =
+        "Idempotency-Key: a\r\nTransfer-Encoding: chunked\r\nExpect: 100-continue\r\n\r\n";
 
     assertThat(http.ask(http.start("POST", REDEMPTIONS) + head).status()).isEqualTo(100);
     assertThat(http.ask("5\r\n{\"uni\r\n6\r\nts\":7}\r\n0\r\n\r\n").body()).contains("\"units\":7");

@@ -5,7 +5,9 @@ import java.util.random.RandomGenerator;
 
 /** Damages valid input, which reaches much deeper into a decoder than noise does. */
 public final class Mutations {
-  private static final byte[] TELLING = {0, -1, 127, -128, '\r', '\n', ' ', '%', '/', '"', '{', '9'};
+  private static final byte[] TELLING = {
+    0, -1, 127, -128, '\r', '\n', ' ', '%', '/', '"', '{', '9'
+  };
 
   private Mutations() {}
 

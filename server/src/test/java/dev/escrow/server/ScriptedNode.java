@@ -89,8 +89,7 @@ final class ScriptedNode implements Backend {
   public NodeStatus status() {
     var progress = new ReplicatedLog.Progress(42, Set.of(0, 1), Map.of(1, 5L));
     Map<String, Long> counters = Map.of("escrow_transfers_total", 7L);
-    return new NodeStatus(
-        ready, leader, 3, progress, Map.of("fra", Reach.UP), List.of(), counters);
+    return new NodeStatus(ready, leader, 3, progress, Map.of("fra", Reach.UP), List.of(), counters);
   }
 
   @Override

@@ -59,7 +59,12 @@ public record ClusterFile(
     }
   }
 
-  public ClusterFile {
+  public ClusterFile(
+      String secret,
+      @Nullable Long retentionS,
+      @Nullable List<String> stewards,
+      int @Nullable [][] rttMs,
+      List<Site> sites) {
     require(!required(secret, "secret").isBlank(), "the secret is empty");
     sites = List.copyOf(required(sites, "sites"));
     int size = sites.size();
@@ -87,6 +92,11 @@ public record ClusterFile(
           Arrays.stream(rttMs).flatMapToInt(Arrays::stream).allMatch(ms -> ms >= 0 && ms <= 10_000),
           "rtt_ms holds figures from 0 to 10000");
     }
+    this.secret = secret;
+    this.retentionS = retentionS;
+    this.stewards = stewards;
+    this.rttMs = rttMs;
+    this.sites = sites;
   }
 
   public static ClusterFile read(Path path) {

@@ -275,7 +275,8 @@ class PeerNetworkTest {
       network = new PeerNetwork(file, self, tls, loop);
       for (Channel channel : Channel.values()) {
         network.listen(
-            channel, (from, bytes) -> heard.add(new Heard(from, channel, new String(bytes, UTF_8))));
+            channel,
+            (from, bytes) -> heard.add(new Heard(from, channel, new String(bytes, UTF_8))));
       }
       peers.add(this);
       network.open();

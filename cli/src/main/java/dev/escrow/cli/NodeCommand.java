@@ -1,0 +1,97 @@
+package dev.escrow.cli;
+
+import dev.escrow.node.Node;
+import dev.escrow.server.NodeBackend;
+import dev.escrow.server.Server;
+import dev.escrow.server.Settings;
+import dev.escrow.server.config.ClusterFile;
+import java.nio.file.Path;
+import java.security.Security;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = "Run one production node. SIGTERM hands over the lead and drains calls first.",
+    footer = {
+      "",
+      "Example, with the files of escrow init:",
+      "  ./escrow node --config prod/cluster.json --name iad-0 --data /var/lib/escrow \\",
+      "      --tls prod/tls --token-keys prod/token-keys.json"
+    })
+@SuppressWarnings("NullAway.Init") // picocli fills in the required options.
+final class NodeCommand implements Callable<Void> {
+  @Option(names = "--config", required = true, paramLabel = "FILE", description = "Cluster file.")
+  Path config;
+
+  @Option(names = "--name", required = true, paramLabel = "NAME", description = "A node in it.")
+  String name;
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "This node's own folder, made if need be.")
+  Path data;
+
+  @Option(
+      names = "--tls",
+      paramLabel = "DIR",
+      description = "Holds ca.pem, NAME.pem and NAME.key, for callers and peers alike.")
+  @Nullable Path tls;
+
+  @Option(
+      names = "--token-keys",
+      paramLabel = "FILE",
+      description = "The keys that callers' tokens are checked with. Read again every second.")
+  @Nullable Path tokenKeys;
+
+  @Option(
+      names = "--insecure",
+      description =
+          "Listen beyond loopback even without --tls and --token-keys, so that anyone who can"
+              + " reach this node can spend and forge units.")
+  boolean insecure;
+
+  @Override
+  public Void call() throws InterruptedException {
+    // A cut may take DNS with it. Peers' last known addresses must do until it is back.
+    Security.setProperty("networkaddress.cache.stale.ttl", "604800");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
+
+    ClusterFile file = ClusterFile.read(config);
+    var server =
+        new Server(
+            new Settings(file, file.find(name), data, tls, tokenKeys, insecure),
+            host -> new NodeBackend(new Node(file.cluster(), host)),
+            NodeCommand::halt);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server)));
+    Thread.currentThread().join();
+    return null;
+  }
+
+  private static void stop(Server server) {
+    try {
+      server.stop();
+      Runtime.getRuntime().halt(ExitCode.OK); // The JVM would report the signal as a failure.
+    } catch (InterruptedException e) {
+      halt(e);
+    }
+  }
+
+  /** Nothing more may run on state that could be half changed, not even a graceful stop. */
+  private static void halt(Throwable failure) {
+    try {
+      LoggerFactory.getLogger(Server.class)
+          .error(
+              "Halting. Restart this node; unless its disk failed, report this as a bug.", failure);
+    } finally {
+      Runtime.getRuntime().halt(ExitCode.SOFTWARE);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.escrow.server;
+
+import dev.escrow.api.Call;
+import dev.escrow.node.Caller;
+import dev.escrow.node.Node;
+import dev.escrow.node.NodeStatus;
+import dev.escrow.node.Submission;
+import dev.escrow.server.door.Backend;
+
+/** The real node. The doors' tests put one in its place whose replies they can hold back. */
+public record NodeBackend(Node node) implements Backend {
+  @Override
+  public void start() {
+    node.start();
+  }
+
+  @Override
+  public Runnable prepare(Call call, long deadlineNanos, Caller caller, long tag) {
+    Submission submission = node.prepare(call);
+    return () -> node.submit(submission, deadlineNanos, caller, tag);
+  }
+
+  @Override
+  public NodeStatus status() {
+    return node.status();
+  }
+
+  @Override
+  public boolean leads() {
+    return node.leads();
+  }
+
+  @Override
+  public void handOver(Runnable done) {
+    node.handOver(done);
+  }
+}
