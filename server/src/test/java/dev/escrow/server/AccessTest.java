@@ -36,7 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Tries each of the callers' ways in without the right to it. PeerNetworkTest tries the peers'. */
 class AccessTest {
   private static final String ACME = "/v1/accounts/acme";
-  private static final Instant TOMORROW = Instant.now().plusSeconds(86_400);
+  private final Instant tomorrow = Instant.now().plusSeconds(86_400);
   private static final PurchaseRequest PURCHASE =
       PurchaseRequest.newBuilder().setAccount("acme").setId("id").setUnits(1).build();
 
@@ -60,7 +60,7 @@ class AccessTest {
   @Test
   void aTokenForOneAccountIsNoGoodForAnother() throws Exception {
     String token =
-        server.keyring.issue(new Access.Granted(Set.of(Role.ADMIN), Set.of("globex"), TOMORROW));
+        server.keyring.issue(new Access.Granted(Set.of(Role.ADMIN), Set.of("globex"), tomorrow));
     var stream = new TestStream(server.grpc(token));
     var stub = EscrowGrpc.newBlockingStub(server.grpc(token));
 
@@ -77,7 +77,7 @@ class AccessTest {
     var claims =
         JWT.create().withKeyId(key.id()).withJWTId("1").withClaim("roles", List.of("admin"));
     String endless = claims.sign(Algorithm.HMAC256(key.secret()));
-    claims.withExpiresAt(TOMORROW);
+    claims.withExpiresAt(tomorrow);
     String[] reader = server.token(Role.READ).split("\\.", -1);
     var base64 = Base64.getUrlDecoder();
     String promoted = new String(base64.decode(reader[1]), UTF_8).replace("read", "admin");
@@ -92,7 +92,7 @@ class AccessTest {
             String.join(".", reader),
             claims.sign(Algorithm.none()),
             claims.sign(Algorithm.HMAC256("another secret")),
-            Keyring.fresh().issue(new Access.Granted(Set.of(Role.ADMIN), null, TOMORROW)),
+            Keyring.fresh().issue(new Access.Granted(Set.of(Role.ADMIN), null, tomorrow)),
             server.keyring.issue(new Access.Granted(Set.of(Role.ADMIN), null, Instant.EPOCH)))) {
       var channel = server.grpc(token);
       var stub = EscrowGrpc.newBlockingStub(channel);
@@ -135,7 +135,7 @@ class AccessTest {
   @Test
   void keysRotateWithoutARestart() {
     Keyring both = server.keyring.withNewKey();
-    String newer = both.issue(new Access.Granted(Set.of(Role.ADMIN), null, TOMORROW));
+    String newer = both.issue(new Access.Granted(Set.of(Role.ADMIN), null, tomorrow));
 
     both.write(server.keys);
     await("the new key works", () -> statuses(newer).getFirst() == 200);
