@@ -2,6 +2,8 @@ package dev.escrow.core;
 
 import static dev.escrow.core.Invariants.check;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A steward's record of one account, as {@link Placement} may see and change it.
  *
@@ -12,25 +14,64 @@ public final class Book {
   static final int PURCHASED = 0;
   static final int CEILING = 1;
   static final int POOL = 2;
-  private static final int OUT = 3;
+  static final int BUYER = 3;
+  static final int SETTLES_MILLIS = 4;
+  private static final int RECALLING = 5;
+  private static final int OUT = 6;
 
   final Key account;
   final Table.Row row;
   private final Site site;
+  private final Notes notes;
   private long reserved;
 
-  Book(Site site, Key account, Table.Row row) {
+  Book(Site site, Notes notes, Key account, Table.Row row) {
     this.site = site;
+    this.notes = notes;
     this.account = account;
     this.row = row;
   }
 
-  static int words(int sites, Placement placement) {
-    return OUT + sites + placement.notes(sites);
+  static int words(int sites) {
+    return OUT + sites;
   }
 
   public int sites() {
     return site.topology.size();
+  }
+
+  /** The site that keeps this book, and whose requests the pool can serve at once. */
+  public int steward() {
+    return site.self;
+  }
+
+  /** The ledger's own clock. */
+  public long nowMillis() {
+    return site.nowMillis;
+  }
+
+  /** Where the latest purchase was made. */
+  public int buyer() {
+    return (int) row.get(BUYER);
+  }
+
+  /** Until this time, the latest purchase may well be claimed whole by whoever made it. */
+  public long settlesMillis() {
+    return row.get(SETTLES_MILLIS);
+  }
+
+  /** A copy of placement's notes, or null if it has written none lately. */
+  public long @Nullable [] notes() {
+    return notes.read(account);
+  }
+
+  public void writeNotes(long[] words) {
+    notes.write(account, words);
+  }
+
+  /** Whether a site in reach has yet to answer a recall. */
+  public boolean recalling() {
+    return (row.get(RECALLING) & site.upSites()) != 0;
   }
 
   public boolean reachable(int holder) {
@@ -60,8 +101,14 @@ public final class Book {
   /** Asks the site to return up to this many units to the pool. */
   public void recall(int holder, long units) {
     if (units > 0) {
+      row.set(RECALLING, row.get(RECALLING) | 1L << holder);
       site.send(holder, new Message.Recall(account, units));
     }
+  }
+
+  void recalled(int holder, long units) {
+    row.set(RECALLING, row.get(RECALLING) & ~(1L << holder));
+    takeBack(holder, units);
   }
 
   void reserve(long units) {

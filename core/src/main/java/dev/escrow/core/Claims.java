@@ -100,6 +100,7 @@ final class Claims {
     book.charge(claim.units, 0);
     claim.granted = true;
     int first = claim.askers.getFirst().site();
+    site.countTransfer(first, claim.account, claim.units);
     claim.askers.forEach(asker -> site.send(asker.site(), new Grant(asker.ticket(), first, true)));
     for (Asker rival : claim.rivals.keySet()) {
       byAsker.remove(rival);

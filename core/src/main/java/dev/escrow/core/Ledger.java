@@ -48,7 +48,6 @@ public final class Ledger {
   private final Claims claims;
   private final Steward steward;
   private final Reads reads;
-  private final List<Table> tables;
   private long entries;
   private long nextTicket = 1;
 
@@ -62,7 +61,6 @@ public final class Ledger {
     steward = new Steward(site, placement, claims, shelf.spool(Streams.SPOOLS));
     purchases = new Purchases(site, ids, holdings, steward);
     reads = new Reads(site, holdings, steward, claims, ids);
-    tables = List.of(holdings.table, steward.books, purchases.mintedTotals);
   }
 
   public void apply(Entry entry) {
@@ -166,7 +164,7 @@ public final class Ledger {
   }
 
   public boolean wantsTicks() {
-    return steward.hasWaitingClaims() && !site.streams.wentBack();
+    return steward.wantsTicks() && !site.streams.wentBack();
   }
 
   public View view() {
@@ -182,6 +180,15 @@ public final class Ledger {
     return reads.heldHere(account);
   }
 
+  private List<Table> tables() {
+    return List.of(
+        holdings.table,
+        steward.books,
+        purchases.mintedTotals,
+        steward.notes.young,
+        steward.notes.old);
+  }
+
   /** Everything that is not on the shelf. Its first block is the small parts, the rest are rows. */
   public Image image() {
     Encoder out = new Encoder();
@@ -194,6 +201,7 @@ public final class Ledger {
     claims.save(out);
     steward.save(out);
     reads.save(out);
+    List<Table> tables = tables();
     tables.forEach(Table::beginSaving);
     return () -> {
       if (out.size() > 0) {
@@ -230,6 +238,7 @@ public final class Ledger {
     claims.load(in);
     steward.load(in);
     reads.load(in);
+    List<Table> tables = tables();
     blocks.forEachRemaining(
         block -> {
           Decoder rows = new Decoder(block);

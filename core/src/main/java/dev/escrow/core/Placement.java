@@ -6,7 +6,7 @@ package dev.escrow.core;
  * of its arguments.
  */
 public interface Placement {
-  /** How many words it keeps in each {@link Book}. */
+  /** How many words of {@linkplain Book#notes notes} it keeps on an active account. */
   int notes(int sites);
 
   /**
@@ -17,6 +17,9 @@ public interface Placement {
   /** What a site gives to another that wants rights while the steward is cut off. */
   long gift(long held, long wanted);
 
-  /** Called after each entry that changed the book. */
+  /** The steward has heard that a site has served these requests, or has one that it cannot. */
+  default void demanded(Book book, int site, long requests, long units) {}
+
+  /** Called after each entry that changed the book, and again when a purchase has settled. */
   void place(Book book);
 }

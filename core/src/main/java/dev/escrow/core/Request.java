@@ -10,8 +10,12 @@ public sealed interface Request {
 
   record Redeem(Key account, RequestId id, long units) implements Request {}
 
-  /** The name travels with a purchase so that the steward can list its accounts. */
-  record Purchase(Key account, String name, RequestId id, long units) implements Request {}
+  /**
+   * @param name travels with a purchase so that the steward can list its accounts
+   * @param madeAt the site that the caller asked, which is only a hint for {@link Placement}
+   */
+  record Purchase(Key account, String name, RequestId id, long units, int madeAt)
+      implements Request {}
 
   record Lookup(Key account, RequestId id) implements Request {}
 
@@ -30,11 +34,16 @@ public sealed interface Request {
     };
   }
 
+  /** The same request, as it arrives from the site that the caller asked. */
+  default Request forwardedFrom(int site) {
+    return this instanceof Purchase p ? new Purchase(p.account, p.name, p.id, p.units, site) : this;
+  }
+
   default void encode(Encoder out) {
     account().encode(out);
     switch (this) {
       case Redeem r -> r.id.encode(out.tag(0).count(r.units));
-      case Purchase p -> p.id.encode(out.tag(1).count(p.units).text(p.name));
+      case Purchase p -> p.id.encode(out.tag(1).count(p.units).count(p.madeAt).text(p.name));
       case Lookup l -> l.id.encode(out.tag(2));
       case Balance _ -> out.tag(3);
       case LocalBalance _ -> out.tag(4);
@@ -50,7 +59,8 @@ public sealed interface Request {
       }
       case 1 -> {
         long units = Units.decodePositive(in);
-        yield new Purchase(account, in.text(), RequestId.decode(in), units);
+        int madeAt = in.below(Topology.MAX_SITES);
+        yield new Purchase(account, in.text(), RequestId.decode(in), units, madeAt);
       }
       case 2 -> new Lookup(account, RequestId.decode(in));
       case 3 -> new Balance(account);

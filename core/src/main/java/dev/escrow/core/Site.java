@@ -53,8 +53,12 @@ final class Site {
   /** Sends a message that carries rights, which the sender has already given up. */
   void transfer(int to, Message.About message, long units) {
     send(to, message);
+    countTransfer(to, message.account(), units);
+  }
+
+  void countTransfer(int to, Key account, long units) {
     if (to != self && units > 0) {
-      observer.transferred(to, message.account(), units);
+      observer.transferred(to, account, units);
     }
   }
 }

@@ -38,11 +38,13 @@ final class Steward {
   private static final Comparator<Claim> BY_DEADLINE = Comparator.comparingLong(c -> c.dueMillis);
 
   final Table books;
+  final Notes notes;
 
   private final Site site;
   private final Placement placement;
   private final Claims claims;
   private final Shelf.Spool names;
+  private final Settling settling = new Settling();
   private final Set<Key> changed = new LinkedHashSet<>();
 
   /** A site may have taken purchases while out of reach, until these are answered. */
@@ -55,7 +57,8 @@ final class Steward {
     this.placement = placement;
     this.claims = claims;
     this.names = names;
-    books = new Table(Book.words(site.topology.size(), placement));
+    books = new Table(Book.words(site.topology.size()));
+    notes = new Notes(placement.notes(site.topology.size()));
     unansweredPings = new long[site.topology.size()];
   }
 
@@ -63,13 +66,13 @@ final class Steward {
   Book read(Key account) {
     Table.Row row = books.find(account);
     if (row == null) {
-      row = new Table.Row(new long[Book.words(site.topology.size(), placement)], 0);
+      row = new Table.Row(new long[Book.words(site.topology.size())], 0);
     }
-    return new Book(site, account, row);
+    return new Book(site, notes, account, row);
   }
 
   private Book open(Key account) {
-    return new Book(site, account, books.findOrAdd(account));
+    return new Book(site, notes, account, books.findOrAdd(account));
   }
 
   private Book change(Key account) {
@@ -82,21 +85,27 @@ final class Steward {
   }
 
   void purchase(Request.Purchase request) {
-    enter(request.account(), request.name(), request.units()).row.add(Book.POOL, request.units());
+    Book book = enter(request.account(), request.name(), request.units(), request.madeAt());
+    book.row.add(Book.POOL, request.units());
   }
 
   void onBought(int from, Bought bought) {
-    enter(bought.account(), bought.name(), bought.units()).addOut(from, bought.units());
+    enter(bought.account(), bought.name(), bought.units(), from).addOut(from, bought.units());
     site.send(from, new Heard(bought.id()));
   }
 
-  private Book enter(Key account, String name, long units) {
+  private Book enter(Key account, String name, long units, int buyer) {
     Book book = open(account);
     if (book.row.get(Book.PURCHASED) == 0) {
       names.append(name.getBytes(StandardCharsets.US_ASCII));
     }
     book.row.add(Book.PURCHASED, units);
     book.row.add(Book.CEILING, units);
+    book.row.set(Book.BUYER, buyer);
+    if (book.settlesMillis() <= site.nowMillis) {
+      book.row.set(Book.SETTLES_MILLIS, site.nowMillis + Settling.MILLIS);
+      settling.add(account, book.settlesMillis());
+    }
     changed.add(account);
     return book;
   }
@@ -115,10 +124,16 @@ final class Steward {
     changed.add(report.account());
     book.addOut(from, report.change());
     book.row.add(Book.CEILING, -report.spentMinted());
+    if (report.requests() > 0) {
+      placement.demanded(book, from, report.requests(), Math.max(0, -report.change()));
+    }
   }
 
   void onAsk(int from, Ask ask) {
-    changed.add(ask.account());
+    Book book = change(ask.account());
+    if (book.row.get(Book.PURCHASED) > 0) {
+      placement.demanded(book, from, 1, ask.units());
+    }
     claims.onAsk(from, ask);
   }
 
@@ -138,7 +153,7 @@ final class Steward {
   }
 
   void onReturn(int from, Return returned) {
-    change(returned.account()).takeBack(from, returned.units());
+    change(returned.account()).recalled(from, returned.units());
     Line line = claims.lines.get(returned.account());
     if (line != null) {
       line.recalled[from] = Math.max(0, line.recalled[from] - returned.wanted());
@@ -171,8 +186,8 @@ final class Steward {
     reviewAll();
   }
 
-  boolean hasWaitingClaims() {
-    return !claims.lines.isEmpty();
+  boolean wantsTicks() {
+    return !claims.lines.isEmpty() || !settling.isEmpty();
   }
 
   private void reviewAll() {
@@ -185,6 +200,8 @@ final class Steward {
     if (site.nowMillis - lastReviewMillis >= Ledger.TICK_MILLIS) {
       reviewAll();
     }
+    notes.advance(site.nowMillis);
+    settling.takeSettled(site.nowMillis, changed::add);
     for (Key account : changed) {
       Book book = read(account);
       Line line = claims.lines.get(account);
@@ -268,10 +285,14 @@ final class Steward {
   void save(Encoder out) {
     out.count(lastReviewMillis);
     Arrays.stream(unansweredPings).forEach(out::count);
+    notes.save(out);
+    settling.save(out);
   }
 
   void load(Decoder in) {
     lastReviewMillis = in.count();
     Arrays.setAll(unansweredPings, _ -> in.count());
+    notes.load(in);
+    settling.load(in);
   }
 }

@@ -71,7 +71,7 @@ class AnyOrderTest {
             ? new RequestId(Sites.key(name + " " + buying + site), site, Sites.EPOCH_MILLIS)
             : Sites.own(name + buying);
     return buying
-        ? new Request.Purchase(ACME, "acme", id, 1 + random.nextInt(12))
+        ? new Request.Purchase(ACME, "acme", id, 1 + random.nextInt(12), site)
         : new Request.Redeem(
             ACME, id, 1 + Math.floorMod(name.hashCode(), 5) + random.nextInt(5) / 4);
   }

@@ -23,7 +23,7 @@ class LedgerTest {
   }
 
   private static Request purchase(RequestId id, long units) {
-    return new Request.Purchase(ACME, "acme", id, units);
+    return new Request.Purchase(ACME, "acme", id, units, STEWARD);
   }
 
   private void buy(long units) {

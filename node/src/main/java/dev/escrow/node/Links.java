@@ -306,7 +306,7 @@ final class Links {
         if (packet.callsTerm() == term && calls.isFirstCopy(call)) {
           Attempt attempt =
               new Attempt(
-                  call.request(),
+                  call.request().forwardedFrom(site),
                   nowNanos,
                   call.deadlineNanos(),
                   Attempt.Source.OTHER_SITE,

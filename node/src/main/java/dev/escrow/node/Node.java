@@ -7,7 +7,6 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Entry;
-import dev.escrow.core.EvenSplit;
 import dev.escrow.core.Key;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Observer;
@@ -18,6 +17,7 @@ import dev.escrow.core.View;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.core.placement.Layered;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
 import dev.escrow.host.Network;
@@ -79,7 +79,7 @@ public final class Node {
   /** Every node of a site must be given the same placement. The rest is each node's own affair. */
   public record Settings(Placement placement, RaftLog.Settings log, Store.Settings store) {
     public static final Settings DEFAULT =
-        new Settings(new EvenSplit(), RaftLog.Settings.DEFAULT, Store.Settings.DEFAULTS);
+        new Settings(new Layered(), RaftLog.Settings.DEFAULT, Store.Settings.DEFAULTS);
   }
 
   public Node(Cluster cluster, Host host) {

@@ -9,6 +9,7 @@ import dev.escrow.core.Answer.No;
 import dev.escrow.core.Key;
 import dev.escrow.core.Request;
 import dev.escrow.core.RequestId;
+import dev.escrow.core.Topology;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns callers' names into the ledger's keys, and its answers into replies. Thread-safe. */
 public final class Translator {
+  private final Topology topology;
   private final List<String> sites;
   private final Fingerprints fingerprints;
   private final Reply[] problems =
       Arrays.stream(No.values()).map(Translator::problem).toArray(Reply[]::new);
 
   public Translator(Cluster cluster) {
-    sites = cluster.topology().sites();
+    topology = cluster.topology();
+    sites = topology.sites();
     fingerprints = new Fingerprints(cluster.secret());
   }
 
@@ -45,13 +48,17 @@ public final class Translator {
     return new Submission.Valid(
         switch (call.kind()) {
           case REDEEM -> new Request.Redeem(account, id(account, call, minted), call.units());
-          case PURCHASE ->
-              new Request.Purchase(
-                  account, call.account(), id(account, call, minted), call.units());
+          case PURCHASE -> purchase(account, call, id(account, call, minted));
           case LOOKUP -> new Request.Lookup(account, id(account, call, minted));
           case BALANCE -> new Request.Balance(account);
           case LOCAL_BALANCE -> new Request.LocalBalance(account);
         });
+  }
+
+  /** It counts as made at the site that decides it, unless it is forwarded there. */
+  private Request purchase(Key account, Call call, RequestId id) {
+    int decider = id.minted() ? id.mintedFor() : topology.stewardOf(account);
+    return new Request.Purchase(account, call.account(), id, call.units(), decider);
   }
 
   private RequestId id(Key account, Call call, @Nullable MintedId minted) {
