@@ -11,7 +11,7 @@ groups:
           action: Read its log or /v1/status, where each alarm says what to do.
 
       - alert: EscrowSiteHasNoLeader
-        expr: (sum by (site) (escrow_leader) or 0 * count by (site) (up{job="escrow"})) == 0
+        expr: (sum by (site) (escrow_leads) or 0 * count by (site) (up{job="escrow"})) == 0
         for: 15s
         labels: {severity: page}
         annotations:
@@ -29,7 +29,7 @@ groups:
           action: Restart or replace the nodes that are down, and stop any rolling upgrade.
 
       - alert: EscrowSiteCutOff
-        expr: escrow_site_reach{state="cut"} == 1 and on (instance) escrow_leader == 1
+        expr: escrow_site_reach{state="cut"} == 1 and on (instance) escrow_leads == 1
         for: 1m
         labels: {severity: page}
         annotations:

@@ -75,9 +75,6 @@ final class Watch {
     if (now.ready() != before.ready()) {
       LOG.info(now.ready() ? "{} is ready" : "{} is catching up with its site", now.name());
     }
-    if (now.leads() && !before.leads()) {
-      LOG.info("{} leads {} in term {}", now.name(), now.site(), now.status().term());
-    }
     now.alarms().stream().filter(alarm -> !before.alarms().contains(alarm)).forEach(LOG::error);
     if (now.alarms().isEmpty() && !before.alarms().isEmpty()) {
       LOG.info("All alarms have cleared");

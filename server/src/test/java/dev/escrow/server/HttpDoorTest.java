@@ -174,7 +174,7 @@ class HttpDoorTest {
             "escrow_request_wait_seconds_count{kind=\"redeem\"} 2",
             "escrow_member_lag_entries{member=\"1\"} 5.0",
             "escrow_site_reach{peer_site=\"fra\",state=\"up\"} 1.0",
-            "\nescrow_leader 1.0",
+            "\nescrow_leads 1.0",
             "\nescrow_transfers_total 7.0",
             "\nescrow_wan_sent_bytes_total 0.0")
         .doesNotContain("acme");

@@ -127,7 +127,7 @@ public final class Metrics {
         reach.build(),
         gauge(
             "escrow_ready", "1 if this node has caught up and takes calls.", view.ready() ? 1 : 0),
-        gauge("escrow_leader", "1 if this node leads its site.", view.leads() ? 1 : 0),
+        gauge("escrow_leads", "1 if this node leads its site.", view.leads() ? 1 : 0),
         gauge("escrow_has_leader", "1 if it knows of a leader.", status.leader() >= 0 ? 1 : 0),
         gauge("escrow_term", "Rises with each election.", (double) status.term()),
         gauge("escrow_members", "Voters in this site.", status.progress().members().size()),
