@@ -78,7 +78,7 @@
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <environmentVariables>
             <ESCROW_BUILT>1</ESCROW_BUILT>
-            <ESCROW_HOME>${project.parent.basedir}</ESCROW_HOME>
+            <ESCROW_HOME>${project.basedir}/..</ESCROW_HOME>
           </environmentVariables>
         </configuration>
         <executions>
