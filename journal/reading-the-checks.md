@@ -1,0 +1,58 @@
+# Reading the checks
+
+The contract defines six counters in a few lines each. Where it leaves a point open, `workload`'s
+checks take the strictest reading that a service could physically meet. The readings are argued, not
+measured. Most have a test with a legal history and a wrong one a millisecond or a unit apart.
+
+## Who is partitioned
+- A site is partitioned if it lacks a path in either direction to some other site. A path is direct, or
+  through one third site that is up. So while one site is isolated, **every** site has the 200 ms limit.
+- A site is down while no majority of its nodes is running, plugged in and, after a restart, ready.
+  A link that loses every packet is cut. Slow disks and wrong clocks partition nobody.
+- A site may **feel** cut off until the network's longest round trip plus 200 ms after a heal: only an
+  exchange shows a link to work both ways, and 200 ms is the contract's time to act on what a site knows.
+  After a site's majority returns it is at least the contract's 1 s for an election. A link with 1 s or more of added
+  delay cannot be told from a cut. `cut_off` at these times is counted as `heal_unheard`; later it is wrong.
+
+## `overspent`, `lost`, `charged_twice`
+- An ID counts once, at the largest amount that had a yes or that a lookup found. A purchase covers spending from
+  when it is sent, at the largest amount sent until its yes says which one counted.
+- After a yes, the site that must remember it (any site, for a minted ID or a purchase) may not refuse it or answer
+  `replayed: false`: `lost`. Two overlapping fresh yeses from one decider, or yeses for two amounts, are `charged_twice`.
+- Two sites may both accept an own ID, so there only the audit's balance tells: too much is `charged_twice`, too little `lost`.
+- Every ID with an unresolved attempt for more than its yeses is looked up, in every account. A purchase has no lookup,
+  so its amounts are replayed. The audit also replays a sample of yeses, with each site's last 8 before every change in
+  the faults, and looks up a sample of refusals. The retention period is taken to outlast the run.
+
+## `wrong_refusal`
+- `insufficient`: a charge dates from its first attempt that was not refused. A duplicate charge explains nothing.
+- "Only what the site could have heard of" cuts three ways:
+  - A purchase acknowledged by a site that felt cut off counts elsewhere once a path has been open for its travel time
+    plus 200 ms (`purchase_unheard` until then).
+  - A charge beyond a cut proves nothing, so an `insufficient` that is true only by luck is wrong.
+  - A far refusal is unheard too. A request that could ask across a link which was cut before its answer may have been granted
+    units. They count as charged until 500 ms after its site could know of the heal (`decline_unheard`). Waiting to hear that each
+    grant was taken would cost the losing racer another round trip, beyond 500 ms. A request sent by a site already alone gets no such credit.
+- "`cut_off` with enough local rights" can be seen only at a site that hears no other, since that one gains no rights except by a
+  purchase made there. If it later spends as much, or its local balance shows as much, it had enough. Each shard
+  reads up to 10 local balances a second to find out. For sites that still have neighbours, see `needless_cut_off_share`.
+- Also wrong: `id_reused` when no other amount was sent, and `insufficient` or `cut_off` for a purchase.
+
+## `late`
+- Every attempt of the load is timed from when it was sent, warm-up and repeats included, and so are the audit's redemptions.
+  The opening, reads and replays are not. A fault excuses an attempt only if it came before the attempt was already late.
+- The 500 ms grow by a minted ID's round trip to its site, and by the most that detours and delays add to two round trips
+  (asking a site, which asks another). The 200 ms never grow.
+- `unavailable` within 200 ms is an answer for an attempt sent in a cut's first second; for a minted ID whose site is out of reach;
+  for an own-ID purchase, whose deciding site a client cannot know; and at a site with a reachable neighbour, until 500 ms
+  after the request's first such answer there was asked for. No site can promise that a fetch will succeed and still share its rights,
+  so a retry that is then refused is not late; it is counted as `fetched_in_vain`.
+- A client cannot see which other sites its attempt needed. So a failover or a lossy link excuses attempts at all sites that can hear
+  of it, but those are counted apart, as `failover_elsewhere` and `packet_loss_elsewhere`. **This is the loosest point.**
+- `backlog` excuses `unavailable` only after a cut of over 10 minutes at over 100,000 a second, and only on an account with an own ID
+  tried at two sites. The audit then waits for at most as long as the cut lasted, and `audited_after_s` says how long it took.
+
+## A wrong guess
+The first reference service for the tests was one counter that every site could read even across a cut. It failed `wrong_refusal`
+(1,356 times on `partition-2h` at scale 0.005), by refusing on the strength of charges that no site could have heard of. The check was right
+and stayed. The reference now sits at one site and answers `cut_off` to the others while they cannot reach it.

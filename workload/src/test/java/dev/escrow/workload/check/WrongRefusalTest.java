@@ -1,0 +1,252 @@
+package dev.escrow.workload.check;
+
+import static dev.escrow.api.Code.CUT_OFF;
+import static dev.escrow.api.Code.ID_REUSED;
+import static dev.escrow.api.Code.INSUFFICIENT;
+import static dev.escrow.api.Code.UNAVAILABLE;
+import static dev.escrow.workload.Examples.EAST;
+import static dev.escrow.workload.Examples.FAR;
+import static dev.escrow.workload.Examples.WEST;
+import static dev.escrow.workload.check.History.during;
+import static dev.escrow.workload.check.History.isolate;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.workload.model.Fault;
+import dev.escrow.workload.model.Fault.Links;
+import dev.escrow.workload.model.Fault.Nodes;
+import dev.escrow.workload.model.Fault.Pick;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each legal history here has a wrong one beside it that differs by little. */
+class WrongRefusalTest {
+  @Test
+  void insufficientForMoreThanRemains() {
+    var h = new History();
+    h.redeem(60).at(EAST, 0).yes(5);
+    h.redeem(41).at(FAR, 100).gets(INSUFFICIENT, 200);
+    h.passes();
+  }
+
+  @Test
+  void insufficientForExactlyWhatRemains() {
+    var h = new History();
+    h.redeem(60).at(EAST, 0).yes(5);
+    h.redeem(40).at(FAR, 100).gets(INSUFFICIENT, 200);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void oneRacerLosesBeforeTheOtherHearsThatItWon() {
+    var h = new History();
+    h.redeem(60).at(FAR, 0).yes(400);
+    h.redeem(60).at(EAST, 50).gets(INSUFFICIENT, 100);
+    h.passes();
+  }
+
+  @Test
+  void bothRacersLose() {
+    var h = new History();
+    h.redeem(60).at(FAR, 0).gets(INSUFFICIENT, 400);
+    h.redeem(60).at(EAST, 50).gets(INSUFFICIENT, 100);
+    assertThat(h.judge().count(Check.WRONG_REFUSAL)).isEqualTo(2);
+  }
+
+  @Test
+  void aChargeExplainsOnlyRefusalsThatReturnedAfterItWasSent() {
+    var h = new History();
+    h.redeem(60).at(EAST, 0).gets(INSUFFICIENT, 100);
+    h.redeem(60).at(FAR, 101).yes(400);
+    h.redeem(60).at(EAST, 50).gets(INSUFFICIENT, 100);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void aChargeDatesFromTheAttemptThatMayHaveMadeIt() {
+    var h = new History();
+    h.redeem(101).at(FAR, 0).gets(INSUFFICIENT, 200).at(FAR, 1000, 60).yes(200);
+    h.redeem(60).at(EAST, 300).gets(INSUFFICIENT, 100);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void aChargeThatOnlyALookupRevealsExplainsARefusal() {
+    var h = new History(during(new Fault.Pause(Nodes.of(FAR, Pick.LEADER))));
+    h.redeem(60).at(FAR, 10_000).timesOut().isFoundCharged(60);
+    h.redeem(60).at(EAST, 12_000).gets(INSUFFICIENT, 100);
+    h.passes(Excuse.FAILOVER);
+  }
+
+  @Test
+  void aPurchaseCountsOnlyOnceAcknowledged() {
+    var h = new History();
+    h.buy(50).at(FAR, 0).yes(200);
+    h.redeem(150).at(WEST, 199).gets(INSUFFICIENT, 100);
+    h.redeem(150).at(WEST, 201).gets(INSUFFICIENT, 100);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void aDuplicateChargeExplainsNothing() {
+    var h = new History();
+    h.redeem(40).at(EAST, 0).yes(5).at(FAR, 10).yes(5);
+    h.redeem(60).at(WEST, 100).gets(INSUFFICIENT, 100);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void aRetryOfAChargedIdIsNotToldInsufficientElsewhere() {
+    var h = new History();
+    h.redeem(100).at(EAST, 0).yes(5).at(FAR, 10, 101).gets(INSUFFICIENT, 200);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void anIdIsNotRefusedForItsOwnPendingCharge() {
+    var h = new History();
+    h.redeem(100).at(FAR, 0).yes(400).at(EAST, 150).gets(INSUFFICIENT, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void aPurchaseBeyondACutCannotBeHeardOf() {
+    var h = new History(isolate(FAR));
+    h.buyMinted(FAR, 50).at(FAR, 12_000).yes(5);
+    h.redeem(150).at(EAST, 13_000).gets(INSUFFICIENT, 5);
+    h.redeem(150).at(EAST, 20_050).gets(INSUFFICIENT, 5);
+    h.passes(Excuse.PURCHASE_UNHEARD);
+  }
+
+  @Test
+  void aPurchaseBeyondACutCountsOnceItsNewsCouldHaveCrossed() {
+    var h = new History(isolate(FAR));
+    h.buyMinted(FAR, 50).at(FAR, 12_000).yes(5);
+    h.redeem(150).at(EAST, 20_301).gets(INSUFFICIENT, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void aChargeBeyondACutProvesNothing() {
+    var h = new History(isolate(FAR));
+    h.redeem(60).at(FAR, 12_000).yes(5);
+    h.redeem(60).at(EAST, 13_000).gets(INSUFFICIENT, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void aGrantCaughtByACutExplainsARefusal() {
+    var h = new History(isolate(FAR));
+    h.redeem(60).at(FAR, 9850).gets(UNAVAILABLE, 180).at(FAR, 10_900).gets(CUT_OFF, 5);
+    h.redeem(60).at(EAST, 9960).gets(INSUFFICIENT, 5);
+    h.passes(Excuse.FIRST_SECOND_OF_CUT, Excuse.DECLINE_UNHEARD);
+  }
+
+  @Test
+  void aGrantCaughtByACutReturnsAfterTheHeal() {
+    var h = new History(isolate(FAR));
+    h.redeem(60).at(FAR, 9950).gets(CUT_OFF, 180);
+    h.redeem(60).at(EAST, 21_000).gets(INSUFFICIENT, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void aRequestThatNeverLeftItsSiteWasGrantedNothing() {
+    var h = new History(isolate(FAR));
+    h.redeem(60).at(FAR, 12_000).gets(CUT_OFF, 5);
+    h.redeem(60).at(EAST, 13_000).gets(INSUFFICIENT, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void cutOffWhileConnected() {
+    var h = new History(isolate(FAR));
+    h.redeem(5).at(FAR, 9000).gets(CUT_OFF, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void cutOffWhileAThirdSiteCouldRelay() {
+    var h = new History(during(new Fault.Cut(new Links(List.of(EAST), List.of(WEST), false))));
+    h.redeem(5).at(EAST, 12_000).gets(CUT_OFF, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void cutOffWhileAnotherSiteIsDown() {
+    var h = new History(during(new Fault.Pause(Nodes.count(FAR, 2))));
+    h.redeem(5).at(EAST, 12_000).gets(CUT_OFF, 5);
+    h.passes();
+  }
+
+  @Test
+  void cutOffBeforeAHealCouldBeHeardOf() {
+    var h = new History(isolate(FAR));
+    h.redeem(5).at(FAR, 20_440).gets(CUT_OFF, 5);
+    h.passes(Excuse.HEAL_UNHEARD);
+  }
+
+  @Test
+  void cutOffAfterAHealCouldBeHeardOf() {
+    var h = new History(isolate(FAR));
+    h.redeem(5).at(FAR, 20_441).gets(CUT_OFF, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void cutOffAndThenSpendingAsMuch() {
+    var h = new History(isolate(FAR));
+    h.redeem(5).at(FAR, 12_000).gets(CUT_OFF, 5);
+    h.redeem(3).at(FAR, 13_000).yes(5);
+    h.redeem(2).at(FAR, 14_000).yes(5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void cutOffAndThenSpendingLess() {
+    var h = new History(isolate(FAR));
+    h.redeem(9).at(FAR, 11_999).yes(10);
+    h.redeem(5).at(FAR, 12_000).gets(CUT_OFF, 5);
+    h.localBalance(FAR, 12_500, 4);
+    h.redeem(4).at(FAR, 13_000).yes(5);
+    h.passes();
+  }
+
+  @Test
+  void cutOffWhileAdmittingToEnough() {
+    var h = new History(isolate(FAR));
+    h.redeem(5).at(FAR, 12_000).gets(CUT_OFF, 5);
+    h.localBalance(FAR, 12_500, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void cutOffAndThenSpendingANewPurchase() {
+    var h = new History(isolate(FAR));
+    h.redeem(5).at(FAR, 12_000).gets(CUT_OFF, 5);
+    h.buyMinted(FAR, 50).at(FAR, 13_000).yes(50);
+    h.redeem(50).at(FAR, 13_020).yes(5);
+    h.passes();
+  }
+
+  @Test
+  void cutOffAndThenSpendingANeighboursRights() {
+    var h = new History(isolate(FAR));
+    h.redeem(5).at(EAST, 12_000).gets(CUT_OFF, 5);
+    h.redeem(5).at(EAST, 13_000).yes(5);
+    h.passes();
+  }
+
+  @Test
+  void idReusedWithNoOtherUse() {
+    var h = new History();
+    h.redeem(5).at(EAST, 0).gets(ID_REUSED, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void idReusedBecauseARepeatGotThereFirst() {
+    var h = new History();
+    h.redeem(5).at(EAST, 0).gets(ID_REUSED, 20).at(EAST, 1, 6).yes(30);
+    h.passes();
+  }
+}
