@@ -1,0 +1,42 @@
+# The rules for request IDs
+
+**The problem.** A retry must count once, and a cut-off site must keep serving. Two sites that
+cannot talk cannot both accept an ID and also agree that only one did. The contract therefore has two
+forms of ID; this entry is about making each of them exact. The choices were argued and then held to
+`LedgerTest`, `AnyOrderTest`, `models/escrow.pml` and the simulator, not compared by benchmark.
+
+**What is stored.** A 128-bit fingerprint of account, kind and ID. A site sees 3 billion IDs a day,
+so 64 bits would collide every few days, and a collision is a free job. It is a SHA-256 keyed
+with the cluster's secret, since a fast hash with a seed does not stop a caller from crafting a pair.
+It is computed once, at the door; replicas never see the ID itself.
+
+**A caller's own ID at two sites.** Both may say yes. Each tells the steward, where an ID costs the
+larger of its recorded charge and its open grant, and every event books the change in that cost
+(`Claims`). One formula covers duplicates, different amounts, and grants withdrawn across a cut. The
+first sketch had a case for each, and got "granted 6 here, charged 5 there, then withdrawn" wrong.
+
+**A retry while the first attempt is parked.** Letting it share the first attempt's verdict is wrong:
+the refusal may have been decided before a top-up that the caller saw before retrying. Asking again
+after the refusal is right but takes two rounds. So every attempt sends its own ask, and the steward
+joins those with one ID.
+
+**Forgetting.**
+
+| Option | Why not |
+|---|---|
+| Drop by the wall clock | A clock that jumps a day forward drops every ID |
+| Drop by elapsed time; expire minted IDs by the wall clock | A clock that jumps back lets a dropped ID be charged again |
+| Expire all that is older than the wall time at which the dropped IDs came | One minute with the clock a year ahead expires every ID for a year |
+| **Drop by elapsed time; also expire any ID no newer than the newest dropped** | Chosen |
+
+Elapsed time is the sum of leaders' monotonic intervals, carried in the log, so it can only run slow.
+An ID minted more than an eighth of the retention period ahead is invalid, or one caller's bad clock
+could expire everyone's IDs. Sites keep IDs for that eighth longer than the steward matches them.
+
+**Deadlines.** A timeout does not survive a pause, since the call waits unseen in a socket, and a wall
+clock deadline does not survive a wrong clock. Each hop states the deadline on the *receiver's*
+monotonic clock, from the last reading that it sent. The reading is stale, so the deadline errs early.
+
+**Limits.** A retry with *larger* units at another site can be told `insufficient` rather than
+`id_reused`, if the first charge has not yet reached the steward. A duplicate that arrives after a cut
+longer than the retention period is charged twice.
