@@ -3,11 +3,11 @@ package dev.escrow.workload.faults;
 import dev.escrow.workload.model.Draws;
 import dev.escrow.workload.model.Fault;
 import dev.escrow.workload.model.Workload;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,6 +18,10 @@ import java.util.stream.IntStream;
  */
 public final class FaultSchedule {
   private static final long READY_POLL_NANOS = 5_000_000;
+  private static final Comparator<Step> IN_ORDER =
+      Comparator.comparingLong(Step::atNanos)
+          .thenComparing(Step::stage)
+          .thenComparingInt(step -> step.occurrence.number);
 
   /** Of steps at the same instant, faults end before others begin. */
   private enum Stage {
@@ -36,10 +40,11 @@ public final class FaultSchedule {
   private final Injector injector;
   private final Timeline timeline;
   private final long loadStartNanos;
-  private final Queue<Step> steps;
+  private final Queue<Step> steps = new PriorityQueue<>(IN_ORDER);
   private final List<Occurrence> inForce = new ArrayList<>();
   private final NodeFaults[][] nodes;
   private final Link[][] links;
+  private int occurrences;
   private long nextPollNanos = Long.MAX_VALUE;
 
   /** Times given to and by the schedule are on the runner's clock, like {@code loadStartNanos}. */
@@ -58,7 +63,7 @@ public final class FaultSchedule {
       }
       Arrays.fill(links[site], Link.HEALTHY);
     }
-    steps = plan();
+    plan();
   }
 
   /** {@link Long#MAX_VALUE} once all is over. It is before the load if a disk must be that old. */
@@ -66,6 +71,19 @@ public final class FaultSchedule {
     Step next = steps.peek();
     long due = next == null ? nextPollNanos : Math.min(nextPollNanos, next.atNanos);
     return due == Long.MAX_VALUE ? due : loadStartNanos + due;
+  }
+
+  /** Adds a fault that begins now and ends with the load at the latest. It loses no disk. */
+  public void strike(Fault.Action action, double forS, long nowNanos) {
+    long now = nowNanos - loadStartNanos;
+    long end = Math.min(now + Workload.nanos(forS), Workload.nanos(workload.durationS()));
+    if (now < end) {
+      int number = occurrences++;
+      var occurrence =
+          new Occurrence(number, workload.faults().size(), number, action, new ArrayList<>());
+      steps.add(new Step(now, Stage.BEGIN, occurrence));
+      steps.add(new Step(end, Stage.END, occurrence));
+    }
   }
 
   public void advance(long nowNanos) {
@@ -95,9 +113,7 @@ public final class FaultSchedule {
     timeline.observe(now, links, health, leadersFailed);
   }
 
-  private Queue<Step> plan() {
-    List<Step> planned = new ArrayList<>();
-    int number = 0;
+  private void plan() {
     for (int position = 0; position < workload.faults().size(); position++) {
       Fault fault = workload.faults().get(position);
       if (!injector.canInject(fault.action())) {
@@ -105,17 +121,16 @@ public final class FaultSchedule {
         continue;
       }
       for (int i = 0; i < fault.times(); i++) {
-        var occurrence = new Occurrence(number++, position, i, fault.action(), new ArrayList<>());
+        var occurrence =
+            new Occurrence(occurrences++, position, i, fault.action(), new ArrayList<>());
         double startS = fault.startS(i);
-        planned.add(new Step(Workload.nanos(startS), Stage.BEGIN, occurrence));
-        planned.add(new Step(Workload.nanos(startS + fault.forS()), Stage.END, occurrence));
+        steps.add(new Step(Workload.nanos(startS), Stage.BEGIN, occurrence));
+        steps.add(new Step(Workload.nanos(startS + fault.forS()), Stage.END, occurrence));
         if (fault.action() instanceof Fault.Stop stop && stop.disk() == Fault.Disk.OLD) {
-          planned.add(new Step(Workload.nanos(startS - stop.ageS()), Stage.COPY_DISKS, occurrence));
+          steps.add(new Step(Workload.nanos(startS - stop.ageS()), Stage.COPY_DISKS, occurrence));
         }
       }
     }
-    planned.sort(Comparator.comparingLong(Step::atNanos).thenComparing(Step::stage));
-    return new ArrayDeque<>(planned);
   }
 
   private void copyDisks(Occurrence occurrence) {
