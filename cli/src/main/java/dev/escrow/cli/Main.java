@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       BalanceCommand.class,
       StatusCommand.class,
       AuditCommand.class,
+      SimulateCommand.class,
       InitCommand.class,
       NodeCommand.class,
       TokenCommand.class

@@ -1,0 +1,107 @@
+package dev.escrow.simulator;
+
+import dev.escrow.api.Code;
+import dev.escrow.api.NodeHint;
+import dev.escrow.api.Reply;
+import dev.escrow.client.core.Connector;
+import dev.escrow.client.core.Connector.TimedCall;
+import dev.escrow.node.Caller;
+import dev.escrow.node.NodeStatus;
+import dev.escrow.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One batching stream between a client and a node: the wire, and the door at its far end. */
+final class ClientStream implements Connector.Connection {
+  /** TCP's and TLS's handshakes come before the request that opens the stream. */
+  private static final int TRIPS_TO_OPEN = 5;
+
+  private record Tagged(long tag, Reply reply) {}
+
+  private final World world;
+  private final SimulatedNode target;
+  private final Connector.Listener listener;
+  private final long oneWayNanos;
+  private @Nullable Door door;
+
+  ClientStream(World world, SimulatedNode target, Connector.Listener listener, long oneWayNanos) {
+    this.world = world;
+    this.target = target;
+    this.listener = listener;
+    this.oneWayNanos = oneWayNanos;
+    world.schedule(TRIPS_TO_OPEN * oneWayNanos, () -> target.accept(this));
+  }
+
+  void open(SimulatedNode.Running running) {
+    door = new Door(running);
+    running.loop().execute(door::flush);
+  }
+
+  void reset() {
+    var why = new Reply.Problem(Code.UNAVAILABLE, "the connection was reset");
+    world.schedule(oneWayNanos, () -> listener.closed(why));
+  }
+
+  @Override
+  public void send(long sentNodeNanos, List<TimedCall> calls) {
+    Door opened = door;
+    if (opened != null) {
+      opened.running.loop().schedule(oneWayNanos, () -> opened.admit(sentNodeNanos, calls));
+    }
+  }
+
+  @Override
+  public boolean congested() {
+    return false;
+  }
+
+  @Override
+  public void close() {
+    target.forget(this);
+  }
+
+  private final class Door implements Caller {
+    private final SimulatedNode.Running running;
+    private List<Tagged> replies = new ArrayList<>();
+
+    Door(SimulatedNode.Running running) {
+      this.running = running;
+    }
+
+    void admit(long sentNanos, List<TimedCall> calls) {
+      if (calls.isEmpty()) flush();
+      for (TimedCall timed : calls) {
+        long deadlineNanos = sentNanos + timed.timeoutNanos();
+        running
+            .node()
+            .submit(running.node().prepare(timed.call()), deadlineNanos, this, timed.tag());
+      }
+    }
+
+    @Override
+    public void reply(long tag, Reply reply) {
+      replies.add(new Tagged(tag, reply));
+    }
+
+    @Override
+    public void flush() {
+      NodeStatus status = running.node().status();
+      var hint =
+          new NodeHint(
+              target.siteName(),
+              target.machine().id().number(),
+              status.leader(),
+              status.ready(),
+              running.loop().nanos());
+      List<Tagged> batch = replies;
+      replies = new ArrayList<>();
+      world.schedule(
+          oneWayNanos,
+          () -> {
+            listener.hint(hint);
+            batch.forEach(tagged -> listener.reply(tagged.tag(), tagged.reply()));
+          });
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package dev.escrow.simulator;
+
+import dev.escrow.core.Answer;
+import dev.escrow.core.Entry;
+import dev.escrow.core.Key;
+import dev.escrow.core.Lane;
+import dev.escrow.core.Ledger;
+import dev.escrow.core.Observer;
+import dev.escrow.core.Request;
+import dev.escrow.core.Shelf;
+import dev.escrow.host.NodeId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one history of each site, put together from what its replicas do.
+ *
+ * <p>The first replica to apply an entry writes that {@link Chapter}, and every replica that
+ * applies it later must do the very same. That catches a committed entry that was lost as well as a
+ * checkpoint that left something out. No site hears of a chapter before it is written, so the
+ * latest chapters of all sites make a consistent cut.
+ */
+final class Histories {
+  /** Hears each chapter once, as it is written. */
+  interface Reader {
+    void read(Chapter chapter);
+  }
+
+  private static final class History {
+    final Map<Long, Request> unanswered = new HashMap<>();
+    long[] digests = new long[1024];
+    int chapters;
+    @Nullable Ledger latest;
+  }
+
+  private final List<History> sites;
+  private final List<Reader> readers = new ArrayList<>();
+
+  Histories(int siteCount) {
+    sites = Stream.generate(History::new).limit(siteCount).toList();
+  }
+
+  void addReader(Reader reader) {
+    readers.add(reader);
+  }
+
+  int siteCount() {
+    return sites.size();
+  }
+
+  /** The site's state after its latest chapter, even if the replica that wrote it has died. */
+  @Nullable Ledger latest(int site) {
+    return sites.get(site).latest;
+  }
+
+  /** The account's rights at the sites whose bits are set. */
+  long held(Key account, long siteBits) {
+    long held = 0;
+    for (int site = 0; site < sites.size(); site++) {
+      Ledger ledger = latest(site);
+      if (ledger != null && (siteBits >> site & 1) != 0) held += ledger.held(account);
+    }
+    return held;
+  }
+
+  Observer observe(NodeId replica, Supplier<Ledger> ledger) {
+    return new Replica(replica, ledger);
+  }
+
+  private final class Replica implements Observer {
+    private final NodeId id;
+    private final History history;
+    private final Supplier<Ledger> ledger;
+    private final long[] outboxEnds = new long[sites.size() * Lane.ALL.size()];
+    private long number;
+    private long digest;
+
+    /** Null while it repeats what another replica has done. */
+    private @Nullable Chapter writing;
+
+    Replica(NodeId id, Supplier<Ledger> ledger) {
+      this.id = id;
+      this.history = sites.get(id.site());
+      this.ledger = ledger;
+    }
+
+    @Override
+    public void applying(long number, Entry entry) {
+      if (number > history.chapters) throw broken("skips to entry " + number);
+      this.number = number;
+      digest = entry.wallMillis();
+      Arrays.setAll(outboxEnds, index -> outbox(index).end());
+      if (number < history.chapters) return;
+
+      long ticket = ledger.get().nextTicket();
+      for (Request request : entry.requests()) history.unanswered.put(ticket++, request);
+      writing =
+          new Chapter(
+              id.site(),
+              ledger.get(),
+              entry.requests(),
+              new ArrayList<>(),
+              new ArrayList<>(),
+              new ArrayList<>());
+    }
+
+    @Override
+    public void answered(long ticket, Answer answer) {
+      digest(ticket);
+      digest(answer instanceof Answer.No no ? no.ordinal() : answer.hashCode());
+      if (writing == null) return;
+      Request request = history.unanswered.remove(ticket);
+      if (request == null) throw broken("answers ticket " + ticket + ", which is not waiting");
+      writing.verdicts().add(new Chapter.Verdict(request, answer));
+    }
+
+    @Override
+    public void transferred(int to, Key account, long units) {
+      if (writing != null) writing.transfers().add(new Chapter.Transfer(to, account, units));
+    }
+
+    @Override
+    public void waited(Request.Redeem request) {
+      if (writing != null) writing.waited().add(request);
+    }
+
+    @Override
+    public void applied() {
+      if (ledger.get().streams().wentBack()) throw broken("finds that its site went back in time");
+      digestRecordsSent();
+      Chapter chapter = writing;
+      writing = null;
+      if (chapter != null) {
+        write(chapter);
+      } else if (digest != history.digests[(int) number]) {
+        throw broken("disagrees with its site on entry " + number + " of " + history.chapters);
+      }
+    }
+
+    private void write(Chapter chapter) {
+      if (history.chapters == history.digests.length) {
+        history.digests = Arrays.copyOf(history.digests, 2 * history.chapters);
+      }
+      history.digests[history.chapters++] = digest;
+      history.latest = chapter.ledger();
+      readers.forEach(reader -> reader.read(chapter));
+    }
+
+    private void digestRecordsSent() {
+      for (int index = 0; index < outboxEnds.length; index++) {
+        Shelf.Spool outbox = outbox(index);
+        digest(outbox.end());
+        for (long record = outboxEnds[index]; record < outbox.end(); record++) {
+          digest(Arrays.hashCode(outbox.read(record)));
+        }
+      }
+    }
+
+    private Shelf.Spool outbox(int index) {
+      int lanes = Lane.ALL.size();
+      return ledger.get().streams().outbox(index / lanes, Lane.ALL.get(index % lanes));
+    }
+
+    private void digest(long value) {
+      digest = digest * 0x9E3779B97F4A7C15L + value;
+    }
+
+    private BrokenInvariantException broken(String what) {
+      return new BrokenInvariantException(id + " " + what);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.escrow.simulator;
+
+import dev.escrow.workload.report.Report;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** How a run ended. */
+public sealed interface Outcome {
+  boolean passed();
+
+  /** What was wrong, in a line. */
+  String reason();
+
+  /**
+   * It ran to the end of its audit.
+   *
+   * @param trace equal for two runs only if they did the same things at the same times
+   */
+  record Finished(Report report, long trace) implements Outcome {
+    @Override
+    public boolean passed() {
+      return report.passed();
+    }
+
+    @Override
+    public String reason() {
+      return report.tree().path("violations").properties().stream()
+          .filter(counter -> counter.getValue().asLong() > 0)
+          .map(counter -> counter.getKey() + " " + counter.getValue())
+          .collect(Collectors.joining(", "));
+    }
+  }
+
+  /**
+   * A node failed or an invariant broke.
+   *
+   * @param atS from the start of load
+   * @param faults what had been injected and when, for people
+   */
+  record BrokeDown(RuntimeException cause, double atS, List<String> faults) implements Outcome {
+    @Override
+    public boolean passed() {
+      return false;
+    }
+
+    @Override
+    public String reason() {
+      return "at %.3f s, %s".formatted(atS, cause.getMessage());
+    }
+  }
+}

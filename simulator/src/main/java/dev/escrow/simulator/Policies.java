@@ -1,0 +1,27 @@
+package dev.escrow.simulator;
+
+import dev.escrow.core.EvenSplit;
+import dev.escrow.core.Placement;
+import dev.escrow.node.Node;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The placements that the simulator can compare, by name. */
+public final class Policies {
+  public static final String SHIPPED = "shipped";
+
+  private static final SortedMap<String, Placement> BY_NAME =
+      new TreeMap<>(Map.of(SHIPPED, Node.Settings.DEFAULT.placement(), "even", new EvenSplit()));
+
+  private Policies() {}
+
+  public static Placement named(String name) {
+    Placement placement = BY_NAME.get(name);
+    if (placement == null) {
+      throw new IllegalArgumentException(
+          "there is no policy '" + name + "'; choose from " + BY_NAME.keySet());
+    }
+    return placement;
+  }
+}

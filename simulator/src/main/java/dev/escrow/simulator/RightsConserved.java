@@ -1,0 +1,159 @@
+package dev.escrow.simulator;
+
+import dev.escrow.core.Answer;
+import dev.escrow.core.Key;
+import dev.escrow.core.Lane;
+import dev.escrow.core.Ledger;
+import dev.escrow.core.Request;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Rights are neither made nor lost. It reads the sites' histories, so it also sees the yeses that
+ * no client heard, and it knows nothing of the messages between sites.
+ *
+ * <ul>
+ *   <li>At every moment, what the sites hold and what the distinct IDs cost is at most what was
+ *       bought. The rest is in flight.
+ *   <li>Once an account has been still for as long as anything could be in flight, there is no
+ *       rest. That time is counted in tides: a tide ends when every record that was in an outbox at
+ *       its start has been applied.
+ * </ul>
+ */
+final class RightsConserved implements Histories.Reader {
+  /** A message may beget a reply, and that another, before any site's holding changes. */
+  private static final int TIDES_IN_FLIGHT = 4;
+
+  /** Beyond this an account is left to the contract's checks, which keep nothing for each ID. */
+  private static final int MAX_IDS = 200_000;
+
+  private static final long ALL_SITES = -1;
+
+  private static final class Account {
+    final String name;
+    final Set<Key> purchases = new HashSet<>();
+    final Map<Key, Long> costs = new HashMap<>();
+    long bought;
+    long cost;
+    long held;
+    long lastStirredTide;
+
+    Account(String name) {
+      this.name = name;
+    }
+  }
+
+  private final Histories histories;
+  private final Map<Key, Account> watched = new LinkedHashMap<>();
+  private final long[] tideMarks;
+  private long tide;
+
+  RightsConserved(Histories histories) {
+    this.histories = histories;
+    tideMarks = new long[histories.siteCount() * histories.siteCount() * Lane.ALL.size()];
+  }
+
+  void watch(Key key, String name) {
+    watched.put(key, new Account(name));
+  }
+
+  @Override
+  public void read(Chapter chapter) {
+    for (Request request : chapter.requests()) {
+      if (request instanceof Request.Purchase purchase) count(purchase, chapter);
+    }
+    for (Chapter.Verdict verdict : chapter.verdicts()) {
+      if (verdict.request() instanceof Request.Redeem redeem
+          && verdict.answer() instanceof Answer.Yes) {
+        count(redeem);
+      }
+    }
+    chapter.verdicts().forEach(verdict -> checkBound(verdict.request().account()));
+    for (Chapter.Transfer transfer : chapter.transfers()) {
+      Account account = watched.get(transfer.account());
+      if (account != null) account.lastStirredTide = tide;
+      checkBound(transfer.account());
+    }
+  }
+
+  /** Looks at every watched account, if the tide has turned. */
+  void sweep() {
+    if (!tideHasTurned()) return;
+    tide++;
+    forEachStream((index, sent, applied) -> tideMarks[index] = sent);
+    watched.values().removeIf(account -> account.costs.size() > MAX_IDS);
+    watched.forEach(
+        (key, account) -> {
+          checkBound(key);
+          boolean still = tide - account.lastStirredTide > TIDES_IN_FLIGHT;
+          if (still && account.held + account.cost < account.bought) throw broken("lost", account);
+        });
+  }
+
+  /** A purchase counts in the entry that brings it, though its yes may be held back. */
+  private void count(Request.Purchase purchase, Chapter chapter) {
+    Account account = watched.get(purchase.account());
+    if (account == null || account.purchases.contains(purchase.id().key())) return;
+    for (Chapter.Verdict verdict : chapter.verdicts()) {
+      if (verdict.request().equals(purchase) && verdict.answer() instanceof Answer.No) return;
+    }
+    account.purchases.add(purchase.id().key());
+    account.bought += purchase.units();
+    account.lastStirredTide = tide;
+  }
+
+  private void count(Request.Redeem redeem) {
+    Account account = watched.get(redeem.account());
+    if (account == null) return;
+    long more = redeem.units() - account.costs.getOrDefault(redeem.id().key(), 0L);
+    if (more > 0) {
+      account.costs.put(redeem.id().key(), redeem.units());
+      account.cost += more;
+    }
+    account.lastStirredTide = tide;
+  }
+
+  private void checkBound(Key key) {
+    Account account = watched.get(key);
+    if (account == null) return;
+    long held = histories.held(key, ALL_SITES);
+    if (held != account.held) account.lastStirredTide = tide;
+    account.held = held;
+    if (held + account.cost > account.bought) throw broken("made", account);
+  }
+
+  private boolean tideHasTurned() {
+    boolean[] turned = {true};
+    forEachStream((index, sent, applied) -> turned[0] &= applied >= tideMarks[index]);
+    return turned[0];
+  }
+
+  private interface StreamVisitor {
+    void visit(int index, long sent, long applied);
+  }
+
+  private void forEachStream(StreamVisitor visitor) {
+    int index = 0;
+    for (int from = 0; from < histories.siteCount(); from++) {
+      for (int to = 0; to < histories.siteCount(); to++) {
+        Ledger sender = histories.latest(from);
+        Ledger receiver = histories.latest(to);
+        for (Lane lane : Lane.ALL) {
+          visitor.visit(
+              index++,
+              sender == null ? 0 : sender.streams().outbox(to, lane).end(),
+              receiver == null ? 0 : receiver.streams().cursor(from, lane));
+        }
+      }
+    }
+  }
+
+  private static BrokenInvariantException broken(String how, Account account) {
+    return new BrokenInvariantException(
+        "rights were %s: account %s bought %d, spent %d, and the sites hold %d"
+            .formatted(how, account.name, account.bought, account.cost, account.held));
+  }
+}

@@ -1,0 +1,116 @@
+package dev.escrow.simulator;
+
+import dev.escrow.core.Placement;
+import dev.escrow.core.Topology;
+import dev.escrow.log.RaftLog;
+import dev.escrow.node.Node;
+import dev.escrow.store.Store;
+import dev.escrow.workload.model.Client;
+import dev.escrow.workload.model.Fault;
+import dev.escrow.workload.model.Target;
+import dev.escrow.workload.model.Wan;
+import dev.escrow.workload.model.Workload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Everything that decides a run. */
+public record Scenario(Workload workload, Node.Settings settings, List<Ambush> ambushes) {
+  /** A node's default depends on its heap, and a run must not. */
+  private static final long FILTER_BYTES = 256 << 20;
+
+  /** A workload on nodes that are set up as in production. */
+  public static Scenario of(Workload workload, Placement placement) {
+    Store.Settings usual = Store.Settings.DEFAULTS;
+    var store =
+        new Store.Settings(
+            usual.tableCharges(), FILTER_BYTES, usual.spoolBytes(), usual.scrubBytes());
+    var settings = new Node.Settings(placement, RaftLog.Settings.DEFAULT, store);
+    return new Scenario(workload, settings, List.of());
+  }
+
+  /** A random cluster on some of the network's sites, with a random load and random faults. */
+  public static Scenario random(long seed, Wan network, Placement placement) {
+    var dice = new Dice(new SplittableRandom(seed));
+    int most = network.size();
+    int sites = dice.between(2, dice.chance(0.8) ? Math.min(5, most) : most);
+    Wan wan = network.only(dice.someOf(network.sites(), sites));
+    List<Integer> nodes = randomNodeCounts(dice, sites);
+    double durationS = dice.between(6, 16);
+    var load = new RandomLoad(dice, sites, durationS);
+    var faults = new RandomFaults(dice, nodes, topology(wan).stewards(), durationS);
+    var client =
+        new Client(
+            timeoutMs(dice, faults.faults),
+            dice.scale(20, 200),
+            dice.someOf(List.of(Target.values()), dice.between(1, 4)));
+    var workload =
+        new Workload(
+            "seed " + seed,
+            seed,
+            wan,
+            nodes,
+            durationS,
+            0,
+            client,
+            load.groups,
+            load.streams,
+            faults.faults,
+            1);
+    List<Ambush> ambushes =
+        IntStream.range(0, dice.chance(0.4) ? dice.between(1, 4) : 0)
+            .mapToObj(i -> Ambush.random(dice, durationS))
+            .toList();
+    return new Scenario(workload, crampedSettings(dice, placement), ambushes);
+  }
+
+  /** A few lines for people. */
+  public String describe() {
+    List<String> names = workload.wan().sites();
+    List<String> lines = new ArrayList<>();
+    lines.add("sites %s with %s nodes".formatted(names, workload.nodes()));
+    lines.add("stewards " + topology().stewards().stream().map(names::get).toList());
+    lines.add("%.0f s of load, %s".formatted(workload.durationS(), workload.client()));
+    workload.groups().forEach(group -> lines.add(group.count() + " accounts " + group.name()));
+    ambushes.forEach(ambush -> lines.add(ambush.toString()));
+    return String.join("\n", lines);
+  }
+
+  Topology topology() {
+    return topology(workload.wan());
+  }
+
+  private static Topology topology(Wan wan) {
+    int[][] rttMillis =
+        Arrays.stream(wan.rttMs())
+            .map(row -> Arrays.stream(row).mapToInt(ms -> (int) Math.ceil(ms)).toArray())
+            .toArray(int[][]::new);
+    return Topology.withCentralStewards(wan.sites(), rttMillis, Topology.DEFAULT_RETENTION_SECONDS);
+  }
+
+  /** Detours and added delays extend the time allowed, and a client must not give up within it. */
+  private static double timeoutMs(Dice dice, List<Fault> faults) {
+    boolean slower = faults.stream().anyMatch(fault -> fault.action() instanceof Fault.OnLinks);
+    return dice.chance(0.7) && !slower ? 1000 : 4000;
+  }
+
+  private static List<Integer> randomNodeCounts(Dice dice, int sites) {
+    int large = sites <= 4 && dice.chance(0.1) ? dice.between(0, sites - 1) : -1;
+    List<Integer> usual = sites <= 6 ? List.of(1, 2, 3, 3, 3, 4, 5, 5) : List.of(1, 1, 2, 3, 3);
+    return IntStream.range(0, sites).mapToObj(s -> s == large ? 20 : dice.oneOf(usual)).toList();
+  }
+
+  /** So little room that a few seconds see the checkpoints, spills and merges of a long life. */
+  private static Node.Settings crampedSettings(Dice dice, Placement placement) {
+    var log = RaftLog.Settings.DEFAULT.checkpointingEvery(1L << dice.between(14, 20));
+    var store =
+        new Store.Settings(
+            1 << dice.between(6, 11),
+            1L << dice.between(10, 20),
+            1 << dice.between(8, 16),
+            dice.chance(0.5) ? 0 : Long.MAX_VALUE);
+    return new Node.Settings(placement, log, store);
+  }
+}

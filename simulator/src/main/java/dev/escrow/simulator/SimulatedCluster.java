@@ -1,0 +1,157 @@
+package dev.escrow.simulator;
+
+import dev.escrow.host.NodeId;
+import dev.escrow.node.Cluster;
+import dev.escrow.node.Node;
+import dev.escrow.workload.faults.Injector;
+import dev.escrow.workload.faults.Link;
+import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.workload.model.Fault;
+import dev.escrow.workload.model.Wan;
+import dev.escrow.world.MemoryDisk;
+import dev.escrow.world.Wires;
+import dev.escrow.world.World;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+
+/** Every node of every site, and the means to harm them. */
+final class SimulatedCluster implements Injector {
+  private record DiskCopy(NodeId node, int copy) {}
+
+  private record Direction(int fromSite, int toSite) {}
+
+  private final Wires wires;
+  private final List<List<SimulatedNode>> sites = new ArrayList<>();
+  private final Map<DiskCopy, MemoryDisk.Snapshot> diskCopies = new HashMap<>();
+  private final Map<Direction, Wires.Fault> linkFaults = new HashMap<>();
+  private List<Wires.Fault> unplugged = List.of();
+
+  SimulatedCluster(
+      World world, Wan wan, Cluster cluster, Node.Settings settings, Histories histories) {
+    wires = world.wires();
+    wires.setDelays((from, to) -> wan.oneWayNanos(from.site(), to.site()));
+    for (int site = 0; site < wan.size(); site++) {
+      List<SimulatedNode> nodes = new ArrayList<>();
+      for (int number = 0; number < cluster.nodeCounts().get(site); number++) {
+        nodes.add(new SimulatedNode(world, new NodeId(site, number), cluster, settings, histories));
+      }
+      sites.add(nodes);
+    }
+  }
+
+  void start() {
+    sites.forEach(nodes -> nodes.forEach(node -> node.machine().start()));
+  }
+
+  boolean isAllReady() {
+    return sites.stream().flatMap(List::stream).allMatch(SimulatedNode::isReady);
+  }
+
+  List<SimulatedNode> site(int site) {
+    return sites.get(site);
+  }
+
+  @Override
+  public boolean canInject(Fault.Action action) {
+    return true;
+  }
+
+  /** A deposed leader may not know it yet, so the latest term decides. */
+  @Override
+  public OptionalInt leader(int site) {
+    List<SimulatedNode> nodes = site(site);
+    return IntStream.range(0, nodes.size())
+        .filter(number -> nodes.get(number).termLed() >= 0)
+        .boxed()
+        .max(Comparator.comparingLong(number -> nodes.get(number).termLed()))
+        .map(OptionalInt::of)
+        .orElse(OptionalInt.empty());
+  }
+
+  @Override
+  public boolean isReady(NodeRef node) {
+    return node(node).isReady();
+  }
+
+  @Override
+  public void setLink(int fromSite, int toSite, Link link) {
+    var direction = new Direction(fromSite, toSite);
+    BiPredicate<NodeId, NodeId> hit = (from, to) -> from.site() == fromSite && to.site() == toSite;
+    Wires.Fault earlier = linkFaults.remove(direction);
+    if (link.cut() || link.loss() == 1) {
+      linkFaults.put(direction, wires.cut(hit));
+    } else if (!link.equals(Link.HEALTHY)) {
+      linkFaults.put(direction, wires.degrade(hit, link.addedDelayNanos(), link.loss()));
+    }
+    if (earlier != null) earlier.heal();
+  }
+
+  @Override
+  public void stop(NodeRef node, boolean powerLoss) {
+    node(node).stop(powerLoss);
+  }
+
+  @Override
+  public void copyDisks(int site, int copy) {
+    for (SimulatedNode node : site(site)) {
+      diskCopies.put(new DiskCopy(node.machine().id(), copy), node.machine().disk().snapshot());
+    }
+  }
+
+  @Override
+  public void restart(NodeRef node, Fault.Disk disk, int copy) {
+    MemoryDisk memory = node(node).machine().disk();
+    switch (disk) {
+      case INTACT -> {}
+      case EMPTY -> memory.wipe();
+      case OLD ->
+          memory.restore(Objects.requireNonNull(diskCopies.remove(new DiskCopy(id(node), copy))));
+    }
+    node(node).machine().start();
+  }
+
+  @Override
+  public void setPaused(NodeRef node, boolean paused) {
+    if (paused) {
+      node(node).machine().pause();
+    } else {
+      node(node).machine().resume();
+    }
+  }
+
+  @Override
+  public void setUnplugged(List<List<NodeRef>> islands) {
+    List<Wires.Fault> earlier = unplugged;
+    unplugged =
+        islands.stream()
+            .map(island -> island.stream().map(SimulatedCluster::id).toList())
+            .map(island -> wires.unplug(island::contains))
+            .toList();
+    earlier.forEach(Wires.Fault::heal);
+  }
+
+  @Override
+  public void setSyncDelay(NodeRef node, long delayNanos) {
+    node(node).setSyncDelay(delayNanos);
+  }
+
+  @Override
+  public void setClockOffset(NodeRef node, long offsetMillis) {
+    node(node).setClockOffset(offsetMillis);
+  }
+
+  private SimulatedNode node(NodeRef node) {
+    return site(node.site()).get(node.node());
+  }
+
+  private static NodeId id(NodeRef node) {
+    return new NodeId(node.site(), node.node());
+  }
+}

@@ -1,0 +1,109 @@
+package dev.escrow.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.host.Host;
+import dev.escrow.host.Loop;
+import dev.escrow.host.NodeId;
+import dev.escrow.node.Cluster;
+import dev.escrow.node.Node;
+import dev.escrow.world.Machine;
+import dev.escrow.world.World;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The shipped {@link Node} on a simulated machine, with its clients' connections. */
+final class SimulatedNode {
+  /** One life of the node. */
+  record Running(Node node, Loop loop) {}
+
+  private final Machine machine;
+  private final Cluster cluster;
+  private final Node.Settings settings;
+  private final Histories histories;
+  private final Set<ClientStream> streams = new LinkedHashSet<>();
+  private @Nullable Running running;
+  private boolean powered = true;
+  private long syncDelayNanos;
+  private long clockOffsetMillis;
+
+  SimulatedNode(
+      World world, NodeId id, Cluster cluster, Node.Settings settings, Histories histories) {
+    this.cluster = cluster;
+    this.settings = settings;
+    this.histories = histories;
+    machine = world.addMachine(id, this::boot);
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  String siteName() {
+    return cluster.topology().sites().get(machine.id().site());
+  }
+
+  @Nullable Running running() {
+    return running;
+  }
+
+  boolean isReady() {
+    return running != null && running.node().status().ready();
+  }
+
+  /** The term in which it believes that it leads, or -1. */
+  long termLed() {
+    return running != null && running.node().leads() ? running.node().status().term() : -1;
+  }
+
+  /** A machine with power resets the connections of a dead process. One without says nothing. */
+  void stop(boolean powerLoss) {
+    running = null;
+    if (powerLoss) {
+      powered = false;
+      machine.losePower();
+    } else {
+      machine.kill();
+    }
+    if (powered) resetStreams();
+  }
+
+  void accept(ClientStream stream) {
+    streams.add(stream);
+    if (running != null) {
+      stream.open(running);
+    } else if (powered) {
+      resetStreams();
+    }
+  }
+
+  void forget(ClientStream stream) {
+    streams.remove(stream);
+  }
+
+  void setSyncDelay(long nanos) {
+    machine.disk().slowDown(nanos - syncDelayNanos);
+    syncDelayNanos = nanos;
+  }
+
+  void setClockOffset(long millis) {
+    machine.stepClock(millis - clockOffsetMillis);
+    clockOffsetMillis = millis;
+  }
+
+  private void boot(Host host) {
+    powered = true;
+    resetStreams();
+    var observer = histories.observe(host.self(), () -> requireNonNull(running).node().ledger());
+    var node = new Node(cluster, host, settings, observer);
+    running = new Running(node, host.loop());
+    host.loop().execute(node::start);
+  }
+
+  private void resetStreams() {
+    List.copyOf(streams).forEach(ClientStream::reset);
+    streams.clear();
+  }
+}

@@ -1,0 +1,159 @@
+package dev.escrow.simulator;
+
+import dev.escrow.api.Reply;
+import dev.escrow.node.Cluster;
+import dev.escrow.node.Translator;
+import dev.escrow.workload.check.Attempt;
+import dev.escrow.workload.faults.FaultSchedule;
+import dev.escrow.workload.faults.Timeline;
+import dev.escrow.workload.load.Driver;
+import dev.escrow.workload.load.Shard;
+import dev.escrow.workload.model.Accounts;
+import dev.escrow.workload.model.Workload;
+import dev.escrow.workload.report.Progress;
+import dev.escrow.workload.report.Report;
+import dev.escrow.world.World;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a {@link Scenario}: the shipped nodes and clients, in one thread and virtual time. */
+public final class Simulation {
+  private static final Duration SWEEP_EVERY = Duration.ofMillis(20);
+  private static final long PROGRESS_EVERY_NANOS = 5_000_000_000L;
+  private static final int MAX_PROGRESS_LINES = 100;
+
+  /** No stage of a run that works takes this much longer than its load. */
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  private static final int WATCHED_PER_GROUP = 32;
+
+  private final Scenario scenario;
+  private final Workload workload;
+  private final World world;
+  private final Translator translator;
+  private final Histories histories;
+  private final RightsConserved conservation;
+  private final Insights insights;
+  private final SimulatedCluster cluster;
+  private final Timeline timeline;
+  private final Driver driver;
+  private final Alarm driverAlarm;
+  private long loadStartNanos;
+
+  public Simulation(Scenario scenario) {
+    this.scenario = scenario;
+    workload = scenario.workload();
+    world = new World(workload.seed());
+    var layout = new Cluster(scenario.topology(), "secret " + workload.seed(), workload.nodes());
+    translator = new Translator(layout);
+    timeline = new Timeline(workload);
+    histories = new Histories(workload.sites());
+    conservation = new RightsConserved(histories);
+    insights = new Insights(workload, layout, histories, world.wires(), timeline);
+    histories.addReader(conservation);
+    histories.addReader(insights);
+    watchSomeAccounts();
+    cluster = new SimulatedCluster(world, workload.wan(), layout, scenario.settings(), histories);
+    var clients = new Clients(world, workload, cluster, this::ended);
+    driver = new Driver(workload, Shard.WHOLE, timeline, clients);
+    driverAlarm = new Alarm(world, driver::nextDueNanos, driver::advance);
+  }
+
+  public Outcome run() {
+    return run(line -> {});
+  }
+
+  /** Tells how far it has got every so often. */
+  public Outcome run(Consumer<String> progress) {
+    tell(progress, Progress.START);
+    try {
+      cluster.start();
+      runUntil(cluster::isAllReady, "start");
+      driverAlarm.set();
+      runUntil(driver::isOpened, "open its accounts");
+      startLoadAt(world.nanos() + Driver.QUIET_NANOS);
+      runUntil(driver::isDone, "finish");
+    } catch (RuntimeException e) {
+      return new Outcome.BrokeDown(e, (world.nanos() - loadStartNanos) / 1e9, timeline.events());
+    }
+    var report = new Report(workload, driver.results(), timeline, insights);
+    return new Outcome.Finished(report, world.trace());
+  }
+
+  private void tell(Consumer<String> progress, Progress earlier) {
+    world.schedule(
+        Math.max(PROGRESS_EVERY_NANOS, Workload.nanos(workload.durationS()) / MAX_PROGRESS_LINES),
+        () -> {
+          Progress now = driver.progress();
+          progress.accept(now.line(earlier));
+          tell(progress, now);
+        });
+  }
+
+  private void startLoadAt(long startNanos) {
+    loadStartNanos = startNanos;
+    long waitNanos = startNanos - world.nanos();
+    driver.startLoadAt(startNanos, World.EPOCH_MILLIS + startNanos / 1_000_000);
+    driverAlarm.set();
+
+    var faults = new FaultSchedule(workload, cluster, timeline, startNanos);
+    var faultAlarm =
+        new Alarm(
+            world,
+            faults::nextDueNanos,
+            now -> {
+              faults.advance(now);
+              insights.noteCuts();
+            });
+    faultAlarm.set();
+
+    var ambushes =
+        new Ambushes(
+            world,
+            workload.wan(),
+            (action, forS) -> {
+              faults.strike(action, forS, world.nanos());
+              faultAlarm.set();
+            });
+    histories.addReader(ambushes);
+    for (Ambush ambush : scenario.ambushes()) {
+      world.schedule(waitNanos + Workload.nanos(ambush.afterS()), () -> ambushes.arm(ambush));
+    }
+
+    world.schedule(waitNanos, insights::open);
+    world.schedule(
+        waitNanos + Workload.nanos(workload.durationS()) + Driver.QUIET_NANOS, insights::close);
+  }
+
+  private void runUntil(BooleanSupplier done, String task) {
+    long limitNanos = world.nanos() + Workload.nanos(workload.durationS()) + PATIENCE.toNanos();
+    while (!done.getAsBoolean()) {
+      if (world.nanos() > limitNanos) throw new BrokenInvariantException("it did not " + task);
+      world.runFor(SWEEP_EVERY);
+      conservation.sweep();
+    }
+  }
+
+  private void ended(Attempt attempt, long sentNanos, @Nullable Reply reply) {
+    if (reply == null) {
+      driver.timedOut(attempt, world.nanos());
+    } else {
+      insights.answered(attempt, world.nanos() - sentNanos, reply);
+      driver.answered(attempt, reply, world.nanos());
+    }
+    driverAlarm.set();
+  }
+
+  private void watchSomeAccounts() {
+    var accounts = new Accounts(workload);
+    for (int group = 0; group < workload.groups().size(); group++) {
+      int watched = Math.min(WATCHED_PER_GROUP, workload.groups().get(group).count());
+      for (int i = 0; i < watched; i++) {
+        String name = accounts.name(accounts.firstOf(group) + i);
+        conservation.watch(translator.account(name), name);
+      }
+    }
+  }
+}
