@@ -1,0 +1,136 @@
+package dev.escrow.server.machine;
+
+import static dev.escrow.core.Invariants.check;
+
+import dev.escrow.core.Charge;
+import dev.escrow.core.Key;
+import dev.escrow.core.Shelf;
+import dev.escrow.host.Host;
+import dev.escrow.host.Loop;
+import dev.escrow.host.Network;
+import dev.escrow.host.NodeId;
+import dev.escrow.store.Store;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Times what every request does to the store, a miss and then a put, on a real loop and disk.
+ * Arguments: an empty folder, and how many millions of IDs to reach. Each line of output covers the
+ * 20 million before it; CPU is the whole process's, so it includes merges and garbage collection.
+ */
+final class StoreBenchmark {
+  private static final int BATCH = 500;
+  private static final int WINDOW = 25;
+  private static final boolean HINTS = Boolean.getBoolean("hints");
+  private static final int IDS_PER_LINE = 20_000_000;
+  private static final int IDS_PER_SECOND = 33_000;
+  private static final long SEED = 1;
+
+  private final Loop loop;
+  private final Shelf shelf;
+  private final long goal;
+  private final CompletableFuture<Void> finished;
+  private final SplittableRandom random = new SplittableRandom(SEED);
+  private final long[] batchNanos = new long[IDS_PER_LINE / BATCH];
+  private long ids;
+  private long lineStartNanos = System.nanoTime();
+  private long lineStartCpuNanos = cpuNanos();
+
+  private StoreBenchmark(Loop loop, Shelf shelf, long goal, CompletableFuture<Void> finished) {
+    this.loop = loop;
+    this.shelf = shelf;
+    this.goal = goal;
+    this.finished = finished;
+  }
+
+  public static void main(String[] args) throws Exception {
+    var finished = new CompletableFuture<Void>();
+    try (var loop = new NettyLoop(finished::completeExceptionally)) {
+      var disk = new FileDisk(Path.of(args[0]), loop);
+      Shelf shelf =
+          args.length > 2
+              ? new RocksShelf(args[0], args[2])
+              : new Store(new Host(new NodeId(0, 0), loop, disk, new NoNetwork())).shelf();
+      long goal = Long.parseLong(args[1]) * 1_000_000;
+      loop.execute(new StoreBenchmark(loop, shelf, goal, finished)::runBatch);
+      finished.join();
+      System.out.println(peakMemory());
+    }
+  }
+
+  private void runBatch() {
+    long start = System.nanoTime();
+    Key[] keys = new Key[WINDOW];
+    for (int done = 0; done < BATCH; done += WINDOW) {
+      Arrays.setAll(keys, i -> new Key(random.nextLong(), random.nextLong()));
+      if (HINTS) {
+        for (Key key : keys) {
+          shelf.expect(key);
+        }
+      }
+      for (int i = 0; i < WINDOW; i++) {
+        check(shelf.charge(keys[i]) == null, "a new ID is not found");
+        shelf.put(keys[i], new Charge(1 + i % 5, i % 12, ids / IDS_PER_SECOND));
+      }
+    }
+    batchNanos[(int) (ids % IDS_PER_LINE / BATCH)] = System.nanoTime() - start;
+    ids += BATCH;
+    if (ids % IDS_PER_LINE == 0) {
+      printLine();
+    }
+    if (ids < goal) {
+      loop.execute(this::runBatch);
+    } else {
+      timeRetries();
+      finished.complete(null);
+    }
+  }
+
+  private void printLine() {
+    Arrays.sort(batchNanos);
+    System.out.printf(
+        "%4d million: loop %4d ns, wall %4d ns, CPU %4d ns; batch of %d p99.9 %.2f ms, worst %.1f ms%n",
+        ids / 1_000_000,
+        Arrays.stream(batchNanos).sum() / IDS_PER_LINE,
+        (System.nanoTime() - lineStartNanos) / IDS_PER_LINE,
+        (cpuNanos() - lineStartCpuNanos) / IDS_PER_LINE,
+        BATCH,
+        batchNanos[batchNanos.length * 999 / 1000] / 1e6,
+        batchNanos[batchNanos.length - 1] / 1e6);
+    lineStartNanos = System.nanoTime();
+    lineStartCpuNanos = cpuNanos();
+  }
+
+  private void timeRetries() {
+    int retries = 500_000;
+    var again = new SplittableRandom(SEED);
+    long start = System.nanoTime();
+    for (int i = 0; i < retries; i++) {
+      check(shelf.charge(new Key(again.nextLong(), again.nextLong())) != null, "an ID is kept");
+    }
+    System.out.printf("finding an old ID: %d ns%n", (System.nanoTime() - start) / retries);
+  }
+
+  private static long cpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  }
+
+  private static String peakMemory() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/status")).stream()
+        .filter(line -> line.startsWith("VmHWM"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static final class NoNetwork implements Network {
+    @Override
+    public void send(NodeId to, Channel channel, byte[] message) {}
+
+    @Override
+    public void listen(Channel channel, Receiver receiver) {}
+  }
+}
