@@ -92,12 +92,5 @@
       <version>2.22.1</version>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>11.8.1</version>
-      <classifier>linux64</classifier>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
  * Times what every request does to the store, a miss and then a put, on a real loop and disk.
  * Arguments: an empty folder, and how many millions of IDs to reach. Each line of output covers the
  * 20 million before it; CPU is the whole process's, so it includes merges and garbage collection.
+ * With {@code -Dhints=true} lookups are announced to the shelf. Last come a spool's backlog, a
+ * checkpoint and a restore.
  */
 final class StoreBenchmark {
   private static final int BATCH = 500;
@@ -28,9 +30,12 @@ final class StoreBenchmark {
   private static final boolean HINTS = Boolean.getBoolean("hints");
   private static final int IDS_PER_LINE = 20_000_000;
   private static final int IDS_PER_SECOND = 33_000;
+  private static final int RECORD_BYTES = 200;
+  private static final int BACKLOG_RECORDS = 10_000_000;
   private static final long SEED = 1;
 
   private final Loop loop;
+  private final Store store;
   private final Shelf shelf;
   private final long goal;
   private final CompletableFuture<Void> finished;
@@ -40,9 +45,10 @@ final class StoreBenchmark {
   private long lineStartNanos = System.nanoTime();
   private long lineStartCpuNanos = cpuNanos();
 
-  private StoreBenchmark(Loop loop, Shelf shelf, long goal, CompletableFuture<Void> finished) {
+  private StoreBenchmark(Loop loop, Store store, long goal, CompletableFuture<Void> finished) {
     this.loop = loop;
-    this.shelf = shelf;
+    this.store = store;
+    this.shelf = store.shelf();
     this.goal = goal;
     this.finished = finished;
   }
@@ -51,12 +57,9 @@ final class StoreBenchmark {
     var finished = new CompletableFuture<Void>();
     try (var loop = new NettyLoop(finished::completeExceptionally)) {
       var disk = new FileDisk(Path.of(args[0]), loop);
-      Shelf shelf =
-          args.length > 2
-              ? new RocksShelf(args[0], args[2])
-              : new Store(new Host(new NodeId(0, 0), loop, disk, new NoNetwork())).shelf();
+      var store = new Store(new Host(new NodeId(0, 0), loop, disk, new NoNetwork()));
       long goal = Long.parseLong(args[1]) * 1_000_000;
-      loop.execute(new StoreBenchmark(loop, shelf, goal, finished)::runBatch);
+      loop.execute(new StoreBenchmark(loop, store, goal, finished)::runBatch);
       finished.join();
       System.out.println(peakMemory());
     }
@@ -85,8 +88,8 @@ final class StoreBenchmark {
     if (ids < goal) {
       loop.execute(this::runBatch);
     } else {
-      timeRetries();
-      finished.complete(null);
+      lineStartNanos = System.nanoTime();
+      spoolBacklog();
     }
   }
 
@@ -103,6 +106,36 @@ final class StoreBenchmark {
         batchNanos[batchNanos.length - 1] / 1e6);
     lineStartNanos = System.nanoTime();
     lineStartCpuNanos = cpuNanos();
+  }
+
+  private void spoolBacklog() {
+    Shelf.Spool spool = shelf.spool(0);
+    for (int i = 0; i < BATCH; i++) {
+      spool.append(new byte[RECORD_BYTES]);
+    }
+    if (spool.end() < BACKLOG_RECORDS) {
+      loop.schedule(100_000, this::spoolBacklog);
+    } else {
+      printMillis("spooling 2 GB");
+      store.checkpoint("saved", () -> null, this::restoreAndReadBack);
+    }
+  }
+
+  private void restoreAndReadBack() {
+    printMillis("checkpoint");
+    store.restore("saved");
+    printMillis("restore");
+    for (long number = 0; number < BACKLOG_RECORDS; number++) {
+      check(shelf.spool(0).read(number).length == RECORD_BYTES, "a record is kept");
+    }
+    printMillis("reading the spool");
+    timeRetries();
+    finished.complete(null);
+  }
+
+  private void printMillis(String what) {
+    System.out.printf("%s: %d ms%n", what, (System.nanoTime() - lineStartNanos) / 1_000_000);
+    lineStartNanos = System.nanoTime();
   }
 
   private void timeRetries() {
