@@ -57,7 +57,7 @@ final class Charges {
 
   /**
    * Loads every cache line that a lookup will need. Nothing here waits for what it loads, so the
-   * misses overlap, as do those of the next few keys.
+   * misses overlap, with each other and with those of the next few keys.
    */
   void touch(long high) {
     long sum = runs.touch(high) + active.touch(high);
@@ -68,7 +68,6 @@ final class Charges {
   }
 
   @Nullable Charge get(long high, long low) {
-    touch(high);
     Charge latest = active.get(high, low);
     for (int i = sealed.size() - 1; latest == null && i >= 0; i--) {
       latest = sealed.get(i).table().get(high, low);

@@ -67,16 +67,21 @@ public final class Store {
    * Replaces the shelf with a checkpoint's, or with an empty one, and returns the blocks of the
    * checkpoint's image. The folder may be deleted as soon as this returns.
    *
-   * @throws MalformedException if the checkpoint is damaged; another must then be restored
+   * @throws MalformedException if the checkpoint is damaged; the shelf is then empty
    */
   public Iterator<byte[]> restore(@Nullable String folder) {
     workspace = workspace.startAfresh();
     charges = new Charges(workspace, settings);
     spools.values().forEach(spool -> spool.reset(workspace));
-    if (folder == null) {
-      return Collections.emptyIterator();
+    try {
+      return folder == null ? Collections.emptyIterator() : load(folder);
+    } catch (MalformedException damage) {
+      restore(null); // Or a merge could meet the damage, and stop a node that is mending itself.
+      throw damage;
     }
+  }
 
+  private Iterator<byte[]> load(String folder) {
     var manifest = new Manifest.Reader(workspace, folder);
     charges.load(manifest);
     manifest.in().all(() -> loadSpool(manifest));

@@ -41,8 +41,9 @@ class DamageTest {
       Rig rig = copy(SCRUBBING);
       damage(rig);
       assertThatThrownBy(() -> rig.store().restore("saved")).isInstanceOf(MalformedException.class);
-      assertThat(rig.restore(null)).isEmpty();
+      rig.settle();
       new Model().verify(rig.shelf());
+      assertThat(rig.disk.list("store/")).isEmpty();
     }
   }
 
