@@ -70,8 +70,13 @@ final class Checkpoint {
     workspace.compute(
         () -> {
           int next = first;
-          for (; next < spools.size() && !tailsFile.wantsFlush(); next++) {
-            spools.set(next, spools.get(next).withTailIn(tailsFile));
+          while (next < spools.size() && !tailsFile.wantsFlush()) {
+            SpillingSpool.Snapshot spool = spools.get(next);
+            if (spool.tail().isEmpty()) {
+              next++;
+            } else {
+              spools.set(next, spool.withSomeTailIn(tailsFile));
+            }
           }
           return next;
         },

@@ -25,7 +25,7 @@ final class FrameFile {
   static final int HEADER_BYTES = 9;
 
   /** Writers flush this often, so that the log's own syncs never queue behind much of ours. */
-  private static final int FLUSH_BYTES = 2 << 20;
+  static final int FLUSH_BYTES = 2 << 20;
 
   private static final byte VERSION = 1;
   private static final int VERSION_AT = 4;

@@ -16,6 +16,9 @@ import java.util.List;
 final class SpillingSpool implements Shelf.Spool {
   private static final int BLOCK_BYTES = 64 << 10;
 
+  /** A tail that has got ahead of a slow disk catches up with larger files, and so fewer syncs. */
+  private static final int MAX_ALLOWANCES_PER_FILE = 8;
+
   /** What the heap spends on an array and a reference to it. */
   private static final int RECORD_OVERHEAD_BYTES = 24;
 
@@ -24,10 +27,12 @@ final class SpillingSpool implements Shelf.Spool {
 
   /** A spool at one moment. Its first block may begin before its start. */
   record Snapshot(int number, long start, long end, List<Block> blocks, List<byte[]> tail) {
-    Snapshot withTailIn(FrameFile file) {
+    /** Moves one flush's worth of the tail into blocks. */
+    Snapshot withSomeTailIn(FrameFile file) {
+      List<byte[]> moved = firstRecords(tail, FrameFile.FLUSH_BYTES);
       List<Block> all = new ArrayList<>(blocks);
-      all.addAll(pack(tail, end - tail.size(), file));
-      return new Snapshot(number, start, end, all, List.of());
+      all.addAll(pack(moved, end - tail.size(), file));
+      return new Snapshot(number, start, end, all, tail.subList(moved.size(), tail.size()));
     }
 
     void save(Manifest.Writer manifest) {
@@ -150,10 +155,7 @@ final class SpillingSpool implements Shelf.Spool {
       return;
     }
     spilling = true;
-    List<byte[]> records = new ArrayList<>();
-    for (long bytes = 0; bytes < allowanceBytes; bytes += weight(records.getLast())) {
-      records.add(tail.get(records.size()));
-    }
+    List<byte[]> records = firstRecords(tail, (long) MAX_ALLOWANCES_PER_FILE * allowanceBytes);
     long first = tailStart();
     FrameFile file = workspace.create("spool");
     workspace.compute(
@@ -171,6 +173,16 @@ final class SpillingSpool implements Shelf.Spool {
   private void keep(Block block) {
     block.file().retain();
     blocks.add(block);
+  }
+
+  /** A copy of the fewest records that reach the weight, or of them all. */
+  private static List<byte[]> firstRecords(List<byte[]> records, long wantedBytes) {
+    List<byte[]> first = new ArrayList<>();
+    for (long bytes = 0; bytes < wantedBytes && first.size() < records.size(); ) {
+      first.add(records.get(first.size()));
+      bytes += weight(first.getLast());
+    }
+    return first;
   }
 
   private static List<Block> pack(List<byte[]> records, long firstNumber, FrameFile file) {

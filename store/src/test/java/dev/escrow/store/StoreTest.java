@@ -136,6 +136,25 @@ class StoreTest {
   }
 
   @Test
+  void aTailFarAheadOfTheDiskIsCheckpointedAFlushAtATime() {
+    byte[] record = new byte[50_000];
+    for (int i = 0; i < 400; i++) {
+      shelf.spool(0).append(record);
+    }
+    rig.disk.slowDown(Duration.ofSeconds(1).toNanos());
+    rig.store().checkpoint("saved", Rig.imageOf(List.of()), () -> {});
+    rig.world.runFor(Duration.ofMillis(900));
+    assertThat(rig.disk.usedBytes()).isLessThan(2L * FrameFile.FLUSH_BYTES);
+
+    rig.settle();
+    rig.losePower();
+    rig.restore("saved");
+    for (int i = 0; i < 400; i++) {
+      assertThat(rig.shelf().spool(0).read(i)).hasSameSizeAs(record);
+    }
+  }
+
+  @Test
   void aFilterOfSeveralChunksMatchesFewStrangersAndFoldsWithoutLosingAKey() {
     int keys = 2 * 1_398_000;
     Filter filter = Filter.forKeys(keys);
