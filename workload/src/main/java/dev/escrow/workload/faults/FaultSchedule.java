@@ -3,6 +3,7 @@ package dev.escrow.workload.faults;
 import dev.escrow.workload.model.Draws;
 import dev.escrow.workload.model.Fault;
 import dev.escrow.workload.model.Workload;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -42,6 +43,7 @@ public final class FaultSchedule {
   private final long loadStartNanos;
   private final Queue<Step> steps = new PriorityQueue<>(IN_ORDER);
   private final List<Occurrence> inForce = new ArrayList<>();
+  private final Queue<Runnable> injections = new ArrayDeque<>();
   private final NodeFaults[][] nodes;
   private final Link[][] links;
   private int occurrences;
@@ -59,7 +61,7 @@ public final class FaultSchedule {
     for (int site = 0; site < workload.sites(); site++) {
       nodes[site] = new NodeFaults[workload.nodes().get(site)];
       for (int node = 0; node < nodes[site].length; node++) {
-        nodes[site][node] = new NodeFaults(new NodeRef(site, node), injector);
+        nodes[site][node] = new NodeFaults(new NodeRef(site, node), injector, injections);
       }
       Arrays.fill(links[site], Link.HEALTHY);
     }
@@ -91,6 +93,7 @@ public final class FaultSchedule {
     if (nowNanos < nextDueNanos()) {
       return;
     }
+    Arrays.stream(nodes).flatMap(Arrays::stream).forEach(NodeFaults::pollReadiness);
     long leadersFailed = 0;
     while (!steps.isEmpty() && steps.element().atNanos <= now) {
       Step step = steps.remove();
@@ -105,12 +108,16 @@ public final class FaultSchedule {
     for (int site = 0; site < nodes.length; site++) {
       health[site] = new Health[nodes[site].length];
       for (int node = 0; node < nodes[site].length; node++) {
-        starting |= nodes[site][node].pollStarting();
+        starting |= nodes[site][node].isStarting();
         health[site][node] = nodes[site][node].health(now);
       }
     }
     nextPollNanos = starting ? now + READY_POLL_NANOS : Long.MAX_VALUE;
+    // The timeline goes first: a kill breaks calls at once, and their checks must know why.
     timeline.observe(now, links, health, leadersFailed);
+    while (!injections.isEmpty()) {
+      injections.remove().run();
+    }
   }
 
   private void plan() {
@@ -134,7 +141,8 @@ public final class FaultSchedule {
   }
 
   private void copyDisks(Occurrence occurrence) {
-    sitesHit(occurrence).forEach(site -> injector.copyDisks(site, occurrence.number));
+    sitesHit(occurrence)
+        .forEach(site -> injections.add(() -> injector.copyDisks(site, occurrence.number)));
   }
 
   /** Returns the sites whose leader this fails, as bits. */
@@ -199,20 +207,25 @@ public final class FaultSchedule {
   /** Brings the network in line with the faults in force, after one began or ended. */
   private void rewire(Fault.Action changed) {
     if (changed instanceof Fault.Unplug) {
-      injector.setUnplugged(
+      List<List<NodeRef>> islands =
           inForce.stream()
               .filter(occurrence -> occurrence.action instanceof Fault.Unplug)
               .map(occurrence -> List.copyOf(occurrence.nodes))
-              .toList());
+              .toList();
+      injections.add(() -> injector.setUnplugged(islands));
     }
     for (int from = 0; from < links.length; from++) {
       for (int to = 0; to < links.length; to++) {
-        Link link = link(from, to);
-        if (!link.equals(links[from][to])) {
-          links[from][to] = link;
-          injector.setLink(from, to, link);
-        }
+        relink(from, to);
       }
+    }
+  }
+
+  private void relink(int from, int to) {
+    Link link = link(from, to);
+    if (!link.equals(links[from][to])) {
+      links[from][to] = link;
+      injections.add(() -> injector.setLink(from, to, link));
     }
   }
 

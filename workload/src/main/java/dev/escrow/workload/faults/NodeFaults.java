@@ -3,6 +3,7 @@ package dev.escrow.workload.faults;
 import dev.escrow.workload.model.Fault;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.Stream;
 
 /** The faults in force on one node, which is back when the last of them ends. */
@@ -18,6 +19,7 @@ final class NodeFaults {
 
   private final NodeRef node;
   private final Injector injector;
+  private final Queue<Runnable> injections;
   private final List<Fault.OnNodes> inForce = new ArrayList<>();
   private Life life = Life.RUNNING;
   private boolean paused;
@@ -25,7 +27,9 @@ final class NodeFaults {
   private Fault.Disk disk = Fault.Disk.INTACT;
   private int diskCopy;
 
-  NodeFaults(NodeRef node, Injector injector) {
+  /** What must be done to the node joins {@code injections}, for the schedule to run. */
+  NodeFaults(NodeRef node, Injector injector, Queue<Runnable> injections) {
+    this.injections = injections;
     this.node = node;
     this.injector = injector;
   }
@@ -38,7 +42,7 @@ final class NodeFaults {
         diskCopy = copy;
       }
       if (life != Life.STOPPED || stop.powerLoss()) {
-        injector.stop(node, stop.powerLoss());
+        injections.add(() -> injector.stop(node, stop.powerLoss()));
       }
       life = Life.STOPPED;
       paused = false;
@@ -50,18 +54,22 @@ final class NodeFaults {
     inForce.remove(fault);
     adjust(fault);
     if (life == Life.STOPPED && !has(Fault.Stop.class) && !has(Fault.Pause.class)) {
-      injector.restart(node, disk, diskCopy);
+      Fault.Disk restartDisk = disk;
+      int copy = diskCopy;
+      injections.add(() -> injector.restart(node, restartDisk, copy));
       life = Life.STARTING;
       restartedNanos = nowNanos;
       disk = Fault.Disk.INTACT;
     }
   }
 
-  /** Asks after a restarted node, and tells whether it is still starting. */
-  boolean pollStarting() {
-    if (life == Life.STARTING && injector.isReady(node)) {
+  void pollReadiness() {
+    if (isStarting() && injector.isReady(node)) {
       life = Life.RUNNING;
     }
+  }
+
+  boolean isStarting() {
     return life == Life.STARTING;
   }
 
@@ -84,17 +92,19 @@ final class NodeFaults {
     switch (changed) {
       case Fault.Pause pause -> {
         if (life != Life.STOPPED && paused != has(Fault.Pause.class)) {
-          paused = !paused;
-          injector.setPaused(node, paused);
+          boolean pausing = !paused;
+          paused = pausing;
+          injections.add(() -> injector.setPaused(node, pausing));
         }
       }
       case Fault.SlowDisk slowDisk -> {
         double delayMs = all(Fault.SlowDisk.class).mapToDouble(Fault.SlowDisk::delayMs).sum();
-        injector.setSyncDelay(node, Math.round(delayMs * 1e6));
+        injections.add(() -> injector.setSyncDelay(node, Math.round(delayMs * 1e6)));
       }
-      case Fault.Clock clock ->
-          injector.setClockOffset(
-              node, all(Fault.Clock.class).mapToLong(Fault.Clock::offsetMs).sum());
+      case Fault.Clock clock -> {
+        long offsetMs = all(Fault.Clock.class).mapToLong(Fault.Clock::offsetMs).sum();
+        injections.add(() -> injector.setClockOffset(node, offsetMs));
+      }
       case Fault.Stop stop -> {}
       case Fault.Unplug unplug -> {}
     }

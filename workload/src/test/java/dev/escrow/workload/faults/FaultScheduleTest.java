@@ -14,6 +14,7 @@ import dev.escrow.workload.model.Fault.Links;
 import dev.escrow.workload.model.Fault.Nodes;
 import dev.escrow.workload.model.Fault.Pick;
 import dev.escrow.workload.model.Workload;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -69,6 +70,25 @@ class FaultScheduleTest {
             "restart 0-0 OLD 0",
             "resume 0-1",
             "resume 0-2");
+  }
+
+  @Test
+  void theTimelineShowsAKillBeforeAnyCallerCanFeelIt() {
+    Workload workload =
+        Examples.threeSites(10, List.of(), List.of(once(1, 1, kill(EAST_LEADER, Disk.INTACT))));
+    var timeline = new Timeline(workload);
+    List<Boolean> shown = new ArrayList<>();
+    var watcher =
+        new RecordingInjector() {
+          @Override
+          public void stop(NodeRef node, boolean powerLoss) {
+            shown.add(timeline.latest().isFaulty(EAST, 0));
+          }
+        };
+
+    new FaultSchedule(workload, watcher, timeline, 0).advance(Workload.nanos(1));
+
+    assertThat(shown).containsExactly(true);
   }
 
   @Test

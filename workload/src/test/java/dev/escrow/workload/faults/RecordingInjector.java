@@ -8,7 +8,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 
 /** A cluster that only takes notes. Node 0 leads every site, and clocks cannot be set. */
-public final class RecordingInjector implements Injector {
+public class RecordingInjector implements Injector {
   public final Set<NodeRef> notReady = new HashSet<>();
   final List<String> calls = new ArrayList<>();
 
