@@ -24,7 +24,8 @@ import picocli.CommandLine.ScopeType;
       SimulateCommand.class,
       InitCommand.class,
       NodeCommand.class,
-      TokenCommand.class
+      TokenCommand.class,
+      BenchCommand.class,
     })
 public final class Main {
   @Option(

@@ -25,6 +25,7 @@ public final class NodeProcess {
   private @Nullable Process process;
   private boolean paused;
   private boolean powerless;
+  private int earlierCrashes;
   private Duration earlierCpu = Duration.ZERO;
 
   NodeProcess(
@@ -75,7 +76,12 @@ public final class NodeProcess {
 
   /** Whether it has ended without having been told to. */
   public synchronized boolean hasCrashed() {
-    return process != null && !process.isAlive();
+    return process != null && !process.isAlive() && !powerless;
+  }
+
+  /** How many of its lives have ended so. */
+  public synchronized int crashes() {
+    return earlierCrashes + (hasCrashed() ? 1 : 0);
   }
 
   /** Starts it afresh, killing it first if need be. It does not wait until the node is ready. */
@@ -93,6 +99,7 @@ public final class NodeProcess {
       if (powerless) {
         awaitFrozen(process);
       }
+      earlierCrashes = crashes();
       earlierCpu = cpu();
       process.destroyForcibly().onExit().join();
     }

@@ -1,0 +1,231 @@
+package dev.escrow.bench.run;
+
+import dev.escrow.bench.cluster.Endpoint;
+import dev.escrow.bench.cluster.Layout;
+import dev.escrow.bench.cluster.LocalCluster;
+import dev.escrow.bench.cluster.LocalCluster.Extra;
+import dev.escrow.bench.cluster.NodeProcess;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.config.SetupException;
+import dev.escrow.workload.faults.FaultSchedule;
+import dev.escrow.workload.faults.Injector;
+import dev.escrow.workload.faults.Timeline;
+import dev.escrow.workload.load.Driver;
+import dev.escrow.workload.load.Shard;
+import dev.escrow.workload.model.Fault;
+import dev.escrow.workload.model.Workload;
+import dev.escrow.workload.report.Results;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a workload once on real processes: all of it here, or this machine's part of it. */
+public final class Bench {
+  private static final Duration QUIET = Duration.ofNanos(Driver.QUIET_NANOS);
+  private static final Duration LAST_RESTART = Duration.ofSeconds(40);
+
+  /** Costs are read this long before the audit, whose transfers are not the load's. */
+  private static final Duration BEFORE_AUDIT = Duration.ofMillis(500);
+
+  private final Workload workload;
+  private final PrintStream out;
+  private final Timeline timeline;
+
+  /** Progress goes to {@code out}. */
+  public Bench(Workload workload, PrintStream out) {
+    this.workload = workload;
+    this.out = out;
+    timeline = new Timeline(workload);
+  }
+
+  /** Starts a cluster in the folder, which must hold none yet, and loads it and does it harm. */
+  public Outcome runLocally(Path folder) throws IOException, InterruptedException {
+    Layout layout = layout();
+    out.printf("starting %d nodes in %s%n", layout.nodes().size(), folder);
+    try (var cluster = LocalCluster.start(folder, layout, extras());
+        var lookout = lookout(cluster.file(), cluster.token())) {
+      var faults = new LocalFaults(cluster, lookout);
+      Measured measured =
+          load(cluster.file(), cluster.token(), Shard.WHOLE, null, faults, () -> meter(cluster));
+      return outcome(Shard.WHOLE, measured, faults.mishaps(), faults.notes());
+    }
+  }
+
+  /**
+   * Sends one shard of the load to a running cluster that has not seen this workload before.
+   *
+   * @param start when the load begins, or null for as soon as it can
+   * @param faultsInjectedThere whether the nodes' machines play the faults from the same start
+   */
+  public Outcome runAgainst(
+      ClusterFile cluster,
+      String token,
+      Shard shard,
+      @Nullable Instant start,
+      boolean faultsInjectedThere)
+      throws InterruptedException {
+    requireFit(cluster);
+    try (var lookout = lookout(cluster, token)) {
+      var faults = new ForeignFaults(lookout, faultsInjectedThere);
+      Measured measured = load(cluster, token, shard, start, faults, Map::of);
+      return outcome(shard, measured, List.of(), List.of());
+    }
+  }
+
+  /**
+   * Runs some nodes of a cluster that others load, and plays their share of the faults. It takes no
+   * orders: every machine works out the same schedule from the workload and the start time. Returns
+   * what went amiss, after keeping the nodes up until {@code linger} after the load.
+   */
+  public List<String> hostNodes(
+      Path folder, ClusterFile file, List<String> names, Instant start, Duration linger)
+      throws IOException, InterruptedException {
+    requireFit(file);
+    try (var cluster = LocalCluster.startShare(folder, file, names, extras());
+        var lookout = lookout(file, cluster.token())) {
+      var faults = new LocalFaults(cluster, lookout);
+      long startNanos = toNanos(start);
+      play(new FaultSchedule(workload, faults, timeline, startNanos), startNanos);
+      timeline.events().forEach(out::println);
+      Instant end = start.plusNanos(Workload.nanos(workload.durationS())).plus(linger);
+      Thread.sleep(Duration.between(Instant.now(), end));
+      List<String> amiss = new ArrayList<>(faults.mishaps());
+      timeline.faultsNotInjected().forEach(fault -> amiss.add("could not inject " + fault));
+      return amiss;
+    }
+  }
+
+  private record Measured(Results results, Costs costs, Duration longestStall) {}
+
+  private Measured load(
+      ClusterFile cluster,
+      String token,
+      Shard shard,
+      @Nullable Instant agreedStart,
+      Injector faults,
+      Supplier<Map<String, Double>> fromOutside)
+      throws InterruptedException {
+    try (var generator = new Generator(workload, cluster, token, shard, timeline, out)) {
+      generator.awaitOpened();
+      Instant earliest = Instant.now().plus(QUIET);
+      Instant start = agreedStart == null ? earliest : agreedStart;
+      if (start.isBefore(earliest)) {
+        throw new SetupException(
+            "the opening purchases ended too late for the agreed start; allow %d s more"
+                .formatted(Duration.between(start, earliest).toSeconds() + 1));
+      }
+      long startNanos = toNanos(start);
+      long endNanos = startNanos + Workload.nanos(workload.durationS());
+      generator.startLoadAt(startNanos, start);
+      var schedule = new FaultSchedule(workload, faults, timeline, startNanos);
+      var played =
+          CompletableFuture.runAsync(
+              () -> play(schedule, startNanos), Thread.ofPlatform().name("faults").daemon()::start);
+      var nodes = endpoints(cluster, token).stream().flatMap(List::stream).toList();
+      try (var meter = new Meter(nodes, fromOutside, startNanos)) {
+        var duringLoad = meter.riseUntil(endNanos);
+        var untilAudit = meter.riseUntil(endNanos + QUIET.minus(BEFORE_AUDIT).toNanos());
+        Results results = generator.awaitResults();
+        if (played.isCompletedExceptionally()) {
+          played.join();
+        }
+        return new Measured(
+            results, Costs.of(duringLoad.join(), untilAudit.join()), generator.longestStall());
+      }
+    }
+  }
+
+  private Outcome outcome(Shard shard, Measured found, List<String> mishaps, List<String> notes) {
+    return new Outcome(
+        Outcome.describe(workload),
+        shard,
+        found.results,
+        found.costs.byMetric(),
+        found.longestStall.toMillis(),
+        timeline.events(),
+        timeline.faultsNotInjected(),
+        mishaps,
+        notes);
+  }
+
+  /** Returns when the last node is back, or has been waited for long enough. */
+  private void play(FaultSchedule schedule, long startNanos) {
+    long giveUpNanos = startNanos + Workload.nanos(workload.durationS()) + LAST_RESTART.toNanos();
+    for (long due = schedule.nextDueNanos(); due < giveUpNanos; due = schedule.nextDueNanos()) {
+      LockSupport.parkNanos(due - System.nanoTime());
+      schedule.advance(System.nanoTime());
+    }
+  }
+
+  private static long toNanos(Instant time) {
+    return Duration.between(Instant.now(), time).toNanos() + System.nanoTime();
+  }
+
+  private Layout layout() {
+    int[][] rttMillis =
+        Arrays.stream(workload.wan().rttMs())
+            .map(row -> Arrays.stream(row).mapToInt(ms -> (int) Math.ceil(ms)).toArray())
+            .toArray(int[][]::new);
+    return new Layout(workload.wan().sites(), workload.nodes(), rttMillis);
+  }
+
+  private Extra[] extras() {
+    List<Extra> extras = new ArrayList<>(List.of(Extra.LOAD));
+    if (hasFault(Fault.Unplug.class::isInstance)) {
+      extras.add(Extra.UNPLUGGING);
+    }
+    if (hasFault(LocalFaults::isDeep)) {
+      extras.add(Extra.DEEP_FAULTS);
+    }
+    return extras.toArray(Extra[]::new);
+  }
+
+  private boolean hasFault(Predicate<Fault.Action> kind) {
+    return workload.faults().stream().map(Fault::action).anyMatch(kind);
+  }
+
+  private void requireFit(ClusterFile cluster) {
+    List<String> sites = cluster.topology().sites();
+    List<Integer> nodes = cluster.cluster().nodeCounts();
+    if (!sites.equals(workload.wan().sites()) || !nodes.equals(workload.nodes())) {
+      throw new SetupException(
+          "the workload is for sites %s with %s nodes, but the cluster has %s with %s"
+              .formatted(workload.wan().sites(), workload.nodes(), sites, nodes));
+    }
+  }
+
+  private Lookout lookout(ClusterFile cluster, String token) {
+    var lookout = new Lookout(endpoints(cluster, token));
+    if (hasFault(Fault.OnNodes.class::isInstance)) {
+      lookout.watchLeaders();
+    }
+    return lookout;
+  }
+
+  private static List<List<Endpoint>> endpoints(ClusterFile cluster, String token) {
+    return cluster.sites().stream()
+        .map(site -> site.nodes().stream().map(node -> Endpoint.of(node, token)).toList())
+        .toList();
+  }
+
+  private static Map<String, Double> meter(LocalCluster cluster) {
+    long cpuMillis =
+        cluster.nodes().stream().map(NodeProcess::cpu).mapToLong(Duration::toMillis).sum();
+    return Map.of(
+        Costs.CPU_SECONDS,
+        cpuMillis / 1e3,
+        Costs.WAN_BYTES,
+        (double) cluster.injector().wanBytes());
+  }
+}

@@ -1,0 +1,143 @@
+package dev.escrow.bench.run;
+
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.client.EscrowClient;
+import dev.escrow.client.core.AttemptListener;
+import dev.escrow.workload.check.Attempt;
+import dev.escrow.workload.faults.Timeline;
+import dev.escrow.workload.load.Driver;
+import dev.escrow.workload.load.Shard;
+import dev.escrow.workload.model.Workload;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread that owns one shard's {@link Driver}, and joins it to the client library. It polls, so
+ * that no answer costs a wake-up; a wait therefore looks up to two naps longer than it was.
+ */
+final class DriverThread implements AutoCloseable {
+  private static final long NAP_NANOS = 200_000;
+  private static final Reply TOO_MANY = new Reply.Problem(Code.OVERLOADED, "the client is full");
+
+  private final Workload workload;
+  private final List<EscrowClient> clients;
+  private final long timeoutNanos;
+  private final Driver driver;
+  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private long timedFromNanos;
+  private long timedUntilNanos;
+  private long longestRoundNanos;
+  private volatile boolean closed;
+
+  /**
+   * @param clients one for each site
+   */
+  DriverThread(Workload workload, Shard shard, Timeline timeline, List<EscrowClient> clients) {
+    this.workload = workload;
+    this.clients = clients;
+    timeoutNanos = workload.client().timeoutNanos();
+    driver = new Driver(workload, shard, timeline, this::send);
+    Thread.ofPlatform().name("driver-" + shard.index()).daemon().start(this::run);
+  }
+
+  /** Runs the question on this thread, and waits for it. It throws if the thread has failed. */
+  <T> T ask(Function<Driver, T> question) {
+    var answer = CompletableFuture.supplyAsync(() -> question.apply(driver), inbox::add);
+    CompletableFuture.anyOf(answer, ended).join();
+    return answer.join();
+  }
+
+  void startLoadAt(long startNanos, long epochMillis) {
+    inbox.add(
+        () -> {
+          driver.startLoadAt(startNanos, epochMillis);
+          timedFromNanos = startNanos + Workload.nanos(workload.warmupS());
+          timedUntilNanos = startNanos + Workload.nanos(workload.durationS());
+        });
+  }
+
+  /** The longest that it went without looking at the clock, while waits were being timed. */
+  long longestRoundNanos() {
+    return ask(_ -> longestRoundNanos);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void run() {
+    try {
+      for (long lastNanos = System.nanoTime(); !closed; ) {
+        for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
+          task.run();
+        }
+        long nowNanos = System.nanoTime();
+        if (lastNanos >= timedFromNanos && lastNanos < timedUntilNanos) {
+          longestRoundNanos = Math.max(longestRoundNanos, nowNanos - lastNanos);
+        }
+        lastNanos = nowNanos;
+        if (nowNanos >= driver.nextDueNanos()) {
+          driver.advance(nowNanos);
+        }
+        if (nowNanos < driver.nextDueNanos()) {
+          LockSupport.parkNanos(NAP_NANOS);
+        }
+      }
+    } catch (RuntimeException | Error e) {
+      ended.completeExceptionally(e);
+    }
+  }
+
+  private void send(Attempt attempt) {
+    var ending = new Ending(attempt);
+    int node = attempt.node() == Attempt.ANY_NODE ? EscrowClient.ANY_NODE : attempt.node();
+    if (!clients.get(attempt.site()).attempt(attempt.call(), node, timeoutNanos, ending)) {
+      ending.answered(attempt.node(), TOO_MANY);
+    }
+  }
+
+  /** Carries an attempt's end from the client's thread to the driver's. */
+  private final class Ending implements AttemptListener, Runnable {
+    private final Attempt attempt;
+    private int node;
+    private @Nullable Reply reply;
+
+    Ending(Attempt attempt) {
+      this.attempt = attempt;
+    }
+
+    @Override
+    public void answered(int node, Reply reply) {
+      end(node, reply);
+    }
+
+    @Override
+    public void unanswered(int node, Silence why) {
+      end(node, null);
+    }
+
+    private void end(int node, @Nullable Reply reply) {
+      this.node = node;
+      this.reply = reply;
+      inbox.add(this);
+    }
+
+    @Override
+    public void run() {
+      attempt.sentTo(node);
+      if (reply == null) {
+        driver.timedOut(attempt, System.nanoTime());
+      } else {
+        driver.answered(attempt, reply, System.nanoTime());
+      }
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.escrow.bench.run;
+
+import dev.escrow.client.EscrowClient;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.workload.faults.Timeline;
+import dev.escrow.workload.load.Driver;
+import dev.escrow.workload.load.Shard;
+import dev.escrow.workload.model.Workload;
+import dev.escrow.workload.report.Progress;
+import dev.escrow.workload.report.Results;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One machine's share of the load: driver threads, and a client of the library for each site. */
+final class Generator implements AutoCloseable {
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final int POLLS_PER_LINE = 10;
+
+  /** Timeouts bound the open calls, and an open loop must never hold one back. */
+  private static final int MAX_OPEN_CALLS = 100_000_000;
+
+  private final List<EscrowClient> clients;
+  private final List<DriverThread> threads;
+  private final PrintStream out;
+
+  /** Starts on the opening purchases at once. */
+  Generator(
+      Workload workload,
+      ClusterFile cluster,
+      String token,
+      Shard share,
+      Timeline timeline,
+      PrintStream out) {
+    this.out = out;
+    clients = workload.wan().sites().stream().map(site -> connect(cluster, site, token)).toList();
+    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+    // These shards make up the machine's share however many threads the other machines have.
+    threads =
+        IntStream.range(0, count)
+            .mapToObj(i -> new Shard(share.index() + i * share.count(), count * share.count()))
+            .map(shard -> new DriverThread(workload, shard, timeline, clients))
+            .toList();
+  }
+
+  private static EscrowClient connect(ClusterFile cluster, String site, String token) {
+    var nodes = cluster.sites().get(cluster.topology().sites().indexOf(site)).nodes();
+    return EscrowClient.builder(site, nodes.stream().map(node -> node.grpc().toString()).toList())
+        .token(token)
+        .maxOpenCalls(MAX_OPEN_CALLS)
+        .build();
+  }
+
+  void awaitOpened() throws InterruptedException {
+    showProgressUntil(Driver::isOpened);
+  }
+
+  void startLoadAt(long startNanos, Instant start) {
+    threads.forEach(thread -> thread.startLoadAt(startNanos, start.toEpochMilli()));
+  }
+
+  Results awaitResults() throws InterruptedException {
+    showProgressUntil(Driver::isDone);
+    return ask(Driver::results).reduce(Results::plus).orElseThrow();
+  }
+
+  /** The longest that any driver was kept from sending during load, which its waits include. */
+  Duration longestStall() {
+    return Duration.ofNanos(
+        threads.stream().mapToLong(DriverThread::longestRoundNanos).max().orElseThrow());
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(DriverThread::close);
+    clients.forEach(EscrowClient::close);
+  }
+
+  private void showProgressUntil(Predicate<Driver> reached) throws InterruptedException {
+    Progress shown = progress();
+    for (int polls = 1; !ask(reached::test).allMatch(yes -> yes); polls++) {
+      Thread.sleep(POLL);
+      if (polls % POLLS_PER_LINE == 0) {
+        Progress now = progress();
+        out.println(now.line(shown));
+        shown = now;
+      }
+    }
+  }
+
+  private Progress progress() {
+    return ask(Driver::progress).reduce(Progress::plus).orElseThrow();
+  }
+
+  private <T> Stream<T> ask(Function<Driver, T> question) {
+    return threads.stream().map(thread -> thread.ask(question));
+  }
+}

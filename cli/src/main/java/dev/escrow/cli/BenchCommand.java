@@ -1,0 +1,173 @@
+package dev.escrow.cli;
+
+import dev.escrow.bench.cluster.Folders;
+import dev.escrow.bench.run.Bench;
+import dev.escrow.bench.run.Outcome;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.workload.load.Shard;
+import dev.escrow.workload.model.Workload;
+import dev.escrow.workload.model.WorkloadFile;
+import dev.escrow.workload.report.Report;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "bench",
+    description = "Run a workload on real processes, and check every answer.",
+    sortOptions = false,
+    footer = {
+      "",
+      "Over several machines, with T far enough ahead for the opening purchases:",
+      "  nodes:  bench W --cluster C --start-at T --host iad-0",
+      "  load:   bench W --cluster C --start-at T --shard 0/2 --faults-by-hosts --report 0.json",
+      "  after:  bench W --merge 0.json 1.json --report all.json"
+    })
+@SuppressWarnings("NullAway.Init") // picocli fills in the required parameter.
+final class BenchCommand implements Callable<Integer> {
+  /** How long hosted nodes stay up after the load, for the audit. */
+  private static final Duration LINGER = Duration.ofSeconds(90);
+
+  @Parameters(paramLabel = "WORKLOAD", description = "A file such as workloads/peak.json.")
+  Path workloadFile;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "Nodes in each site.")
+  @Nullable Integer nodes;
+
+  @Option(names = "--scale", paramLabel = "C", description = "Multiplies accounts and rates.")
+  double scale = 1;
+
+  @Option(
+      names = "--report",
+      paramLabel = "FILE",
+      description = "Write the JSON report there, or with --shard, this part of it.")
+  @Nullable Path reportFile;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Where to make a folder for the nodes' data, which stays if a check fails.")
+  Path dir = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      description = "Aim at this running cluster, which must not have seen the workload before.")
+  @Nullable Path clusterFile;
+
+  @Option(
+      names = "--token",
+      paramLabel = "TOKEN",
+      description = "Its bearer token (default: $ESCROW_TOKEN).")
+  String token = System.getenv().getOrDefault("ESCROW_TOKEN", "none");
+
+  @Option(names = "--shard", paramLabel = "I/N", description = "Send share I of N, from 0.")
+  @Nullable String shard;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "T",
+      description = "When the load begins, in seconds since 1970. The machines' clocks must agree.")
+  @Nullable Long startAt;
+
+  @Option(
+      names = "--host",
+      split = ",",
+      paramLabel = "NODE",
+      description =
+          "Send no load. Run these nodes of the cluster, with no TLS or tokens, and play their"
+              + " share of the faults.")
+  List<String> hosted = new ArrayList<>();
+
+  @Option(names = "--faults-by-hosts", description = "The cluster's machines play the faults.")
+  boolean faultsByHosts;
+
+  @Option(
+      names = "--merge",
+      arity = "1..*",
+      paramLabel = "PART",
+      description = "Run nothing. Make one report of the shards' parts.")
+  List<Path> parts = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Workload asWritten = WorkloadFile.read(workloadFile);
+    Workload workload = (nodes == null ? asWritten : asWritten.withNodes(nodes)).scaled(scale);
+    if ((shard != null || faultsByHosts || !hosted.isEmpty())
+        && (clusterFile == null || startAt == null)) {
+      throw new IllegalArgumentException("several machines need --cluster and --start-at");
+    }
+    if (reportFile != null) {
+      Files.createDirectories(reportFile.toAbsolutePath().getParent());
+    }
+    if (!parts.isEmpty()) {
+      return conclude(workload, merge());
+    }
+    var bench = new Bench(workload, System.out);
+    if (clusterFile == null) {
+      Path folder = newFolder();
+      return tidy(folder, conclude(workload, bench.runLocally(folder)));
+    }
+    ClusterFile cluster = ClusterFile.read(clusterFile);
+    Instant start = startAt == null ? null : Instant.ofEpochSecond(startAt);
+    if (start != null && !hosted.isEmpty()) {
+      List<String> amiss = bench.hostNodes(newFolder(), cluster, hosted, start, LINGER);
+      amiss.forEach(System.err::println);
+      return amiss.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+    return conclude(workload, bench.runAgainst(cluster, token, share(), start, faultsByHosts));
+  }
+
+  private Shard share() {
+    if (shard == null) {
+      return Shard.WHOLE;
+    }
+    if (!shard.matches("[0-9]{1,4}/[0-9]{1,4}")) {
+      throw new IllegalArgumentException("--shard looks like 0/4, not '" + shard + "'");
+    }
+    String[] numbers = shard.split("/", 2);
+    return new Shard(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]));
+  }
+
+  private Outcome merge() throws IOException {
+    List<Outcome> outcomes = new ArrayList<>();
+    for (Path part : parts) {
+      outcomes.add(Outcome.read(part));
+    }
+    return Outcome.merge(outcomes);
+  }
+
+  private Path newFolder() throws IOException {
+    return Files.createTempDirectory(Files.createDirectories(dir), "escrow-bench-");
+  }
+
+  private int conclude(Workload workload, Outcome outcome) throws IOException {
+    Report report = outcome.report(workload);
+    System.out.println();
+    System.out.println(report.summary());
+    outcome.mishaps().forEach(System.out::println);
+    if (reportFile != null) {
+      Files.writeString(reportFile, shard == null ? report.json() : outcome.json());
+    }
+    return outcome.passed() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private static int tidy(Path folder, int exit) throws IOException {
+    if (exit == ExitCode.OK) {
+      Folders.delete(folder);
+    } else {
+      System.out.println("The nodes' logs and data are kept in " + folder);
+    }
+    return exit;
+  }
+}
