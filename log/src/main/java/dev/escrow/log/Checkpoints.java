@@ -157,6 +157,7 @@ final class Checkpoints {
   }
 
   long beginFolder() {
+    discardUnused(); // What a crash left half made.
     filling = true;
     return ++lastNumber;
   }
@@ -222,12 +223,13 @@ final class Checkpoints {
       kept.add(loan.checkpoint().number());
       trimIndex = Math.min(trimIndex, loan.checkpoint().index());
     }
-    List<String> unused =
-        host.disk().list(FOLDER).stream()
-            .filter(path -> !kept.contains(Files.numberOf(FOLDER, path)))
-            .toList();
-    unused.forEach(host.disk()::delete);
-    segments.trimThrough(trimIndex);
+    List<String> unused = segments.releaseThrough(trimIndex);
+    for (String path : host.disk().list(FOLDER)) {
+      if (!kept.contains(Files.numberOf(FOLDER, path))) {
+        unused.add(path);
+      }
+    }
+    host.loop().offload(() -> unused.forEach(host.disk()::delete), () -> {});
   }
 
   private List<Manifest.Part> partsOf(long number) {

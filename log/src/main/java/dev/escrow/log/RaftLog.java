@@ -446,7 +446,7 @@ public final class RaftLog implements ReplicatedLog {
       Replay.Outcome outcome =
           damaged -> {
             matchedIndex = 0;
-            if (damaged || !replica.last().reaches(before)) {
+            if (!replica.last().reaches(before)) {
               caughtUp = false;
               admission.begin(damaged, false);
             }

@@ -50,7 +50,8 @@ final class Segment {
   /** Plans to read about a slice of the entries in a range whose start this segment holds. */
   Reading reading(long fromIndex, long throughIndex) {
     int from = (int) (fromIndex - firstIndex);
-    int limit = (int) Math.min(count, throughIndex - firstIndex + 1);
+    int limit =
+        Math.clamp(throughIndex - firstIndex + 1, 0, Math.min(count, from + Stretch.SLICE_ENTRIES));
     int to = from + 1;
     while (to < limit && frameOffsets[to] - frameOffsets[from] < Stretch.SLICE_BYTES) {
       to++;

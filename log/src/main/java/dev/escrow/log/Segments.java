@@ -89,11 +89,14 @@ final class Segments {
     return null;
   }
 
-  /** Deletes files that hold nothing after the index. One of the last two has the synced ballot. */
-  void trimThrough(long index) {
+  /** Gives up the files that hold nothing after the index, and returns their paths. */
+  List<String> releaseThrough(long index) {
+    List<String> paths = new ArrayList<>();
+    // One of the last two has the latest synced ballot.
     while (segments.size() > 2 && !segments.getFirst().holdsAnyAfter(index)) {
-      disk.delete(segments.removeFirst().path);
+      paths.add(segments.removeFirst().path);
     }
+    return paths;
   }
 
   private void startSegment() {

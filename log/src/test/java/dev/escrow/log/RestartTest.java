@@ -49,9 +49,7 @@ class RestartTest {
     int forgetful = 3 - deposed - successor;
 
     var cut = site.unplug(Set.of(successor));
-    site.machine(forgetful).losePower();
-    site.disk(forgetful).wipe();
-    site.machine(forgetful).start();
+    site.wipeAndRestart(forgetful);
     site.machine(deposed).resume();
     site.assertStalled();
 
@@ -59,8 +57,38 @@ class RestartTest {
     site.awaitRecovery();
   }
 
+  /** Why a roll call has two rounds: an entry can slip between the answers of one. */
   @Test
-  void aRestartedNodeRejoinsWhileAnotherIsDown() {
+  void anEntryCommittedDuringARollCallIsNotMissed() {
+    Site site = Site.running(6, 5);
+    int leader = site.leader();
+    int caller = site.followers().get(0);
+    int keeper = site.followers().get(1);
+    List<Integer> others = site.followers().subList(2, 4);
+    var leaderSilent = site.dropping((from, to) -> from == leader && others.contains(to));
+    var keeperUnaware = site.dropping((from, to) -> from == leader && to == keeper);
+    site.runMillis(20); // Only the caller acknowledges the latest entries.
+
+    var leaderUnaware = site.dropping((from, to) -> from == caller && to == leader);
+    site.wipeAndRestart(caller);
+    site.runMillis(20); // The keeper answers the roll call without them.
+
+    var keeperSilent = site.dropping((from, to) -> from == keeper && to != leader);
+    keeperUnaware.heal();
+    site.awaitEntries(1); // The caller's forgotten acknowledgement completes a majority.
+
+    site.machine(keeper).pause();
+    site.wipeAndRestart(leader);
+    leaderUnaware.heal();
+    site.assertStalled();
+
+    keeperSilent.heal();
+    leaderSilent.heal();
+    site.machine(keeper).resume();
+    site.awaitRecovery();
+  }
+
+  @Test void aRestartedNodeRejoinsWhileAnotherIsDown() {
     Site site = Site.running(3, 5);
     List<Integer> followers = site.followers();
     site.losePower(followers.subList(0, 2));

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -97,7 +98,12 @@ final class Site {
     nodes.forEach(node -> machine(node).losePower());
   }
 
-  Wires.Fault unplug(Set<Integer> nodes) {
+  void wipeAndRestart(int node) { machine(node).losePower(); disk(node).wipe(); machine(node).start(); }
+
+Wires.Fault dropping(BiPredicate<Integer, Integer> directions) {
+ return world.wires().filter((from, to, channel, message) -> directions.test(from.number(), to.number())); }
+
+Wires.Fault unplug(Set<Integer> nodes) {
     return world.wires().unplug(id -> nodes.contains(id.number()));
   }
 

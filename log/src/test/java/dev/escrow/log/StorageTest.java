@@ -42,7 +42,7 @@ class StorageTest {
     site.found().awaitEntries(200);
     int empty = site.followers().getFirst();
     site.world.wires().throttle((from, to) -> to.number() == empty, 3 << 20);
-    wipeAndRestart(site, empty);
+    site.wipeAndRestart(empty);
     site.awaitRecovery();
     assertThat(site.tally(empty).restores).as("the empty state and one copy").isEqualTo(2);
   }
@@ -64,7 +64,7 @@ class StorageTest {
                   }
                   return false;
                 });
-    wipeAndRestart(site, empty);
+    site.wipeAndRestart(empty);
     site.awaitMillis("a copy begins", () -> source[0] != ReplicatedLog.NOBODY);
     watch.heal();
     site.machine(source[0]).kill();
@@ -111,7 +111,7 @@ class StorageTest {
     for (String path : filesWithData(site, source, folder)) {
       site.disk(source).corrupt(path, FIRST_FRAME_BYTE);
     }
-    wipeAndRestart(site, 1 - source);
+    site.wipeAndRestart(1 - source);
     site.awaitMillis("it catches up", () -> site.ready(1 - source));
     site.loaded = true;
     site.awaitRecovery();
@@ -166,11 +166,7 @@ class StorageTest {
     site.awaitRecovery();
   }
 
-  private static void wipeAndRestart(Site site, int node) {
-    site.machine(node).losePower();
-    site.disk(node).wipe();
-    site.machine(node).start();
-  }
+  
 
   private static List<String> filesWithData(Site site, int node, String folder) {
     return site.disk(node).list(folder).stream()

@@ -1,0 +1,109 @@
+package dev.escrow.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whatever the bytes, a decoder gives a value or a {@link MalformedException}. */
+class DecodersTest {
+  private static final Position HERE = new Position(7, 300);
+  private static final Members THREE = new Members(List.of(0, 1, 19));
+  private static final Stretch STRETCH =
+      new Stretch(
+          HERE,
+          List.of(
+              new Entry(8, 301, new Content.Opening(THREE)),
+              new Entry(8, 302, new Content.Data(new byte[] {1, 2, 3})),
+              new Entry(8, 303, new Content.Rejoin(-5)),
+              new Entry(9, 304, new Content.Change(THREE.with(4)))));
+  private static final Manifest MANIFEST =
+      new Manifest(HERE, THREE, List.of(new Manifest.Part("runs/17.run", 1L << 33)));
+  private static final Frame FRAME = new Frame(Ballot.blank(9), HERE, STRETCH);
+
+  static Stream<Message> messages() {
+    return Stream.of(
+        new Message.Append(9, 299, STRETCH),
+        new Message.Standing(9, -1, true, Message.Footing.ADRIFT, 300, 299),
+        new Message.Canvass(Message.Poll.SUCCESSION, 9, -2, HERE),
+        new Message.Vote(Message.Poll.ELECTION, 9, -3, true),
+        new Message.TakeOver(9, HERE),
+        new Message.Behind(19),
+        new Message.RollCall(-4),
+        new Message.Present(-4, -5, 9, HERE, THREE, true),
+        new Message.WantEntries(-6, 300),
+        new Message.WantChunk(-7, 12, 3, 1L << 32),
+        new Message.Complaint(12),
+        new Message.Entries(-6, STRETCH, true),
+        new Message.Offer(-6, 12, MANIFEST),
+        new Message.Chunk(-7, new byte[] {4, 5}),
+        new Message.Nothing(-7));
+  }
+
+  @ParameterizedTest
+  @MethodSource("messages")
+  void aMessageSurvivesTheWireAndItsMutantsAreHarmless(Message message) {
+    byte[] bytes = Wire.encode(message, new Encoder());
+    assertThat(Wire.decode(bytes)).usingRecursiveComparison().isEqualTo(message);
+    fuzz(bytes, Wire::decode);
+  }
+
+  @Test
+  void mutantsOfWhatIsOnDiskAreHarmless() {
+    Encoder out = new Encoder();
+    FRAME.write(out);
+    fuzz(out.take(), bytes -> Frame.read(new Decoder(bytes)));
+    MANIFEST.write(out);
+    fuzz(out.take(), bytes -> Manifest.read(new Decoder(bytes)));
+    fuzz(Seal.around(FRAME::write, out, 0), bytes -> Frame.read(Seal.open(bytes, 0, 0)));
+  }
+
+  @Test
+  void aSealExposesEveryFlippedBitAndAMisplacedRecord() {
+    byte[] record = Seal.around(FRAME::write, new Encoder(), 4096);
+    assertThat(Frame.read(Seal.open(record, 4096, 4096)))
+        .usingRecursiveComparison()
+        .isEqualTo(FRAME);
+    assertThat(Seal.intactLength(record, 0, 0)).isZero();
+    for (int bit = 0; bit < record.length * Byte.SIZE; bit++) {
+      byte[] flipped = record.clone();
+      flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      assertThat(Seal.intactLength(flipped, 4096, 4096)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "..", "../log/1", "/etc/passwd", "a/../../b", "a//b", "a\\b"})
+  void aPeerCannotNameAFileOutsideTheCheckpoint(String name) {
+    assertThatThrownBy(() -> new Manifest.Part(name, 1)).isInstanceOf(MalformedException.class);
+  }
+
+  private static void fuzz(byte[] valid, Consumer<byte[]> decoder) {
+    SplittableRandom random = new SplittableRandom(valid.length);
+    for (int attempt = 0; attempt < 10_000; attempt++) {
+      int length = random.nextBoolean() ? valid.length : random.nextInt(1, 2 * valid.length);
+      byte[] mutant = Arrays.copyOf(valid, length);
+      for (int edits = random.nextInt(4); edits > 0; edits--) {
+        int from = random.nextInt(length);
+        int to = random.nextInt(4) == 0 ? Math.min(length, from + random.nextInt(10)) : from + 1;
+        Arrays.fill(mutant, from, to, (byte) random.nextInt());
+      }
+      try {
+        decoder.accept(mutant);
+      } catch (MalformedException expected) {
+        // The one way to fail.
+      }
+    }
+  }
+}
