@@ -88,7 +88,8 @@ class RestartTest {
     site.awaitRecovery();
   }
 
-  @Test void aRestartedNodeRejoinsWhileAnotherIsDown() {
+  @Test
+  void aRestartedNodeRejoinsWhileAnotherIsDown() {
     Site site = Site.running(3, 5);
     List<Integer> followers = site.followers();
     site.losePower(followers.subList(0, 2));

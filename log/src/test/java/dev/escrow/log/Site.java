@@ -98,12 +98,19 @@ final class Site {
     nodes.forEach(node -> machine(node).losePower());
   }
 
-  void wipeAndRestart(int node) { machine(node).losePower(); disk(node).wipe(); machine(node).start(); }
+  void wipeAndRestart(int node) {
+    machine(node).losePower();
+    disk(node).wipe();
+    machine(node).start();
+  }
 
-Wires.Fault dropping(BiPredicate<Integer, Integer> directions) {
- return world.wires().filter((from, to, channel, message) -> directions.test(from.number(), to.number())); }
+  Wires.Fault dropping(BiPredicate<Integer, Integer> directions) {
+    return world
+        .wires()
+        .filter((from, to, channel, message) -> directions.test(from.number(), to.number()));
+  }
 
-Wires.Fault unplug(Set<Integer> nodes) {
+  Wires.Fault unplug(Set<Integer> nodes) {
     return world.wires().unplug(id -> nodes.contains(id.number()));
   }
 

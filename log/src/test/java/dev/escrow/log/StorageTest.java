@@ -166,8 +166,6 @@ class StorageTest {
     site.awaitRecovery();
   }
 
-  
-
   private static List<String> filesWithData(Site site, int node, String folder) {
     return site.disk(node).list(folder).stream()
         .filter(path -> site.disk(node).open(path).size() > FIRST_FRAME_BYTE)
