@@ -28,9 +28,9 @@ import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * MicroRaft as a passive object: each call runs it to completion and returns what it wants sent. It
- * decides votes, matches logs, commits and changes members. When to call it is up to us, and so is
- * which acknowledgements it hears of.
+ * MicroRaft as a passive object: each call runs it to completion, and the caller does the sending.
+ * It decides votes, matches logs, commits and changes members. When to call it is up to us, and so
+ * is which acknowledgements it hears of.
  *
  * <p>This class alone reaches past MicroRaft's {@code RaftNode} interface, to public methods of its
  * implementation. Between calls, the leader's next index for every follower is the end of its log:

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.escrow.host.Host;
 import dev.escrow.log.Message.Append;
-import dev.escrow.log.Message.Footing;
 import dev.escrow.log.Message.Standing;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>{@link Replica} is the log in memory. {@link Syncer} saves it in {@link Segments}, {@link
  *       Checkpoints} bound those, and {@link Replay} reads them back.
- *   <li>{@link Consensus} is MicroRaft, driven by {@link Elections} and {@link Leadership}.
+ *   <li>{@link Consensus} is MicroRaft, driven by {@link Elections}, {@link Leadership} and {@link
+ *       Following}.
  *   <li>{@link Admission} keeps a restarted node from counting until that is safe.
  *   <li>{@link CatchUp} copies from a peer what the leader no longer has at hand.
  * </ul>
@@ -80,6 +80,7 @@ public final class RaftLog implements ReplicatedLog {
   private final Elections elections;
   private final CatchUp catchUp;
   private final CatchUpSource catchUpSource;
+  private final Following following;
   private final List<Runnable> awaitingHandOver = new ArrayList<>();
 
   private @Nullable Leadership leadership;
@@ -89,15 +90,7 @@ public final class RaftLog implements ReplicatedLog {
   private boolean caughtUp;
   private long ticks;
   private long handOverDeadlineTick;
-
-  // As a follower.
-  private int leader = NOBODY;
-  private int leaderTerm;
   private long heardNanos;
-  private long heardTick;
-  private long matchedIndex;
-  private long reportedIndex;
-  private boolean adrift;
 
   public RaftLog(Host host, Set<Integer> founders, StateMachine machine) {
     this(host, founders, machine, Settings.DEFAULT);
@@ -120,6 +113,7 @@ public final class RaftLog implements ReplicatedLog {
     elections = new Elections(peers, replica, syncer, admission, consensus, random);
     catchUp = new CatchUp(host, peers, replica, syncer, checkpoints, new Copies());
     catchUpSource = new CatchUpSource(host, peers, replica, segments, checkpoints);
+    following = new Following(peers, replica, syncer, consensus, admission, catchUp);
   }
 
   /** Restores the machine from this node's disk, and joins the site. Call it on the loop. */
@@ -226,11 +220,7 @@ public final class RaftLog implements ReplicatedLog {
         admission.answer(from, call);
       }
       case Message.Present answer -> admission.hear(from, answer);
-      case Message.Behind behind -> {
-        if (from == leader && adrift) {
-          catchUp.startFrom(behind.source());
-        }
-      }
+      case Message.Behind behind -> following.heed(from, behind);
       case Message.Request request -> catchUpSource.serve(from, request);
       case Message.Answer answer -> catchUp.receive(from, answer);
     }
@@ -239,60 +229,25 @@ public final class RaftLog implements ReplicatedLog {
 
   private void follow(int from, Append append) {
     if (append.term() < replica.term()) {
-      peers.send(from, new Standing(replica.term(), admission.run(), false, Footing.BUSY, 0, 0));
+      following.rebuff(from);
       return;
     }
-    Stretch stretch = busy() ? Stretch.emptyAfter(append.stretch().previous()) : append.stretch();
-    long matched = consensus.follow(from, new Append(append.term(), append.commitIndex(), stretch));
-    if (append.term() != leaderTerm) {
-      leaderTerm = append.term();
-      matchedIndex = 0;
-    }
-    leader = from;
-    heardNanos = host.loop().nanos();
-    heardTick = ticks;
-    elections.heardLeader();
-    adrift = matched == Consensus.MISMATCH;
-    matchedIndex = Math.max(matchedIndex, matched);
-    if (stretch.entries().size() == 1 && replica.members().equals(replica.committedMembers())) {
-      syncer.flush(); // The usual case: the disk can work while earlier entries are applied.
-    }
+    following.take(from, append);
+    heardLeader();
     settle();
     // The first entry names the founders, who may not be those that MicroRaft was built with.
-    if (!stretch.isEmpty() && stretch.previous().equals(Position.ORIGIN)) {
+    if (!append.stretch().isEmpty() && append.stretch().previous().equals(Position.ORIGIN)) {
       consensus.rebuild();
     }
     if (replica.committed().index() >= append.commitIndex()) {
       noteCaughtUp();
     }
-    if (adrift || stretch.isEmpty() || matchedIndex <= replica.syncedIndex()) {
-      report(); // Otherwise the sync will.
-    }
+    following.answer(append);
   }
 
-  private boolean busy() {
-    return catchUp.active() || syncer.congested();
-  }
-
-  private long acknowledgedIndex() {
-    return Math.min(Math.max(matchedIndex, replica.committed().index()), replica.syncedIndex());
-  }
-
-  private void report() {
-    if (leader == NOBODY || leaderTerm != replica.term()) {
-      return;
-    }
-    Footing footing = busy() ? Footing.BUSY : adrift ? Footing.ADRIFT : Footing.FOLLOWING;
-    reportedIndex = acknowledgedIndex();
-    peers.send(
-        leader,
-        new Standing(
-            leaderTerm,
-            admission.run(),
-            admission.counts(),
-            footing,
-            reportedIndex,
-            replica.committed().index()));
+  private void heardLeader() {
+    heardNanos = host.loop().nanos();
+    elections.heardLeader();
   }
 
   private void hear(int from, Standing standing) {
@@ -316,8 +271,8 @@ public final class RaftLog implements ReplicatedLog {
     if (leadership != null) {
       leadership.countAcknowledgements();
       settle();
-    } else if (acknowledgedIndex() != reportedIndex) {
-      report();
+    } else {
+      following.synced();
     }
   }
 
@@ -329,9 +284,7 @@ public final class RaftLog implements ReplicatedLog {
     if (loading) {
       return;
     }
-    if (ticks - heardTick > Elections.SILENCE_TICKS) {
-      leader = NOBODY;
-    }
+    following.tick();
     admission.tick();
     catchUp.tick();
     checkpoints.tick(!syncer.shortOfDisk());
@@ -340,12 +293,11 @@ public final class RaftLog implements ReplicatedLog {
     } else if (!awaitingHandOver.isEmpty() && ticks > handOverDeadlineTick) {
       consensus.standDown(replica.term());
     } else {
-      heardNanos = host.loop().nanos();
-      elections.heardLeader();
+      heardLeader();
       leadership.want(wanted);
       leadership.tick();
     }
-    if (ticks % EXPLAIN_WAIT_EVERY_TICKS == 0 && leader == NOBODY && !admission.counts()) {
+    if (ticks % EXPLAIN_WAIT_EVERY_TICKS == 0 && leader() == NOBODY && !admission.counts()) {
       LOG.warn("{} cannot vote yet: {}", host.self(), admission.obstacle());
     }
     settle();
@@ -362,9 +314,7 @@ public final class RaftLog implements ReplicatedLog {
       leadership = new Leadership(peers, replica, syncer, consensus, host.loop().random());
       LOG.info("{} leads in term {}", host.self(), replica.term());
     }
-    if (leaderTerm != replica.term()) {
-      leader = NOBODY;
-    }
+
     announce();
     if (consensus.commitIndex() > replica.committed().index()) {
       replica.commitThrough(consensus.commitIndex());
@@ -377,7 +327,7 @@ public final class RaftLog implements ReplicatedLog {
     syncer.flush();
     if (!awaitingHandOver.isEmpty()
         && leadership == null
-        && (leader != NOBODY || ticks > handOverDeadlineTick)) {
+        && (leader() != NOBODY || ticks > handOverDeadlineTick)) {
       awaitingHandOver.forEach(host.loop()::execute);
       awaitingHandOver.clear();
     }
@@ -386,7 +336,7 @@ public final class RaftLog implements ReplicatedLog {
   private void announce() {
     Reign reign =
         leadership == null
-            ? new Reign(leader, replica.term(), false)
+            ? new Reign(following.leader(), replica.term(), false)
             : new Reign(peers.self(), replica.term(), leadership.established());
     if (!reign.equals(announced)) {
       announced = reign;
@@ -445,7 +395,7 @@ public final class RaftLog implements ReplicatedLog {
       Position before = replica.last();
       Replay.Outcome outcome =
           damaged -> {
-            matchedIndex = 0;
+            following.reloaded();
             if (!replica.last().reaches(before)) {
               caughtUp = false;
               admission.begin(damaged, false);
@@ -457,7 +407,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public void caughtUp() {
-      report();
+      following.report();
     }
   }
 }

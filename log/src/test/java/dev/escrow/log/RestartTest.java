@@ -43,13 +43,16 @@ class RestartTest {
   void aForgetfulNodeCannotHelpADeposedLeaderCommit() {
     Site site = Site.running(2, 3);
     int deposed = site.leader();
+    var unaware = site.dropping((from, to) -> to == deposed);
     site.machine(deposed).pause();
     site.awaitEntries(50);
     int successor = site.leader();
     int forgetful = 3 - deposed - successor;
 
-    var cut = site.unplug(Set.of(successor));
+    var cut = site.dropping((from, to) -> from == successor || to == successor);
+    site.runMillis(1);
     site.wipeAndRestart(forgetful);
+    unaware.heal();
     site.machine(deposed).resume();
     site.assertStalled();
 

@@ -1,0 +1,116 @@
+package dev.escrow.log;
+
+import static dev.escrow.log.ReplicatedLog.NOBODY;
+
+import dev.escrow.log.Message.Append;
+import dev.escrow.log.Message.Footing;
+import dev.escrow.log.Message.Standing;
+
+/** A follower's side of replication: takes the leader's entries, and reports what is synced. */
+final class Following {
+  private final Peers peers;
+  private final Replica replica;
+  private final Syncer syncer;
+  private final Consensus consensus;
+  private final Admission admission;
+  private final CatchUp catchUp;
+  private int leader = NOBODY;
+  private int leaderTerm;
+  private int silentTicks;
+  private long matchedIndex;
+  private long reportedIndex;
+  private boolean adrift;
+
+  Following(
+      Peers peers,
+      Replica replica,
+      Syncer syncer,
+      Consensus consensus,
+      Admission admission,
+      CatchUp catchUp) {
+    this.peers = peers;
+    this.replica = replica;
+    this.syncer = syncer;
+    this.consensus = consensus;
+    this.admission = admission;
+    this.catchUp = catchUp;
+  }
+
+  /** The leader of the current term, if it has spoken lately. */
+  int leader() {
+    return leaderTerm == replica.term() ? leader : NOBODY;
+  }
+
+  void tick() {
+    if (++silentTicks > Elections.SILENCE_TICKS) {
+      leader = NOBODY;
+    }
+  }
+
+  /** Tells a leader of an earlier term that it is deposed. */
+  void rebuff(int sender) {
+    peers.send(sender, new Standing(replica.term(), admission.run(), false, Footing.BUSY, 0, 0));
+  }
+
+  /** Adds the entries to the replica if they fit. Nothing is applied yet. */
+  void take(int sender, Append append) {
+    Stretch stretch = busy() ? Stretch.emptyAfter(append.stretch().previous()) : append.stretch();
+    long matched =
+        consensus.follow(sender, new Append(append.term(), append.commitIndex(), stretch));
+    matchedIndex = Math.max(append.term() == leaderTerm ? matchedIndex : 0, matched);
+    adrift = matched == Consensus.MISMATCH;
+    leader = sender;
+    leaderTerm = append.term();
+    silentTicks = 0;
+    // Usually the disk can work while earlier entries are applied. But a frame that changes the
+    // members must wait to record its commit, so that a restart finds one change open at most.
+    if (stretch.entries().size() == 1 && replica.members().equals(replica.committedMembers())) {
+      syncer.flush();
+    }
+  }
+
+  /** Answers at once, unless the entries' sync will. So a slow disk does not look like silence. */
+  void answer(Append append) {
+    if (adrift || append.stretch().isEmpty() || matchedIndex <= replica.syncedIndex()) {
+      report();
+    }
+  }
+
+  void synced() {
+    if (acknowledgedIndex() != reportedIndex) {
+      report();
+    }
+  }
+
+  void heed(int sender, Message.Behind behind) {
+    if (sender == leader() && adrift) {
+      catchUp.startFrom(behind.source());
+    }
+  }
+
+  /** The log has been read from disk again, and may no longer hold what matched. */
+  void reloaded() {
+    matchedIndex = 0;
+  }
+
+  void report() {
+    if (leader() == NOBODY) {
+      return;
+    }
+    Footing footing = busy() ? Footing.BUSY : adrift ? Footing.ADRIFT : Footing.FOLLOWING;
+    reportedIndex = acknowledgedIndex();
+    long commitIndex = replica.committed().index();
+    peers.send(
+        leader,
+        new Standing(
+            leaderTerm, admission.run(), admission.counts(), footing, reportedIndex, commitIndex));
+  }
+
+  private boolean busy() {
+    return catchUp.active() || syncer.congested();
+  }
+
+  private long acknowledgedIndex() {
+    return Math.min(Math.max(matchedIndex, replica.committed().index()), replica.syncedIndex());
+  }
+}
