@@ -1,8 +1,11 @@
 package dev.escrow.simulator;
 
-import dev.escrow.core.EvenSplit;
 import dev.escrow.core.Placement;
 import dev.escrow.node.Node;
+import dev.escrow.simulator.rivals.EvenSplit;
+import dev.escrow.simulator.rivals.ExactShortfall;
+import dev.escrow.simulator.rivals.ReserveAndDemand;
+import dev.escrow.simulator.rivals.ThresholdAndHalf;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -12,7 +15,18 @@ public final class Policies {
   public static final String SHIPPED = "shipped";
 
   private static final SortedMap<String, Placement> BY_NAME =
-      new TreeMap<>(Map.of(SHIPPED, Node.Settings.DEFAULT.placement(), "even", new EvenSplit()));
+      new TreeMap<>(
+          Map.of(
+              SHIPPED,
+              Node.Settings.DEFAULT.placement(),
+              "even",
+              new EvenSplit(),
+              "balegas",
+              new ThresholdAndHalf(),
+              "antidote",
+              new ExactShortfall(),
+              "starting",
+              new ReserveAndDemand()));
 
   private Policies() {}
 

@@ -1,4 +1,7 @@
-package dev.escrow.core;
+package dev.escrow.simulator.rivals;
+
+import dev.escrow.core.Book;
+import dev.escrow.core.Placement;
 
 /** Gives each site an equal share, and keeps one more share in the pool to top them up. */
 public final class EvenSplit implements Placement {
