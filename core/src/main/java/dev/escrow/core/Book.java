@@ -2,6 +2,7 @@ package dev.escrow.core;
 
 import static dev.escrow.core.Invariants.check;
 
+import dev.escrow.core.Table.Field;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +15,11 @@ public final class Book {
   static final int PURCHASED = 0;
   static final int CEILING = 1;
   static final int POOL = 2;
-  static final int BUYER = 3;
-  static final int SETTLES_MILLIS = 4;
-  private static final int RECALLING = 5;
-  private static final int OUT = 6;
+  static final Field BUYER = new Field(3, 0, 5);
+  static final Field SETTLES_MILLIS = new Field(3, 5, 56);
+  static final Field INTRODUCED_AT = new Field(4, 0, Topology.MAX_SITES);
+  private static final Field RECALLING = new Field(4, Topology.MAX_SITES, Topology.MAX_SITES);
+  private static final int OUT = 5;
 
   final Key account;
   final Table.Row row;

@@ -20,6 +20,6 @@ public record Frame(int from, Lane lane, long first, List<byte[]> records) {
 
   /** Throws a {@link MalformedException} now, so that a bad record never reaches the log. */
   public void validate() {
-    records.forEach(record -> MessageCodec.decode(record, _ -> {}));
+    records.forEach(MessageCodec::validate);
   }
 }

@@ -13,6 +13,7 @@ import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Table.Field;
 import dev.escrow.core.Table.Row;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -33,9 +34,12 @@ final class Holdings {
   // The next Report.
   private static final int CHANGE = 1;
   private static final int SPENT_MINTED = 2;
-  private static final int REQUESTS = 3;
+  private static final Field REQUESTS = new Field(3, 1, 60);
 
-  final Table table = new Table(4);
+  static final Field INTRODUCED = new Field(3, 0, 1);
+  static final int WORDS = 4;
+
+  final Table table;
 
   private final Site site;
   private final Placement placement;
@@ -43,7 +47,8 @@ final class Holdings {
   /** What is still owed on each pledge that the steward has not released, oldest first. */
   private final Map<Key, List<Long>> pledges = new LinkedHashMap<>();
 
-  Holdings(Site site, Placement placement) {
+  Holdings(Site site, Table table, Placement placement) {
+    this.table = table;
     this.site = site;
     this.placement = placement;
   }
@@ -64,7 +69,7 @@ final class Holdings {
 
     row.add(HELD, -units);
     row.add(CHANGE, -units);
-    row.add(REQUESTS, 1);
+    row.set(REQUESTS, row.get(REQUESTS) + 1);
     int steward = site.topology.stewardOf(account);
     if (request.id().minted()) {
       row.add(SPENT_MINTED, units);

@@ -53,12 +53,15 @@ public final class Ledger {
 
   /** An empty ledger. The shelf must be empty too, unless an image is then loaded. */
   public Ledger(Topology topology, int self, Placement placement, Shelf shelf, Observer observer) {
-    site = new Site(topology, self, new Streams(topology.size(), self, shelf), observer);
+    Table rights = new Table(Holdings.WORDS);
+    Table books = new Table(Book.words(topology.size()));
+    Nicknames nicknames = new Nicknames(topology, self, rights, books);
+    site = new Site(topology, self, new Streams(topology.size(), self, shelf, nicknames), observer);
     ids = new RequestIds(site, shelf);
-    holdings = new Holdings(site, placement);
+    holdings = new Holdings(site, rights, placement);
     redemptions = new Redemptions(site, holdings, ids);
     claims = new Claims(site, ids);
-    steward = new Steward(site, placement, claims, shelf.spool(Streams.SPOOLS));
+    steward = new Steward(site, books, placement, claims, shelf.spool(Streams.SPOOLS));
     purchases = new Purchases(site, ids, holdings, steward);
     reads = new Reads(site, holdings, steward, claims, ids);
   }

@@ -22,6 +22,7 @@ import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
 import dev.escrow.core.Message.Withdraw;
+import dev.escrow.core.Nicknames.Form;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
@@ -29,14 +30,27 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Packs messages into a stream's records. A hot account fills its streams, so a message about the
- * same account as the one before leaves it out.
+ * Packs messages into the records of one lane to and from a peer. Accounts go by their {@link
+ * Nicknames}, and a message about the same account as the one before leaves even that out.
  */
 final class MessageCodec {
-  private static final int NEW_ACCOUNT = 0x80;
+  private static final int KIND_BITS = 5;
+  private static final Form[] FORMS = Form.values();
+  private static final Key ANYONE = new Key(0, 1);
 
+  private interface Resolver {
+    Key resolve(Form form, int nickname);
+  }
+
+  private final Nicknames nicknames;
+  private final int peer;
   private final Encoder out = new Encoder();
   private @Nullable Key lastAccount;
+
+  MessageCodec(Nicknames nicknames, int peer) {
+    this.nicknames = nicknames;
+    this.peer = peer;
+  }
 
   int size() {
     return out.size();
@@ -74,23 +88,55 @@ final class MessageCodec {
   }
 
   private Encoder begin(int kind, About message) {
-    if (message.account().equals(lastAccount)) {
-      return out.tag(kind);
+    Key account = message.account();
+    Form form = account.equals(lastAccount) ? Form.NONE : nicknames.choose(peer, account);
+    lastAccount = account;
+    out.tag(form.ordinal() << KIND_BITS | kind);
+    if (form == Form.FULL || form == Form.INTRODUCTION) {
+      account.encode(out);
+    } else if (form != Form.NONE) {
+      int nickname = Table.prefixOf(account);
+      out.tag(nickname >> 16).tag(nickname >> 8).tag(nickname);
     }
-    lastAccount = message.account();
-    lastAccount.encode(out.tag(kind | NEW_ACCOUNT));
     return out;
   }
 
-  static void decode(byte[] record, Consumer<Message> receiver) {
+  void decode(byte[] record, Consumer<Message> receiver) {
+    decode(
+        record,
+        nicknames::introduced,
+        (form, nickname) -> nicknames.resolve(peer, form, nickname),
+        receiver);
+  }
+
+  /** Reads a record through without a ledger, and so without knowing whom its nicknames mean. */
+  static void validate(byte[] record) {
+    decode(record, _ -> {}, (_, _) -> ANYONE, _ -> {});
+  }
+
+  private static void decode(
+      byte[] record, Consumer<Key> introduced, Resolver resolver, Consumer<Message> receiver) {
     Decoder in = new Decoder(record);
     Key account = null;
     while (in.hasMore()) {
       int tag = in.tag();
-      if ((tag & NEW_ACCOUNT) != 0) {
-        account = Key.decode(in);
+      if (tag >> KIND_BITS >= FORMS.length) {
+        throw new MalformedException("unknown form of name");
       }
-      receiver.accept(decode(tag & ~NEW_ACCOUNT, account, in));
+      Form form = FORMS[tag >> KIND_BITS];
+      account =
+          switch (form) {
+            case NONE -> account;
+            case FULL -> Key.decode(in);
+            case INTRODUCTION -> {
+              Key full = Key.decode(in);
+              introduced.accept(full);
+              yield full;
+            }
+            case SENDERS_NICKNAME, RECEIVERS_NICKNAME ->
+                resolver.resolve(form, in.tag() << 16 | in.tag() << 8 | in.tag());
+          };
+      receiver.accept(decode(tag & ((1 << KIND_BITS) - 1), account, in));
     }
   }
 

@@ -52,12 +52,12 @@ final class Steward {
 
   private long lastReviewMillis;
 
-  Steward(Site site, Placement placement, Claims claims, Shelf.Spool names) {
+  Steward(Site site, Table books, Placement placement, Claims claims, Shelf.Spool names) {
     this.site = site;
     this.placement = placement;
     this.claims = claims;
     this.names = names;
-    books = new Table(Book.words(site.topology.size()));
+    this.books = books;
     notes = new Notes(placement.notes(site.topology.size()));
     unansweredPings = new long[site.topology.size()];
   }

@@ -24,17 +24,17 @@ public final class Streams {
 
   private final int self;
   private final Shelf.Spool[] outboxes;
-  private final MessageCodec[] unsealed;
+  private final MessageCodec[] codecs;
   private final long[] cursors;
   private final ArrayDeque<Message> toSelf = new ArrayDeque<>();
   private boolean wentBack;
   private int hurriedSites;
 
-  Streams(int sites, int self, Shelf shelf) {
+  Streams(int sites, int self, Shelf shelf, Nicknames nicknames) {
     this.self = self;
     outboxes = IntStream.range(0, 2 * sites).mapToObj(shelf::spool).toArray(Shelf.Spool[]::new);
-    unsealed = new MessageCodec[outboxes.length];
-    Arrays.setAll(unsealed, _ -> new MessageCodec());
+    codecs = new MessageCodec[outboxes.length];
+    Arrays.setAll(codecs, index -> new MessageCodec(nicknames, index / 2));
     cursors = new long[outboxes.length];
   }
 
@@ -79,9 +79,9 @@ public final class Streams {
       return;
     }
     int index = index(to, message instanceof Message.Charged ? Lane.BULK : Lane.URGENT);
-    unsealed[index].encode(message);
+    codecs[index].encode(message);
     hurriedSites |= message instanceof Message.Leisurely ? 0 : 1 << to;
-    if (unsealed[index].size() >= RECORD_BYTES) {
+    if (codecs[index].size() >= RECORD_BYTES) {
       seal(index);
     }
   }
@@ -100,7 +100,7 @@ public final class Streams {
   void receive(Frame frame, Consumer<Message> receiver) {
     int index = index(frame.from(), frame.lane());
     while (frame.first() <= cursors[index] && cursors[index] < frame.end()) {
-      MessageCodec.decode(frame.records().get((int) (cursors[index]++ - frame.first())), receiver);
+      codecs[index].decode(frame.records().get((int) (cursors[index]++ - frame.first())), receiver);
     }
   }
 
@@ -119,8 +119,8 @@ public final class Streams {
   }
 
   private void seal(int index) {
-    if (unsealed[index].size() > 0) {
-      outboxes[index].append(unsealed[index].takeRecord());
+    if (codecs[index].size() > 0) {
+      outboxes[index].append(codecs[index].takeRecord());
     }
   }
 

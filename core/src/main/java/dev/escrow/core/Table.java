@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +21,17 @@ import org.jspecify.annotations.Nullable;
 final class Table {
   private static final int SHARD_BITS = 10;
   private static final int SHARDS = 1 << SHARD_BITS;
+  private static final int PREFIX_SLOT_BITS = 3 * Byte.SIZE - SHARD_BITS;
   private static final int KEY_WORDS = 2;
   private static final int BLOCK_BYTES = 128 << 10;
   private static final long[] ABSENT = {};
+
+  /** Some of the bits of one word, for a small value that is never negative. */
+  record Field(int word, int shift, int bits) {
+    long max() {
+      return (1L << bits) - 1;
+    }
+  }
 
   /** A row's words. It is good until the next row is added to the table. */
   record Row(long[] words, int offset) {
@@ -30,8 +39,17 @@ final class Table {
       return words[offset + word];
     }
 
+    long get(Field field) {
+      return get(field.word) >> field.shift & field.max();
+    }
+
     void set(int word, long value) {
       words[offset + word] = value;
+    }
+
+    void set(Field field, long value) {
+      check(value >= 0 && value <= field.max(), "a value fits its field");
+      set(field.word, get(field.word) + ((value - get(field)) << field.shift));
     }
 
     void add(int word, long change) {
@@ -76,13 +94,38 @@ final class Table {
       setAside(shard).put(key, ABSENT);
     }
     if (5L * ++sizes[shard] * stride > 4L * shards[shard].length) {
-      resize(shard, sizes[shard] * 9 / 5 + 1);
+      resize(shard, sizes[shard] * 3 / 2 + 2);
     }
     long[] words = shards[shard];
     int at = slotOf(words, key.high(), key.low());
     words[at] = key.high();
     words[at + 1] = key.low();
     return new Row(words, at + KEY_WORDS);
+  }
+
+  /** The three bytes of a key that say roughly where its row is. */
+  static int prefixOf(Key key) {
+    return shardOf(key) << PREFIX_SLOT_BITS | (int) key.low() >>> (Integer.SIZE - PREFIX_SLOT_BITS);
+  }
+
+  /** The key with this prefix that passes the test, which at most one may. It changes no row. */
+  @Nullable Key withPrefix(int prefix, BiPredicate<Key, Row> test) {
+    long[] words = shards[prefix >>> PREFIX_SLOT_BITS];
+    int slots = words.length / stride;
+    long lowest = (long) prefix << (Integer.SIZE - PREFIX_SLOT_BITS);
+    int lastHome = homeOf(words, lowest | (-1 >>> PREFIX_SLOT_BITS));
+    for (int slot = homeOf(words, lowest); slot < lastHome + slots; slot++) {
+      int at = slot % slots * stride;
+      if (!isFree(words, at)) {
+        Key key = new Key(words[at], words[at + 1]);
+        if (prefixOf(key) == prefix && test.test(key, new Row(words, at + KEY_WORDS))) {
+          return key;
+        }
+      } else if (slot >= lastHome) {
+        break;
+      }
+    }
+    return null;
   }
 
   private Map<Key, long[]> setAside(int shard) {
@@ -101,11 +144,15 @@ final class Table {
   }
 
   private int slotOf(long[] words, long high, long low) {
-    int at = (int) (((low & 0xffffffffL) * (words.length / stride)) >>> 32) * stride;
+    int at = homeOf(words, low) * stride;
     while ((words[at] != high || words[at + 1] != low) && !isFree(words, at)) {
       at = at + stride == words.length ? 0 : at + stride;
     }
     return at;
+  }
+
+  private int homeOf(long[] words, long low) {
+    return (int) (((low & 0xffffffffL) * (words.length / stride)) >>> 32);
   }
 
   private static boolean isFree(long[] words, int at) {

@@ -125,6 +125,7 @@ final class Leader {
 
   void depose() {
     deposed = true;
+    links.close();
   }
 
   void accept(Attempt attempt) {

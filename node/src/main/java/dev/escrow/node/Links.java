@@ -31,6 +31,9 @@ import java.util.stream.IntStream;
 final class Links {
   private static final long HEARTBEAT_NANOS = Millis.toNanos(20);
 
+  /** A packet's headers outweigh its messages, so a busy link gathers them for this long. */
+  private static final long HURRY_GAP_NANOS = Millis.toNanos(10);
+
   /** Long enough to open a connection to a new leader on the far side of the world. */
   private static final long INTRODUCTION_NANOS = Millis.toNanos(1_500);
 
@@ -46,6 +49,7 @@ final class Links {
   private final List<Link> links;
   private final Encoder out = new Encoder();
   private Reachability reachability;
+  private boolean closed;
 
   /**
    * Attempts for the ledger here, the reads that could not be sent included, go to {@code
@@ -78,6 +82,10 @@ final class Links {
     return reachability;
   }
 
+  void close() {
+    closed = true;
+  }
+
   /** After a long stall nothing that was known of the links can be trusted. */
   void startOver(View view, long nowNanos) {
     reachability = new Reachability(cluster.topology(), self, view, nowNanos);
@@ -96,7 +104,7 @@ final class Links {
 
   void hurry(int sites) {
     for (int rest = sites; rest != 0; rest &= rest - 1) {
-      links.get(Integer.numberOfTrailingZeros(rest)).send(host.loop().nanos());
+      links.get(Integer.numberOfTrailingZeros(rest)).sendSoon();
     }
   }
 
@@ -156,6 +164,7 @@ final class Links {
     long wallAheadMinutes;
     long introducedNanos;
     long sentNanos;
+    long hurriedNanos;
     int probes;
     boolean sendScheduled;
 
@@ -167,6 +176,7 @@ final class Links {
               .toList();
       calls = new RemoteCalls(attempts, host.loop().random(), this::sendSoon);
       sentNanos = host.loop().nanos() - HEARTBEAT_NANOS;
+      hurriedNanos = sentNanos;
     }
 
     void forward(Attempt attempt) {
@@ -213,12 +223,20 @@ final class Links {
     private void sendSoon() {
       if (!sendScheduled) {
         sendScheduled = true;
-        host.loop()
-            .execute(
-                () -> {
-                  sendScheduled = false;
-                  send(host.loop().nanos());
-                });
+        long waitNanos = hurriedNanos + HURRY_GAP_NANOS - host.loop().nanos();
+        if (waitNanos > 0) {
+          host.loop().schedule(waitNanos, this::sendInAHurry);
+        } else {
+          host.loop().execute(this::sendInAHurry);
+        }
+      }
+    }
+
+    private void sendInAHurry() {
+      sendScheduled = false;
+      hurriedNanos = host.loop().nanos();
+      if (!closed) {
+        send(hurriedNanos);
       }
     }
 

@@ -15,12 +15,12 @@ final class Demand {
   private static final double HEAD_START_SECONDS = 60;
 
   /** Before any request, the buyer counts for this many, and so do all the sites between them. */
-  private static final double BUYER_REQUESTS = 2;
+  private static final double BUYER_REQUESTS = 4;
 
-  private static final double STRAY_REQUESTS = 0.6;
+  private static final double STRAY_REQUESTS = 1;
 
   /** This many requests in the last second say as much about the next as the habit does. */
-  private static final double TELLING_REQUESTS = 3;
+  private static final double TELLING_REQUESTS = 6;
 
   private static final int HEARD_MILLIS = 0;
   private static final int REVIEWED_MILLIS = 1;

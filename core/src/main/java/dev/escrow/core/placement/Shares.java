@@ -28,7 +28,7 @@ final class Shares {
   // A model of request sizes: most fit in one lot, and each further lot covers some of the rest.
   private static final double REQUESTS_PER_LOT = 0.7;
   private static final double OVER_ONE_LOT = 0.2;
-  private static final double OVER_ANOTHER_LOT = 0.75;
+  private static final double OVER_ANOTHER_LOT = 0.7;
 
   /** Lots that would save fewer waits than this are not needed. */
   private static final double NEGLIGIBLE_WAITS = 0.0005;
@@ -43,7 +43,7 @@ final class Shares {
   private final Demand demand;
   private final double[] odds;
   private final double[] even;
-  private final double lotUnits;
+  final double lotUnits;
   private final double[] paced;
   private final double[] needs;
   private final double balance;

@@ -1,0 +1,82 @@
+package dev.escrow.core;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.core.Table.Row;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a steward and a holder name an account in three bytes instead of sixteen.
+ *
+ * <p>A nickname is a few bits of the account's key. The steward awards it to the first of its
+ * accounts that has those bits, for good, and any other keeps its full name. It is used with a
+ * holder only after the steward has introduced it there. So it never stands for two accounts, and
+ * neither side needs more than a mark in the row that it has anyway.
+ */
+final class Nicknames {
+  /** How a message names its account. */
+  enum Form {
+    /** It names none, or the same as the message before. */
+    NONE,
+    FULL,
+    /** In full, and from now on the nickname will do. */
+    INTRODUCTION,
+    SENDERS_NICKNAME,
+    RECEIVERS_NICKNAME
+  }
+
+  private final Topology topology;
+  private final int self;
+  private final Table holdings;
+  private final Table books;
+
+  Nicknames(Topology topology, int self, Table holdings, Table books) {
+    this.topology = topology;
+    this.self = self;
+    this.holdings = holdings;
+    this.books = books;
+  }
+
+  /** The form for a message that is about to be sent, which may introduce the nickname. */
+  Form choose(int to, Key account) {
+    int steward = topology.stewardOf(account);
+    if (steward == to) {
+      return isIntroduced(holdings.find(account)) ? Form.RECEIVERS_NICKNAME : Form.FULL;
+    }
+    Row book = steward == self ? books.find(account) : null;
+    if (book == null) {
+      return Form.FULL;
+    }
+    long introducedAt = book.get(Book.INTRODUCED_AT);
+    if ((introducedAt >> to & 1) != 0) {
+      return Form.SENDERS_NICKNAME;
+    }
+    if (introducedAt == 0 && ours(Table.prefixOf(account)) != null) {
+      return Form.FULL;
+    }
+    book.set(Book.INTRODUCED_AT, introducedAt | 1L << to);
+    return Form.INTRODUCTION;
+  }
+
+  void introduced(Key account) {
+    holdings.findOrAdd(account).set(Holdings.INTRODUCED, 1);
+  }
+
+  Key resolve(int from, Form form, int nickname) {
+    Key account = form == Form.SENDERS_NICKNAME ? theirs(from, nickname) : ours(nickname);
+    return requireNonNull(account, "a nickname is introduced before it is used");
+  }
+
+  private @Nullable Key ours(int nickname) {
+    return books.withPrefix(nickname, (_, book) -> book.get(Book.INTRODUCED_AT) != 0);
+  }
+
+  private @Nullable Key theirs(int steward, int nickname) {
+    return holdings.withPrefix(
+        nickname, (account, row) -> isIntroduced(row) && topology.stewardOf(account) == steward);
+  }
+
+  private static boolean isIntroduced(@Nullable Row holding) {
+    return holding != null && holding.get(Holdings.INTRODUCED) != 0;
+  }
+}

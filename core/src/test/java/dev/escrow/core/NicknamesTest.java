@@ -1,0 +1,53 @@
+package dev.escrow.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class NicknamesTest {
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+
+  private final Sites sites = new Sites(3, 50, new EvenSplit());
+
+  private void buy(Key account, long units) {
+    sites.settle(STEWARD, new Request.Purchase(account, "a", Sites.own("b" + units), units, EAST));
+  }
+
+  @Test
+  void aChargeCostsTheLinkItsIdAndFiveBytes() {
+    Key acme = Sites.key("acme");
+    buy(acme, 100);
+    sites.send(EAST, new Request.Redeem(acme, Sites.own("a"), 1));
+    assertThat(sites.ledger(EAST).streams().outbox(STEWARD, Lane.BULK).read(0)).hasSize(16 + 5);
+  }
+
+  @Test
+  void accountsThatWouldShareANicknameAreNeverConfused() {
+    // One shard, and sixteen prefixes at its two ends, so that probes run long and wrap round.
+    SplittableRandom random = new SplittableRandom(1);
+    List<Key> accounts =
+        Stream.generate(
+                () ->
+                    new Key(
+                        random.nextLong() >>> 10,
+                        (random.nextLong() << 32)
+                            | Integer.toUnsignedLong(random.nextInt(-1 << 21, 1 << 21))))
+            .limit(200)
+            .toList();
+    for (int i = 0; i < accounts.size(); i++) {
+      buy(accounts.get(i), 100 + i);
+      sites.reload(i % 3);
+    }
+    for (int i = 0; i < accounts.size(); i++) {
+      sites.settle(EAST, new Request.Redeem(accounts.get(i), Sites.own("a" + i), 10));
+      sites.settle(EAST, new Request.Redeem(accounts.get(i), Sites.own("rest" + i), 89));
+    }
+    for (int i = 0; i < accounts.size(); i++) {
+      assertThat(sites.heldEverywhere(accounts.get(i))).isEqualTo(i + 1);
+    }
+  }
+}
