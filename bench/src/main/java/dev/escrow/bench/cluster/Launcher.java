@@ -29,11 +29,13 @@ final class Launcher {
         Math.clamp((machine.getTotalMemorySize() >> 20) / 2 / nodes, MIN_HEAP_MIB, MAX_HEAP_MIB);
     // Left alone, every JVM would size its pools of threads for the whole machine.
     int processors = Math.clamp(2L * machine.getAvailableProcessors() / nodes, 2, 8);
+    // With fewer cores, the optimising compilers would take the time that the nodes need.
+    boolean optimise = forLoad && 2 * machine.getAvailableProcessors() >= nodes;
     flags =
         String.join(
             " ",
             "-Xmx" + heapMib + "m -Xms128m -XX:ActiveProcessorCount=" + processors,
-            forLoad ? "" : "-XX:TieredStopAtLevel=1",
+            optimise ? "" : "-XX:TieredStopAtLevel=1",
             System.getenv().getOrDefault("ESCROW_NODE_OPTS", ""));
   }
 

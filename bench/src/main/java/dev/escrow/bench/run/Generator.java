@@ -83,11 +83,16 @@ final class Generator implements AutoCloseable {
 
   private void showProgressUntil(Predicate<Driver> reached) throws InterruptedException {
     Progress shown = progress();
+    String shownLine = "";
     for (int polls = 1; !ask(reached::test).allMatch(yes -> yes); polls++) {
       Thread.sleep(POLL);
       if (polls % POLLS_PER_LINE == 0) {
         Progress now = progress();
-        out.println(now.line(shown));
+        String line = now.line(shown);
+        if (!line.equals(shownLine)) {
+          out.println(line);
+        }
+        shownLine = line;
         shown = now;
       }
     }
