@@ -1,0 +1,105 @@
+package dev.escrow.cli;
+
+import static dev.escrow.cli.Http.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands for people and scripts, through the launcher. */
+@ExtendWith(SharedDemo.Provider.class)
+class CommandsIT {
+  private final SharedDemo demo;
+
+  CommandsIT(SharedDemo demo) {
+    this.demo = demo;
+  }
+
+  @Test
+  void buyRedeemBalanceAndAudit(@TempDir Path folder) throws Exception {
+    String account = demo.newAccount();
+    assertThat(succeed("buy " + account + " 100").out()).contains("bought 100", "req_iad_");
+
+    String redeem = "redeem " + account + " 30 --site sin --id job-1";
+    assertThat(succeed(redeem).out()).contains("redeemed 30 for " + account + " at sin");
+    assertThat(succeed(redeem + " --json").json())
+        .isEqualTo(
+            json(
+                "{'units': 30, 'site': 'sin', 'replayed': true, 'account': '%s', 'id': 'job-1'}"
+                    .formatted(account)));
+
+    Run refused = run("redeem " + account + " 71 --json");
+    assertThat(refused.exit()).isEqualTo(Exit.NO);
+    assertThat(refused.json().path("code").asText()).isEqualTo("insufficient");
+
+    assertThat(succeed("balance " + account).out()).contains("70 remaining");
+    Path file = Files.write(folder.resolve("accounts"), List.of(demo.accountWith(5), ""));
+    assertThat(succeed("audit " + account + " --file " + file).out())
+        .contains("70 held + 30 redeemed = 100 purchased", "2 of 2 sound");
+  }
+
+  @Test
+  void explicitAddressesNeedNoDemoAndWorkFromAnyFolder(@TempDir Path elsewhere) throws Exception {
+    String at = "--at=fra=" + String.join(",", demo.grpc("fra"));
+    var command = Run.escrowCommand("balance", demo.newAccount(), "--local", "--json", at);
+    command.directory(elsewhere.toFile()).environment().put("ESCROW_TOKEN", demo.token());
+    assertThat(Run.of(command).json().path("site").asText()).isEqualTo("fra");
+  }
+
+  @Test
+  void statusAndAuditShowFaults() throws Exception {
+    String account = demo.accountWith(100);
+    assertThat(succeed("status --json").json().path("nodes").findValuesAsText("state"))
+        .hasSize(9)
+        .containsOnly("leader", "follower");
+
+    demo.cutOff("sin");
+    assertThat(succeed("fault kill fra 1").out()).contains("killed fra-1");
+    Run status = run("status");
+    assertThat(status.exit()).isEqualTo(Exit.NO);
+    assertThat(status.out()).contains("down", "sin is cut");
+    Run audit = run("audit " + account + " --timeout 1 --json");
+    assertThat(audit.exit()).isEqualTo(Exit.UNDECIDED);
+    assertThat(audit.json().findValuesAsText("verdict")).containsExactly("unchecked");
+  }
+
+  @Test
+  void anUndecidedCallSaysWhichIdToRetry() throws Exception {
+    Run run = run("redeem acme 1 --at iad=127.0.0.1:1 --token none --timeout 0.2");
+    assertThat(run.exit()).isEqualTo(Exit.UNDECIDED);
+    assertThat(run.err()).contains("unavailable", "--id req_iad_");
+  }
+
+  @Test
+  void badInputIsExplainedAndChangesNothing() throws Exception {
+    String account = demo.accountWith(10);
+    assertRejected("redeem " + account + " 1 --site mars", "unknown site 'mars'");
+    assertRejected("buy " + account + " 0", "whole number");
+    assertRejected("buy " + account + " 1.5", "UNITS");
+    String wrongSite = " --token " + demo.token() + " --at iad=" + demo.grpc("fra").getFirst();
+    assertRejected("buy " + account + " 1" + wrongSite, "at fra, not iad");
+    assertThat(demo.balance(account).remaining()).isEqualTo(10);
+  }
+
+  private void assertRejected(String line, String mention) throws Exception {
+    Run run = run(line);
+    assertThat(run.exit()).isEqualTo(Exit.BAD_INPUT);
+    assertThat(run.err()).contains(mention).doesNotContain("Exception");
+  }
+
+  private Run succeed(String line) throws Exception {
+    Run run = run(line);
+    assertThat(run.exit()).as("%s", run).isEqualTo(Exit.YES);
+    return run;
+  }
+
+  private Run run(String line) throws Exception {
+    var words = Stream.concat(Stream.of(line.split(" ", -1)), Stream.of("--dir=" + demo.folder));
+    return Run.escrow(words.toArray());
+  }
+}

@@ -1,0 +1,86 @@
+package dev.escrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Callers that do not share our runtime. */
+@ExtendWith(SharedDemo.Provider.class)
+class OtherClientsIT {
+  private final SharedDemo demo;
+
+  OtherClientsIT(SharedDemo demo) {
+    this.demo = demo;
+  }
+
+  @Test
+  void aStockNodeJsClientWorksFromTheProtoFile() throws Exception {
+    assumeTrue(
+        Run.of(new ProcessBuilder("sh", "-c", "command -v node && command -v npm")).exit() == 0,
+        "install Node.js and npm to test a stock gRPC client");
+    Path folder = Files.createDirectories(Path.of("target/node"));
+    for (String file : List.of("package.json", "client.js")) {
+      Path source = Path.of("src/test/node", file);
+      Files.copy(source, folder.resolve(file), StandardCopyOption.REPLACE_EXISTING);
+    }
+    var npm = new ProcessBuilder("npm", "install", "--no-package-lock", "--no-audit", "--ignore-scripts");
+    Run install = Run.of(npm.directory(folder.toFile()));
+    assertThat(install.exit()).as(install.err()).isZero();
+
+    Run run =
+        Run.of(
+            new ProcessBuilder(
+                "node",
+                folder.resolve("client.js").toString(),
+                Run.HOME.resolve("api/src/main/protobuf/escrow.proto").toString(),
+                demo.grpc("fra").getFirst(),
+                demo.token(),
+                "fra",
+                demo.newAccount()));
+    assertThat(run.out()).as(run.err()).isEqualTo("ok\n");
+  }
+
+  @Test
+  void theClientLibraryRunsOnJava17() throws Exception {
+    Optional<Path> jdk = jdk17();
+    assumeTrue(jdk.isPresent(), "install a JDK 17 to test the client library on it");
+    Run run =
+        Run.of(
+            new ProcessBuilder(
+                jdk.orElseThrow().resolve("bin/java").toString(),
+                "-cp",
+                "target/lib/*",
+                "src/test/java17/Scheduler.java",
+                "sin",
+                String.join(",", demo.grpc("sin")),
+                demo.token(),
+                demo.newAccount()));
+    assertThat(run.out()).as(run.err()).isEqualTo("3 left on Java 17\n");
+  }
+
+  /** Looks where this JDK is installed, and where Linux keeps them. */
+  private static Optional<Path> jdk17() throws IOException {
+    Path beside = Path.of(System.getProperty("java.home"), "..");
+    for (Path folder : Stream.of(beside, Path.of("/usr/lib/jvm")).filter(Files::exists).toList()) {
+      try (var homes = Files.newDirectoryStream(folder)) {
+        for (Path home : homes) {
+          if (Files.exists(home.resolve("bin/javac"))
+              && Files.exists(home.resolve("release"))
+              && Files.readString(home.resolve("release")).contains("JAVA_VERSION=\"17")) {
+            return Optional.of(home);
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+}

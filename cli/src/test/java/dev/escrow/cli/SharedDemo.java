@@ -1,0 +1,190 @@
+package dev.escrow.cli;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Reply;
+import dev.escrow.bench.cluster.Layout;
+import dev.escrow.bench.cluster.LocalCluster;
+import dev.escrow.bench.cluster.NodeProcess;
+import dev.escrow.bench.demo.ControlPort;
+import dev.escrow.bench.demo.Demo;
+import dev.escrow.bench.demo.Order;
+import dev.escrow.client.EscrowClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+
+/**
+ * One demo of real processes for all the tests of a run, made whole again after each. Tests keep
+ * apart by opening accounts of their own. The nodes' logs stay in {@code target/demo-*}.
+ */
+final class SharedDemo implements AutoCloseable {
+  static final List<String> SITES = List.of("iad", "fra", "sin");
+
+  /** Long, so that a starved machine makes the tests slow and not wrong. */
+  static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  final Path folder;
+
+  private final Demo demo;
+  private final Map<String, EscrowClient> clients = new HashMap<>();
+  private int accounts;
+
+  private SharedDemo() throws IOException, InterruptedException {
+    folder = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "demo-");
+    demo = new Demo(folder, Layout.of(SITES, 3));
+    for (String site : SITES) {
+      clients.put(site, EscrowClient.builder(site, grpc(site)).token(token()).timeout(PATIENCE).build());
+    }
+  }
+
+  LocalCluster cluster() {
+    return demo.cluster();
+  }
+
+  String token() {
+    return demo.file().token();
+  }
+
+  List<String> grpc(String site) {
+    return requireNonNull(demo.file().grpc().get(site));
+  }
+
+  EscrowClient client(String site) {
+    return requireNonNull(clients.get(site));
+  }
+
+  Http http(String site, int node) {
+    return new Http(cluster().nodes(site).get(node).endpoint().http(), token());
+  }
+
+  String newAccount() {
+    return "account-" + accounts++;
+  }
+
+  String accountWith(long units) {
+    String account = newAccount();
+    assertThat(client("iad").purchase(account, "opening", units)).isInstanceOf(Reply.Yes.class);
+    return account;
+  }
+
+  /** Returns once every site holds some of the units, or fails. */
+  String accountSpreadWith(long units) throws Exception {
+    String account = accountWith(units);
+    for (String site : SITES) {
+      await(site + " holds rights", () -> held(site, account) > 0);
+    }
+    return account;
+  }
+
+  long held(String site, String account) {
+    return ((Reply.LocalBalance) client(site).localBalance(account)).held();
+  }
+
+  Reply.Balance balance(String account) {
+    return (Reply.Balance) client("iad").balance(account);
+  }
+
+  void fault(Order order) throws IOException, InterruptedException {
+    ControlPort.send(demo.file(), order);
+  }
+
+  /** Returns once both sides have noticed. */
+  void cutOff(String site) throws Exception {
+    fault(new Order.Cut(site, "rest", false));
+    for (String other : SITES) {
+      if (!other.equals(site)) {
+        await(site + " is cut off", () -> sees(site, other, "cut") && sees(other, site, "cut"));
+      }
+    }
+  }
+
+  /** Ends every fault, and returns once every node is ready and reaches every site. */
+  void mend() throws Exception {
+    cluster().injector().heal();
+    for (NodeProcess node : cluster().nodes()) {
+      assertThat(node.hasCrashed()).as("see %s", node.log()).isFalse();
+      node.resume();
+      if (!node.isRunning()) {
+        node.restart();
+      }
+    }
+    cluster().awaitReady();
+    for (String site : SITES) {
+      for (String other : SITES) {
+        await(site + " reaches " + other, () -> sees(site, other, "up"));
+      }
+    }
+  }
+
+  static void await(String what, Callable<Boolean> condition) throws Exception {
+    long limitNanos = System.nanoTime() + PATIENCE.toNanos();
+    while (!condition.call()) {
+      if (System.nanoTime() - limitNanos > 0) {
+        throw new AssertionError("gave up waiting until " + what);
+      }
+      Thread.sleep(20);
+    }
+  }
+
+  private boolean sees(String site, String other, String reach) throws Exception {
+    for (int node = 0; node < cluster().nodes(site).size(); node++) {
+      var status = http(site, node).get("/v1/status").json();
+      if (!status.path("reach").path(other).asText().equals(reach)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    clients.values().forEach(EscrowClient::close);
+    demo.close();
+  }
+
+  /** Gives the demo to the constructors of test classes. */
+  static final class Provider implements ParameterResolver, AfterEachCallback {
+    @Override
+    public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+      return parameter.getParameter().getType() == SharedDemo.class;
+    }
+
+    @Override
+    public SharedDemo resolveParameter(ParameterContext parameter, ExtensionContext context) {
+      return demo(context);
+    }
+
+    @Override
+    public void afterEach(ExtensionContext context) throws Exception {
+      demo(context).mend();
+    }
+
+    private static SharedDemo demo(ExtensionContext context) {
+      return context
+          .getRoot()
+          .getStore(ExtensionContext.Namespace.GLOBAL)
+          .getOrComputeIfAbsent(SharedDemo.class, _ -> start(), SharedDemo.class);
+    }
+
+    private static SharedDemo start() {
+      try {
+        var demo = new SharedDemo();
+        demo.mend();
+        return demo;
+      } catch (Exception e) {
+        throw new AssertionError("the demo did not start", e);
+      }
+    }
+  }
+}
