@@ -191,7 +191,8 @@ class FaultsIT {
     /** Every call got a yes, each replays, and the account paid for each once. */
     void stopAndCheck() {
       stop();
-      assertThat(sent).allSatisfy(one -> assertThat(one.reply().join()).isInstanceOf(Reply.Yes.class));
+      assertThat(sent)
+          .allSatisfy(one -> assertThat(one.reply().join()).isInstanceOf(Reply.Yes.class));
       List<Sent> replays = sent.stream().map(one -> send(one.site(), one.call())).toList();
       assertThat(replays)
           .allSatisfy(
@@ -225,7 +226,11 @@ class FaultsIT {
     }
 
     private long units(Call.Kind kind) {
-      return sent.stream().map(Sent::call).filter(c -> c.kind() == kind).mapToLong(Call::units).sum();
+      return sent.stream()
+          .map(Sent::call)
+          .filter(c -> c.kind() == kind)
+          .mapToLong(Call::units)
+          .sum();
     }
 
     @Override

@@ -82,7 +82,8 @@ record Http(URI node, String token) {
     try (var socket = new Socket(node.getHost(), node.getPort())) {
       socket.setSoTimeout((int) PATIENCE.toMillis());
       socket.getOutputStream().write(request.getBytes(UTF_8));
-      String[] parts = new String(socket.getInputStream().readAllBytes(), UTF_8).split("\r\n\r\n", 2);
+      String[] parts =
+          new String(socket.getInputStream().readAllBytes(), UTF_8).split("\r\n\r\n", 2);
       List<String> head = Arrays.asList(parts[0].split("\r\n", -1));
       return new Response(Integer.parseInt(head.getFirst().substring(9, 12)), head, parts[1]);
     }

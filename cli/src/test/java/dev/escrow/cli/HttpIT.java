@@ -173,7 +173,8 @@ class HttpIT {
       assertThat(iad.post(path, "id-1", padded).outcome()).isEqualTo("413 too_large");
     }
     assertUntouched(account, 10);
-    assertThat(iad.redeem(account, "id-1", 2).json().path("replayed").toString()).isEqualTo("false");
+    assertThat(iad.redeem(account, "id-1", 2).json().path("replayed").toString())
+        .isEqualTo("false");
   }
 
   @Test

@@ -32,7 +32,8 @@ class OtherClientsIT {
       Path source = Path.of("src/test/node", file);
       Files.copy(source, folder.resolve(file), StandardCopyOption.REPLACE_EXISTING);
     }
-    var npm = new ProcessBuilder("npm", "install", "--no-package-lock", "--no-audit", "--ignore-scripts");
+    var npm =
+        new ProcessBuilder("npm", "install", "--no-package-lock", "--no-audit", "--ignore-scripts");
     Run install = Run.of(npm.directory(folder.toFile()));
     assertThat(install.exit()).as(install.err()).isZero();
 

@@ -44,7 +44,8 @@ final class SharedDemo implements AutoCloseable {
     folder = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "demo-");
     demo = new Demo(folder, Layout.of(SITES, 3));
     for (String site : SITES) {
-      clients.put(site, EscrowClient.builder(site, grpc(site)).token(token()).timeout(PATIENCE).build());
+      clients.put(
+          site, EscrowClient.builder(site, grpc(site)).token(token()).timeout(PATIENCE).build());
     }
   }
 
