@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -84,8 +85,8 @@ class NodeIT {
   @Test
   void aFloodedNodeTurnsCallsAwayUnchargedAndRecovers() throws Exception {
     start();
-    admin.buy("acme", "order-1", 1_000_000);
-    List<EscrowClient> flooders = Stream.generate(() -> client(admin.token())).limit(8).toList();
+    admin.buy("acme", "order-1", Call.MAX_UNITS);
+    List<EscrowClient> flooders = Stream.generate(() -> client(admin.token())).limit(16).toList();
     var probes = new AtomicInteger();
     try {
       flooders.forEach(NodeIT::flood);
@@ -175,12 +176,12 @@ class NodeIT {
     assertThat(run.err()).contains(mention).doesNotContain("Exception").hasLineCount(1);
   }
 
-  /** Keeps as many calls open as one stream may, until the client is closed. */
+  /** Keeps as many redemptions open as one stream may, until the client is closed. */
   private static void flood(EscrowClient client) {
-    Call call = Call.localBalance("acme");
     var again =
         new AttemptListener() {
           void send() {
+            Call call = Call.redeem("acme", UUID.randomUUID().toString(), 1);
             client.attempt(call, 0, SharedDemo.PATIENCE.toNanos(), this);
           }
 
