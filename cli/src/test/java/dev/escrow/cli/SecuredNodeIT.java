@@ -1,0 +1,96 @@
+package dev.escrow.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.server.config.Address;
+import dev.escrow.server.config.ClusterFile;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** From {@code init} to a secured node and its graceful stop, as an operator would go. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class SecuredNodeIT {
+  private static final String NODE = "node --config cluster.json --name iad-0 --data data";
+  private static final String SECURED = NODE + " --tls tls --token-keys token-keys.json";
+
+  private final Path dir;
+  private final List<Process> started = new ArrayList<>();
+
+  SecuredNodeIT(@TempDir Path dir) {
+    this.dir = dir;
+  }
+
+  @AfterEach
+  void stopAll() {
+    started.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void initMakesAllThatASecuredNodeAndItsCallersNeed() throws Exception {
+    run(0, "init . --site iad=127.0.0.1");
+    String at = " --at iad=" + moveToFreePorts() + " --ca tls/ca.pem --timeout 60 --token ";
+    String buyer = Files.readString(dir.resolve("tokens/purchase")).strip();
+    String spender = run(0, "token issue token-keys.json --role redeem --account acme").strip();
+    Process node = start(SECURED);
+
+    run(0, "buy acme 10" + at + buyer);
+    run(0, "redeem acme 3 --id job" + at + spender);
+    assertThat(run(2, "buy acme 10" + at + spender)).contains("forbidden");
+    assertThat(run(2, SECURED)).hasLineCount(1).contains("cannot listen");
+    node.toHandle().destroy();
+    assertThat(node.waitFor()).isZero();
+    assertThat(output(node)).contains("is ready").doesNotContain("WARN", "ERROR");
+
+    run(0, "token revoke token-keys.json " + spender);
+    start(SECURED);
+    assertThat(run(2, "redeem acme 1" + at + spender)).contains("revoked");
+    String admin = Files.readString(dir.resolve("tokens/admin")).strip();
+    assertThat(run(0, "redeem acme 3 --id job" + at + admin)).contains("already");
+  }
+
+  /** Returns the gRPC address. */
+  private Address moveToFreePorts() throws IOException {
+    try (var peer = new ServerSocket(0);
+        var http = new ServerSocket(0);
+        var grpc = new ServerSocket(0)) {
+      var node =
+          new ClusterFile.Member(
+              "iad-0",
+              Address.loopback(peer.getLocalPort()),
+              Address.loopback(http.getLocalPort()),
+              Address.loopback(grpc.getLocalPort()));
+      Path path = dir.resolve("cluster.json");
+      var sites = List.of(new ClusterFile.Site("iad", List.of(node)));
+      new ClusterFile(ClusterFile.read(path).secret(), null, null, null, sites).write(path);
+      return node.grpc();
+    }
+  }
+
+  private String run(int expectedExit, String words) throws IOException, InterruptedException {
+    Process command = start(words);
+    String output = output(command);
+    assertThat(command.waitFor()).as("%s: %s", words, output).isEqualTo(expectedExit);
+    return output;
+  }
+
+  private static String output(Process process) throws IOException {
+    return new String(process.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  private Process start(String words) throws IOException {
+    List<String> command = new ArrayList<>(List.of(System.getenv("ESCROW_HOME") + "/escrow"));
+    command.addAll(List.of(words.split(" ")));
+    started.add(
+        new ProcessBuilder(command).directory(dir.toFile()).redirectErrorStream(true).start());
+    return started.getLast();
+  }
+}
