@@ -234,7 +234,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    session.submit();
+    // After the other connections that are ready, so that their calls wake the loop only once.
+    socket.eventLoop().execute(session::submit);
     flush();
   }
 

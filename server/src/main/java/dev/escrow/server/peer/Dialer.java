@@ -25,7 +25,7 @@ final class Dialer {
   private static final int CONNECT_MILLIS = 1_000;
 
   /** How long a resent segment may go unanswered, beyond a round trip. */
-  private static final int SILENCE_MILLIS = 300;
+  private static final int SILENCE_MILLIS = 200;
 
   /** A node that is catching up may stop reading for a while. */
   private static final int BULK_SILENCE_MILLIS = 3_000;
