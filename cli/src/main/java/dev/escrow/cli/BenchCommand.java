@@ -1,5 +1,6 @@
 package dev.escrow.cli;
 
+import dev.escrow.bench.cluster.Credentials;
 import dev.escrow.bench.cluster.Folders;
 import dev.escrow.bench.run.Bench;
 import dev.escrow.bench.run.Outcome;
@@ -59,6 +60,9 @@ final class BenchCommand implements Callable<Integer> {
       description = "Where to make a folder for the nodes' data, which stays if a check fails.")
   Path dir = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(names = "--tls", description = "Start the nodes with TLS for callers and between them.")
+  boolean tls;
+
   @Option(
       names = "--cluster",
       paramLabel = "FILE",
@@ -70,6 +74,9 @@ final class BenchCommand implements Callable<Integer> {
       paramLabel = "TOKEN",
       description = "Its bearer token (default: $ESCROW_TOKEN).")
   String token = System.getenv().getOrDefault("ESCROW_TOKEN", "none");
+
+  @Option(names = "--ca", paramLabel = "PEM", description = "Its authority, if it uses TLS.")
+  @Nullable Path authority;
 
   @Option(names = "--shard", paramLabel = "I/N", description = "Send share I of N, from 0.")
   @Nullable String shard;
@@ -107,6 +114,9 @@ final class BenchCommand implements Callable<Integer> {
         && (clusterFile == null || startAt == null)) {
       throw new IllegalArgumentException("several machines need --cluster and --start-at");
     }
+    if (tls && clusterFile != null) {
+      throw new IllegalArgumentException("--tls is for a local cluster; for another, give --ca");
+    }
     if (reportFile != null) {
       Files.createDirectories(reportFile.toAbsolutePath().getParent());
     }
@@ -116,7 +126,7 @@ final class BenchCommand implements Callable<Integer> {
     var bench = new Bench(workload, System.out);
     if (clusterFile == null) {
       Path folder = newFolder();
-      return tidy(folder, conclude(workload, bench.runLocally(folder)));
+      return tidy(folder, conclude(workload, bench.runLocally(folder, tls)));
     }
     ClusterFile cluster = ClusterFile.read(clusterFile);
     Instant start = startAt == null ? null : Instant.ofEpochSecond(startAt);
@@ -125,7 +135,10 @@ final class BenchCommand implements Callable<Integer> {
       amiss.forEach(System.err::println);
       return amiss.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
-    return conclude(workload, bench.runAgainst(cluster, token, share(), start, faultsByHosts));
+    return conclude(
+        workload,
+        bench.runAgainst(
+            cluster, new Credentials(token, authority), share(), start, faultsByHosts));
   }
 
   private Shard share() {

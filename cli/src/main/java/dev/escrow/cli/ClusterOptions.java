@@ -77,8 +77,11 @@ final class ClusterOptions {
 
   EscrowClient connect(String siteName) throws IOException {
     var client = EscrowClient.builder(siteName, nodes(siteName)).token(token()).timeout(timeout());
+    String demoAuthority = addresses.isEmpty() ? DemoFile.read(dir).ca() : null;
     if (authorities != null) {
       client.tls(authorities);
+    } else if (demoAuthority != null) {
+      client.tls(Path.of(demoAuthority));
     } else if (tls) {
       client.tls();
     }

@@ -44,11 +44,14 @@ final class DemoCommand implements Callable<Void> {
       description = "Holds the data and the logs. The same one resumes the same data.")
   Path dir = DEFAULT_DIR;
 
+  @Option(names = "--tls", description = "Use TLS for callers, and mutual TLS between nodes.")
+  boolean tls;
+
   @Override
   public Void call() throws IOException, InterruptedException {
     Layout layout = wan == null ? Layout.of(sites, nodes) : Layout.of(wan, sites, nodes);
     System.out.printf("Starting %d nodes in %s...%n", layout.nodes().size(), dir);
-    var demo = new Demo(dir, layout);
+    var demo = tls ? new Demo(dir, layout, LocalCluster.Extra.TLS) : new Demo(dir, layout);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(demo)));
     welcome(demo.cluster());
     Set<NodeProcess> mourned = new HashSet<>();
@@ -90,7 +93,7 @@ final class DemoCommand implements Callable<Void> {
           ./escrow fault%1$s heal
           ./escrow fault%1$s kill %2$s leader
           ./escrow balance%1$s acme
-          curl %5$s/v1/accounts/acme \\
+          curl%6$s %5$s/v1/accounts/acme \\
             -H 'Authorization: Bearer %4$s'
 
         Ready. Ctrl-C stops every node.
@@ -98,8 +101,9 @@ final class DemoCommand implements Callable<Void> {
         dir.equals(DEFAULT_DIR) ? "" : " --dir " + dir,
         near,
         far,
-        cluster.token(),
-        cluster.nodes(far).getFirst().endpoint().http());
+        cluster.credentials().token(),
+        cluster.nodes(far).getFirst().endpoint().http(),
+        tls ? " --cacert " + cluster.credentials().authority() : "");
   }
 
   /** Such as {@code 127.0.0.1:8100-8102}. */

@@ -5,16 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.security.Authority;
+import dev.escrow.server.security.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,7 +21,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
-import javax.net.ssl.TrustManagerFactory;
 
 /** Cluster files on free loopback ports, for tests on real sockets. */
 public final class Clusters {
@@ -49,18 +45,8 @@ public final class Clusters {
   }
 
   /** TLS as a caller has it: with the folder's authority, and no certificate of its own. */
-  public static Socket secure(Socket socket, Path tls)
-      throws IOException, GeneralSecurityException {
-    var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-    trusted.load(null, null);
-    try (var pem = Files.newInputStream(tls.resolve(Authority.CERTIFICATE_FILE))) {
-      trusted.setCertificateEntry(
-          "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-    }
-    var trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(trusted);
-    var context = SSLContext.getInstance("TLS");
-    context.init(null, trust.getTrustManagers(), null);
+  public static Socket secure(Socket socket, Path tls) throws IOException {
+    SSLContext context = Tls.trusting(tls.resolve(Authority.CERTIFICATE_FILE));
     var secure = (SSLSocket) context.getSocketFactory().createSocket(socket, "127.0.0.1", 0, true);
     var parameters = secure.getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");

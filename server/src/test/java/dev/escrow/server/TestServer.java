@@ -20,7 +20,6 @@ import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -73,7 +72,7 @@ final class TestServer implements AutoCloseable {
     return keyring.issue(new Access.Granted(Set.of(role), null, Instant.now().plusSeconds(3600)));
   }
 
-  RawHttp http() throws IOException, GeneralSecurityException {
+  RawHttp http() throws IOException {
     var socket = new Socket(member.http().host(), member.http().port());
     return new RawHttp(tls == null ? socket : Clusters.secure(socket, tls), admin);
   }

@@ -3,11 +3,7 @@ package dev.escrow.bench.cluster;
 import dev.escrow.server.config.ClusterFile.Member;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -17,14 +13,13 @@ import java.util.Optional;
  *
  * @param grpc its host and port
  */
-public record Endpoint(String name, URI http, String grpc, String token) {
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
-  private static final HttpClient CLIENT =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PATIENCE).build();
-
-  public static Endpoint of(Member member, String token) {
+public record Endpoint(String name, URI http, String grpc, Credentials credentials) {
+  public static Endpoint of(Member member, Credentials credentials) {
     return new Endpoint(
-        member.name(), URI.create("http://" + member.http()), member.grpc().toString(), token);
+        member.name(),
+        URI.create(credentials.scheme() + "://" + member.http()),
+        member.grpc().toString(),
+        credentials);
   }
 
   public boolean isReady() {
@@ -49,13 +44,8 @@ public record Endpoint(String name, URI http, String grpc, String token) {
   }
 
   private Optional<String> get(String path) {
-    HttpRequest request =
-        HttpRequest.newBuilder(http.resolve(path))
-            .header("Authorization", "Bearer " + token)
-            .timeout(PATIENCE)
-            .build();
     try {
-      HttpResponse<String> response = CLIENT.send(request, BodyHandlers.ofString());
+      HttpResponse<String> response = credentials.get(http.resolve(path));
       return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
     } catch (IOException down) {
       return Optional.empty();

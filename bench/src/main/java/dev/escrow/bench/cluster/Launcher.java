@@ -3,6 +3,7 @@ package dev.escrow.bench.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -15,13 +16,13 @@ final class Launcher {
 
   private final Path script;
   private final String flags;
-  private final String security;
+  private final List<String> security;
 
   /**
    * @param forLoad whether speed under load matters more than a quick and cheap start
-   * @param security the option that tells a node whom to trust
+   * @param security the options that tell a node whom to trust
    */
-  Launcher(int nodes, boolean forLoad, String security) {
+  Launcher(int nodes, boolean forLoad, List<String> security) {
     this.security = security;
     script = Path.of(System.getenv().getOrDefault("ESCROW_HOME", "."), "escrow").toAbsolutePath();
     var machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -42,12 +43,8 @@ final class Launcher {
   ProcessBuilder node(Path config, String name, Path data) {
     var command =
         new ProcessBuilder(
-            script.toString(),
-            "node",
-            "--config=" + config,
-            "--name=" + name,
-            "--data=" + data,
-            security);
+            script.toString(), "node", "--config=" + config, "--name=" + name, "--data=" + data);
+    command.command().addAll(security);
     command
         .environment()
         .putAll(Map.of("JAVA_HOME", System.getProperty("java.home"), "ESCROW_JAVA_OPTS", flags));

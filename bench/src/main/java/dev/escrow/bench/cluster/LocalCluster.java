@@ -10,6 +10,7 @@ import dev.escrow.server.config.ClusterFile.Member;
 import dev.escrow.server.config.SecretFiles;
 import dev.escrow.server.config.SetupException;
 import dev.escrow.server.security.Access;
+import dev.escrow.server.security.Authority;
 import dev.escrow.server.security.Keyring;
 import dev.escrow.server.security.Role;
 import java.io.Closeable;
@@ -44,6 +45,8 @@ public final class LocalCluster implements AutoCloseable {
   public enum Extra {
     /** The optimising compiler, which starts slower and then runs faster. */
     LOAD,
+    /** TLS for callers, and mutual TLS between nodes. Tokens are checked either way. */
+    TLS,
     /** Traffic inside a site passes the injector too, so that single nodes can be unplugged. */
     UNPLUGGING,
     /** Wrong clocks, slow disks and loss of power, if {@link #hasDeepFaults} confirms it. */
@@ -52,7 +55,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Layout layout;
   private final ClusterFile file;
-  private final String token;
+  private final Credentials credentials;
   private final Set<Extra> extras;
   private final List<Closeable> claims;
   private final Optional<Path> shimLibrary;
@@ -73,11 +76,19 @@ public final class LocalCluster implements AutoCloseable {
     var file = new ClusterFile(secret, null, null, layout.rttMillis(), sites);
     file.write(folder.resolve("cluster.json"));
     Path keys = folder.toAbsolutePath().resolve("token-keys.json");
+    List<String> security = new ArrayList<>(List.of("--token-keys=" + keys));
+    Path authority = null;
+    if (Set.of(extras).contains(Extra.TLS)) {
+      Path tls = folder.toAbsolutePath().resolve("tls");
+      Authority.certify(tls, file);
+      security.add("--tls=" + tls);
+      authority = tls.resolve(Authority.CERTIFICATE_FILE);
+    }
+    var credentials = new Credentials(issueToken(keys), authority);
     var cluster =
-        new LocalCluster(
-            folder, file, layout, issueToken(keys), Set.of(extras), List.of(ports, lock));
+        new LocalCluster(folder, file, layout, credentials, Set.of(extras), List.of(ports, lock));
     try {
-      cluster.launch(folder, ids, "--token-keys=" + keys);
+      cluster.launch(folder, ids, security);
       cluster.awaitReady();
       return cluster;
     } catch (IOException | RuntimeException | InterruptedException e) {
@@ -98,8 +109,10 @@ public final class LocalCluster implements AutoCloseable {
     int sites = file.sites().size();
     var layout =
         new Layout(file.topology().sites(), file.cluster().nodeCounts(), new int[sites][sites]);
-    var cluster = new LocalCluster(folder, file, layout, "", Set.of(extras), List.of(lock(folder)));
-    cluster.launch(folder, ids, "--insecure");
+    var cluster =
+        new LocalCluster(
+            folder, file, layout, new Credentials("", null), Set.of(extras), List.of(lock(folder)));
+    cluster.launch(folder, ids, List.of("--insecure"));
     return cluster;
   }
 
@@ -107,13 +120,13 @@ public final class LocalCluster implements AutoCloseable {
       Path folder,
       ClusterFile file,
       Layout layout,
-      String token,
+      Credentials credentials,
       Set<Extra> extras,
       List<Closeable> claims)
       throws IOException, InterruptedException {
     this.file = file;
     this.layout = layout;
-    this.token = token;
+    this.credentials = credentials;
     this.extras = extras;
     this.claims = claims;
     shimLibrary =
@@ -124,13 +137,14 @@ public final class LocalCluster implements AutoCloseable {
     reaper = new Reaper();
   }
 
-  private void launch(Path folder, List<NodeId> ids, String security) throws IOException {
+  private void launch(Path folder, List<NodeId> ids, List<String> security) throws IOException {
     var launcher = new Launcher(ids.size(), extras.contains(Extra.LOAD), security);
     for (NodeId id : ids) {
       Path home = Files.createDirectories(folder.toAbsolutePath().resolve(file.member(id).name()));
       Shim shim = hasDeepFaults() ? new Shim(shimLibrary.get(), home.resolve("dials")) : null;
       var node =
-          new NodeProcess(id, Endpoint.of(file.member(id), token()), home, launcher, reaper, shim);
+          new NodeProcess(
+              id, Endpoint.of(file.member(id), credentials), home, launcher, reaper, shim);
       var sites = sites(layout, other -> asSeenFrom(id, other));
       new ClusterFile(
               file.secret(), file.retentionS(), file.stewards(), file.topology().rttMillis(), sites)
@@ -199,9 +213,9 @@ public final class LocalCluster implements AutoCloseable {
     return file;
   }
 
-  /** It allows every call. */
-  public String token() {
-    return token;
+  /** They allow every call. */
+  public Credentials credentials() {
+    return credentials;
   }
 
   public Injector injector() {

@@ -19,10 +19,11 @@ public final class Demo implements AutoCloseable {
   private final ControlPort control;
 
   /** Returns once every node is ready. */
-  public Demo(Path folder, Layout layout) throws IOException, InterruptedException {
+  public Demo(Path folder, Layout layout, LocalCluster.Extra... extras)
+      throws IOException, InterruptedException {
     this.folder = folder;
-    cluster = LocalCluster.start(folder, layout);
-    control = new ControlPort(new Saboteur(cluster), cluster.token());
+    cluster = LocalCluster.start(folder, layout, extras);
+    control = new ControlPort(new Saboteur(cluster), cluster.credentials().token());
     JsonFiles.write(DemoFile.in(folder), file());
   }
 
@@ -31,8 +32,13 @@ public final class Demo implements AutoCloseable {
   }
 
   public DemoFile file() {
+    Path authority = cluster.credentials().authority();
     return new DemoFile(
-        cluster.token(), bySite(Endpoint::http), bySite(Endpoint::grpc), control.address());
+        cluster.credentials().token(),
+        authority == null ? null : authority.toString(),
+        bySite(Endpoint::http),
+        bySite(Endpoint::grpc),
+        control.address());
   }
 
   private <T> Map<String, List<T>> bySite(Function<Endpoint, T> address) {

@@ -7,15 +7,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code demo.json}, which exists while a demo is ready.
  *
+ * @param ca the PEM file to trust, if the demo uses TLS
  * @param sites each site's HTTP addresses
  * @param control where to POST an {@link Order}, with the token
  */
 public record DemoFile(
-    String token, Map<String, List<URI>> sites, Map<String, List<String>> grpc, URI control) {
+    String token,
+    @Nullable String ca,
+    Map<String, List<URI>> sites,
+    Map<String, List<String>> grpc,
+    URI control) {
 
   static Path in(Path folder) {
     return folder.resolve("demo.json");

@@ -1,5 +1,6 @@
 package dev.escrow.bench.run;
 
+import dev.escrow.bench.cluster.Credentials;
 import dev.escrow.bench.cluster.Endpoint;
 import dev.escrow.bench.cluster.Layout;
 import dev.escrow.bench.cluster.LocalCluster;
@@ -50,14 +51,20 @@ public final class Bench {
   }
 
   /** Starts a cluster in the folder, which must hold none yet, and loads it and does it harm. */
-  public Outcome runLocally(Path folder) throws IOException, InterruptedException {
+  public Outcome runLocally(Path folder, boolean tls) throws IOException, InterruptedException {
     Layout layout = layout();
     out.printf("starting %d nodes in %s%n", layout.nodes().size(), folder);
-    try (var cluster = LocalCluster.start(folder, layout, extras());
-        var lookout = lookout(cluster.file(), cluster.token())) {
+    try (var cluster = LocalCluster.start(folder, layout, extras(tls));
+        var lookout = lookout(cluster.file(), cluster.credentials())) {
       var faults = new LocalFaults(cluster, lookout);
       Measured measured =
-          load(cluster.file(), cluster.token(), Shard.WHOLE, null, faults, () -> meter(cluster));
+          load(
+              cluster.file(),
+              cluster.credentials(),
+              Shard.WHOLE,
+              null,
+              faults,
+              () -> meter(cluster));
       return outcome(Shard.WHOLE, measured, faults.mishaps(), faults.notes());
     }
   }
@@ -70,15 +77,15 @@ public final class Bench {
    */
   public Outcome runAgainst(
       ClusterFile cluster,
-      String token,
+      Credentials credentials,
       Shard shard,
       @Nullable Instant start,
       boolean faultsInjectedThere)
       throws InterruptedException {
     requireFit(cluster);
-    try (var lookout = lookout(cluster, token)) {
+    try (var lookout = lookout(cluster, credentials)) {
       var faults = new ForeignFaults(lookout, faultsInjectedThere);
-      Measured measured = load(cluster, token, shard, start, faults, Map::of);
+      Measured measured = load(cluster, credentials, shard, start, faults, Map::of);
       return outcome(shard, measured, List.of(), List.of());
     }
   }
@@ -92,8 +99,8 @@ public final class Bench {
       Path folder, ClusterFile file, List<String> names, Instant start, Duration linger)
       throws IOException, InterruptedException {
     requireFit(file);
-    try (var cluster = LocalCluster.startShare(folder, file, names, extras());
-        var lookout = lookout(file, cluster.token())) {
+    try (var cluster = LocalCluster.startShare(folder, file, names, extras(/* tls= */ false));
+        var lookout = lookout(file, cluster.credentials())) {
       var faults = new LocalFaults(cluster, lookout);
       long startNanos = toNanos(start);
       play(new FaultSchedule(workload, faults, timeline, startNanos), startNanos);
@@ -110,13 +117,13 @@ public final class Bench {
 
   private Measured load(
       ClusterFile cluster,
-      String token,
+      Credentials credentials,
       Shard shard,
       @Nullable Instant agreedStart,
       Injector faults,
       Supplier<Map<String, Double>> fromOutside)
       throws InterruptedException {
-    try (var generator = new Generator(workload, cluster, token, shard, timeline, out)) {
+    try (var generator = new Generator(workload, cluster, credentials, shard, timeline, out)) {
       generator.awaitOpened();
       Instant earliest = Instant.now().plus(QUIET);
       Instant start = agreedStart == null ? earliest : agreedStart;
@@ -132,7 +139,7 @@ public final class Bench {
       var played =
           CompletableFuture.runAsync(
               () -> play(schedule, startNanos), Thread.ofPlatform().name("faults").daemon()::start);
-      var nodes = endpoints(cluster, token).stream().flatMap(List::stream).toList();
+      var nodes = endpoints(cluster, credentials).stream().flatMap(List::stream).toList();
       try (var meter = new Meter(nodes, fromOutside, startNanos)) {
         var duringLoad = meter.riseUntil(endNanos);
         var untilAudit = meter.riseUntil(endNanos + QUIET.minus(BEFORE_AUDIT).toNanos());
@@ -180,8 +187,11 @@ public final class Bench {
     return new Layout(workload.wan().sites(), workload.nodes(), rttMillis);
   }
 
-  private Extra[] extras() {
+  private Extra[] extras(boolean tls) {
     List<Extra> extras = new ArrayList<>(List.of(Extra.LOAD));
+    if (tls) {
+      extras.add(Extra.TLS);
+    }
     if (hasFault(Fault.Unplug.class::isInstance)) {
       extras.add(Extra.UNPLUGGING);
     }
@@ -205,17 +215,17 @@ public final class Bench {
     }
   }
 
-  private Lookout lookout(ClusterFile cluster, String token) {
-    var lookout = new Lookout(endpoints(cluster, token));
+  private Lookout lookout(ClusterFile cluster, Credentials credentials) {
+    var lookout = new Lookout(endpoints(cluster, credentials));
     if (hasFault(Fault.OnNodes.class::isInstance)) {
       lookout.watchLeaders();
     }
     return lookout;
   }
 
-  private static List<List<Endpoint>> endpoints(ClusterFile cluster, String token) {
+  private static List<List<Endpoint>> endpoints(ClusterFile cluster, Credentials credentials) {
     return cluster.sites().stream()
-        .map(site -> site.nodes().stream().map(node -> Endpoint.of(node, token)).toList())
+        .map(site -> site.nodes().stream().map(node -> Endpoint.of(node, credentials)).toList())
         .toList();
   }
 

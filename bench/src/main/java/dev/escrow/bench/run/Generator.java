@@ -1,5 +1,6 @@
 package dev.escrow.bench.run;
 
+import dev.escrow.bench.cluster.Credentials;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.workload.faults.Timeline;
@@ -33,12 +34,13 @@ final class Generator implements AutoCloseable {
   Generator(
       Workload workload,
       ClusterFile cluster,
-      String token,
+      Credentials credentials,
       Shard share,
       Timeline timeline,
       PrintStream out) {
     this.out = out;
-    clients = workload.wan().sites().stream().map(site -> connect(cluster, site, token)).toList();
+    clients =
+        workload.wan().sites().stream().map(site -> connect(cluster, site, credentials)).toList();
     int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
     // These shards make up the machine's share however many threads the other machines have.
     threads =
@@ -48,10 +50,11 @@ final class Generator implements AutoCloseable {
             .toList();
   }
 
-  private static EscrowClient connect(ClusterFile cluster, String site, String token) {
+  private static EscrowClient connect(ClusterFile cluster, String site, Credentials credentials) {
     var nodes = cluster.sites().get(cluster.topology().sites().indexOf(site)).nodes();
-    return EscrowClient.builder(site, nodes.stream().map(node -> node.grpc().toString()).toList())
-        .token(token)
+    return credentials
+        .applyTo(
+            EscrowClient.builder(site, nodes.stream().map(node -> node.grpc().toString()).toList()))
         .maxOpenCalls(MAX_OPEN_CALLS)
         .build();
   }

@@ -12,13 +12,16 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.TrustManagerFactory;
 
 /**
  * One node's TLS, on BoringSSL where Netty has it. Callers check the node's certificate against the
@@ -72,6 +75,24 @@ public final class Tls {
       return new Tls(authorities, chain, key);
     } catch (IOException | GeneralSecurityException e) {
       throw new SetupException("cannot use " + certificate, e);
+    }
+  }
+
+  /** For the JDK's own clients: trusts the authorities in a PEM file, and no others. */
+  public static SSLContext trusting(Path authorities) {
+    try {
+      var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      for (X509Certificate authority : Pem.certificates(authorities)) {
+        trusted.setCertificateEntry("authority-" + trusted.size(), authority);
+      }
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(trusted);
+      var context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new SetupException("cannot trust " + authorities, e);
     }
   }
 

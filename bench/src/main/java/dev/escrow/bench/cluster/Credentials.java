@@ -1,0 +1,61 @@
+package dev.escrow.bench.cluster;
+
+import dev.escrow.client.EscrowClient;
+import dev.escrow.server.security.Tls;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** What a caller needs to get into a cluster, and the clients that use it. */
+public final class Credentials {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private final String token;
+  private final @Nullable Path authority;
+  private final HttpClient http;
+
+  /**
+   * @param authority the PEM file to trust, or null for a cluster without TLS
+   */
+  public Credentials(String token, @Nullable Path authority) {
+    this.token = token;
+    this.authority = authority;
+    var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    if (authority != null) {
+      client.sslContext(Tls.trusting(authority));
+    }
+    http = client.connectTimeout(PATIENCE).build();
+  }
+
+  public String token() {
+    return token;
+  }
+
+  public @Nullable Path authority() {
+    return authority;
+  }
+
+  public EscrowClient.Builder applyTo(EscrowClient.Builder client) {
+    try {
+      return authority == null ? client.token(token) : client.token(token).tls(authority);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  String scheme() {
+    return authority == null ? "http" : "https";
+  }
+
+  HttpResponse<String> get(URI uri) throws IOException, InterruptedException {
+    var request = HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token);
+    return http.send(request.timeout(PATIENCE).build(), BodyHandlers.ofString());
+  }
+}
