@@ -38,6 +38,7 @@ final class FrameFile {
   private Disk.@Nullable File handle;
   private ByteBuffer unflushed = buffer(0);
   private long size;
+  private boolean unsynced;
   private int users = 1;
 
   FrameFile(Workspace workspace, String name, String path) {
@@ -88,17 +89,39 @@ final class FrameFile {
   /** Makes the frames added so far durable, in the background. */
   void flush(Runnable done) {
     workspace.write(
-        () -> {
-          if (handle == null) {
-            handle = workspace.disk().open(path);
-          }
-          handle.write(size, unflushed.duplicate().flip());
-        },
+        this::writeUnflushed,
         () -> {
           size += unflushed.position();
           unflushed.clear();
-          handle().sync(workspace.unlessAbandoned(done));
+          sync(done);
         });
+  }
+
+  /** Writes the whole file at once and on the loop, if there is room, and does not sync it. */
+  boolean finishInHaste() {
+    if (!workspace.writeNow(this::writeUnflushed)) {
+      return false;
+    }
+    size += unflushed.position();
+    unflushed = buffer(0);
+    unsynced = true;
+    return true;
+  }
+
+  boolean isUnsynced() {
+    return unsynced;
+  }
+
+  void sync(Runnable done) {
+    unsynced = false;
+    handle().sync(workspace.unlessAbandoned(done));
+  }
+
+  private void writeUnflushed() {
+    if (handle == null) {
+      handle = workspace.disk().open(path);
+    }
+    handle.write(size, unflushed.duplicate().flip());
   }
 
   /** The last flush. */

@@ -39,8 +39,14 @@ final class Manifest {
       }
     }
 
-    /** Puts the manifest and the files that it mentions, which are durable, into the folder. */
+    /** Puts the manifest and the files that it mentions into the folder, durably. */
     void publish(Workspace workspace, String folder, Runnable done) {
+      for (FrameFile file : numbers.keySet()) {
+        if (file.isUnsynced()) {
+          file.sync(() -> publish(workspace, folder, done));
+          return;
+        }
+      }
       FrameFile manifest = workspace.createNamed(NAME);
       manifest.add(out.take());
       Runnable linkAll =

@@ -16,8 +16,8 @@ import java.util.List;
 final class SpillingSpool implements Shelf.Spool {
   private static final int BLOCK_BYTES = 64 << 10;
 
-  /** A tail that has got ahead of a slow disk catches up with larger files, and so fewer syncs. */
-  private static final int MAX_ALLOWANCES_PER_FILE = 8;
+  /** A tail this far ahead of the disk makes the loop wait for it, so that memory stays bounded. */
+  private static final int MAX_ALLOWANCES = 4;
 
   /** What the heap spends on an array and a reference to it. */
   private static final int RECORD_OVERHEAD_BYTES = 24;
@@ -89,6 +89,9 @@ final class SpillingSpool implements Shelf.Spool {
     tailBytes += weight(record);
     end++;
     maybeSpill();
+    if (tailBytes >= maxTailBytes() && !workspace.diskRefuses()) {
+      spillInHaste();
+    }
   }
 
   @Override
@@ -155,19 +158,38 @@ final class SpillingSpool implements Shelf.Spool {
       return;
     }
     spilling = true;
-    List<byte[]> records = firstRecords(tail, (long) MAX_ALLOWANCES_PER_FILE * allowanceBytes);
+    List<byte[]> records = firstRecords(tail, maxTailBytes());
     long first = tailStart();
     FrameFile file = workspace.create("spool");
     workspace.compute(
-        () -> pack(records, first, file), packed -> file.finish(() -> spilled(file, packed)));
+        () -> pack(records, first, file),
+        packed ->
+            file.finish(
+                () -> {
+                  replaceTail(packed);
+                  file.release();
+                  spilling = false;
+                  maybeSpill();
+                }));
   }
 
-  private void spilled(FrameFile file, List<Block> packed) {
-    packed.stream().filter(block -> block.end() > start).forEach(this::keep);
+  /** Takes in all the records of the spill that it overtakes, whose file then goes unused. */
+  private void spillInHaste() {
+    FrameFile file = workspace.create("spool");
+    List<Block> packed = pack(firstRecords(tail, maxTailBytes()), tailStart(), file);
+    if (file.finishInHaste()) {
+      replaceTail(packed);
+    }
     file.release();
+  }
+
+  private void replaceTail(List<Block> packed) {
+    packed.stream().filter(block -> block.end() > tailStart()).forEach(this::keep);
     dropTailBefore(packed.getLast().end());
-    spilling = false;
-    maybeSpill();
+  }
+
+  private long maxTailBytes() {
+    return (long) MAX_ALLOWANCES * allowanceBytes;
   }
 
   private void keep(Block block) {

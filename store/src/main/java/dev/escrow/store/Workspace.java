@@ -116,6 +116,17 @@ final class Workspace {
         });
   }
 
+  /** Makes a change to the disk on the loop, and tells whether there was room. */
+  boolean writeNow(Runnable change) {
+    diskRefuses = attempt(change).isPresent();
+    return !diskRefuses;
+  }
+
+  /** Whether the last write failed. */
+  boolean diskRefuses() {
+    return diskRefuses;
+  }
+
   private static Optional<UncheckedIOException> attempt(Runnable change) {
     try {
       change.run();

@@ -136,10 +136,26 @@ class StoreTest {
   }
 
   @Test
-  void aTailFarAheadOfTheDiskIsCheckpointedAFlushAtATime() {
+  void aTailFarAheadOfTheDiskIsWrittenAtOnceAndStillSurvivesInACheckpoint() {
+    for (int i = 0; i < 400; i++) {
+      shelf.spool(0).append(new byte[50_000]);
+    }
+    assertThat(rig.disk.usedBytes()).isGreaterThan(390 * 50_000);
+
+    rig.checkpoint("saved", List.of());
+    rig.losePower();
+    rig.restore("saved");
+    for (int i = 0; i < 400; i++) {
+      assertThat(rig.shelf().spool(0).read(i)).hasSize(50_000);
+    }
+  }
+
+  @Test
+  void aLongTailIsCheckpointedAFlushAtATime() {
+    var rig = new Rig(1, new Store.Settings(1024, 1 << 30, 32 << 20, 0));
     byte[] record = new byte[50_000];
     for (int i = 0; i < 400; i++) {
-      shelf.spool(0).append(record);
+      rig.shelf().spool(0).append(record);
     }
     rig.disk.slowDown(Duration.ofSeconds(1).toNanos());
     rig.store().checkpoint("saved", Rig.imageOf(List.of()), () -> {});
