@@ -1,0 +1,25 @@
+# Checkpoints, spools and damage in the store
+
+**Checkpoints are hard links** to files that never change, so their cost does not grow with the IDs
+kept. A file's name is random, since files travel between nodes. Each restore works in a new folder,
+so that background work left over from before it can harm nothing. Files are synced every 2 MiB as
+they are written, rather than all at the checkpoint, so that the log's syncs never wait behind a
+gigabyte (argued, not compared).
+
+**Damage.** A restore reads all of a checkpoint up to 256 MiB. Of a larger one it checks the sizes,
+filters, fences and image, because reading 60 GB would keep a node away for minutes. A page found bad
+later stops the node and leaves a mark, and the next restore then reads everything and refuses the
+checkpoint. We first thought of truncating the bad file, but it may be the last copy. Nothing scrubs
+in the background, so a page that is never read can be bad, and be copied to a peer, unnoticed.
+
+**Spools** keep their tail in memory, and write it in the background past 4 MiB. We argued that the
+tail could not outrun the disk. `StoreBenchmark`, spooling 2 GB flat out, ran out of heap twice: first
+in the checkpoint, which copied the whole tail at once, and after that was mended, in the tail itself.
+Now a tail of 16 MiB is written on the loop, unsynced, which holds back whatever is filling it.
+The 2 GB then pass through a heap of 600 MB. Reading those 10 million records back took 2.2 s, from
+the page cache on a busy machine.
+
+**Tests.** `RandomHistoryTest` holds the store to plain collections through checkpoints, restores,
+full disks and losses of power. It caught each of six planted bugs within 20 seeds: no file sync, no
+name sync, forgetting during a checkpoint, the older of two charges winning a merge, results heard
+from before a restore, and a cover that misses keys.
