@@ -1,0 +1,278 @@
+"""Starts `./escrow demo`, harms it, and writes the timeline that timeline.py reads."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import urllib.request
+from contextlib import contextmanager
+from pathlib import Path
+
+from wire import now
+
+ESCROW = Path(__file__).resolve().parent.parent / "escrow"
+READY_LIMIT_S = 30
+
+
+class Demo:
+    def __init__(self, folder, sites, nodes):
+        self.folder = folder
+        with open(folder.parent / "demo.log", "w") as log:
+            self.process = subprocess.Popen(
+                [ESCROW, "demo", "--dir", folder, "--sites", sites, "--nodes", str(nodes)],
+                stdout=log, stderr=log)
+        while not (folder / "demo.json").exists():
+            if self.process.poll() is not None:
+                raise SystemExit(f"the demo did not start; see {log.name}")
+            time.sleep(0.2)
+        time.sleep(0.2)
+        self.cluster = json.loads((folder / "demo.json").read_text())
+        self.cluster["rtt_ms"] = json.loads((folder / "cluster.json").read_text())["rtt_ms"]
+
+    def stop(self):
+        self.process.terminate()
+        self.process.wait()
+
+    def fetch(self, url, body=None, timeout_s=1):
+        headers = {"Authorization": "Bearer " + self.cluster["token"]}
+        with urllib.request.urlopen(urllib.request.Request(url, body, headers), timeout=timeout_s) as reply:
+            return reply.read()
+
+    def order(self, **order):
+        """What `./escrow fault` sends, without the second that a JVM's start would blur."""
+        self.fetch(self.cluster["control"], json.dumps(order).encode(), timeout_s=60)
+
+    def ask(self, site, node, path):
+        try:
+            return self.fetch(self.cluster["sites"][site][node] + path)
+        except OSError:
+            return None
+
+    def leads(self, site, node):
+        return json.loads(self.ask(site, node, "/v1/status") or "{}").get("leads", False)
+
+    def data(self, site, node):
+        return self.folder / f"{site}-{node}" / "data"
+
+    def pid(self, site, node):
+        listing = subprocess.check_output(["ps", "-ww", "-A", "-o", "pid=,ppid=,args="], text=True)
+        for pid, parent, command in (line.split(None, 2) for line in listing.splitlines()):
+            if int(parent) == self.process.pid and str(self.data(site, node)) in command:
+                return int(pid)
+        return None
+
+
+class Nemesis:
+    def __init__(self, demo, timeline, seed):
+        self.demo = demo
+        self.timeline = timeline
+        self.random = random.Random(seed)
+        self.sites = list(demo.cluster["sites"])
+        self.size = len(demo.cluster["sites"][self.sites[0]])
+
+    def write(self, **line):
+        print(json.dumps(line), file=self.timeline, flush=True)
+
+    def hold(self, least_s=2, most_s=4):
+        time.sleep(self.random.uniform(least_s, most_s))
+
+    def pick(self, site, count, with_leader):
+        nodes = self.random.sample(range(self.size), self.size)
+        nodes.sort(key=lambda node: self.demo.leads(site, node) != with_leader)
+        return nodes[:count]
+
+    def minority(self, site):
+        return self.pick(site, (self.size - 1) // 2, with_leader=self.random.random() < 0.6)
+
+    def cut(self, *cuts, least_s=2, most_s=5):
+        start = now()
+        for a, b, one_way in cuts:
+            self.demo.order(do="cut", a=",".join(a), b=",".join(b), one_way=one_way)
+        sure_start = now()
+        self.hold(least_s, most_s)
+        sure_end = now()
+        self.demo.order(do="heal")
+        for a, b, one_way in cuts:
+            self.write(do="cut", a=a, b=b, one_way=one_way, start=start, end=now(),
+                       sure_start=sure_start, sure_end=sure_end)
+
+    def strike(self, site, nodes, how, why):
+        """Kills, pauses or stops the nodes, and returns their unfinished lines of the timeline."""
+        faults = [dict(do="down", site=site, node=node, why=why,
+                       leader=how != "stop" and self.demo.leads(site, node)) for node in nodes]
+        for fault in faults:
+            fault["start"] = now()
+            if how == "stop":
+                os.kill(self.demo.pid(site, fault["node"]), signal.SIGTERM)
+                while self.demo.pid(site, fault["node"]) and now() < fault["start"] + READY_LIMIT_S:
+                    time.sleep(0.1)
+            else:
+                self.demo.order(do=how, site=site, node=str(fault["node"]))
+            fault["sure_start"] = now() + 0.05  # A signal takes effect a little after it is sent.
+        return faults
+
+    def revive(self, faults, how):
+        for fault in faults:
+            fault["sure_end"] = now()
+            self.demo.order(do=how, site=fault["site"], node=str(fault["node"]))
+
+    def await_ready(self, faults):
+        waiting, limit = list(faults), now() + READY_LIMIT_S
+        while waiting:
+            for fault in list(waiting):
+                ready = self.demo.ask(fault["site"], fault["node"], "/readyz") is not None
+                if ready or now() > limit:
+                    waiting.remove(fault)
+                    self.write(**fault, end=now())
+                    if not ready:
+                        self.write(do="stuck", site=fault["site"], node=fault["node"], why=fault["why"], start=now())
+            time.sleep(0.05)
+
+    @contextmanager
+    def down(self, site, nodes, how, why):
+        faults = self.strike(site, nodes, how, why)
+        yield
+        self.revive(faults, "resume" if how == "pause" else "restart")
+        self.await_ready(faults)
+
+    def isolate(self, site):
+        self.cut(([site], self.others(site), False))
+
+    def isolate_one_way(self, site):
+        self.cut((*self.random.sample([[site], self.others(site)], 2), True))
+
+    def cut_link(self, site):
+        self.cut(([site], [self.random.choice(self.others(site))], self.random.random() < 0.4))
+
+    def split(self, site):
+        side = [site] + self.random.sample(self.others(site), len(self.sites) // 2 - 1)
+        self.cut((side, [s for s in self.sites if s not in side], False))
+
+    def all_alone(self, _):
+        self.cut(*(([s], self.others(s), False) for s in self.sites))
+
+    def flap(self, site):
+        for _ in range(4):
+            self.cut(([site], self.others(site), False), least_s=0.1, most_s=1.2)
+            self.hold(0.1, 0.8)
+
+    def others(self, site):
+        return [s for s in self.sites if s != site]
+
+    def fell(self, site, nodes, how, why):
+        with self.down(site, nodes, how, why):
+            self.hold(1, 4)
+
+    def kill_leader(self, site):
+        self.fell(site, self.pick(site, 1, True), "kill", "kill_leader")
+
+    def pause_leader(self, site):
+        self.fell(site, self.pick(site, 1, True), "pause", "pause_leader")
+
+    def pause_follower(self, site):
+        self.fell(site, self.pick(site, 1, False), "pause", "pause_follower")
+
+    def pause_half(self, site):
+        """The leader runs on without a majority: with exactly half, in an even site."""
+        self.fell(site, self.pick(site, (self.size + 1) // 2, False), "pause", "pause_half")
+
+    def pause_all(self, site):
+        self.fell(site, range(self.size), "pause", "pause_all")
+
+    def kill_all(self, site):
+        self.fell(site, range(self.size), "kill", "kill_all")
+
+    def empty_disks(self, site):
+        nodes = self.minority(site)
+        with self.down(site, nodes, "kill", "empty_disks"):
+            for node in nodes:
+                shutil.rmtree(self.demo.data(site, node))
+
+    def copy_disks(self, site, nodes):
+        with self.down(site, nodes, "pause", "copy_disks"):
+            time.sleep(0.1)
+            for node in nodes:
+                shutil.copytree(self.demo.data(site, node), self.demo.data(site, node).with_name("old"))
+
+    def roll_back(self, site, nodes):
+        for data in (self.demo.data(site, node) for node in nodes):
+            shutil.rmtree(data)
+            data.with_name("old").rename(data)
+
+    def old_disks(self, site):
+        nodes = self.minority(site)
+        self.copy_disks(site, nodes)
+        self.hold()
+        with self.down(site, nodes, "kill", "old_disks"):
+            self.roll_back(site, nodes)
+
+    def amnesia(self, site):
+        """The newest yeses are on a bare majority; the site dies; all but a few of those forget."""
+        order = self.random.sample(range(self.size), self.size)
+        few = (self.size - 1) // 2
+        forgetful, lagging = order[:few], order[few:2 * few]
+        self.copy_disks(site, forgetful)
+        behind = self.strike(site, lagging, "kill", "amnesia: left behind")
+        self.hold()
+        forgot = self.strike(site, forgetful, "kill", "amnesia: forgot")
+        witnesses = self.strike(site, order[2 * few:], "kill", "amnesia: witness")
+        self.roll_back(site, forgetful)
+        if self.random.random() < 0.5:
+            for node in forgetful:
+                shutil.rmtree(self.demo.data(site, node))
+        # Those who know least come back first, and get time to elect each other.
+        self.revive(behind + forgot, "restart")
+        self.hold(5, 7)
+        self.revive(witnesses, "restart")
+        self.await_ready(behind + forgot + witnesses)
+
+    def corrupt(self, site):
+        nodes = self.pick(site, 1, self.random.random() < 0.5)
+        with self.down(site, nodes, "kill", "corrupt"):
+            files = sorted(p for p in self.demo.data(site, nodes[0]).rglob("*") if p.is_file() and p.stat().st_size)
+            victim = self.random.choice(files)
+            content = bytearray(victim.read_bytes())
+            offset = self.random.randrange(max(1, len(content.rstrip(b"\0"))))
+            content[offset] ^= 0x55
+            victim.write_bytes(content)
+            self.write(do="note", text=f"changed byte {offset} of {victim.relative_to(self.demo.folder)}", start=now())
+
+    def rolling_restart(self, site):
+        for node in self.pick(site, min(self.size, 3), True):
+            with self.down(site, [node], "stop", "rolling_restart"):
+                pass
+
+    def count_the_living(self):
+        for site in self.sites:
+            for node in range(self.size):
+                if self.demo.pid(site, node) is None:
+                    self.write(do="crashed", site=site, node=node, why="it was not told to stop", start=now())
+                    self.fell(site, [node], "kill", "after a crash")
+
+    def play(self, duration_s, only):
+        """Deals the scenes from a shuffled deck. Half of the node faults meet a cut as well."""
+        end, deck = now() + duration_s, []
+        self.hold(6, 6)
+        while now() < end:
+            deck = deck or self.random.sample(only, len(only))
+            scene, site = deck.pop(), self.random.choice(self.sites)
+            cuts = [s for s in only if s in CUTS]
+            beside = [self.random.choice(cuts)] if cuts and scene not in CUTS and self.random.random() < 0.5 else []
+            print(f"{end - now():4.0f} s left: {scene} at {site}", *beside, flush=True)
+            threads = [threading.Thread(target=getattr(self, s), args=[self.random.choice(self.sites)]) for s in beside]
+            for thread in threads:
+                thread.start()
+            getattr(self, scene)(site)
+            for thread in threads:
+                thread.join()
+            self.count_the_living()
+            self.hold(1.5, 3)
+
+
+CUTS = ["isolate", "isolate_one_way", "cut_link", "split", "all_alone", "flap"]
+SCENES = CUTS + ["kill_leader", "pause_leader", "pause_follower", "pause_half", "pause_all", "kill_all",
+                 "empty_disks", "old_disks", "amnesia", "corrupt", "rolling_restart"]

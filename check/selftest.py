@@ -1,0 +1,119 @@
+"""An honest record passes, and each check fails on a copy with one lie in it."""
+
+import unittest
+
+from timeline import Timeline
+from verdict import examine
+
+CLUSTER = {"sites": {site: ["0", "1", "2", "3"] for site in "abc"}}
+MINTED = "req_a_01h455vb4pex5vsknk084sn02q"
+STATUS = dict(yes=200, insufficient=402, cut_off=503, unavailable=503, id_reused=422, not_found=404)
+
+
+def call(sent, op, site, request_id=None, units=None, code="yes", phase="load", expect=None, **reply):
+    return dict(op=op, site=site, node=0, account="x", id=request_id, units=units, phase=phase, expect=expect,
+                sent=sent, got=sent + 0.01, code=code, status=STATUS[code],
+                reply={"units": units, "site": site, "replayed": False, **reply})
+
+
+def span(start, end):
+    return dict(start=start, end=end, sure_start=start, sure_end=end)
+
+
+def down(site, *nodes, start, end):
+    return [dict(do="down", site=site, node=n, leader=False, **span(start, end)) for n in nodes]
+
+
+def honest():
+    """Of 10 units, 3 go to a minted ID and 2 to an own ID that two sites accept across a cut."""
+    view = dict(purchased=10, redeemed=5, remaining=5, held={"a": 4, "c": 1}, complete=True)
+    calls = dict(
+        buy=call(1, "buy", "a", "p", 10),
+        spend=call(2, "redeem", "a", MINTED, 3),
+        retry=call(3, "redeem", "b", MINTED, 3, replayed=True),
+        too_much=call(4, "redeem", "b", "big", 8, "insufficient"),
+        miss=call(5, "lookup", "c", "big", code="not_found"),
+        own=call(11.5, "redeem", "a", "job", 2),
+        own_again=call(12, "redeem", "c", "job", 2),
+        before=call(13, "local", "c", held=1),
+        cut=call(14, "redeem", "c", "far", 2, "cut_off"),
+        after=call(15, "local", "c", held=1),
+        read=call(22, "read", "a", **view),
+        hit=call(23, "lookup", "b", MINTED),
+        view=call(30, "read", "a", phase="settled", **view),
+        **{s: call(30, "local", s, phase="settled", held=n) for s, n in zip("abc", (4, 0, 1))},
+        drain=call(31, "redeem", "b", "rest", 5, phase="drain", expect="yes"),
+        dry=call(32, "redeem", "c", "one", 1, "insufficient", "drain", "insufficient"),
+        replay=call(33, "redeem", "c", "job", 2, phase="replay", replayed=True))
+    calls["retry"]["reply"]["site"] = "a"
+    calls["hit"]["reply"]["units"] = 3
+    return calls, [dict(do="cut", a=["c"], b=["a", "b"], **span(10, 20))]
+
+
+def answer(code):
+    return dict(code=code, status=STATUS[code])
+
+
+LIES = [
+    ("overspent", "too_much", answer("yes"), {}),
+    ("overspent", "buy", dict(sent=2.5, got=2.6), {}),
+    ("lost", "retry", answer("insufficient"), {}),
+    ("lost", "retry", {}, dict(replayed=False)),
+    ("lost", "hit", answer("not_found"), {}),
+    ("lost", "replay", answer("insufficient"), {}),
+    ("lost", "view", {}, dict(redeemed=3, remaining=7)),
+    ("charged_twice", "retry", dict(sent=2), dict(replayed=False)),
+    ("charged_twice", "miss", answer("yes"), dict(units=8)),
+    ("charged_twice", "view", {}, dict(redeemed=7, remaining=3)),
+    ("charged_twice", "view", {}, dict(purchased=20, remaining=15)),
+    ("wrong_refusal", "too_much", dict(units=7), {}),
+    ("wrong_refusal", "too_much", answer("id_reused"), {}),
+    ("wrong_refusal", "cut", dict(units=1), {}),
+    ("wrong_refusal", "replay", dict(site="b", **answer("insufficient")), {}),
+    ("cut_off_while_connected", "too_much", answer("cut_off"), {}),
+    ("wrong_read", "read", {}, dict(redeemed=3, remaining=7)),
+    ("wrong_read", "read", dict(sent=16, got=16.1), {}),
+    ("wrong_read", "before", {}, dict(held=6)),
+    ("incomplete_while_connected", "read", {}, dict(complete=False)),
+    ("unsettled", "a", {}, dict(held=3)),
+    ("unsettled", "drain", answer("unavailable"), {}),
+    ("unsettled", "dry", answer("yes"), {}),
+    ("malformed", "retry", {}, dict(site="b")),
+    ("malformed", "too_much", dict(status=500), {}),
+    ("late_connected_slow", "too_much", dict(got=4.501), {}),
+    ("late_connected_undecided", "too_much", answer("unavailable"), {}),
+    ("late_partitioned_slow", "cut", dict(got=14.201), {}),
+    ("late_partitioned_undecided", "cut", answer("unavailable"), {}),
+]
+
+
+def broken(calls, faults):
+    return set(examine(list(calls.values()), Timeline(faults, CLUSTER))[0])
+
+
+class DoctoredRecords(unittest.TestCase):
+    def test_the_honest_record_passes(self):
+        self.assertEqual(broken(*honest()), set())
+
+    def test_each_lie_is_caught(self):
+        for promise, name, changes, reply_changes in LIES:
+            with self.subTest(promise=promise, call=name):
+                calls, faults = honest()
+                calls[name].update(changes)
+                calls[name]["reply"].update(reply_changes)
+                self.assertIn(promise, broken(calls, faults))
+
+    def test_half_of_an_even_site_is_no_majority(self):
+        calls, faults = honest()
+        self.assertEqual(broken(calls, faults + down("a", 1, start=1.5, end=2.5)), set())
+        self.assertIn("yes_without_majority", broken(calls, faults + down("a", 1, 2, start=1.5, end=2.5)))
+
+    def test_one_cut_link_partitions_nobody(self):
+        calls, faults = honest()
+        faults[0]["b"] = ["a"]
+        self.assertIn("cut_off_while_connected", broken(calls, faults))
+
+    def test_a_failed_follower_excuses_nothing(self):
+        calls, faults = honest()
+        calls["too_much"]["got"] = 4.6
+        self.assertIn("late_connected_slow", broken(calls, faults + down("b", 1, start=3.9, end=5)))

@@ -1,0 +1,84 @@
+"""What the faults mean for each site at each moment, by the contract's definitions.
+
+A timeline is JSON lines, in Unix seconds. A fault began no sooner than `start` and was over by `end`;
+it was certainly in force from `sure_start` to `sure_end`, if those are given.
+
+    {"do": "cut", "a": ["iad"], "b": ["fra", "sin"], "one_way": false, "start": 1.0, "end": 5.0}
+    {"do": "down", "site": "iad", "node": 0, "leader": true, "start": 7.0, "end": 12.0}
+    {"do": "lossy", "start": 20.0, "end": 25.0}
+
+A node is down until it is ready again. `leader` is taken as true if left out. `lossy` only excuses
+lateness. Lines of `stuck` and `crashed` are findings of whoever made the faults.
+"""
+
+import bisect
+import itertools
+import math
+
+
+class Moment:
+    """The cluster between two changes."""
+
+    def __init__(self, start, faults, sizes):
+        self.start = start
+        self.down = {(f["site"], f["node"]) for f in faults if f["do"] == "down"}
+        self.dead = {s for s, size in sizes.items() if 2 * sum(d == s for d, _ in self.down) >= size}
+        self.lossy = any(f["do"] == "lossy" for f in faults)
+        self.cut = set()
+        for f in (f for f in faults if f["do"] == "cut"):
+            self.cut.update(itertools.product(f["a"], f["b"]))
+            if not f.get("one_way"):
+                self.cut.update(itertools.product(f["b"], f["a"]))
+
+        def link(a, b):
+            return (a, b) not in self.cut and a not in self.dead and b not in self.dead
+
+        def path(a, b):
+            return link(a, b) or any(link(a, via) and link(via, b) for via in sizes)
+
+        self.reach = {a: {b for b in sizes if b != a and path(a, b) and path(b, a)} for a in sizes}
+        self.partitioned = {s for s in sizes if len(self.reach[s]) < len(sizes) - 1}
+
+
+class History:
+    def __init__(self, spans, sizes):
+        self.starts = sorted({-math.inf, *(t for start, end, _ in spans for t in (start, end))})
+        self.moments = [Moment(t, [f for start, end, f in spans if start <= t < end], sizes)
+                        for t in self.starts]
+
+    def during(self, start, end):
+        return self.moments[bisect.bisect(self.starts, start) - 1:bisect.bisect(self.starts, end)]
+
+
+class Timeline:
+    """`maybe` stretches each fault, and serves excuses. `surely` shrinks it, and serves accusations."""
+
+    def __init__(self, lines, cluster, skew_s=0):
+        self.sites = list(cluster["sites"])
+        self.skew_s = skew_s
+        self.rtt_ms = cluster.get("rtt_ms") or [[0] * len(self.sites)] * len(self.sites)
+        self.longest_rtt_s = max(map(max, self.rtt_ms)) / 1000
+        self.faults = [f for f in lines if f["do"] in ("cut", "down", "lossy")]
+        sizes = {site: len(urls) for site, urls in cluster["sites"].items()}
+        self.maybe = History([(f["start"] - skew_s, f["end"] + skew_s, f) for f in self.faults], sizes)
+        self.surely = History([(f["sure_start"] + skew_s, f["sure_end"] - skew_s, f)
+                               for f in self.faults if "sure_start" in f and "sure_end" in f], sizes)
+
+    def rtt_s(self, a, b):
+        return self.rtt_ms[self.sites.index(a)][self.sites.index(b)] / 1000
+
+    def maybe_partitioned(self, site, start, end):
+        return any(site in moment.partitioned for moment in self.maybe.during(start, end))
+
+    def leader_failed(self, start, end):
+        return any(f["do"] == "down" and f.get("leader", True)
+                   and start - self.skew_s <= f["start"] <= end + self.skew_s for f in self.faults)
+
+    def describe(self, start, end):
+        def name(f):
+            if f["do"] == "cut":
+                return ",".join(f["a"]) + (" -/> " if f.get("one_way") else " </> ") + ",".join(f["b"])
+            return f"{f.get('why', f['do'])} {f.get('site', '')}-{f.get('node', '')}"
+
+        return "; ".join(f"{name(f)} [{f['start'] - start:+.2f}, {f['end'] - start:+.2f}]"
+                         for f in self.faults if f["start"] <= end and f["end"] >= start - 3) or "no fault"

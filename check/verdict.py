@@ -1,0 +1,67 @@
+"""Reads a record, applies every check, and prints what was found."""
+
+import json
+from collections import Counter, defaultdict
+
+import lateness
+from answers import Account
+from timeline import Timeline
+
+TIMING = ("late_", "incomplete_", "stuck")
+EXAMPLES = 4
+
+
+def read_lines(path):
+    with open(path) as file:
+        return [json.loads(line) for line in file]
+
+
+def examine(calls, timeline):
+    """Returns the findings by promise, and how many attempts each excuse covered."""
+    accounts, found, excused = defaultdict(list), defaultdict(dict), Counter()
+    for call in calls:
+        accounts[call["account"]].append(call)
+        if call["op"] in ("buy", "redeem") and call["phase"] in ("load", "drain"):
+            outcome = lateness.judge(call, timeline)
+            if outcome and outcome.startswith("excused"):
+                excused[outcome] += 1
+            elif outcome:
+                found[outcome][id(call)] = call, f"{call['code']} after {1000 * (call['got'] - call['sent']):.0f} ms"
+    for account in accounts.values():
+        for promise, call, why in Account(account, timeline).findings():
+            found[promise][id(call)] = call, why
+    return {promise: list(cases.values()) for promise, cases in found.items()}, excused
+
+
+def judge(folders, timeline_path, skew_s):
+    lines = read_lines(timeline_path) if timeline_path.exists() else []
+    timeline = Timeline(lines, json.loads((folders[0] / "cluster.json").read_text()), skew_s)
+    records = {path: read_lines(path) for folder in folders for path in sorted(folder.rglob("calls-*.jsonl"))}
+    unfinished = [str(path) for path, record in records.items() if record[-1:] != [{"op": "end"}]]
+    if unfinished or not records:
+        raise SystemExit(f"no verdict: the record is missing or unfinished {unfinished}")
+    calls = [line for record in records.values() for line in record if "account" in line]
+    stalls = [line["got"] - line["sent"] for record in records.values() for line in record if line["op"] == "stall"]
+    found, excused = examine(calls, timeline)
+
+    print(f"{len(calls)} calls on {len({c['account'] for c in calls})} accounts, {len(timeline.faults)} faults")
+    print("answers:", dict(Counter(c["code"] for c in calls).most_common()))
+    print(f"the recorders stalled {len(stalls)} times, for at most {1000 * max(stalls, default=0):.0f} ms")
+    for excuse, count in excused.most_common():
+        print(f"{count:7} {excuse}")
+    with open(folders[0] / "findings.jsonl", "w") as out:
+        for promise, cases in sorted(found.items()):
+            print(f"{len(cases):7} {'TIMING' if promise.startswith(TIMING) else 'WRONG'} {promise}")
+            for n, (call, why) in enumerate(cases):
+                faults = timeline.describe(call["sent"], call["got"])
+                print(json.dumps(dict(promise=promise, why=why, faults=faults, call=call)), file=out)
+                if n % -(-len(cases) // EXAMPLES) == 0:
+                    print(f"          {why}: {call['op']} {call['account']} {call['id']} "
+                          f"at {call['site']}-{call['node']} ({faults})")
+    troubles = [line for line in lines if line["do"] in ("stuck", "crashed")]
+    for line in troubles:
+        print(f"        {'TIMING' if line['do'] == 'stuck' else 'WRONG'} {line['site']}-{line['node']} {line['do']}: {line['why']}")
+    broken = [*found, *(line["do"] for line in troubles)]
+    wrong = [promise for promise in broken if not promise.startswith(TIMING)]
+    print("WRONG ANSWERS" if wrong else "No wrong answer, but some were late" if broken else "Every promise held")
+    return 1 if wrong else 2 if broken else 0

@@ -1,0 +1,101 @@
+"""Plain HTTP calls to a cluster, each written to the record with its reply."""
+
+import asyncio
+import json
+import re
+import time
+from urllib.parse import quote, urlsplit
+
+TIMEOUT_S = 3
+REFUSALS = ("insufficient", "cut_off", "id_reused", "expired", "invalid")
+_MINTED = re.compile(r"req_([a-z]+)_[0-7][0-9a-hjkmnp-tv-z]{25}")
+_EPOCH_S = time.time() - time.monotonic()
+
+
+def now():
+    """Unix time that never steps, so that one recorder's calls are in their true order."""
+    return _EPOCH_S + time.monotonic()
+
+
+def mint(site, random, age_s=0):
+    """A TypeID: a version 7 UUID in base 32, behind the site's name."""
+    millis = int((now() - age_s) * 1000)
+    uuid = millis << 80 | 7 << 76 | random.getrandbits(12) << 64 | 2 << 62 | random.getrandbits(62)
+    digits = ("0123456789abcdefghjkmnpqrstvwxyz"[uuid >> shift & 31] for shift in range(125, -1, -5))
+    return f"req_{site}_{''.join(digits)}"
+
+
+def minted_site(request_id):
+    match = _MINTED.fullmatch(request_id or "")
+    return match and match[1]
+
+
+class Wire:
+    """One call at a time on a connection, so that no reply waits behind another."""
+
+    def __init__(self, cluster, record):
+        self.token = cluster.get("token", "")
+        self.nodes = {s: [urlsplit(url) for url in urls] for s, urls in cluster["sites"].items()}
+        self.record = record
+        self.idle = {}
+        self.phase = "opening"
+
+    async def call(self, op, site, node, account, request_id=None, units=None, **labels):
+        url = self.nodes[site][node]
+        call = dict(op=op, site=site, node=node, account=account, id=request_id, units=units,
+                    phase=self.phase, sent=now(), **labels)
+        try:
+            status, body = await asyncio.wait_for(self._exchange(url, self._request(call)), TIMEOUT_S)
+            call.update(status=status, **self._understand(status, body))
+        except asyncio.TimeoutError:
+            call.update(status=0, code="timeout")
+        except ConnectionRefusedError:
+            call.update(status=0, code="unsent")
+        except (OSError, asyncio.IncompleteReadError):
+            call.update(status=0, code="broken")
+        call["got"] = now()
+        self.write(call)
+        return call
+
+    def write(self, line):
+        self.record.write(json.dumps(line, separators=(",", ":")) + "\n")
+
+    @staticmethod
+    def _understand(status, body):
+        try:
+            reply = json.loads(body)
+            if status == 200:
+                return dict(code="yes", reply=reply)
+            return dict(code=reply["code"], detail=reply["detail"])
+        except (ValueError, KeyError):
+            return dict(code="garbled", detail=repr(body))
+
+    def _request(self, call):
+        path = "/v1/accounts/" + call["account"]
+        headers = f"HTTP/1.1\r\nHost: escrow\r\nAuthorization: Bearer {self.token}\r\n"
+        if call["op"] in ("buy", "redeem"):
+            body = json.dumps({"units": call["units"]})
+            kind = "purchases" if call["op"] == "buy" else "redemptions"
+            return (f"POST {path}/{kind} {headers}Idempotency-Key: {call['id']}\r\n"
+                    f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}")
+        tail = {"read": "", "local": "?view=local",
+                "lookup": "/redemptions/" + quote(call["id"] or "", safe="")}[call["op"]]
+        return f"GET {path}{tail} {headers}\r\n"
+
+    async def _exchange(self, url, request):
+        idle = self.idle.setdefault(url.netloc, [])
+        while idle and (idle[-1][0].at_eof() or idle[-1][1].is_closing()):
+            idle.pop()[1].close()
+        reader, writer = idle.pop() if idle else await asyncio.open_connection(url.hostname, url.port)
+        try:
+            writer.write(request.encode())
+            head = (await reader.readuntil(b"\r\n\r\n")).lower()
+            body = await reader.readexactly(int(re.search(rb"content-length: *(\d+)", head)[1]))
+        except BaseException:
+            writer.close()
+            raise
+        if b"connection: close" in head:
+            writer.close()
+        else:
+            idle.append((reader, writer))
+        return int(head[9:12]), body
