@@ -110,7 +110,10 @@ class Account:
             if call["op"] != "lookup" and not call["reply"]["replayed"]:
                 fresh[one_decider or call["reply"]["site"]].append(call)
             elif not any(c is not call for c in causes):
-                yield "charged_twice", call, "a charge that no earlier attempt can have made"
+                if causes:
+                    yield "false_replay", call, "replayed, though it was the only attempt"
+                else:
+                    yield "charged_twice", call, "a charge that no attempt can have made"
             if one_decider and units != yeses[0]["reply"]["units"]:
                 yield "charged_twice", call, "one decider said yes to two amounts"
         for calls in fresh.values():

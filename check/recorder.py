@@ -181,8 +181,9 @@ class Recorder:
             await asyncio.gather(*(work() for _ in range(AUDIT_CALLS_AT_ONCE)))
 
     async def read_back(self, account):
-        await asyncio.gather(self.insist("read", self.site(), account),
-                             *(self.insist("local", s, account, roam=0) for s in self.sites))
+        """A global read makes sites report, which may move rights. So the local ones go before it."""
+        await asyncio.gather(*(self.insist("local", s, account, roam=0) for s in self.sites))
+        await self.insist("read", self.site(), account)
 
     def yes_units(self, account, op, request_id):
         calls = self.attempts[account][op, request_id]

@@ -66,6 +66,7 @@ LIES = [
     ("charged_twice", "miss", answer("yes"), dict(units=8)),
     ("charged_twice", "view", {}, dict(redeemed=7, remaining=3)),
     ("charged_twice", "view", {}, dict(purchased=20, remaining=15)),
+    ("false_replay", "spend", {}, dict(replayed=True)),
     ("wrong_refusal", "too_much", dict(units=7), {}),
     ("wrong_refusal", "too_much", answer("id_reused"), {}),
     ("wrong_refusal", "cut", dict(units=1), {}),
