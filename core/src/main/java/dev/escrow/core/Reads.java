@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * Balances and lookups. A steward hears of spending late, so it first polls every site in reach:
@@ -110,12 +109,19 @@ final class Reads {
     return complete && !claims.isOpen(id) ? No.NOT_CHARGED : No.UNDECIDED;
   }
 
+  /**
+   * A site may charge a duplicate after it was polled. Those units are then back in the pool while
+   * still in its column, so whatever exceeds the ceiling is left out, from the pool first.
+   */
   private Answer balance(Key account, boolean complete) {
     Book book = steward.read(account);
-    List<Long> held =
-        IntStream.range(0, book.sites())
-            .mapToObj(holder -> book.out(holder) + (holder == site.self ? book.pool() : 0))
-            .toList();
+    long left = Math.max(0, book.ceiling());
+    List<Long> held = new ArrayList<>();
+    for (int holder = 0; holder < book.sites(); holder++) {
+      held.add(Math.min(left, book.out(holder)));
+      left -= held.getLast();
+    }
+    held.set(site.self, held.get(site.self) + Math.min(left, book.pool()));
     return new Answer.Balance(steward.purchased(account), held, complete);
   }
 

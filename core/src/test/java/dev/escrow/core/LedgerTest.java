@@ -148,6 +148,18 @@ class LedgerTest {
   }
 
   @Test
+  void aDuplicateThatReturnsDuringAReadDoesNotHideAnEarlierYes() {
+    buy(100);
+    sites.settle(WEST, redeem(own("a"), 5));
+    Pending read = sites.send(STEWARD, new Request.Balance(ACME));
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    sites.send(EAST, redeem(own("a"), 5));
+    sites.deliver(EAST, STEWARD, Lane.BULK);
+    sites.runUntilQuiet();
+    assertThat(read.answer).isEqualTo(new Answer.Balance(100, List.of(50L, 25L, 20L), true));
+  }
+
+  @Test
   void afterTheRetentionPeriodOwnIdsAreNewAndMintedOnesExpiredWhateverTheClockSays() {
     buy(100);
     RequestId minted = sites.minted("m", EAST);
