@@ -5,8 +5,10 @@ import dev.escrow.server.NodeBackend;
 import dev.escrow.server.Server;
 import dev.escrow.server.Settings;
 import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.config.Editions;
 import java.nio.file.Path;
 import java.security.Security;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -25,7 +27,11 @@ import picocli.CommandLine.Option;
     })
 @SuppressWarnings("NullAway.Init") // picocli fills in the required options.
 final class NodeCommand implements Callable<Void> {
-  @Option(names = "--config", required = true, paramLabel = "FILE", description = "Cluster file.")
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "Cluster file. Changes to its lists of nodes take effect within a second.")
   Path config;
 
   @Option(names = "--name", required = true, paramLabel = "NAME", description = "A node in it.")
@@ -57,6 +63,13 @@ final class NodeCommand implements Callable<Void> {
               + " reach this node can spend and forge units.")
   boolean insecure;
 
+  @Option(
+      names = "--trust-disk",
+      description =
+          "Vote at once, on your word that this disk is current. Only for one start of a site that"
+              + " lost its majority and has a machine that will never return. If you are wrong, units can be spent twice.")
+  boolean trustDisk;
+
   @Override
   public Void call() throws InterruptedException {
     // A cut may take DNS with it. Peers' last known addresses must do until it is back.
@@ -65,14 +78,18 @@ final class NodeCommand implements Callable<Void> {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
 
     ClusterFile file = ClusterFile.read(config);
+    Node.Settings tuning = trustDisk ? Node.Settings.DEFAULT.trustingDisk() : Node.Settings.DEFAULT;
     var server =
         new Server(
             new Settings(file, file.find(name), data, tls, tokenKeys, insecure),
-            host -> new NodeBackend(new Node(file.cluster(), host)),
+            host -> new NodeBackend(new Node(file.cluster(), host, tuning)),
             NodeCommand::halt);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server)));
-    Thread.currentThread().join();
-    return null;
+    var editions = new Editions(config, file, file.find(name));
+    while (true) {
+      Thread.sleep(Duration.ofSeconds(1));
+      editions.next().ifPresent(server::reconfigure);
+    }
   }
 
   private static void stop(Server server) {

@@ -4,6 +4,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of a site's log: all that the ledger learns of the world, time included.
@@ -11,12 +12,14 @@ import java.util.List;
  * @param elapsedMillis monotonic time since the previous entry; too little is harmless
  * @param wallMillis the leader's wall clock, used only to judge the age of minted IDs
  * @param wasAway whether this site may have been down long enough for others to act without it
+ * @param timing in each leader's first entry, so that replicas agree even if their files do not
  */
 public record Entry(
     long elapsedMillis,
     long wallMillis,
     View view,
     boolean wasAway,
+    Topology.@Nullable Timing timing,
     List<Receipt> receipts,
     List<Frame> frames,
     List<Request> requests) {
@@ -24,8 +27,11 @@ public record Entry(
 
   public byte[] encode(Encoder out) {
     view.encode(out.tag(VERSION).count(elapsedMillis).signed(wallMillis));
-    return out.flag(wasAway)
-        .all(receipts, receipt -> receipt.encode(out))
+    out.flag(wasAway).flag(timing != null);
+    if (timing != null) {
+      timing.encode(out);
+    }
+    return out.all(receipts, receipt -> receipt.encode(out))
         .all(frames, frame -> frame.encode(out))
         .all(requests, request -> request.encode(out))
         .take();
@@ -41,6 +47,7 @@ public record Entry(
         in.signed(),
         View.decode(in),
         in.flag(),
+        in.flag() ? Topology.Timing.decode(in) : null,
         in.all(() -> Receipt.decode(in)),
         in.all(() -> Frame.decode(in)),
         in.all(() -> Request.decode(in)));

@@ -80,6 +80,9 @@ public final class Ledger {
       entry.requests().forEach(_ -> site.answer(nextTicket++, Answer.No.UNDECIDED));
       return;
     }
+    if (entry.timing() != null) {
+      site.topology = site.topology.with(entry.timing());
+    }
     site.nowMillis += entry.elapsedMillis();
     ids.advance(entry.wallMillis());
     if (entry.wasAway() || !entry.view().equals(site.view)) {
@@ -196,6 +199,7 @@ public final class Ledger {
   public Image image() {
     Encoder out = new Encoder();
     site.view.encode(out.tag(IMAGE_VERSION).count(entries).count(nextTicket).count(site.nowMillis));
+    site.topology.timing().encode(out);
     site.streams.save(out);
     ids.save(out);
     holdings.save(out);
@@ -233,6 +237,7 @@ public final class Ledger {
     nextTicket = in.count();
     site.nowMillis = in.count();
     site.view = View.decode(in);
+    site.topology = site.topology.with(Topology.Timing.decode(in));
     site.streams.load(in);
     ids.load(in);
     holdings.load(in);

@@ -20,10 +20,6 @@ final class RequestIds {
 
   private final Site site;
   private final Shelf shelf;
-  private final long retentionSeconds;
-
-  /** How far ahead a minted ID's time may be: three hours, by default. */
-  private final long toleranceSeconds;
 
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
   private long newestMintedMillis;
@@ -33,20 +29,28 @@ final class RequestIds {
   RequestIds(Site site, Shelf shelf) {
     this.site = site;
     this.shelf = shelf;
-    retentionSeconds = site.topology.retentionSeconds();
-    toleranceSeconds = retentionSeconds / 8 + 1;
+  }
+
+  private long retentionSeconds() {
+    return site.topology.retentionSeconds();
+  }
+
+  /** How far ahead a minted ID's time may be: three hours, by default. */
+  private long toleranceSeconds() {
+    return retentionSeconds() / 8 + 1;
   }
 
   void advance(long wallMillis) {
     this.wallMillis = wallMillis;
     long now = site.nowSecond();
     while (!marks.isEmpty()
-        && now - marks.getFirst().second > retentionSeconds + toleranceSeconds) {
+        && now - marks.getFirst().second > retentionSeconds() + toleranceSeconds()) {
       Mark mark = marks.removeFirst();
       shelf.forgetBefore(mark.second);
       forgottenMintedMillis = mark.newestMintedMillis;
     }
-    if (marks.isEmpty() || now - marks.getLast().second > retentionSeconds / MARKS_PER_RETENTION) {
+    if (marks.isEmpty()
+        || now - marks.getLast().second > retentionSeconds() / MARKS_PER_RETENTION) {
       marks.add(new Mark(now, newestMintedMillis));
     }
   }
@@ -64,12 +68,12 @@ final class RequestIds {
     if (expired(id)) {
       return Answer.No.EXPIRED;
     }
-    boolean future = id.minted() && id.mintedMillis() > wallMillis + 1000 * toleranceSeconds;
+    boolean future = id.minted() && id.mintedMillis() > wallMillis + 1000 * toleranceSeconds();
     return future ? Answer.No.MINTED_IN_THE_FUTURE : null;
   }
 
   boolean expired(RequestId id) {
-    long horizonMillis = Math.max(forgottenMintedMillis, wallMillis - 1000 * retentionSeconds);
+    long horizonMillis = Math.max(forgottenMintedMillis, wallMillis - 1000 * retentionSeconds());
     return id.minted() && id.mintedMillis() <= horizonMillis;
   }
 
@@ -84,7 +88,9 @@ final class RequestIds {
    */
   @Nullable Charge anywhere(Key id) {
     Charge charge = shelf.charge(stewardKey(id));
-    return charge != null && site.nowSecond() - charge.second() <= retentionSeconds ? charge : null;
+    return charge != null && site.nowSecond() - charge.second() <= retentionSeconds()
+        ? charge
+        : null;
   }
 
   void rememberAnywhere(Key id, long units, int chargedAt) {

@@ -2,13 +2,14 @@ package dev.escrow.core;
 
 /** What the parts of one ledger share: where they are, what time it is, and who can be reached. */
 final class Site {
-  final Topology topology;
   final int self;
   final Streams streams;
   final Observer observer;
 
   /** The sum of the entries' elapsed times. It may run slow, but never fast or backwards. */
   long nowMillis;
+
+  Topology topology;
 
   View view = View.CONNECTED;
 

@@ -2,6 +2,9 @@ package dev.escrow.core;
 
 import static dev.escrow.core.Invariants.check;
 
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -68,6 +71,31 @@ public record Topology(
 
   public int rttMillis(int from, int to) {
     return from == to ? 0 : rttMillis[from][to];
+  }
+
+  /** The part that an operator may change, and that the log therefore has to carry. */
+  public record Timing(int[][] rttMillis, long retentionSeconds) {
+    void encode(Encoder out) {
+      out.count(rttMillis.length).count(retentionSeconds);
+      Arrays.stream(rttMillis).flatMapToInt(Arrays::stream).forEach(out::count);
+    }
+
+    static Timing decode(Decoder in) {
+      int sites = in.below(MAX_SITES + 1);
+      Timing timing = new Timing(new int[sites][sites], in.count());
+      for (int[] row : timing.rttMillis) {
+        Arrays.setAll(row, _ -> in.below(Integer.MAX_VALUE));
+      }
+      return timing;
+    }
+  }
+
+  public Timing timing() {
+    return new Timing(rttMillis, retentionSeconds);
+  }
+
+  Topology with(Timing timing) {
+    return new Topology(sites, stewards, timing.rttMillis, timing.retentionSeconds);
   }
 
   /** Whether a recall that goes by way of the steward would take too long for this asker. */

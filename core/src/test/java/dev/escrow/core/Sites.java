@@ -167,7 +167,7 @@ final class Sites {
       List<Frame> frames,
       List<Request> requests) {
     Entry entry =
-        new Entry(elapsedMillis, wallMillis, views[site], false, receipts, frames, requests);
+        new Entry(elapsedMillis, wallMillis, views[site], false, null, receipts, frames, requests);
     ledger(site).apply(Entry.decode(entry.encode(new Encoder())));
   }
 }

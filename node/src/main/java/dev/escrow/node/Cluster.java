@@ -1,12 +1,34 @@
 package dev.escrow.node;
 
 import dev.escrow.core.Topology;
+import dev.escrow.host.Network;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The whole service, without its addresses.
  *
  * @param secret keys the fingerprints of accounts and request IDs, and can never change
- * @param nodeCounts how many nodes each site lists
+ * @param members the numbers of the nodes that each site is meant to have, in order
  */
-public record Cluster(Topology topology, String secret, List<Integer> nodeCounts) {}
+public record Cluster(Topology topology, String secret, List<List<Integer>> members) {
+  public static final int MAX_NODES_PER_SITE = 64;
+
+  /** A cluster from which no node has been retired. */
+  public static Cluster of(Topology topology, String secret, List<Integer> nodeCounts) {
+    return new Cluster(
+        topology,
+        secret,
+        nodeCounts.stream().map(count -> IntStream.range(0, count).boxed().toList()).toList());
+  }
+
+  public List<Integer> nodeCounts() {
+    return members.stream().map(List::size).toList();
+  }
+
+  /** The nodes through which a site is reached while its leader is unknown. */
+  public List<Integer> gateways(int site) {
+    List<Integer> nodes = members.get(site);
+    return nodes.subList(0, Math.min(nodes.size(), Network.GATEWAYS));
+  }
+}

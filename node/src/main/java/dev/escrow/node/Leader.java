@@ -73,6 +73,7 @@ final class Leader {
   private long ledgerClockNanos;
   private long runningNanos;
   private boolean proposalScheduled;
+  private boolean opened;
   private boolean deposed;
 
   /**
@@ -91,7 +92,7 @@ final class Leader {
     loop = host.loop();
     topology = cluster.topology();
     self = host.self().site();
-    gapNanos = Math.max(MIN_GAP_NANOS, GAP_NANOS_PER_NODE * cluster.nodeCounts().get(self));
+    gapNanos = Math.max(MIN_GAP_NANOS, GAP_NANOS_PER_NODE * cluster.members().get(self).size());
     inbox = new Inbox(topology.size(), ledger.streams());
     proposedView = ledger.view();
     links =
@@ -225,6 +226,7 @@ final class Leader {
             loop.wallMillis(),
             view(),
             wasAway,
+            opened ? null : topology.timing(),
             inbox.takeReceipts(),
             inbox.takeFrames(),
             requests);
@@ -233,6 +235,7 @@ final class Leader {
     proposedView = entry.view();
     seenNotUp = 0;
     wasAway = false;
+    opened = true;
     inFlight = new Proposal(entry, batch);
     log.append(entry.encode(out));
   }

@@ -11,7 +11,6 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.host.Host;
-import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Packet.Envelope;
@@ -40,7 +39,7 @@ final class Links {
   private static final long MAX_CLOCK_ERROR_MINUTES = 61;
 
   private final Host host;
-  private final Cluster cluster;
+
   private final int self;
   private final long term;
   private final Attempts attempts;
@@ -48,6 +47,7 @@ final class Links {
   private final Inbox inbox;
   private final List<Link> links;
   private final Encoder out = new Encoder();
+  private Cluster cluster;
   private Reachability reachability;
   private boolean closed;
 
@@ -76,6 +76,10 @@ final class Links {
             .mapToObj(site -> new Link(site, streams))
             .toList();
     reachability = new Reachability(cluster.topology(), self, inherited, host.loop().nanos());
+  }
+
+  void reconfigure(Cluster changed) {
+    cluster = changed;
   }
 
   Reachability reachability() {
@@ -132,7 +136,7 @@ final class Links {
       reachability.heard(link.site, true, now);
       return;
     }
-    Packet packet = Packet.decode(in, links.size(), cluster.nodeCounts().get(link.site));
+    Packet packet = Packet.decode(in, links.size());
     if (packet.term() >= link.theirTerm) {
       reachability.heard(link.site, envelope.kind() == Envelope.Kind.DIRECT, now);
       link.receive(packet, now);
@@ -165,7 +169,7 @@ final class Links {
     long introducedNanos;
     long sentNanos;
     long hurriedNanos;
-    int probes;
+    long probes;
     boolean sendScheduled;
 
     Link(int site, Streams streams) {
@@ -279,19 +283,17 @@ final class Links {
     }
 
     void transmit(byte[] packet, long nowNanos) {
-      int nodes = cluster.nodeCounts().get(site);
-      int gateways = Math.min(nodes, Network.GATEWAYS);
       transmitTo(theirLeader, packet);
       if (theirTerm < 0
-          || (theirLeader >= gateways && nowNanos - introducedNanos < INTRODUCTION_NANOS)) {
-        for (int gateway = 0; gateway < gateways; gateway++) {
-          transmitToOther(gateway, packet);
-        }
+          || (nowNanos - introducedNanos < INTRODUCTION_NANOS
+              && !cluster.gateways(site).contains(theirLeader))) {
+        cluster.gateways(site).forEach(gateway -> transmitToOther(gateway, packet));
       }
       if (reach != Reach.UP || theirTerm < 0) {
         // Both sites may have changed leaders, and the gateways may all be down.
-        probes = (probes + 1) % (2 * gateways * nodes);
-        transmitToOther(probes / 2 % (probes % 2 == 0 ? gateways : nodes), packet);
+        List<Integer> nodes =
+            ++probes % 2 == 0 ? cluster.gateways(site) : cluster.members().get(site);
+        transmitToOther(nodes.get((int) (probes / 2 % nodes.size())), packet);
       }
     }
 

@@ -35,7 +35,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +57,6 @@ public final class Node {
   /** How many of a site's nodes speak for it during an election. */
   private static final int SPOKESMEN = 5;
 
-  private final Cluster cluster;
   private final Host host;
   private final Loop loop;
   private final int site;
@@ -71,6 +69,7 @@ public final class Node {
   private final Forwarding forwarding;
   private final Counters counters = new Counters();
 
+  private Cluster cluster;
   private Ledger ledger;
   private @Nullable Leader leader;
   private long routedTerm = -1;
@@ -80,10 +79,15 @@ public final class Node {
   public record Settings(Placement placement, RaftLog.Settings log, Store.Settings store) {
     public static final Settings DEFAULT =
         new Settings(new Layered(), RaftLog.Settings.DEFAULT, Store.Settings.DEFAULTS);
+
+    /** See {@link RaftLog.Settings#trustDisk}. */
+    public Settings trustingDisk() {
+      return new Settings(placement, log.trustingDisk(), store);
+    }
   }
 
-  public Node(Cluster cluster, Host host) {
-    this(cluster, host, Settings.DEFAULT, new Observer() {});
+  public Node(Cluster cluster, Host host, Settings settings) {
+    this(cluster, host, settings, new Observer() {});
   }
 
   public Node(Cluster cluster, Host host, Settings settings, Observer observer) {
@@ -95,8 +99,7 @@ public final class Node {
     site = host.self().site();
     translator = new Translator(cluster);
     store = new Store(host, settings.store());
-    Set<Integer> founders =
-        new LinkedHashSet<>(IntStream.range(0, cluster.nodeCounts().get(site)).boxed().toList());
+    Set<Integer> founders = new LinkedHashSet<>(cluster.members().get(site));
     log = new RaftLog(host, founders, new Replica(), settings.log());
     attempts = new Attempts(loop);
     forwarding = new Forwarding(host, cluster.topology().size(), log, attempts, this::admit);
@@ -107,8 +110,18 @@ public final class Node {
   public void start() {
     listen(Channel.CALLS, forwarding::receive);
     listen(Channel.SITES, this::receivePacket);
+    reconfigure(cluster);
     log.start();
     tick();
+  }
+
+  /** Takes up new lists of members. The site follows its leader's, a node at a time. */
+  public void reconfigure(Cluster changed) {
+    cluster = changed;
+    log.wantMembers(new LinkedHashSet<>(cluster.members().get(site)));
+    if (leader != null) {
+      leader.links().reconfigure(cluster);
+    }
   }
 
   /** Checks and fingerprints a call, on any thread. */
@@ -221,21 +234,23 @@ public final class Node {
       boolean elected = log.leader() == host.self().number();
       if (!elected && log.leader() != ReplicatedLog.NOBODY && silenceNanos < LEADER_DOUBTED_NANOS) {
         ledNanos = now;
-      } else if (now - ledNanos < SITE_DOWN_NANOS
-          && (elected || host.self().number() < SPOKESMEN)) {
+      } else if (now - ledNanos < SITE_DOWN_NANOS && (elected || isSpokesman())) {
         sayAlive();
       }
     }
     attempts.expire(now, view().notUp() != 0);
   }
 
+  private boolean isSpokesman() {
+    int rank = cluster.members().get(site).indexOf(host.self().number());
+    return rank >= 0 && rank < SPOKESMEN;
+  }
+
   private void sayAlive() {
     for (int other = 0; other < cluster.topology().size(); other++) {
       if (other != site && !ledger.streams().wentBack()) {
         byte[] alive = new Envelope(Envelope.Kind.ALIVE, site, other).encode(new Encoder()).take();
-        for (int node = 0;
-            node < Math.min(Network.GATEWAYS, cluster.nodeCounts().get(other));
-            node++) {
+        for (int node : cluster.gateways(other)) {
           host.network().send(new NodeId(other, node), Channel.SITES, alive);
         }
       }

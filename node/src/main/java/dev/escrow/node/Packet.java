@@ -81,10 +81,10 @@ record Packet(
         .take();
   }
 
-  static Packet decode(Decoder in, int sites, int senderNodes) {
+  static Packet decode(Decoder in, int sites) {
     return new Packet(
         in.count(),
-        in.below(senderNodes),
+        in.below(Cluster.MAX_NODES_PER_SITE),
         in.word(),
         in.signed(),
         new Hearing(in.below(1 << sites), in.below(1 << sites), in.below(1 << sites)),

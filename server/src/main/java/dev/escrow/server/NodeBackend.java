@@ -2,6 +2,7 @@ package dev.escrow.server;
 
 import dev.escrow.api.Call;
 import dev.escrow.node.Caller;
+import dev.escrow.node.Cluster;
 import dev.escrow.node.Node;
 import dev.escrow.node.NodeStatus;
 import dev.escrow.node.Submission;
@@ -18,6 +19,11 @@ public record NodeBackend(Node node) implements Backend {
   public Runnable prepare(Call call, long deadlineNanos, Caller caller, long tag) {
     Submission submission = node.prepare(call);
     return () -> node.submit(submission, deadlineNanos, caller, tag);
+  }
+
+  @Override
+  public void reconfigure(Cluster cluster) {
+    node.reconfigure(cluster);
   }
 
   @Override

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.sun.management.OperatingSystemMXBean;
 import dev.escrow.host.Host;
 import dev.escrow.node.NodeStatus;
+import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.door.Backend;
 import dev.escrow.server.door.Lobby;
 import dev.escrow.server.door.Metrics;
@@ -82,6 +83,15 @@ public final class Server {
     grpc = new GrpcDoor(settings.member().grpc(), lobby, tls, doorThreads);
     watch.onNews(grpc::announce);
     HttpDoor.open(settings.member().http(), lobby, tls, doorThreads);
+  }
+
+  /** Takes up a file that has passed {@link ClusterFile#checkSuccessor}. */
+  public void reconfigure(ClusterFile file) {
+    loop.execute(
+        () -> {
+          network.reconfigure(file);
+          node.reconfigure(file.cluster());
+        });
   }
 
   /** Hands over the lead, answers the calls that are open, and closes everything. */

@@ -7,6 +7,7 @@ import dev.escrow.core.Reach;
 import dev.escrow.host.Loop;
 import dev.escrow.log.ReplicatedLog;
 import dev.escrow.node.Caller;
+import dev.escrow.node.Cluster;
 import dev.escrow.node.NodeStatus;
 import dev.escrow.server.door.Backend;
 import java.util.ArrayList;
@@ -84,6 +85,9 @@ final class ScriptedNode implements Backend {
 
   @Override
   public void start() {}
+
+  @Override
+  public void reconfigure(Cluster cluster) {}
 
   @Override
   public NodeStatus status() {

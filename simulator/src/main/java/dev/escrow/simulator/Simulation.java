@@ -46,7 +46,7 @@ public final class Simulation {
     this.scenario = scenario;
     workload = scenario.workload();
     world = new World(workload.seed());
-    var layout = new Cluster(scenario.topology(), "secret " + workload.seed(), workload.nodes());
+    var layout = Cluster.of(scenario.topology(), "secret " + workload.seed(), workload.nodes());
     translator = new Translator(layout);
     timeline = new Timeline(workload);
     histories = new Histories(workload.sites());

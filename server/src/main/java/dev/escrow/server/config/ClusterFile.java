@@ -1,5 +1,6 @@
 package dev.escrow.server.config;
 
+import static dev.escrow.node.Cluster.MAX_NODES_PER_SITE;
 import static dev.escrow.server.config.JsonFiles.required;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +33,16 @@ public record ClusterFile(
     @Nullable List<String> stewards,
     int @Nullable [][] rttMs,
     List<Site> sites) {
-  private static final int MAX_NODES_PER_SITE = 64;
+
   private static final long MAX_RETENTION_SECONDS = 366 * 24 * 60 * 60;
 
-  /** A site. Its name is part of minted IDs. */
-  public record Site(String name, List<Member> nodes) {
+  /**
+   * A site. Its name is part of minted IDs.
+   *
+   * @param retired names of nodes that are to leave; they stay listed, since a node is known by its
+   *     position
+   */
+  public record Site(String name, List<Member> nodes, @Nullable List<String> retired) {
     public Site {
       require(
           required(name, "name").matches("[a-z][a-z0-9_-]{0,31}"),
@@ -44,6 +51,23 @@ public record ClusterFile(
       require(
           !nodes.isEmpty() && nodes.size() <= MAX_NODES_PER_SITE,
           "a site has 1 to " + MAX_NODES_PER_SITE + " nodes");
+      if (retired != null) {
+        List<String> names = nodes.stream().map(Member::name).toList();
+        require(
+            names.containsAll(retired) && !retired.containsAll(names),
+            "retired names some of a site's nodes, but not all");
+      }
+    }
+
+    public Site(String name, List<Member> nodes) {
+      this(name, nodes, null);
+    }
+
+    List<Integer> members() {
+      return IntStream.range(0, nodes.size())
+          .filter(number -> retired == null || !retired.contains(nodes.get(number).name()))
+          .boxed()
+          .toList();
     }
   }
 
@@ -108,7 +132,7 @@ public record ClusterFile(
   }
 
   public Cluster cluster() {
-    return new Cluster(topology(), secret, sites.stream().map(s -> s.nodes().size()).toList());
+    return new Cluster(topology(), secret, sites.stream().map(Site::members).toList());
   }
 
   public Topology topology() {
@@ -140,6 +164,17 @@ public record ClusterFile(
         .filter(id -> member(id).name().equals(nodeName))
         .findFirst()
         .orElseThrow(() -> new SetupException("the cluster file has no node '" + nodeName + "'"));
+  }
+
+  /** Makes sure that a running node can take up the other file in place of this one. */
+  public void checkSuccessor(ClusterFile next, NodeId self) {
+    require(next.identity().equals(identity()), "the secret, sites and stewards cannot change");
+    require(
+        next.nodeIds().containsAll(nodeIds()),
+        "a node that leaves stays listed, and is named in retired");
+    require(
+        next.member(self).equals(member(self)),
+        "a node's own name and addresses change only with a restart");
   }
 
   /** A digest of what nodes must agree on before they may talk: secret, sites and stewards. */

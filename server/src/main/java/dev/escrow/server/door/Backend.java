@@ -2,6 +2,7 @@ package dev.escrow.server.door;
 
 import dev.escrow.api.Call;
 import dev.escrow.node.Caller;
+import dev.escrow.node.Cluster;
 import dev.escrow.node.NodeStatus;
 
 /** What a server needs of the node inside it. All but {@link #prepare} runs on the node's loop. */
@@ -10,6 +11,8 @@ public interface Backend {
 
   /** Does what can be done for a call on any thread, and returns the rest, for the loop to run. */
   Runnable prepare(Call call, long deadlineNanos, Caller caller, long tag);
+
+  void reconfigure(Cluster cluster);
 
   NodeStatus status();
 

@@ -30,13 +30,13 @@ final class Dialer {
   /** A node that is catching up may stop reading for a while. */
   private static final int BULK_SILENCE_MILLIS = 3_000;
 
-  private final ClusterFile file;
   private final String cluster;
   private final NodeId self;
   private final @Nullable Tls tls;
   private final NettyLoop loop;
   private final Complaints complaints;
   private final long run;
+  private ClusterFile file;
   private long serial;
   private long wanSentBytes;
 
@@ -48,6 +48,10 @@ final class Dialer {
     this.loop = loop;
     this.complaints = complaints;
     this.run = loop.random().nextLong();
+  }
+
+  void reconfigure(ClusterFile changed) {
+    file = changed;
   }
 
   long wanSentBytes() {

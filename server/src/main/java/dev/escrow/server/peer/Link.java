@@ -37,23 +37,23 @@ final class Link {
 
   private final NodeId to;
   private final boolean bulk;
-  private final boolean eager;
+
   private final Dialer dialer;
   private final Loop loop;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final List<Channel> attempts = new ArrayList<>();
   private @Nullable Channel connection;
+  private boolean eager;
   private boolean introduced;
   private long waitingBytes;
   private long dialedNanos;
   private boolean flushComing;
   private boolean tickComing;
 
-  /** An eager link stays connected even while it has nothing to send. */
-  Link(NodeId to, boolean bulk, boolean eager, Dialer dialer, Loop loop) {
+  Link(NodeId to, boolean bulk, Dialer dialer, Loop loop) {
     this.to = to;
     this.bulk = bulk;
-    this.eager = eager;
+
     this.dialer = dialer;
     this.loop = loop;
     this.dialedNanos = loop.nanos() - IDLE_REDIAL_NANOS;
@@ -74,6 +74,12 @@ final class Link {
       loop.execute(this::flush); // After the tasks already queued, which may have more to send.
     }
     return true;
+  }
+
+  /** From now on, even while there is nothing to send. */
+  void stayConnected() {
+    eager = true;
+    dialNow();
   }
 
   /** The peer is known to be up, so there is no need to wait for the next attempt. */

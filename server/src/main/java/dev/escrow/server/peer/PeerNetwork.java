@@ -4,6 +4,7 @@ import static dev.escrow.core.Invariants.check;
 
 import dev.escrow.host.Network;
 import dev.escrow.host.NodeId;
+import dev.escrow.node.Cluster;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.machine.ConnectionLimit;
 import dev.escrow.server.machine.NettyLoop;
@@ -33,9 +34,8 @@ public final class PeerNetwork implements Network {
   /** Bulk copies have a connection of their own, so that nothing waits behind them. */
   private record Lane(NodeId peer, boolean bulk) {}
 
-  private final ClusterFile file;
   private final String cluster;
-  private final Set<NodeId> members;
+
   private final NodeId self;
   private final @Nullable Tls tls;
   private final NettyLoop loop;
@@ -45,6 +45,8 @@ public final class PeerNetwork implements Network {
   private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
   private final Map<Lane, Link> links = new HashMap<>();
   private final Map<Lane, Inlet> inlets = new HashMap<>();
+  private ClusterFile file;
+  private Set<NodeId> members;
   private long droppedMessages;
 
   public PeerNetwork(ClusterFile file, NodeId self, @Nullable Tls tls, NettyLoop loop) {
@@ -69,13 +71,23 @@ public final class PeerNetwork implements Network {
           }
           socket.pipeline().addLast(new Inlet(socket));
         });
-    loop.execute(
-        () ->
-            file.nodeIds().stream()
-                .filter(peer -> !peer.equals(self))
-                .map(peer -> new Lane(peer, /* bulk= */ false))
-                .filter(this::isEager)
-                .forEach(lane -> link(lane).dialNow()));
+    loop.execute(() -> reconfigure(file));
+  }
+
+  /** Takes up new peers and addresses. On the loop. */
+  public void reconfigure(ClusterFile changed) {
+    file = changed;
+    members = Set.copyOf(file.nodeIds());
+    dialer.reconfigure(file);
+    Cluster layout = file.cluster();
+    for (int site = 0; site < file.sites().size(); site++) {
+      for (int number : site == self.site() ? layout.members().get(site) : layout.gateways(site)) {
+        var peer = new NodeId(site, number);
+        if (!peer.equals(self)) {
+          link(new Lane(peer, /* bulk= */ false)).stayConnected();
+        }
+      }
+    }
   }
 
   @Override
@@ -107,13 +119,8 @@ public final class PeerNetwork implements Network {
     return peer.site() == self.site() || channel == Channel.SITES;
   }
 
-  private boolean isEager(Lane lane) {
-    return !lane.bulk() && (lane.peer().site() == self.site() || lane.peer().number() < GATEWAYS);
-  }
-
   private Link link(Lane lane) {
-    return links.computeIfAbsent(
-        lane, key -> new Link(key.peer(), key.bulk(), isEager(key), dialer, loop));
+    return links.computeIfAbsent(lane, key -> new Link(key.peer(), key.bulk(), dialer, loop));
   }
 
   private void deliver(NodeId from, Channel channel, byte[] message) {
