@@ -1,0 +1,39 @@
+# Voting after a restart
+
+**Problem.** A node may come back with an old or empty disk, and is not told so. It may have voted, or acknowledged entries, and forgotten. Raft assumes that never happens.
+The rule must be safe with any minority of such disks, and must let a site recover by itself after every node has restarted.
+
+**The rule** (`Admission`). Every started node is unproven: it follows the log, but neither its votes nor its acknowledgements count. It is proven when either
+1. it applies a `Rejoin` entry that names this run, committed by a majority without it; or
+2. every member answers its roll call, twice running with no restart between, and its log reaches the best one heard. Meanwhile it counts, has spent its vote in the
+   highest term heard, and votes only for logs that reach that floor.
+
+**What was not enough.**
+
+| Simpler rule | What goes wrong | Shown by |
+|---|---|---|
+| None | Two leaders in a term; lost entries | Spin, and 23 of 300 random runs |
+| Withhold votes only | The node helps a deposed leader to commit | Spin and a scripted test; 0 of 300 random runs |
+| No floor on terms | It votes twice in a term | Spin |
+| No floor on logs | It elects a node that lacks committed entries | Spin, and 21 of 300 random runs |
+| One round of roll call, our first design | An entry commits between two answers, on the caller's forgotten acknowledgement, and the leader then loses its disk too | Found by argument, then a scripted test of 5 nodes; 0 of 300 random runs |
+
+**Model.** `models/rejoin.pml` has no error in any of these. The first runs in `mvn verify`; the others were run once, with hash compaction.
+
+| Nodes | Terms | Nodes that may lose data, one at a time | States |
+|---|---|---|---|
+| 3 | 2 | 1 | 621,368 |
+| 3 | 2 | 3 | 20,149,793 |
+| 3 | 3 | 1 | 11,328,882 |
+| 4 | 2 | 1 | 11,201,406 |
+
+It leaves out changes of members, overlapping roll calls and messages in flight. Two disks lost at once need 5 nodes, which was too large to search, so the second round
+rests on its argument and its test.
+
+**Random faults.** 20,000 seeds of `RandomFaultsTest` (1 to 20 nodes, 80 steps each, changes of members included) broke no promise and all recovered. `mvn verify` runs 300.
+
+**Limits.**
+- When too few nodes are proven to commit, the site waits for *all* its members: with one of 3 dead, restarting another stops the site until the first returns.
+  For a machine that never will, an operator starts the others once with `trustDisk`, and takes the risk.
+- An old disk may name only yesterday's members, so the roll also covers those that the node is told are wanted. Without that, three founders of a site of 20 could found it again.
+- If a majority know that their disks are damaged, the site stays down and says why.
