@@ -215,11 +215,11 @@ final class Links {
         early.forEach(this::fail);
         early.clear();
       }
+      for (LaneSender lane : lanes) {
+        lane.rewindIfStuck(nowNanos, Millis.toNanos(reachability.rttMillis(relay, site)));
+      }
+      calls.forgetOld(nowNanos);
       if (news || nowNanos - sentNanos >= HEARTBEAT_NANOS) {
-        for (LaneSender lane : lanes) {
-          lane.rewindIfStuck(nowNanos, Millis.toNanos(reachability.rttMillis(relay, site)));
-        }
-        calls.forgetOld(nowNanos);
         send(nowNanos);
       }
     }
