@@ -140,6 +140,27 @@ class GrpcDoorTest {
   }
 
   @Test
+  void aStrangerCannotParkBytesOrCallsInTheHealthService() throws Exception {
+    var health = HealthGrpc.newBlockingStub(server.grpc(""));
+    var request = HealthCheckRequest.newBuilder().setService("x".repeat(100_000)).build();
+
+    assertThat(catchThrowable(() -> health.check(request))).hasMessageNotContaining("NOT_FOUND");
+    for (int call = 0; call < 4_200; call++) { // Those that end make room again.
+      health.check(HealthCheckRequest.getDefaultInstance());
+    }
+  }
+
+  @Test
+  void anOutsizeBatchEndsItsStream() throws Exception {
+    var stream = new TestStream(server.grpc(server.admin));
+
+    stream.send(nCopies(32_769, Call.balance("a")));
+
+    assertThat(stream.end.get(20, SECONDS)).isEqualTo("too_large");
+    assertThat(server.node.seen).isEmpty();
+  }
+
+  @Test
   void reflectionListsTheService() throws Exception {
     var call =
         ServerReflectionGrpc.newBlockingV2Stub(server.grpc(server.admin)).serverReflectionInfo();

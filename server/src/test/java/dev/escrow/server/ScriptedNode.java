@@ -21,7 +21,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * Says yes to every valid call, except that an account named after a code gets that problem, and
  * the account {@code held} gets nothing until it is released.
  */
-final class ScriptedNode implements Backend {
+public final class ScriptedNode implements Backend {
   record Seen(Call call, long timeLeftNanos) {}
 
   final Queue<Seen> seen = new ConcurrentLinkedQueue<>();
@@ -31,7 +31,7 @@ final class ScriptedNode implements Backend {
   private final Loop loop;
   private final List<Runnable> held = new ArrayList<>();
 
-  ScriptedNode(Loop loop) {
+  public ScriptedNode(Loop loop) {
     this.loop = loop;
   }
 

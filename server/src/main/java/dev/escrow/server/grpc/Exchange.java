@@ -2,6 +2,7 @@ package dev.escrow.server.grpc;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
+import dev.escrow.api.Code;
 import dev.escrow.api.Messages;
 import dev.escrow.api.Reply;
 import dev.escrow.api.ReplyBatches;
@@ -21,7 +22,7 @@ import java.util.function.Supplier;
  */
 final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   /** A third of a second of a site's peak, so that calls that wait on the WAN hold nobody up. */
-  static final int MAX_OPEN_CALLS = 32_768;
+  private static final int MAX_OPEN_CALLS = 32_768;
 
   /** Keeps a message far below the 4 MiB that gRPC clients accept by default. */
   private static final int MAX_BATCH_REPLIES = 2_048;
@@ -86,6 +87,8 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     Access current = access.get(); // The token may have expired or been revoked since the last.
     if (current instanceof Access.Denied denied) {
       end(denied.problem());
+    } else if (batch.getCallsCount() > MAX_OPEN_CALLS) {
+      end(new Reply.Problem(Code.TOO_LARGE, "a batch may hold " + MAX_OPEN_CALLS + " calls"));
     }
     if (ended) {
       return;

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class GrpcDoor {
   private static final int MAX_CONNECTIONS = 4_096;
   private static final int MAX_CALLS_PER_CONNECTION = 1_024;
-  private static final int MAX_MESSAGE_BYTES = 4 << 20;
+  private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
   /** It would log a stack trace for each caller that hangs up or sends nonsense. */
   private static final Logger TRANSPORT_LOG = Logger.getLogger("io.grpc.netty");
@@ -42,6 +42,7 @@ public final class GrpcDoor {
     this.service = new EscrowService(lobby, threads);
     var limit = new ConnectionLimit(MAX_CONNECTIONS);
     var credentials = new Credentials(lobby.guard(), limit);
+    var healthLimit = new HealthLimit();
     server =
         NettyServerBuilder.forAddress(address.resolve())
             .bossEventLoopGroup(threads)
@@ -53,7 +54,8 @@ public final class GrpcDoor {
             .addService(ServerInterceptors.intercept(service, credentials))
             .addService(
                 ServerInterceptors.intercept(ProtoReflectionServiceV1.newInstance(), credentials))
-            .addService(health.getHealthService())
+            .addService(ServerInterceptors.intercept(health.getHealthService(), healthLimit))
+            .addStreamTracerFactory(healthLimit)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .handshakeTimeout(10, SECONDS)

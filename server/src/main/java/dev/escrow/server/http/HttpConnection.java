@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     implements Lobby.Listener {
-  static final int MAX_PIPELINED = 256;
+  private static final int MAX_PIPELINED = 256;
   static final int PATIENCE_SECONDS = 60;
   private static final int MAX_BODY_BYTES = 4 << 10;
 
