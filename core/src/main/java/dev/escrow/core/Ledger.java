@@ -59,10 +59,10 @@ public final class Ledger {
     site = new Site(topology, self, new Streams(topology.size(), self, shelf, nicknames), observer);
     ids = new RequestIds(site, shelf);
     holdings = new Holdings(site, rights, placement);
-    redemptions = new Redemptions(site, holdings, ids);
     claims = new Claims(site, ids);
     steward = new Steward(site, books, placement, claims, shelf.spool(Streams.SPOOLS));
     purchases = new Purchases(site, ids, holdings, steward);
+    redemptions = new Redemptions(site, holdings, purchases, ids);
     reads = new Reads(site, holdings, steward, claims, ids);
   }
 

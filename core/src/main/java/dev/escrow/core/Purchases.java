@@ -7,6 +7,7 @@ import dev.escrow.core.Request.Purchase;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ import java.util.function.Supplier;
 final class Purchases {
   private record Held(long ticket, Answer answer) {}
 
-  private record Unheard(int steward, List<Held> answers) {}
+  private record Unheard(Key account, long units, List<Held> answers) {}
 
   /** For each account, the units bought here under minted IDs, which only bounds them. */
   final Table mintedTotals = new Table(1);
@@ -33,6 +34,7 @@ final class Purchases {
   private final Holdings holdings;
   private final Steward steward;
   private final Map<Key, Unheard> unheard = new LinkedHashMap<>();
+  private final Map<Key, Long> unheardUnits = new HashMap<>();
 
   Purchases(Site site, RequestIds ids, Holdings holdings, Steward steward) {
     this.site = site;
@@ -68,7 +70,7 @@ final class Purchases {
       int to = site.topology.stewardOf(account);
       site.send(to, new Bought(account, request.id().key(), request.name(), units));
       if (site.view.of(to) != Reach.CUT) {
-        unheard.put(request.id().key(), new Unheard(to, new ArrayList<>(1)));
+        await(request.id().key(), new Unheard(account, units, new ArrayList<>(1)));
       }
     } else {
       steward.purchase(request);
@@ -76,16 +78,28 @@ final class Purchases {
     return new Answer.Yes(units, site.self, false);
   }
 
+  private void await(Key id, Unheard purchase) {
+    unheard.put(id, purchase);
+    unheardUnits.merge(purchase.account, purchase.units, Math::addExact);
+  }
+
+  /** What was bought here, and may not have reached the steward yet. */
+  long unheardUnits(Key account) {
+    return unheardUnits.isEmpty() ? 0 : unheardUnits.getOrDefault(account, 0L);
+  }
+
   void acknowledge(Key id) {
     Unheard waiting = unheard.remove(id);
     if (waiting != null) {
+      unheardUnits.merge(waiting.account, -waiting.units, Math::addExact);
+      unheardUnits.remove(waiting.account, 0L);
       waiting.answers.forEach(held -> site.answer(held.ticket, held.answer));
     }
   }
 
   void viewChanged() {
     for (Key id : List.copyOf(unheard.keySet())) {
-      if (site.view.of(requireNonNull(unheard.get(id)).steward) == Reach.CUT) {
+      if (site.stewardReach(requireNonNull(unheard.get(id)).account) == Reach.CUT) {
         acknowledge(id);
       }
     }
@@ -96,7 +110,8 @@ final class Purchases {
         unheard.entrySet(),
         entry -> {
           entry.getKey().encode(out);
-          out.count(entry.getValue().steward);
+          entry.getValue().account.encode(out);
+          out.count(entry.getValue().units);
           out.all(entry.getValue().answers, r -> r.answer.encode(out.count(r.ticket)));
         });
   }
@@ -104,6 +119,6 @@ final class Purchases {
   void load(Decoder in) {
     int sites = site.topology.size();
     Supplier<Held> held = () -> new Held(in.count(), Answer.decode(in, sites));
-    in.repeat(() -> unheard.put(Key.decode(in), new Unheard(in.below(sites), in.all(held))));
+    in.repeat(() -> await(Key.decode(in), new Unheard(Key.decode(in), in.count(), in.all(held))));
   }
 }

@@ -70,6 +70,7 @@ final class Redemptions {
 
   private final Site site;
   private final Holdings holdings;
+  private final Purchases purchases;
   private final RequestIds ids;
 
   private final Map<Long, Attempt> parked = new LinkedHashMap<>();
@@ -84,9 +85,10 @@ final class Redemptions {
   private final Set<Key> changedRounds = new LinkedHashSet<>();
   private final List<Attempt> newlyParked = new ArrayList<>();
 
-  Redemptions(Site site, Holdings holdings, RequestIds ids) {
+  Redemptions(Site site, Holdings holdings, Purchases purchases, RequestIds ids) {
     this.site = site;
     this.holdings = holdings;
+    this.purchases = purchases;
     this.ids = ids;
   }
 
@@ -114,11 +116,20 @@ final class Redemptions {
 
   private @Nullable Answer answerLocally(Redeem request, boolean maySpend) {
     Answer settled = ids.settled(request.id(), request.units());
-    if (settled != null || !maySpend || !holdings.spend(request)) {
+    if (settled != null || !maySpend || outrunsItsPurchase(request) || !holdings.spend(request)) {
       return settled;
     }
     ids.remember(request.id(), request.units(), site.self);
     return new Answer.Yes(request.units(), site.self, false);
+  }
+
+  /**
+   * An own ID may be retried at any site. Were it paid from units that the steward has yet to hear
+   * of, the retry could get there first and be told that the balance is too small.
+   */
+  private boolean outrunsItsPurchase(Redeem request) {
+    long unheard = request.id().minted() ? 0 : purchases.unheardUnits(request.account());
+    return unheard > 0 && holdings.held(request.account()) - unheard < request.units();
   }
 
   /** What this site alone knows of an ID. */

@@ -58,6 +58,20 @@ class LedgerTest {
   }
 
   @Test
+  void aRetryIsNotRefusedForWantOfThePurchaseThatPaidForIt() {
+    sites.send(EAST, purchase(sites.minted("order", EAST), 8));
+    sites.reload(EAST);
+    Pending first = sites.send(EAST, redeem(own("a"), 7));
+    boolean charged = first.isYes();
+    Pending retry = sites.send(STEWARD, redeem(own("a"), 7));
+    assertThat(charged && retry.answer == No.INSUFFICIENT).isFalse();
+
+    sites.runUntilQuiet();
+    assertThat(first.isYes()).isTrue();
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(1);
+  }
+
+  @Test
   void aLoanOnItsWayOutCostsTheAskerNoFourthHop() {
     sites.send(STEWARD, purchase(own("order"), 100));
     sites.deliver(STEWARD, EAST, Lane.URGENT);
