@@ -71,9 +71,24 @@ public final class Book {
     notes.write(account, words);
   }
 
+  /** Counts the account towards a site's {@link #sightings}, as each purchase is counted. */
+  public void sighted(int holder) {
+    notes.sighted(holder);
+  }
+
+  /** How many of all the steward's accounts have lately been seen at the site. */
+  public long sightings(int holder) {
+    return notes.sightings(holder);
+  }
+
   /** Whether a site in reach has yet to answer a recall. */
   public boolean recalling() {
     return (row.get(RECALLING) & site.upSites()) != 0;
+  }
+
+  /** Whether a link has a queue, so that any move that can wait should. */
+  public boolean congested() {
+    return site.congested;
   }
 
   public boolean reachable(int holder) {

@@ -14,15 +14,18 @@ import org.jspecify.annotations.Nullable;
 final class Notes {
   private static final long GENERATION_MILLIS = 6 * 60 * 60 * 1000;
   private static final int GENERATION_ROWS = 500_000;
+  private static final int MAX_SIGHTINGS = 4096;
 
   Table young;
   Table old;
 
   private final int words;
+  private final long[] sightings;
   private long youngRows;
   private long turnedMillis;
 
-  Notes(int words) {
+  Notes(int sites, int words) {
+    sightings = new long[sites];
     this.words = words;
     young = new Table(words);
     old = new Table(words);
@@ -45,6 +48,16 @@ final class Notes {
     System.arraycopy(notes, 0, row.words(), row.offset(), words);
   }
 
+  void sighted(int site) {
+    if (++sightings[site] > MAX_SIGHTINGS) {
+      Arrays.setAll(sightings, each -> sightings[each] / 2);
+    }
+  }
+
+  long sightings(int site) {
+    return sightings[site];
+  }
+
   void advance(long nowMillis) {
     if (youngRows >= GENERATION_ROWS || nowMillis - turnedMillis >= GENERATION_MILLIS) {
       old = young;
@@ -56,10 +69,12 @@ final class Notes {
 
   void save(Encoder out) {
     out.count(youngRows).count(turnedMillis);
+    Arrays.stream(sightings).forEach(out::count);
   }
 
   void load(Decoder in) {
     youngRows = in.count();
     turnedMillis = in.count();
+    Arrays.setAll(sightings, _ -> in.count());
   }
 }

@@ -13,6 +13,9 @@ final class Site {
 
   View view = View.CONNECTED;
 
+  /** What {@link Congestion} found in this entry. */
+  boolean congested;
+
   Site(Topology topology, int self, Streams streams, Observer observer) {
     this.topology = topology;
     this.self = self;

@@ -58,7 +58,7 @@ final class Steward {
     this.claims = claims;
     this.names = names;
     this.books = books;
-    notes = new Notes(placement.notes(site.topology.size()));
+    notes = new Notes(site.topology.size(), placement.notes(site.topology.size()));
     unansweredPings = new long[site.topology.size()];
   }
 
@@ -102,6 +102,7 @@ final class Steward {
     book.row.add(Book.PURCHASED, units);
     book.row.add(Book.CEILING, units);
     book.row.set(Book.BUYER, buyer);
+    book.sighted(buyer);
     if (book.settlesMillis() <= site.nowMillis) {
       book.row.set(Book.SETTLES_MILLIS, site.nowMillis + Settling.MILLIS);
       settling.add(account, book.settlesMillis());
@@ -201,7 +202,7 @@ final class Steward {
       reviewAll();
     }
     notes.advance(site.nowMillis);
-    settling.takeSettled(site.nowMillis, changed::add);
+    settling.takeSettled(site.nowMillis, site.congested, changed::add);
     for (Key account : changed) {
       Book book = read(account);
       Line line = claims.lines.get(account);

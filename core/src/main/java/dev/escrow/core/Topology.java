@@ -24,6 +24,9 @@ public record Topology(
   /** The travel that fits in the promised 500 ms, once the commits on the way are paid for. */
   private static final int TRAVEL_BUDGET_MILLIS = 400;
 
+  /** What a fourth hop costs besides its travel: a commit, and the wait for a packet. */
+  private static final int HOP_MILLIS = 20;
+
   private static final int MAX_CENTRAL_SITES = 5;
 
   public Topology {
@@ -100,6 +103,6 @@ public record Topology(
 
   /** Whether a recall that goes by way of the steward would take too long for this asker. */
   boolean tooFarToRecall(int asker, int steward, int holder) {
-    return rttMillis(asker, steward) + rttMillis(steward, holder) > TRAVEL_BUDGET_MILLIS;
+    return rttMillis(asker, steward) + rttMillis(steward, holder) > TRAVEL_BUDGET_MILLIS - HOP_MILLIS;
   }
 }

@@ -17,10 +17,13 @@ final class Demand {
   /** Before any request, the buyer counts for this many, and so do all the sites between them. */
   private static final double BUYER_REQUESTS = 4;
 
-  private static final double STRAY_REQUESTS = 1;
+  private static final double STRAY_REQUESTS = 0.8;
 
   /** This many requests in the last second say as much about the next as the habit does. */
   private static final double TELLING_REQUESTS = 6;
+
+  /** The chance that an account is nothing like the others. */
+  private static final double DOUBT = 0.25;
 
   private static final int HEARD_MILLIS = 0;
   private static final int REVIEWED_MILLIS = 1;
@@ -86,6 +89,11 @@ final class Demand {
     return habitUnits > 0 ? Math.max(1, habitUnits / requests()) : 1;
   }
 
+  /** By what fraction a site's share may be off, through chance alone. */
+  double uncertainty() {
+    return Math.clamp(0.7 / Math.sqrt(1 + requests()), 0.02, 0.2);
+  }
+
   double habitualUnitsPerSecond() {
     return habitUnits / habitSeconds;
   }
@@ -104,9 +112,18 @@ final class Demand {
     // Whoever buys need not be whoever spends, so real requests soon outweigh the buyer.
     double buyer = BUYER_REQUESTS / (1 + requests);
     double all = requests + buyer + STRAY_REQUESTS;
-    double[] shares = new double[habitRequests.length];
-    Arrays.setAll(shares, site -> (habitRequests[site] + STRAY_REQUESTS / shares.length) / all);
+    double[] shares = popularity();
+    Arrays.setAll(shares, site -> (habitRequests[site] + STRAY_REQUESTS * shares[site]) / all);
     shares[book.buyer()] += buyer / all;
+    return shares;
+  }
+
+  /** Where accounts in general turn up. Every site starts with ten sightings. */
+  private double[] popularity() {
+    double[] shares = new double[book.sites()];
+    Arrays.setAll(shares, site -> (double) book.sightings(site) + 10);
+    double all = Shares.sum(shares);
+    Arrays.setAll(shares, site -> (1 - DOUBT) * shares[site] / all + DOUBT / shares.length);
     return shares;
   }
 

@@ -2,7 +2,6 @@ package dev.escrow.core.placement;
 
 import dev.escrow.core.Book;
 import dev.escrow.core.Placement;
-import java.util.Arrays;
 
 /**
  * Moves rights towards their {@link Shares}, at two speeds. A site that is short of its need is
@@ -11,18 +10,22 @@ import java.util.Arrays;
  * an idle account costs nothing, and a hot one never has its whole balance chasing its demand.
  */
 public final class Layered implements Placement {
-  /** A site reports once it has spent one part in this many, or has served so many requests. */
-  private static final long REPORT_PARTS = 8;
-
+  // A site reports once it has spent one part in so many, or has served so many requests.
+  private static final long REPORT_PARTS = 16;
   private static final long REPORT_REQUESTS = 64;
+
+  // The prices of a refill's messages, in the waits that they must be likely to save.
+  private static final double WAITS_PER_LOAN = 0.01;
+  private static final double WAITS_PER_RECALL = 0.015;
 
   private static final long REVIEW_MILLIS = 120_000;
 
   /** A habit of fewer requests is too uncertain to recall rights for. */
   private static final double REVIEW_REQUESTS = 8;
 
-  /** A review leaves a site alone while it has this much of its due. */
-  private static final double NEAR_ENOUGH = 0.85;
+  // Less than these is not worth a review's recall, or a holding beside the pool.
+  private static final double REVIEW_LOTS = 4;
+  private static final double HOLDING_LOTS = 32;
 
   @Override
   public int notes(int sites) {
@@ -43,7 +46,8 @@ public final class Layered implements Placement {
   @Override
   public void demanded(Book book, int site, long requests, long units) {
     Demand demand = new Demand(book);
-    if (demand.requests() == 0 && book.nowMillis() > book.settlesMillis()) {
+    if (demand.requests() == 0) {
+      book.sighted(site);
       demand.reviewedMillis = book.nowMillis();
     }
     demand.add(site, requests, units);
@@ -54,44 +58,52 @@ public final class Layered implements Placement {
   public void place(Book book) {
     Demand demand = new Demand(book);
     Shares shares = new Shares(book, demand);
-    if (book.nowMillis() < book.settlesMillis() && demand.requests() == 0) {
-      if (book.buyer() != book.steward()) {
-        book.lend(book.buyer(), shares.dues()[book.buyer()] - shares.has(book.buyer()));
-      }
-      return;
+    boolean settled = book.nowMillis() >= book.settlesMillis();
+    if (demand.requests() > 0) {
+      refill(book, shares);
+    } else if (!settled && book.buyer() != book.steward() && !book.congested()) {
+      book.lend(book.buyer(), shares.dues()[book.buyer()] - shares.has(book.buyer()));
     }
-    refill(book, shares);
-    if (book.nowMillis() >= book.settlesMillis()) {
+    if (settled) {
       spread(book, demand, shares);
     }
-    keepOwnSiteSupplied(book, shares);
+    if (settled || demand.requests() > 0) {
+      keepOwnSiteSupplied(book, shares);
+    }
   }
 
   private static void refill(Book book, Shares shares) {
-    long[] needs = new long[book.sites()];
-    Arrays.setAll(needs, shares::need);
+    long[] needs = shares.needs();
+    int steward = book.steward();
     long lacking = 0;
+    double waits = 0;
     for (int site = 0; site < book.sites(); site++) {
-      if (site != book.steward() && shares.isShort(site)) {
+      if (site != steward && shares.waitsSavedByRefill(site) > WAITS_PER_LOAN) {
         book.lend(site, needs[site] - shares.has(site));
         lacking += needs[site] - shares.has(site);
+        waits += shares.waitsSavedByRefill(site);
       }
     }
-    if (lacking > 0 || shares.isShort(book.steward())) {
-      recall(book, shares, needs, lacking + needs[book.steward()] - shares.has(book.steward()));
+    lacking += Math.max(0, needs[steward] - shares.has(steward));
+    waits += shares.waitsSavedByRefill(steward);
+    if (waits > WAITS_PER_RECALL && !book.recalling()) {
+      recall(book, shares, needs, lacking, (double) lacking * WAITS_PER_RECALL / waits);
     }
   }
 
-  /**
-   * Hands out what the steward has beyond its due, and at a review recalls what is then lacking.
-   */
+  /** Hands out what the steward has beyond its due. A review also recalls what is then lacking. */
   private static void spread(Book book, Demand demand, Shares shares) {
     long[] dues = shares.dues();
     int steward = book.steward();
+    boolean review = reviewIsDue(book, demand);
+    double noticeable = demand.uncertainty() / 2 * shares.balance();
+    if (!review && (book.congested() || (double) (shares.has(steward) - dues[steward]) < noticeable)) {
+      return;
+    }
     long lacking = 0;
     for (int site = 0; site < book.sites(); site++) {
       long wanted = dues[site] - shares.has(site);
-      if (site != steward && (double) shares.has(site) < NEAR_ENOUGH * (double) dues[site]) {
+      if (site != steward && (double) wanted > demand.uncertainty() * (double) dues[site]) {
         long spare = shares.has(steward) - dues[steward];
         if (2 * spare >= wanted) {
           book.lend(site, Math.min(wanted, spare));
@@ -99,14 +111,10 @@ public final class Layered implements Placement {
         lacking += dues[site] - shares.has(site);
       }
     }
-    boolean reviewDue =
-        demand.reviewedMillis < book.settlesMillis()
-            || (demand.requests() >= REVIEW_REQUESTS
-                && book.nowMillis() - demand.reviewedMillis >= REVIEW_MILLIS);
-    if (reviewDue && !book.recalling()) {
+    if (review && !book.recalling()) {
       lacking += dues[steward] - shares.has(steward);
-      if ((double) lacking > (1 - NEAR_ENOUGH) * shares.balance() / 2) {
-        recall(book, shares, dues, lacking);
+      if ((double) lacking > noticeable) {
+        recall(book, shares, dues, lacking, REVIEW_LOTS * shares.lotUnits());
       }
       if (demand.requests() > 0) {
         demand.reviewedMillis = book.nowMillis();
@@ -115,24 +123,29 @@ public final class Layered implements Placement {
     }
   }
 
+  private static boolean reviewIsDue(Book book, Demand demand) {
+    return demand.reviewedMillis < book.settlesMillis()
+        || (book.nowMillis() - demand.reviewedMillis >= REVIEW_MILLIS
+            && demand.requests() >= REVIEW_REQUESTS
+            && !book.congested());
+  }
+
   /** Recalls from as few sites as will do, the one furthest above its level first. */
-  private static void recall(Book book, Shares shares, long[] levels, long units) {
-    if (book.recalling()) {
-      return;
-    }
-    long[] spare = new long[book.sites()];
-    Arrays.setAll(spare, site -> book.reachable(site) ? shares.has(site) - levels[site] : 0);
-    spare[book.steward()] = 0;
-    for (long left = units; left > 0; ) {
-      int richest = 0;
-      for (int site = 1; site < spare.length; site++) {
-        richest = spare[site] > spare[richest] ? site : richest;
+  private static void recall(Book book, Shares shares, long[] levels, long units, double least) {
+    double[] spare = new double[book.sites()];
+    for (int site = 0; site < spare.length; site++) {
+      if (site != book.steward() && book.reachable(site)) {
+        spare[site] = (double) (shares.has(site) - levels[site]);
       }
-      if (spare[richest] <= 0) {
+    }
+    for (long left = units; left > 0; ) {
+      int richest = Shares.largest(spare);
+      long taken = Math.min(left, (long) spare[richest]);
+      if (taken <= 0 || (double) taken < least) {
         return;
       }
-      book.recall(richest, Math.min(left, spare[richest]));
-      left -= spare[richest];
+      book.recall(richest, taken);
+      left -= taken;
       spare[richest] = 0;
     }
   }
@@ -143,11 +156,12 @@ public final class Layered implements Placement {
    */
   private static void keepOwnSiteSupplied(Book book, Shares shares) {
     int steward = book.steward();
-    long half = shares.has(steward) > 64 ? shares.has(steward) / 2 : 0;
-    if (book.out(steward) < half / 2) {
-      book.lend(steward, half - book.out(steward));
+    long half = shares.has(steward) / 2;
+    long held = (double) half > HOLDING_LOTS * shares.lotUnits() ? half : 0;
+    if (book.out(steward) < held / 2) {
+      book.lend(steward, held - book.out(steward));
     } else if (book.pool() < book.out(steward) / 2) {
-      book.recall(steward, book.out(steward) - half);
+      book.recall(steward, book.out(steward) - held);
     }
   }
 }

@@ -18,23 +18,22 @@ import java.util.Arrays;
  * The first three are what a site needs. All five are its due.
  */
 final class Shares {
-  private static final double REFILL_SECONDS = 4;
+  private static final double REFILL_SECONDS = 3;
   private static final double JUMP_SECONDS = 1;
-  private static final double CUT_SECONDS = 2 * 3600;
+
+  /** A cut of two hours, and half as much again for demand that was judged too low. */
+  private static final double CUT_SECONDS = 3 * 3600;
 
   /** A site is refilled once it is down to this much of what its pace calls for. */
   private static final double LOW_WATER = 0.7;
 
   // A model of request sizes: most fit in one lot, and each further lot covers some of the rest.
   private static final double REQUESTS_PER_LOT = 0.7;
-  private static final double OVER_ONE_LOT = 0.2;
+  private static final double OVER_ONE_LOT = 0.25;
   private static final double OVER_ANOTHER_LOT = 0.7;
 
   /** Lots that would save fewer waits than this are not needed. */
   private static final double NEGLIGIBLE_WAITS = 0.0005;
-
-  /** A move is made only if it is likely to save this many waits. */
-  private static final double WAITS_PER_MOVE = 0.01;
 
   /** The pool also serves the requests that other sites cannot, without troubling a third. */
   private static final double POOL_ODDS = 0.05;
@@ -43,7 +42,7 @@ final class Shares {
   private final Demand demand;
   private final double[] odds;
   private final double[] even;
-  final double lotUnits;
+  private final double lotUnits;
   private final double[] paced;
   private final double[] needs;
   private final double balance;
@@ -123,27 +122,38 @@ final class Shares {
     return book.out(site) + (site == book.steward() ? book.pool() : 0);
   }
 
-  long need(int site) {
-    return (long) needs[site];
+  double lotUnits() {
+    return lotUnits;
   }
 
-  /** Whether it is worth a move to bring the site up to its need. */
-  boolean isShort(int site) {
-    double lacking = (double) (need(site) - has(site));
+  long[] needs() {
+    return whole(needs);
+  }
+
+  /** How many waits it is likely to save to bring the site up to its need, at others' cost. */
+  double waitsSavedByRefill(int site) {
+    double has = (double) has(site);
+    double lacking = Math.floor(needs[site]) - has;
     if (lacking <= 0) {
-      return false;
+      return 0;
     }
-    double waitsSaved = odds[site] * (risk((double) has(site)) - risk(needs[site]));
-    return (double) has(site) < LOW_WATER * paced[site]
-        || waitsSaved - lotWorth * lacking / lotUnits > WAITS_PER_MOVE;
+    if (has < LOW_WATER * paced[site]) {
+      return lacking / lotUnits;
+    }
+    double saved = odds[site] * (risk(has) - risk(needs[site]));
+    return Math.max(0, saved - lotWorth * lacking / lotUnits);
   }
 
   long[] dues() {
     double[] dues = needs.clone();
     double forCut = Math.min(undealt, CUT_SECONDS * demand.habitualUnitsPerSecond());
     deal(dues, undealt - deal(dues, forCut, demand.habit()), even);
-    long[] whole = new long[dues.length];
-    Arrays.setAll(whole, site -> (long) dues[site]);
+    return whole(dues);
+  }
+
+  private static long[] whole(double[] shares) {
+    long[] whole = new long[shares.length];
+    Arrays.setAll(whole, site -> (long) shares[site]);
     return whole;
   }
 
@@ -155,7 +165,7 @@ final class Shares {
     return sum;
   }
 
-  private static int largest(double[] values) {
+  static int largest(double[] values) {
     int best = 0;
     for (int i = 1; i < values.length; i++) {
       best = values[i] > values[best] ? i : best;
