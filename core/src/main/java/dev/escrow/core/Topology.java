@@ -24,8 +24,8 @@ public record Topology(
   /** The travel that fits in the promised 500 ms, once the commits on the way are paid for. */
   private static final int TRAVEL_BUDGET_MILLIS = 400;
 
-  /** What a fourth hop costs besides its travel: a commit, and the wait for a packet. */
-  private static final int HOP_MILLIS = 20;
+  /** What a fourth hop may cost besides its travel: a commit, a wait for a packet, some slack. */
+  private static final int HOP_MILLIS = 40;
 
   private static final int MAX_CENTRAL_SITES = 5;
 
@@ -103,6 +103,7 @@ public record Topology(
 
   /** Whether a recall that goes by way of the steward would take too long for this asker. */
   boolean tooFarToRecall(int asker, int steward, int holder) {
-    return rttMillis(asker, steward) + rttMillis(steward, holder) > TRAVEL_BUDGET_MILLIS - HOP_MILLIS;
+    return rttMillis(asker, steward) + rttMillis(steward, holder)
+        > TRAVEL_BUDGET_MILLIS - HOP_MILLIS;
   }
 }

@@ -31,7 +31,7 @@ final class Links {
   private static final long HEARTBEAT_NANOS = Millis.toNanos(20);
 
   /** A packet's headers outweigh its messages, so a busy link gathers them for this long. */
-  private static final long HURRY_GAP_NANOS = Millis.toNanos(10);
+  private static final long HURRY_GAP_NANOS = Millis.toNanos(15);
 
   /** Long enough to open a connection to a new leader on the far side of the world. */
   private static final long INTRODUCTION_NANOS = Millis.toNanos(1_500);
@@ -238,9 +238,11 @@ final class Links {
 
     private void sendInAHurry() {
       sendScheduled = false;
-      hurriedNanos = host.loop().nanos();
+      long now = host.loop().nanos();
+      // A quiet link has a packet in hand, so that two in a row need not wait.
+      hurriedNanos = now - Math.min(HURRY_GAP_NANOS, now - hurriedNanos - HURRY_GAP_NANOS);
       if (!closed) {
-        send(hurriedNanos);
+        send(now);
       }
     }
 

@@ -11,7 +11,7 @@ import dev.escrow.core.Placement;
  */
 public final class Layered implements Placement {
   // A site reports once it has spent one part in so many, or has served so many requests.
-  private static final long REPORT_PARTS = 16;
+  private static final long REPORT_PARTS = 10;
   private static final long REPORT_REQUESTS = 64;
 
   // The prices of a refill's messages, in the waits that they must be likely to save.
@@ -97,7 +97,8 @@ public final class Layered implements Placement {
     int steward = book.steward();
     boolean review = reviewIsDue(book, demand);
     double noticeable = demand.uncertainty() / 2 * shares.balance();
-    if (!review && (book.congested() || (double) (shares.has(steward) - dues[steward]) < noticeable)) {
+    if (!review
+        && (book.congested() || (double) (shares.has(steward) - dues[steward]) < noticeable)) {
       return;
     }
     long lacking = 0;
