@@ -67,6 +67,19 @@ class ServerTest {
   }
 
   @Test
+  void aDamagedLabelIsMendedFromItsCopy() throws Exception {
+    DataFolder.claim(data, file, SELF).close();
+    Path label = data.resolve("owner.json");
+    String owner = Files.readString(label);
+
+    for (String damaged : List.of(owner.replace("iad-0", "iad-1"), owner.substring(1))) {
+      Files.writeString(label, damaged);
+      DataFolder.claim(data, file, SELF).close();
+      assertThat(label).hasContent(owner);
+    }
+  }
+
+  @Test
   void listensBeyondLoopbackOnlyWhenSecuredOrToldTo() {
     var local = file.member(SELF);
     var exposed =

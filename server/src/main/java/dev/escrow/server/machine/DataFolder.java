@@ -101,24 +101,34 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
+  /** The label is kept twice, so that a damaged one is mended and not taken for a stranger's. */
   private void bindTo(Owner owner) {
     Path label = folder.resolve("owner.json");
-    if (Files.exists(label)) {
-      Owner saved = JsonFiles.read(label, Owner.class);
-      if (!owner.equals(saved)) {
+    List<Path> copies = List.of(label, folder.resolve("owner.copy.json"));
+    List<Path> unsound = copies.stream().filter(copy -> !names(copy, owner)).toList();
+    if (unsound.equals(copies)) {
+      if (Files.exists(label)) {
+        Owner saved = JsonFiles.read(label, Owner.class);
         throw new SetupException(
             "the data folder " + folder + " belongs to " + owner.differenceFrom(saved));
+      } else if (Files.exists(state())) {
+        throw new SetupException(
+            "the data folder " + folder + " has lost its owner.json; start on an empty folder");
       }
-    } else if (Files.exists(state())) {
-      throw new SetupException(
-          "the data folder " + folder + " has lost its owner.json; start on an empty folder");
-    } else {
-      JsonFiles.write(label, owner);
     }
+    unsound.forEach(copy -> JsonFiles.write(copy, owner));
     try {
       create(state().toAbsolutePath());
     } catch (IOException e) {
       throw new SetupException("cannot use the data folder " + folder, e);
+    }
+  }
+
+  private static boolean names(Path label, Owner owner) {
+    try {
+      return owner.equals(JsonFiles.read(label, Owner.class));
+    } catch (SetupException unreadable) {
+      return false;
     }
   }
 
