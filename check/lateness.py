@@ -30,7 +30,9 @@ def judge(call, timeline):
         return None
     if any((site, call["node"]) in m.down for m in during) or any(site in m.dead for m in lately):
         return "excused: its node or site was down"
-    if timeline.leader_failed(sent - GRACE_S, until) or lately[0].dead - lately[-1].dead:
+    # A majority has returned a little before its nodes are seen to be ready.
+    returning = lately[0].dead - timeline.maybe.during(sent, sent + GRACE_S)[-1].dead
+    if timeline.leader_failed(sent - GRACE_S, until) or returning:
         return "excused: a leader failed or a majority returned"
     if any(m.lossy for m in during):
         return "excused: packet loss"
