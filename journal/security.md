@@ -1,0 +1,36 @@
+# Tokens and certificates
+
+## Tokens
+**Problem.** A cut-off site must check tokens by itself, on one core, and a proxy may send a different customer's token with every request.
+
+**Measured.** CPU time to check one token, best of six rounds, on a busy machine:
+
+| | µs |
+|---|---|
+| Ed25519, the signature alone (JDK) | 845 |
+| ECDSA P-256, likewise | 633 |
+| **A whole HS256 JWT** | **5.0** |
+| The same token again on its connection | 1.0 |
+
+Public keys would keep a stolen node from minting tokens, but 1,200 forged tokens a second would then take its core, and no cache helps against those.
+So tokens are HS256 JWTs, which a customer's own systems can mint too. The price: whoever reads a node's `token-keys.json` can mint any token until the key is retired.
+
+Keys and revoked token IDs are in that one file, which each node reads again every second. Replicating them through the log was rejected without a trial: it would
+not reach a cut-off site either, and operators already have a way to copy files. A stream's token is checked again with every batch, so revoking it ends open streams. A broken file raises an alarm and changes nothing.
+
+`/livez`, `/readyz`, `/metrics` and gRPC health need no token and name no account. `/v1/status` and reflection take any valid one.
+
+## Peers
+Nodes speak TLS 1.3 on BoringSSL, both ends with a certificate from the cluster's own authority that names `spiffe://escrow/SITE/NODE`. The dialler checks that name before
+it sends anything, and the listener checks it against the node that the first frame claims to be. Host names would not do, since nodes' files may give different addresses for the same peer.
+From another site only the channel `SITES` is accepted, so a stolen node cannot vote or forward calls elsewhere. The same certificate carries the node's hosts, for callers.
+
+With TLS on every link, pipelined HTTP cost the leader 8.6 µs a call against 8.1 without (`front-door.md`).
+
+**Not covered.** A node with a good certificate is trusted: the protocol stands crashes, not lies. Certificates cannot be revoked one by one, and are read only at start. To shut one out, move to a
+new authority with rolling restarts; `ca.pem` may hold both meanwhile.
+
+## Fuzzing
+`DoorFuzzTest` and `PeerNetworkTest` send damaged copies of valid HTTP requests, gRPC batches, HTTP/2 frames and peer frames over real sockets. They are seeded, not guided by coverage.
+The build runs 2,000 of each (500 for HTTP/2). One run of 25,000 with another seed found nothing. The one hole found so far came from reading:
+health calls need no token, so a stranger could have parked megabytes in each of a thousand unfinished ones. `HealthLimit` closes it.
