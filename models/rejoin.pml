@@ -1,6 +1,12 @@
 /*
  * Raft with nodes that come back with old or empty disks, and the rule that makes that safe
- * (dev.escrow.log.Admission). RejoinModelTest checks it, and that it fails with a part removed.
+ * (dev.escrow.log.Admission). It must fail with any part removed.
+ *
+ * holds: -DSAFETY -DNOREDUCE
+ * fails: -DSAFETY -DNOREDUCE -DWITHOUT_RULE
+ * fails: -DSAFETY -DNOREDUCE -DWITHOUT_WITHHELD_ACKS
+ * fails: -DSAFETY -DNOREDUCE -DWITHOUT_TERM_FLOOR
+ * fails: -DSAFETY -DNOREDUCE -DWITHOUT_LOG_FLOOR
  *
  * A log is a set of bits: term t may add bit 2t-2 (its opening entry) and bit 2t-1 (a Rejoin).
  * Logs with the same last entry are equal, so the more up to date of two is the larger number.

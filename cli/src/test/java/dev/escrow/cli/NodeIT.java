@@ -228,7 +228,7 @@ class NodeIT {
         .build();
   }
 
-  private static List<Integer> freePorts(int count) throws IOException {
+  static List<Integer> freePorts(int count) throws IOException {
     List<ServerSocket> held = new ArrayList<>();
     while (held.size() < count) {
       held.add(new ServerSocket(0));
