@@ -133,6 +133,24 @@ class PlantedBugsTest {
         .anyMatch(story -> story.startsWith("cut_off, but the site then held"));
   }
 
+  @Test
+  void aRefusalThatRestsOnChargesBeyondACutIsWrong() {
+    var service =
+        new CentralService() {
+          @Override
+          @Nullable Reply answer(Attempt attempt) {
+            cutOff = 0;
+            return super.answer(attempt);
+          }
+        };
+    var workload = Examples.file("partition-2h").scaled(0.005).withNodes(3);
+
+    var violations =
+        new Rig(workload, Shard.WHOLE, service).run().overall().findings().violations();
+
+    assertThat(violations).containsOnlyKeys(Check.WRONG_REFUSAL);
+  }
+
   private static Set<Check> failedChecks(CentralService service) {
     var results = new Rig(Examples.file("smoke"), Shard.WHOLE, service).run();
     return results.overall().findings().violations().keySet();
