@@ -19,7 +19,8 @@ def judge(call, timeline):
     until = min(call["got"], sent + CONNECTED_S + timeline.rtt_s(site, decider))
     during = timeline.maybe.during(sent, until)
     lately = timeline.maybe.during(sent - GRACE_S, until)
-    partitioned = all(site in m.partitioned for m in timeline.maybe.during(sent, sent + PARTITIONED_S))
+    partitioned = (timeline.cuts_are_sure(sent, sent + PARTITIONED_S) and
+                   all(site in m.partitioned for m in timeline.maybe.during(sent, sent + PARTITIONED_S)))
     limit = PARTITIONED_S if partitioned else CONNECTED_S + timeline.rtt_s(site, decider)
     if partitioned:
         began = max(m.start for m in timeline.maybe.during(sent - GRACE_S, sent))
@@ -36,7 +37,8 @@ def judge(call, timeline):
         return "excused: a leader failed or a majority returned"
     if any(m.lossy for m in during):
         return "excused: packet loss"
-    if len({frozenset(m.cut) for m in lately}) > 1 or len({frozenset(m.dead) for m in lately}) > 1:
+    changing = len({(frozenset(m.cut), frozenset(m.dead)) for m in lately}) > 1
+    if changing or not timeline.cuts_are_sure(sent - GRACE_S, until):
         if code == "unavailable" and waited <= (limit if partitioned else CONNECTED_S):
             return "excused: a cut had just begun or healed"
     if any(site in m.partitioned for m in during):
