@@ -78,7 +78,7 @@ final class Claims {
       claim.askers.add(asker);
       byAsker.put(asker, claim);
       if (claim.granted) {
-        site.send(from, new Grant(ask.ticket(), claim.askers.getFirst().site(), true));
+        site.send(from, new Grant(ask.ticket(), from, true));
       }
     } else if (claim.granted) {
       site.send(from, new Refuse(ask.ticket(), No.ID_REUSED));
@@ -99,9 +99,11 @@ final class Claims {
   void grant(Book book, Claim claim) {
     book.charge(claim.units, 0);
     claim.granted = true;
-    int first = claim.askers.getFirst().site();
-    site.countTransfer(first, claim.account, claim.units);
-    claim.askers.forEach(asker -> site.send(asker.site(), new Grant(asker.ticket(), first, true)));
+    site.countTransfer(claim.askers.getFirst().site(), claim.account, claim.units);
+    // Each says yes in its own name, since any other may yet withdraw.
+    for (Asker asker : claim.askers) {
+      site.send(asker.site(), new Grant(asker.ticket(), asker.site(), true));
+    }
     for (Asker rival : claim.rivals.keySet()) {
       byAsker.remove(rival);
       site.send(rival.site(), new Refuse(rival.ticket(), No.ID_REUSED));

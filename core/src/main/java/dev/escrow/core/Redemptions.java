@@ -167,7 +167,7 @@ final class Redemptions {
     if (grant.open()) {
       site.send(steward, new Confirm(grant.ticket()));
     }
-    boolean replayed = earlier != null || !grant.open() || grant.site() != site.self;
+    boolean replayed = earlier != null || !grant.open();
     site.answer(grant.ticket(), new Answer.Yes(request.units(), grant.site(), replayed));
   }
 

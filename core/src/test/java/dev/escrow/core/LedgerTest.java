@@ -72,6 +72,19 @@ class LedgerTest {
   }
 
   @Test
+  void aYesNeverNamesASiteThatMayStillDeclineTheGrant() {
+    buy(100);
+    sites.send(WEST, redeem(own("a"), 40));
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    sites.isolate(WEST);
+
+    assertThat(sites.settle(EAST, redeem(own("a"), 40))).isEqualTo(new Yes(40, EAST, false));
+    sites.heal();
+    sites.runUntilQuiet();
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(60);
+  }
+
+  @Test
   void aLoanOnItsWayOutCostsTheAskerNoFourthHop() {
     sites.send(STEWARD, purchase(own("order"), 100));
     sites.deliver(STEWARD, EAST, Lane.URGENT);
