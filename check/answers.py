@@ -88,7 +88,7 @@ class Account:
                 continue
             units = yes["reply"]["units"]
             must_know = (call["op"] == "buy" or minted_site(call["id"])
-                         or yes["op"] == "redeem" and call["site"] == yes["reply"]["site"])
+                         or yes["op"] == "redeem" and call["site"] in (yes["site"], yes["reply"]["site"]))
             if call["code"] == "not_found":
                 yield "lost", call, "a lookup denies an earlier yes"
             elif must_know and call["units"] == units and call["code"] in REFUSALS:
