@@ -55,7 +55,7 @@ public final class Bench {
     Layout layout = layout();
     out.printf("starting %d nodes in %s%n", layout.nodes().size(), folder);
     try (var cluster = LocalCluster.start(folder, layout, extras(tls));
-        var lookout = lookout(cluster.file(), cluster.credentials())) {
+        var lookout = new Lookout(endpoints(cluster.file(), cluster.credentials()))) {
       var faults = new LocalFaults(cluster, lookout);
       Measured measured =
           load(
@@ -64,6 +64,7 @@ public final class Bench {
               Shard.WHOLE,
               null,
               faults,
+              lookout,
               () -> meter(cluster));
       return outcome(Shard.WHOLE, measured, faults.mishaps(), faults.notes());
     }
@@ -83,9 +84,9 @@ public final class Bench {
       boolean faultsInjectedThere)
       throws InterruptedException {
     requireFit(cluster);
-    try (var lookout = lookout(cluster, credentials)) {
+    try (var lookout = new Lookout(endpoints(cluster, credentials))) {
       var faults = new ForeignFaults(lookout, faultsInjectedThere);
-      Measured measured = load(cluster, credentials, shard, start, faults, Map::of);
+      Measured measured = load(cluster, credentials, shard, start, faults, lookout, Map::of);
       return outcome(shard, measured, List.of(), List.of());
     }
   }
@@ -100,10 +101,10 @@ public final class Bench {
       throws IOException, InterruptedException {
     requireFit(file);
     try (var cluster = LocalCluster.startShare(folder, file, names, extras(/* tls= */ false));
-        var lookout = lookout(file, cluster.credentials())) {
+        var lookout = new Lookout(endpoints(file, cluster.credentials()))) {
       var faults = new LocalFaults(cluster, lookout);
       long startNanos = toNanos(start);
-      play(new FaultSchedule(workload, faults, timeline, startNanos), startNanos);
+      play(faults, lookout, startNanos);
       timeline.events().forEach(out::println);
       Instant end = start.plusNanos(Workload.nanos(workload.durationS())).plus(linger);
       Thread.sleep(Duration.between(Instant.now(), end));
@@ -113,6 +114,8 @@ public final class Bench {
     }
   }
 
+  private record Strike(int site, long nanos) {}
+
   private record Measured(Results results, Costs costs, Duration longestStall) {}
 
   private Measured load(
@@ -121,6 +124,7 @@ public final class Bench {
       Shard shard,
       @Nullable Instant agreedStart,
       Injector faults,
+      Lookout lookout,
       Supplier<Map<String, Double>> fromOutside)
       throws InterruptedException {
     try (var generator = new Generator(workload, cluster, credentials, shard, timeline, out)) {
@@ -135,12 +139,13 @@ public final class Bench {
       long startNanos = toNanos(start);
       long endNanos = startNanos + Workload.nanos(workload.durationS());
       generator.startLoadAt(startNanos, start);
-      var schedule = new FaultSchedule(workload, faults, timeline, startNanos);
       var played =
           CompletableFuture.runAsync(
-              () -> play(schedule, startNanos), Thread.ofPlatform().name("faults").daemon()::start);
+              () -> play(faults, lookout, startNanos),
+              Thread.ofPlatform().name("faults").daemon()::start);
       var nodes = endpoints(cluster, credentials).stream().flatMap(List::stream).toList();
       try (var meter = new Meter(nodes, fromOutside, startNanos)) {
+        strikes(startNanos).stream().map(Strike::nanos).distinct().forEach(meter::readBefore);
         var duringLoad = meter.riseUntil(endNanos);
         var untilAudit = meter.riseUntil(endNanos + QUIET.minus(BEFORE_AUDIT).toNanos());
         Results results = generator.awaitResults();
@@ -167,7 +172,9 @@ public final class Bench {
   }
 
   /** Returns when the last node is back, or has been waited for long enough. */
-  private void play(FaultSchedule schedule, long startNanos) {
+  private void play(Injector faults, Lookout lookout, long startNanos) {
+    strikes(startNanos).forEach(strike -> lookout.prepareFor(strike.site, strike.nanos));
+    var schedule = new FaultSchedule(workload, faults, timeline, startNanos);
     long giveUpNanos = startNanos + Workload.nanos(workload.durationS()) + LAST_RESTART.toNanos();
     for (long due = schedule.nextDueNanos(); due < giveUpNanos; due = schedule.nextDueNanos()) {
       LockSupport.parkNanos(due - System.nanoTime());
@@ -215,12 +222,19 @@ public final class Bench {
     }
   }
 
-  private Lookout lookout(ClusterFile cluster, Credentials credentials) {
-    var lookout = new Lookout(endpoints(cluster, credentials));
-    if (hasFault(Fault.OnNodes.class::isInstance)) {
-      lookout.watchLeaders();
+  /** When each fault on nodes will strike each site. */
+  private List<Strike> strikes(long startNanos) {
+    List<Strike> strikes = new ArrayList<>();
+    for (int position = 0; position < workload.faults().size(); position++) {
+      Fault fault = workload.faults().get(position);
+      for (int i = 0; fault.action() instanceof Fault.OnNodes action && i < fault.times(); i++) {
+        long nanos = startNanos + Workload.nanos(fault.startS(i));
+        for (int site : workload.sitesHit(action.nodes(), position, i)) {
+          strikes.add(new Strike(site, nanos));
+        }
+      }
     }
-    return lookout;
+    return strikes;
   }
 
   private static List<List<Endpoint>> endpoints(ClusterFile cluster, Credentials credentials) {

@@ -18,11 +18,13 @@ import java.util.stream.IntStream;
  * cannot wait for a node that is paused.
  */
 final class Lookout implements AutoCloseable {
-  private static final Duration LEADER_POLL = Duration.ofMillis(250);
-  private static final Duration READY_POLL = Duration.ofMillis(20);
+  private static final Duration READY_POLL = Duration.ofMillis(50);
 
-  /** A claim to lead that has not been renewed for this long comes from a node that hangs. */
-  private static final Duration CLAIM_LIFE = LEADER_POLL.multipliedBy(3);
+  /** How long before a fault the nodes are asked who leads. */
+  private static final Duration NOTICE = Duration.ofMillis(250);
+
+  /** A claim to lead that is older than this was for an earlier fault. */
+  private static final Duration CLAIM_LIFE = NOTICE.multipliedBy(3);
 
   private final List<List<Endpoint>> sites;
   private final Map<NodeRef, Long> claimedNanos = new ConcurrentHashMap<>();
@@ -33,12 +35,13 @@ final class Lookout implements AutoCloseable {
     this.sites = sites;
   }
 
-  void watchLeaders() {
-    for (int site = 0; site < sites.size(); site++) {
-      for (int number = 0; number < sites.get(site).size(); number++) {
-        var node = new NodeRef(site, number);
-        var _ = threads.submit(() -> watch(node));
-      }
+  /**
+   * Has the answer to {@link #leader} ready at that time. Asking all along would load the nodes.
+   */
+  void prepareFor(int site, long nanos) {
+    for (int number = 0; number < sites.get(site).size(); number++) {
+      var node = new NodeRef(site, number);
+      var _ = threads.submit(() -> askWhetherItLeads(node, nanos - NOTICE.toNanos()));
     }
   }
 
@@ -67,15 +70,14 @@ final class Lookout implements AutoCloseable {
     threads.shutdownNow();
   }
 
-  private Void watch(NodeRef node) throws InterruptedException {
-    while (true) {
-      if (endpoint(node).leads()) {
-        claimedNanos.put(node, System.nanoTime());
-      } else {
-        claimedNanos.remove(node);
-      }
-      Thread.sleep(LEADER_POLL);
+  private Void askWhetherItLeads(NodeRef node, long nanos) throws InterruptedException {
+    Thread.sleep(Duration.ofNanos(nanos - System.nanoTime()));
+    if (endpoint(node).leads()) {
+      claimedNanos.put(node, System.nanoTime());
+    } else {
+      claimedNanos.remove(node);
     }
+    return null;
   }
 
   private Void awaitReady(NodeRef node) throws InterruptedException {

@@ -6,6 +6,7 @@ import dev.escrow.bench.cluster.Endpoint;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -16,7 +17,8 @@ import java.util.function.Supplier;
  * process, so a node that is killed takes with it what it had counted since the last reading.
  */
 final class Meter implements AutoCloseable {
-  private static final long READING_GAP_NANOS = 2_000_000_000;
+  private static final String STARTED = "process_start_time_seconds";
+  private static final long NOTICE_NANOS = 500_000_000;
 
   private final List<Endpoint> nodes;
   private final Supplier<Map<String, Double>> fromOutside;
@@ -31,8 +33,12 @@ final class Meter implements AutoCloseable {
   Meter(List<Endpoint> nodes, Supplier<Map<String, Double>> fromOutside, long startNanos) {
     this.nodes = nodes;
     this.fromOutside = fromOutside;
-    long waitNanos = startNanos - System.nanoTime();
-    var _ = thread.scheduleWithFixedDelay(this::read, waitNanos, READING_GAP_NANOS, NANOSECONDS);
+    readBefore(startNanos);
+  }
+
+  /** Takes a reading shortly before that time, when some node may be about to lose its counters. */
+  void readBefore(long nanos) {
+    var _ = riseUntil(nanos - NOTICE_NANOS);
   }
 
   /** How far each counter will have risen by then. */
@@ -65,11 +71,11 @@ final class Meter implements AutoCloseable {
   private void note(Object source, Map<String, Double> reading) {
     if (!reading.isEmpty()) {
       Map<String, Double> before = latest.getOrDefault(source, reading);
+      boolean restarted = !Objects.equals(reading.get(STARTED), before.get(STARTED));
       reading.forEach(
-          (name, value) -> {
-            double rise = value - before.getOrDefault(name, 0.0);
-            risen.merge(name, rise < 0 ? value : rise, Double::sum);
-          });
+          (name, value) ->
+              risen.merge(
+                  name, value - (restarted ? 0 : before.getOrDefault(name, 0.0)), Double::sum));
       latest.put(source, reading);
     }
   }
