@@ -36,7 +36,7 @@ def is_yes(call):
 
 
 def may_charge(call):
-    return call["op"] in ("buy", "redeem") and call["code"] not in NOT_CHARGED
+    return call["op"] in ("buy", "redeem") and call["code"] not in NOT_CHARGED and call.get("expect") != "invalid"
 
 
 class Account:
@@ -45,7 +45,7 @@ class Account:
         self.calls = sorted(calls, key=lambda c: c["sent"])
         self.ids = defaultdict(list)
         for call in self.calls:
-            if call["id"] and call["code"] != "invalid":
+            if call["id"] and call.get("expect") != "invalid":
                 self.ids[call["op"] == "buy", call["id"]].append(call)
         buys = [c for c in self.calls if c["op"] == "buy" and may_charge(c)]
         spends = [c for c in self.calls if c["op"] == "redeem" and may_charge(c)]
