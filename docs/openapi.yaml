@@ -141,31 +141,97 @@ paths:
           description: As it was at most 25 ms ago, unless the node is stuck.
           content:
             application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+
+  /v1/cluster:
+    get:
+      operationId: cluster
+      summary: The sites and nodes of this node's cluster file.
+      description: Takes the role `read`, for all accounts.
+      responses:
+        "200":
+          description: Retired nodes are left out.
+          content:
+            application/json:
               schema:
                 type: object
-                required: [site, name, number, ready, leads, leader, term, applied_index, members,
-                           lag, reach, alarms, counters]
+                required: [sites]
                 additionalProperties: false
                 properties:
-                  site: {type: string}
-                  name: {type: string}
-                  number: {type: integer, description: "Its position in its site, from 0."}
-                  ready: {type: boolean}
-                  leads: {type: boolean}
-                  leader: {type: integer, description: "The number of the leader, or -1."}
-                  term: {type: integer}
-                  applied_index: {type: integer}
-                  members: {type: array, items: {type: integer}}
-                  lag:
-                    type: object
-                    description: Log entries that each member lacks. Only the leader knows.
-                    additionalProperties: {type: integer}
-                  reach:
-                    type: object
-                    additionalProperties: {type: string, enum: [up, silent, cut]}
-                  alarms: {type: array, items: {type: string}}
-                  counters: {type: object, additionalProperties: {type: integer}}
+                  sites:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, steward, rtt_ms, nodes]
+                      additionalProperties: false
+                      properties:
+                        name: {type: string}
+                        steward: {type: boolean}
+                        rtt_ms:
+                          type: array
+                          description: To each site, as configured; 0 if it is not.
+                          items: {type: integer}
+                        nodes:
+                          type: array
+                          items:
+                            type: object
+                            required: [name, number, http]
+                            additionalProperties: false
+                            properties:
+                              name: {type: string}
+                              number: {type: integer}
+                              http: {type: string, description: Its host and port.}
         "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
+  /v1/activity:
+    get:
+      operationId: activity
+      summary: What the console shows of this node.
+      description: Takes the role `read`, for all accounts.
+      responses:
+        "200":
+          description: Counts are of the calls that this node took from callers since it started.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [uptime_ms, status, redemptions, waits, hottest]
+                additionalProperties: false
+                properties:
+                  uptime_ms: {type: integer}
+                  status: {$ref: "#/components/schemas/Status"}
+                  redemptions:
+                    type: object
+                    description: By result, which is `ok`, `replayed` or a problem's code.
+                    additionalProperties: {type: integer}
+                  waits:
+                    type: array
+                    description: Redemptions by their wait. Each is in one bucket; the last has no bound.
+                    items:
+                      type: object
+                      required: [count]
+                      additionalProperties: false
+                      properties:
+                        up_to_ms: {type: number}
+                        count: {type: integer}
+                  hottest:
+                    type: object
+                    description: Up to 16 accounts, with an estimate of their recent attempts a second.
+                    additionalProperties: {type: number}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
+  /console/:
+    get:
+      operationId: console
+      summary: The console's page. It holds no data, and asks for a token.
+      security: []
+      responses:
+        "200":
+          description: HTML.
+          content: {text/html: {schema: {type: string}}}
 
   /livez:
     get:
@@ -227,6 +293,30 @@ components:
 
   schemas:
     Id: {type: string, pattern: "^[!-~]{1,255}$"}
+    Status:
+      type: object
+      required: [site, name, number, ready, leads, leader, term, applied_index, members,
+                 lag, reach, alarms, counters]
+      additionalProperties: false
+      properties:
+        site: {type: string}
+        name: {type: string}
+        number: {type: integer, description: "Its position in its site, from 0."}
+        ready: {type: boolean}
+        leads: {type: boolean}
+        leader: {type: integer, description: "The number of the leader, or -1."}
+        term: {type: integer}
+        applied_index: {type: integer}
+        members: {type: array, items: {type: integer}}
+        lag:
+          type: object
+          description: Log entries that each member lacks. Only the leader knows.
+          additionalProperties: {type: integer}
+        reach:
+          type: object
+          additionalProperties: {type: string, enum: [up, silent, cut]}
+        alarms: {type: array, items: {type: string}}
+        counters: {type: object, additionalProperties: {type: integer}}
     Problem:
       type: object
       description: RFC 9457. Programs should act on `code`.

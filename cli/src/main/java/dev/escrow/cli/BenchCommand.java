@@ -29,6 +29,8 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     footer = {
       "",
+      "Example: ./escrow bench workloads/smoke.json",
+      "",
       "Over several machines, with T far enough ahead for the opening purchases:",
       "  nodes:  bench W --cluster C --start-at T --host iad-0",
       "  load:   bench W --cluster C --start-at T --shard 0/2 --faults-by-hosts --report 0.json",

@@ -6,6 +6,7 @@ import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.bench.cluster.NodeProcess;
 import dev.escrow.bench.demo.Demo;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "demo",
     description = "Run a cluster on this machine, with wide-area delays, until interrupted.",
-    showDefaultValues = true)
+    showDefaultValues = true,
+    footer = {"", "Example: ./escrow demo --sites iad,fra,sin,syd --nodes 5"})
 final class DemoCommand implements Callable<Void> {
   static final Path DEFAULT_DIR = Path.of(".demo");
 
@@ -53,7 +55,7 @@ final class DemoCommand implements Callable<Void> {
     System.out.printf("Starting %d nodes in %s...%n", layout.nodes().size(), dir);
     var demo = tls ? new Demo(dir, layout, LocalCluster.Extra.TLS) : new Demo(dir, layout);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(demo)));
-    welcome(demo.cluster());
+    welcome(demo.cluster(), demo.console());
     Set<NodeProcess> mourned = new HashSet<>();
     while (true) {
       Thread.sleep(1000);
@@ -67,7 +69,7 @@ final class DemoCommand implements Callable<Void> {
     }
   }
 
-  private void welcome(LocalCluster cluster) {
+  private void welcome(LocalCluster cluster, URI console) {
     Layout layout = cluster.layout();
     System.out.println();
     for (String site : layout.sites()) {
@@ -84,7 +86,11 @@ final class DemoCommand implements Callable<Void> {
     System.out.printf(
         """
 
-        Try these in another terminal:
+        Watch it, load it and break it in the console:
+
+          %7$s
+
+        Or try these in another terminal:
 
           ./escrow buy%1$s acme 1000 --site %2$s
           ./escrow redeem%1$s acme 10 --site %3$s
@@ -103,7 +109,8 @@ final class DemoCommand implements Callable<Void> {
         far,
         cluster.credentials().token(),
         cluster.nodes(far).getFirst().endpoint().http(),
-        tls ? " --cacert " + cluster.credentials().authority() : "");
+        tls ? " --cacert " + cluster.credentials().authority() : "",
+        console);
   }
 
   /** Such as {@code 127.0.0.1:8100-8102}. */

@@ -24,7 +24,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "simulate",
     description = "Run a workload, or random clusters and faults, in virtual time. Checks it all.",
-    showDefaultValues = true)
+    showDefaultValues = true,
+    footer = {"", "Example: ./escrow simulate --seeds 20"})
 final class SimulateCommand implements Callable<Integer> {
   @Parameters(arity = "0..1", paramLabel = "WORKLOAD", description = "A file of workloads/.")
   @Nullable Path workloadFile;

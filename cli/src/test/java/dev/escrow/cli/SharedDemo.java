@@ -12,6 +12,7 @@ import dev.escrow.bench.demo.Demo;
 import dev.escrow.bench.demo.Order;
 import dev.escrow.client.EscrowClient;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +52,10 @@ final class SharedDemo implements AutoCloseable {
 
   LocalCluster cluster() {
     return demo.cluster();
+  }
+
+  URI console() {
+    return demo.console();
   }
 
   String token() {

@@ -53,6 +53,7 @@ public final class Server {
   private final Lobby lobby;
   private final EventLoopGroup doorThreads;
   private final GrpcDoor grpc;
+  private ClusterFile file;
 
   /**
    * Starts a node and opens its ports. A mistake in the settings is found before anything changes.
@@ -61,6 +62,7 @@ public final class Server {
    */
   public Server(Settings settings, Function<Host, Backend> newNode, Consumer<Throwable> onFailure) {
     this.settings = settings;
+    file = settings.file();
     settings.checkExposure();
     Tls tls =
         settings.tls() == null ? null : Tls.load(settings.tls(), settings.file(), settings.self());
@@ -89,6 +91,7 @@ public final class Server {
   public void reconfigure(ClusterFile file) {
     loop.execute(
         () -> {
+          this.file = file;
           network.reconfigure(file);
           node.reconfigure(file.cluster());
         });
@@ -129,6 +132,7 @@ public final class Server {
     var counters = new TreeMap<>(status.counters());
     counters.putAll(network.counters());
     return new View(
+        file,
         settings.file().sites().get(settings.self().site()).name(),
         settings.member().name(),
         settings.self().number(),

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.escrow.api.Code;
 import dev.escrow.server.RawHttp.Response;
+import dev.escrow.server.security.Role;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.AutoClose;
@@ -62,6 +63,9 @@ class OpenApiTest {
       server.node.ready = status == 200;
       await("the node's state shows", () -> http.get(path).status() == status);
     }
+    if (status == 403 && !path.contains("{account}")) {
+      http.token = server.token(Role.REDEEM);
+    }
     String account =
         Arrays.stream(Code.values())
             .filter(code -> code.httpStatus() == status && status != 401)
@@ -94,6 +98,7 @@ class OpenApiTest {
     }
     return switch (schema.path("type").asText()) {
       case "integer" -> value.isIntegralNumber();
+      case "number" -> value.isNumber();
       case "boolean" -> value.isBoolean();
       case "string" ->
           value.isTextual()

@@ -68,9 +68,17 @@ public final class ControlPort implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
+    saboteur.close();
   }
 
   private void serve(HttpExchange exchange) throws IOException {
+    // The console's buttons call from a node's origin. It is the token that keeps others out.
+    exchange.getResponseHeaders().set("Access-Control-Allow-Origin", "*");
+    if (exchange.getRequestMethod().equals("OPTIONS")) {
+      exchange.getResponseHeaders().set("Access-Control-Allow-Headers", "Authorization");
+      answer(exchange, 200, "ok");
+      return;
+    }
     String offered = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
     if (!MessageDigest.isEqual(authorization, offered.getBytes(UTF_8))) {
       answer(exchange, 401, "send the token of demo.json as 'Authorization: Bearer <token>'");

@@ -5,6 +5,7 @@ import dev.escrow.bench.cluster.Layout;
 import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.server.config.JsonFiles;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -39,6 +40,13 @@ public final class Demo implements AutoCloseable {
         bySite(Endpoint::http),
         bySite(Endpoint::grpc),
         control.address());
+  }
+
+  /** The console, with its buttons. A browser sends the fragment, and so the token, to no one. */
+  public URI console() {
+    String fragment =
+        "token=%s&demo=%d".formatted(cluster.credentials().token(), control.address().getPort());
+    return cluster.nodes().getFirst().endpoint().http().resolve("/console/#" + fragment);
   }
 
   private <T> Map<String, List<T>> bySite(Function<Endpoint, T> address) {

@@ -12,6 +12,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(value = Order.Pause.class, name = "pause"),
   @JsonSubTypes.Type(value = Order.Resume.class, name = "resume"),
   @JsonSubTypes.Type(value = Order.Restart.class, name = "restart"),
+  @JsonSubTypes.Type(value = Order.Mend.class, name = "mend"),
+  @JsonSubTypes.Type(value = Order.Load.class, name = "load"),
 })
 public sealed interface Order {
   /** Each side is a list of sites with commas between them, and {@code b} may be "rest". */
@@ -28,4 +30,10 @@ public sealed interface Order {
   record Resume(String site, String node) implements Order {}
 
   record Restart(String site, String node, boolean emptyDisk) implements Order {}
+
+  /** Ends every cut, and brings every node back. */
+  record Mend() implements Order {}
+
+  /** Starts or stops a light load. */
+  record Load(boolean on) implements Order {}
 }

@@ -15,15 +15,18 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out orders on a local cluster, one at a time, and says what it did. */
-final class Saboteur {
+final class Saboteur implements AutoCloseable {
   private static final Duration ELECTION_LIMIT = Duration.ofSeconds(5);
 
   private final LocalCluster cluster;
 
   /** So that "resume leader" undoes "pause leader", although another node leads by then. */
   private final Map<String, NodeProcess> felledLeaders = new HashMap<>();
+
+  private @Nullable Customers customers;
 
   Saboteur(LocalCluster cluster) {
     this.cluster = cluster;
@@ -41,7 +44,32 @@ final class Saboteur {
       case Order.Resume(var site, var node) ->
           act("resumed", raise(site, node), NodeProcess::resume);
       case Order.Restart restart -> restart(restart);
+      case Order.Mend _ -> mend();
+      case Order.Load(boolean on) -> load(on);
     };
+  }
+
+  @Override
+  public synchronized void close() {
+    load(false);
+  }
+
+  private String load(boolean on) {
+    if (on && customers == null) {
+      customers = new Customers(cluster);
+    } else if (!on && customers != null) {
+      customers.close();
+      customers = null;
+    }
+    return on ? "started the load" : "stopped the load";
+  }
+
+  private String mend() {
+    cluster.injector().heal();
+    cluster.nodes().forEach(NodeProcess::resume);
+    List<NodeProcess> down = cluster.nodes().stream().filter(node -> !node.isRunning()).toList();
+    String healed = "healed every link";
+    return down.isEmpty() ? healed : act(healed + " and restarted", down, NodeProcess::restart);
   }
 
   private String cut(Order.Cut cut) {

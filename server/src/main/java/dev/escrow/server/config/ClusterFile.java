@@ -63,7 +63,8 @@ public record ClusterFile(
       this(name, nodes, null);
     }
 
-    List<Integer> members() {
+    /** The numbers of the nodes that are not retired. */
+    public List<Integer> members() {
       return IntStream.range(0, nodes.size())
           .filter(number -> retired == null || !retired.contains(nodes.get(number).name()))
           .boxed()

@@ -32,6 +32,7 @@ public final class Lobby {
   private final Guard guard;
   private final Metrics metrics;
   private final Supplier<View> view;
+  private final HotAccounts hotAccounts;
   private final AtomicInteger openCalls = new AtomicInteger();
   private volatile boolean closed;
 
@@ -41,6 +42,7 @@ public final class Lobby {
     this.guard = guard;
     this.metrics = metrics;
     this.view = view;
+    hotAccounts = new HotAccounts(loop.nanos());
   }
 
   /** One connection's end of a session. Both methods run on that connection's thread. */
@@ -69,6 +71,10 @@ public final class Lobby {
 
   public View view() {
     return view.get();
+  }
+
+  public List<HotAccounts.Heat> hottestAccounts() {
+    return hotAccounts.hottest(loop.nanos());
   }
 
   public int openCalls() {
@@ -111,6 +117,7 @@ public final class Lobby {
         listener.reply(tag, objection);
         return;
       }
+      hotAccounts.notice(call, arrivedNanos);
       long serial = nextSerial++;
       tickets.put(serial, new Ticket(tag, call.kind(), arrivedNanos));
       submissions.add(backend.prepare(call, deadlineNanos, outbox, serial));

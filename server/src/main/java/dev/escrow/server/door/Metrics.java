@@ -9,6 +9,7 @@ import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -21,8 +22,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -80,6 +83,25 @@ public final class Metrics {
 
   void waited(Call.Kind kind, long nanos) {
     waitsByKind.get(kind.ordinal()).observe(nanos / 1e9);
+  }
+
+  /** How many redemptions have had each result. */
+  public Map<String, Long> redemptions() {
+    List<CounterDataPoint> counts = requestsByKind.get(Call.Kind.REDEEM.ordinal());
+    Map<String, Long> byResult = new LinkedHashMap<>();
+    for (int result = 0; result < RESULTS.size(); result++) {
+      byResult.put(RESULTS.get(result), counts.get(result).getLongValue());
+    }
+    return byResult;
+  }
+
+  /** How many redemptions have had each length of wait. */
+  public ClassicHistogramBuckets redemptionWaits() {
+    return waits.collect().getDataPoints().stream()
+        .filter(point -> label(Call.Kind.REDEEM).equals(point.getLabels().get("kind")))
+        .findFirst()
+        .orElseThrow()
+        .getClassicBuckets();
   }
 
   /** Adds a gauge, which is read at each scrape. */

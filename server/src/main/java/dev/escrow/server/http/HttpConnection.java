@@ -59,6 +59,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     boolean keepAlive;
     boolean headOnly;
     boolean purchase;
+    @Nullable String reader;
     @Nullable Supplier<FullHttpResponse> response;
   }
 
@@ -142,6 +143,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     turn.version = head.protocolVersion();
     turn.keepAlive = HttpUtil.isKeepAlive(head);
     turn.headOnly = head.method().equals(HttpMethod.HEAD);
+    turn.reader = Console.reader(head, lobby);
     enqueue(turn);
     Access access = checker.check(head.headers().get(HttpHeaderNames.AUTHORIZATION));
     if (!trusted && access instanceof Access.Granted) {
@@ -210,6 +212,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private void write(Turn turn) {
     FullHttpResponse response = requireNonNull(turn.response).get();
     HttpUtil.setKeepAlive(response.headers(), turn.version, turn.keepAlive);
+    if (turn.reader != null) {
+      response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, turn.reader);
+    }
     if (turn.headOnly) {
       response.content().clear();
     }

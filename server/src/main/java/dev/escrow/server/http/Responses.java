@@ -1,9 +1,15 @@
 package dev.escrow.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.core.Topology;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.door.HotAccounts;
+import dev.escrow.server.door.Lobby;
 import dev.escrow.server.door.View;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -13,9 +19,11 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBucket;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.util.Locale;
 
 /** Replies in their HTTP form. */
@@ -60,26 +68,80 @@ final class Responses {
   }
 
   static FullHttpResponse status(View view) {
+    return json(out -> writeStatus(view, out));
+  }
+
+  private static void writeStatus(View view, JsonGenerator out) throws IOException {
+    out.writeStringField("site", view.site());
+    out.writeStringField("name", view.name());
+    out.writeNumberField("number", view.number());
+    out.writeBooleanField("ready", view.ready());
+    out.writeBooleanField("leads", view.leads());
+    out.writeNumberField("leader", view.status().leader());
+    out.writeNumberField("term", view.status().term());
+    var progress = view.status().progress();
+    out.writeNumberField("applied_index", progress.appliedIndex());
+    out.writeObjectField("members", progress.members().stream().sorted().toList());
+    out.writeObjectField("lag", progress.lagByMember());
+    out.writeObjectFieldStart("reach");
+    for (var site : view.status().reach().entrySet()) {
+      out.writeStringField(site.getKey(), site.getValue().name().toLowerCase(Locale.ROOT));
+    }
+    out.writeEndObject();
+    out.writeObjectField("alarms", view.alarms());
+    out.writeObjectField("counters", view.counters());
+  }
+
+  /** The cluster file, less its secret and the addresses that callers do not use. */
+  static FullHttpResponse cluster(ClusterFile file) {
+    Topology topology = file.topology();
     return json(
         out -> {
-          out.writeStringField("site", view.site());
-          out.writeStringField("name", view.name());
-          out.writeNumberField("number", view.number());
-          out.writeBooleanField("ready", view.ready());
-          out.writeBooleanField("leads", view.leads());
-          out.writeNumberField("leader", view.status().leader());
-          out.writeNumberField("term", view.status().term());
-          var progress = view.status().progress();
-          out.writeNumberField("applied_index", progress.appliedIndex());
-          out.writeObjectField("members", progress.members().stream().sorted().toList());
-          out.writeObjectField("lag", progress.lagByMember());
-          out.writeObjectFieldStart("reach");
-          for (var site : view.status().reach().entrySet()) {
-            out.writeStringField(site.getKey(), site.getValue().name().toLowerCase(Locale.ROOT));
+          out.writeArrayFieldStart("sites");
+          for (int number = 0; number < topology.size(); number++) {
+            ClusterFile.Site site = file.sites().get(number);
+            out.writeStartObject();
+            out.writeStringField("name", site.name());
+            out.writeBooleanField("steward", topology.stewards().contains(number));
+            out.writeObjectField("rtt_ms", topology.rttMillis()[number]);
+            out.writeArrayFieldStart("nodes");
+            for (int member : site.members()) {
+              out.writeStartObject();
+              out.writeStringField("name", site.nodes().get(member).name());
+              out.writeNumberField("number", member);
+              out.writeStringField("http", site.nodes().get(member).http().toString());
+              out.writeEndObject();
+            }
+            out.writeEndArray();
+            out.writeEndObject();
+          }
+          out.writeEndArray();
+        });
+  }
+
+  static FullHttpResponse activity(Lobby lobby) {
+    return json(
+        out -> {
+          out.writeNumberField("uptime_ms", ManagementFactory.getRuntimeMXBean().getUptime());
+          out.writeObjectFieldStart("status");
+          writeStatus(lobby.view(), out);
+          out.writeEndObject();
+          out.writeObjectField("redemptions", lobby.metrics().redemptions());
+          out.writeArrayFieldStart("waits");
+          for (ClassicHistogramBucket bucket : lobby.metrics().redemptionWaits()) {
+            out.writeStartObject();
+            if (Double.isFinite(bucket.getUpperBound())) {
+              out.writeNumberField("up_to_ms", bucket.getUpperBound() * 1000);
+            }
+            out.writeNumberField("count", bucket.getCount());
+            out.writeEndObject();
+          }
+          out.writeEndArray();
+          out.writeObjectFieldStart("hottest");
+          for (HotAccounts.Heat heat : lobby.hottestAccounts()) {
+            out.writeNumberField(heat.account(), heat.perSecond());
           }
           out.writeEndObject();
-          out.writeObjectField("alarms", view.alarms());
-          out.writeObjectField("counters", view.counters());
         });
   }
 
@@ -105,6 +167,10 @@ final class Responses {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
     return response;
+  }
+
+  static FullHttpResponse ok() {
+    return ok(HttpHeaderValues.TEXT_PLAIN, "ok\n".getBytes(UTF_8));
   }
 
   static FullHttpResponse ok(CharSequence contentType, byte[] body) {

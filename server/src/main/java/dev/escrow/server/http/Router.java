@@ -13,7 +13,6 @@ import dev.escrow.server.door.Metrics;
 import dev.escrow.server.security.Access;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -44,6 +43,9 @@ final class Router {
   }
 
   Route route(HttpRequest request, byte[] body, Access access) {
+    if (Console.isPreflight(request)) {
+      return new Page(Console::preflight);
+    }
     String target = request.uri();
     int mark = target.indexOf('?');
     String path = mark < 0 ? target : target.substring(0, mark);
@@ -52,11 +54,16 @@ final class Router {
       return account(request, path.substring(ACCOUNTS.length()).split("/", 3), query, body, access);
     }
     return switch (path) {
-      case "/livez" -> get(request, new Page(Router::ok));
+      case "/livez" -> get(request, new Page(Responses::ok));
       case "/readyz" -> get(request, new Page(this::readiness));
       case "/metrics" -> get(request, new Page(this::metrics));
       case "/v1/status" -> get(request, status(access));
-      default -> noSuchPath();
+      case "/v1/cluster" ->
+          get(request, watch(access, () -> Responses.cluster(lobby.view().file())));
+      case "/v1/activity" -> get(request, watch(access, () -> Responses.activity(lobby)));
+      case "/console" -> get(request, new Page(Console::redirect));
+      default ->
+          Console.has(path) ? get(request, new Page(() -> Console.file(path))) : noSuchPath();
     };
   }
 
@@ -138,19 +145,20 @@ final class Router {
         : new Page(() -> Responses.status(lobby.view()));
   }
 
+  private static Route watch(Access access, Supplier<FullHttpResponse> response) {
+    Reply.Problem objection = access.objectionToWatching();
+    return objection == null ? new Page(response) : problem(objection);
+  }
+
   private FullHttpResponse readiness() {
     return lobby.view().ready()
-        ? ok()
+        ? Responses.ok()
         : Responses.problem(
             new Reply.Problem(Code.UNAVAILABLE, "this node is catching up, stuck or stopping"));
   }
 
   private FullHttpResponse metrics() {
     return Responses.ok(Metrics.CONTENT_TYPE, lobby.metrics().scrape(lobby.view()));
-  }
-
-  private static FullHttpResponse ok() {
-    return Responses.ok(HttpHeaderValues.TEXT_PLAIN, "ok\n".getBytes(UTF_8));
   }
 
   private static Route get(HttpRequest request, Route route) {

@@ -14,6 +14,9 @@ public sealed interface Access {
   /** Why the call may not be made, or null if it may. */
   Reply.@Nullable Problem objection(Call call);
 
+  /** Why the bearer may not watch the whole cluster, which names accounts, or null if it may. */
+  Reply.@Nullable Problem objectionToWatching();
+
   /** No valid token. */
   record Denied(Reply.Problem problem) implements Access {
     Denied(String detail) {
@@ -22,6 +25,11 @@ public sealed interface Access {
 
     @Override
     public Reply.Problem objection(Call call) {
+      return problem;
+    }
+
+    @Override
+    public Reply.Problem objectionToWatching() {
       return problem;
     }
   }
@@ -47,6 +55,13 @@ public sealed interface Access {
       }
       String kind = call.kind().name().toLowerCase(Locale.ROOT);
       return new Reply.Problem(Code.FORBIDDEN, "no role of this token allows the call " + kind);
+    }
+
+    @Override
+    public Reply.@Nullable Problem objectionToWatching() {
+      return accounts == null && (roles.contains(Role.READ) || roles.contains(Role.ADMIN))
+          ? null
+          : new Reply.Problem(Code.FORBIDDEN, "this takes the role read, for all accounts");
     }
   }
 }

@@ -40,6 +40,10 @@ public final class Guard {
     }
   }
 
+  public boolean checksTokens() {
+    return file != null;
+  }
+
   public Optional<String> alarm() {
     return Optional.ofNullable(trouble);
   }

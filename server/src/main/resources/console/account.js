@@ -1,0 +1,60 @@
+// One account's rights, site by site. It takes local views only: a global read crosses the wide
+// area and may itself move rights.
+
+import { sleep } from "./cluster.js";
+import { History, bar, byId, html, show, siteColor, whole } from "./draw.js";
+
+const PERIOD_MS = 500;
+const LISTED_ARRIVALS = 4;
+
+export class Account {
+  /** Not stacked: sites are read at different moments, so a sum could count a transfer twice. */
+  #history = new History({ stacked: false });
+  #arrivals = [];
+  #watching = true;
+
+  /** For each site, its last answer and whether that is fresh. */
+  #holdings;
+
+  constructor(cluster, name) {
+    this.name = name;
+    this.#holdings = cluster.sites.map(() => ({ held: undefined, fresh: false }));
+    cluster.sites.forEach(({ index }) => this.#follow(cluster, index));
+  }
+
+  close() {
+    this.#watching = false;
+  }
+
+  draw(sites) {
+    const held = this.#holdings.map(({ held }) => held ?? 0);
+    show(byId("holdings"), sites.map(({ name, index }) =>
+      html("div", { class: "bar", id: `held-${name}` },
+        ...bar(name, [[held[index], siteColor(index)]], Math.max(...held),
+          this.#holdings[index].fresh ? whole(held[index]) : "unknown"))));
+    show(byId("arrivals"), this.#arrivals.map((text) => html("li", {}, text)));
+    if (this.#holdings.some(({ fresh }) => fresh)) this.#history.add(held);
+    this.#history.draw(byId("held"));
+  }
+
+  async #follow(cluster, index) {
+    for (; this.#watching; await sleep(PERIOD_MS)) {
+      if (document.hidden) continue;
+      const site = cluster.sites[index];
+      const holding = this.#holdings[index];
+      const node = site.leader ?? site.ready[0];
+      const view = node && (await cluster.get(node.origin, `/v1/accounts/${this.name}?view=local`).catch(() => null));
+      holding.fresh = Boolean(view);
+      if (view) {
+        if (view.held > holding.held) this.#noteArrival(site, view.held - holding.held);
+        holding.held = view.held;
+      }
+    }
+  }
+
+  /** A rise is a transfer or a purchase, less what was spent meanwhile. */
+  #noteArrival(site, units) {
+    const text = `${new Date().toLocaleTimeString("en-GB")}  ${site.name} gained ${whole(units)}`;
+    this.#arrivals = [text, ...this.#arrivals].slice(0, LISTED_ARRIVALS);
+  }
+}
