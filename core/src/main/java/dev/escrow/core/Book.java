@@ -88,7 +88,7 @@ public final class Book {
 
   /** Whether a link has a queue, so that any move that can wait should. */
   public boolean congested() {
-    return site.congested;
+    return site.congestion.queued();
   }
 
   public boolean reachable(int holder) {

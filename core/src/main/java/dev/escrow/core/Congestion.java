@@ -5,61 +5,88 @@ import dev.escrow.core.bytes.Encoder;
 import java.util.Arrays;
 
 /**
- * Notices a queue building on an urgent lane, by timing one record at a time until it is confirmed.
- * A loan cannot be overtaken once it is sent, so background moves must hold back before that.
+ * Notices a queue on the urgent lanes. It works in laps: one begins with whatever has been sent,
+ * and ends when every site that is not cut off has confirmed that. A loan cannot be overtaken once
+ * it is sent, so background moves must hold back before that.
  */
 final class Congestion {
-  /** Receipts wait for a heartbeat and for an entry, so they vary by half of this anyway. */
-  private static final long QUEUE_MILLIS = 150;
+  /** Receipts wait for a heartbeat and for an entry, so they vary by most of this anyway. */
+  private static final long QUEUE_MILLIS = 100;
 
   private static final long UNKNOWN_MILLIS = 1_000;
 
   private final Site site;
-  private final long[] timedEnds;
-  private final long[] sentMillis;
+  private final long[] awaitedEnds;
 
   /** It creeps up, to follow a route that has grown longer. */
   private final long[] fastestMillis;
 
+  private long lapStartMillis;
+  private boolean lapIsLate;
+  private boolean lastLapWasLate;
+  private boolean lapIsOver;
+
   Congestion(Site site) {
     this.site = site;
-    timedEnds = new long[site.topology.size()];
-    sentMillis = new long[timedEnds.length];
-    fastestMillis = new long[timedEnds.length];
+    awaitedEnds = new long[site.topology.size()];
+    fastestMillis = new long[awaitedEnds.length];
     Arrays.fill(fastestMillis, UNKNOWN_MILLIS);
   }
 
-  /** Whether the lane to any site in reach has a queue. */
-  boolean measure() {
-    boolean queued = false;
-    for (int to = 0; to < timedEnds.length; to++) {
-      Shelf.Spool outbox = site.streams.outbox(to, Lane.URGENT);
-      long tookMillis = site.nowMillis - sentMillis[to];
-      if (timedEnds[to] > outbox.start()) {
-        long usualMillis = Math.max(fastestMillis[to], site.topology.rttMillis(site.self, to));
-        queued |= site.view.up(to) && tookMillis > usualMillis + QUEUE_MILLIS;
+  /** Follows an entry's receipts. */
+  void measure() {
+    long tookMillis = site.nowMillis - lapStartMillis;
+    lapIsOver = site.view.notUp() == site.view.cut();
+    for (int to = 0; to < awaitedEnds.length; to++) {
+      if (awaitedEnds[to] == 0 || !site.view.up(to)) {
         continue;
       }
-      if (timedEnds[to] > 0) {
+      long usualMillis = Math.max(fastestMillis[to], site.topology.rttMillis(site.self, to));
+      lapIsLate |= tookMillis > usualMillis + QUEUE_MILLIS;
+      if (awaitedEnds[to] > site.streams.outbox(to, Lane.URGENT).start()) {
+        lapIsOver = false;
+      } else {
         fastestMillis[to] = Math.min(tookMillis, fastestMillis[to] + 1);
+        awaitedEnds[to] = 0;
       }
-      timedEnds[to] = outbox.end() > outbox.start() ? outbox.end() : 0;
-      sentMillis[to] = site.nowMillis;
     }
-    return queued;
+    if (lapIsOver) {
+      lastLapWasLate = lapIsLate;
+      lapIsLate = false;
+    }
+  }
+
+  boolean queued() {
+    return lapIsLate || lastLapWasLate;
+  }
+
+  /** If so, what this entry sends is timed by the next. */
+  boolean lapIsOver() {
+    return lapIsOver;
+  }
+
+  /** Follows the sealing of an entry's records. */
+  void endEntry() {
+    if (lapIsOver) {
+      lapStartMillis = site.nowMillis;
+      for (int to = 0; to < awaitedEnds.length; to++) {
+        Shelf.Spool outbox = site.streams.outbox(to, Lane.URGENT);
+        awaitedEnds[to] = outbox.end() > outbox.start() && site.view.up(to) ? outbox.end() : 0;
+      }
+    }
   }
 
   void save(Encoder out) {
-    for (int to = 0; to < timedEnds.length; to++) {
-      out.count(timedEnds[to]).count(sentMillis[to]).count(fastestMillis[to]);
-    }
+    out.count(lapStartMillis).flag(lapIsLate).flag(lastLapWasLate);
+    Arrays.stream(awaitedEnds).forEach(out::count);
+    Arrays.stream(fastestMillis).forEach(out::count);
   }
 
   void load(Decoder in) {
-    for (int to = 0; to < timedEnds.length; to++) {
-      timedEnds[to] = in.count();
-      sentMillis[to] = in.count();
-      fastestMillis[to] = in.count();
-    }
+    lapStartMillis = in.count();
+    lapIsLate = in.flag();
+    lastLapWasLate = in.flag();
+    Arrays.setAll(awaitedEnds, _ -> in.count());
+    Arrays.setAll(fastestMillis, _ -> in.count());
   }
 }

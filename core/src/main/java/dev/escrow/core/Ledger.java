@@ -41,7 +41,6 @@ public final class Ledger {
   private static final int IMAGE_VERSION = 1;
 
   private final Site site;
-  private final Congestion congestion;
   private final RequestIds ids;
   private final Holdings holdings;
   private final Redemptions redemptions;
@@ -58,7 +57,6 @@ public final class Ledger {
     Table books = new Table(Book.words(topology.size()));
     Nicknames nicknames = new Nicknames(topology, self, rights, books);
     site = new Site(topology, self, new Streams(topology.size(), self, shelf, nicknames), observer);
-    congestion = new Congestion(site);
     ids = new RequestIds(site, shelf);
     holdings = new Holdings(site, rights, placement);
     claims = new Claims(site, ids);
@@ -90,7 +88,8 @@ public final class Ledger {
     if (entry.wasAway() || !entry.view().equals(site.view)) {
       changeView(entry.view(), entry.wasAway());
     }
-    site.congested = congestion.measure();
+    site.congestion.measure();
+    steward.beginEntry();
     for (Frame frame : entry.frames()) {
       site.streams.receive(frame, message -> receive(frame.from(), message));
     }
@@ -104,6 +103,7 @@ public final class Ledger {
     } while (receiveFromSelf());
     redemptions.endEntry();
     site.streams.sealAll();
+    site.congestion.endEntry();
   }
 
   private void changeView(View view, boolean wasAway) {
@@ -204,7 +204,7 @@ public final class Ledger {
     site.view.encode(out.tag(IMAGE_VERSION).count(entries).count(nextTicket).count(site.nowMillis));
     site.topology.timing().encode(out);
     site.streams.save(out);
-    congestion.save(out);
+    site.congestion.save(out);
     ids.save(out);
     holdings.save(out);
     redemptions.save(out);
@@ -243,7 +243,7 @@ public final class Ledger {
     site.view = View.decode(in);
     site.topology = site.topology.with(Topology.Timing.decode(in));
     site.streams.load(in);
-    congestion.load(in);
+    site.congestion.load(in);
     ids.load(in);
     holdings.load(in);
     redemptions.load(in);

@@ -7,23 +7,24 @@ import java.util.function.Consumer;
 
 /**
  * The purchases that {@link Placement} is owed a second look at, oldest first. A look may send a
- * loan to every site, so they are let through at a rate that grows until some link queues.
+ * loan to every site, so they are let through in batches, one a lap, that grow until a link queues.
  */
 final class Settling {
   /** Long enough for a caller to hear of its purchase and ask for all of it from anywhere. */
   static final long MILLIS = 1_000;
 
-  private static final int MIN_PER_TICK = 100;
+  private static final int MIN_BATCH = 100;
+
+  /** Every request in an entry waits for its batch. */
+  private static final int MAX_BATCH = 4_000;
 
   /** Beyond this many, memory matters more than the links. */
-  private static final int MAX_WAITING = 100_000;
+  private static final int MAX_WAITING = 40_000;
 
   private record Purchase(Key account, long settlesMillis) {}
 
   private final ArrayDeque<Purchase> waiting = new ArrayDeque<>();
-  private long allowedThisTick = MIN_PER_TICK;
-  private long takenThisTick;
-  private long tickMillis;
+  private long lastBatch;
 
   void add(Key account, long settlesMillis) {
     waiting.add(new Purchase(account, settlesMillis));
@@ -33,16 +34,16 @@ final class Settling {
     return waiting.isEmpty();
   }
 
-  void takeSettled(long nowMillis, boolean congested, Consumer<Key> taker) {
-    if (nowMillis - tickMillis >= Ledger.TICK_MILLIS) {
-      allowedThisTick = Math.max(MIN_PER_TICK, takenThisTick + takenThisTick / 2);
-      takenThisTick = 0;
-      tickMillis = nowMillis;
+  void takeSettled(long nowMillis, Congestion congestion, Consumer<Key> taker) {
+    if (congestion.lapIsOver() && firstHasSettled(nowMillis)) {
+      long allowed =
+          Math.clamp(congestion.queued() ? lastBatch / 2 : lastBatch * 3 / 2, MIN_BATCH, MAX_BATCH);
+      for (lastBatch = 0; lastBatch < allowed && firstHasSettled(nowMillis); lastBatch++) {
+        taker.accept(waiting.removeFirst().account);
+      }
     }
-    while (waiting.size() > MAX_WAITING
-        || (!congested && takenThisTick < allowedThisTick && firstHasSettled(nowMillis))) {
+    while (waiting.size() > MAX_WAITING && firstHasSettled(nowMillis)) {
       taker.accept(waiting.removeFirst().account);
-      takenThisTick++;
     }
   }
 
@@ -51,14 +52,12 @@ final class Settling {
   }
 
   void save(Encoder out) {
-    out.count(allowedThisTick).count(takenThisTick).count(tickMillis);
+    out.count(lastBatch);
     out.all(waiting, purchase -> purchase.account.encode(out.count(purchase.settlesMillis)));
   }
 
   void load(Decoder in) {
-    allowedThisTick = in.count();
-    takenThisTick = in.count();
-    tickMillis = in.count();
+    lastBatch = in.count();
     in.repeat(
         () -> {
           long settlesMillis = in.count();

@@ -5,6 +5,7 @@ final class Site {
   final int self;
   final Streams streams;
   final Observer observer;
+  final Congestion congestion;
 
   /** The sum of the entries' elapsed times. It may run slow, but never fast or backwards. */
   long nowMillis;
@@ -13,14 +14,12 @@ final class Site {
 
   View view = View.CONNECTED;
 
-  /** What {@link Congestion} found in this entry. */
-  boolean congested;
-
   Site(Topology topology, int self, Streams streams, Observer observer) {
     this.topology = topology;
     this.self = self;
     this.streams = streams;
     this.observer = observer;
+    congestion = new Congestion(this);
   }
 
   long nowSecond() {

@@ -196,13 +196,16 @@ final class Steward {
     changed.addAll(claims.lines.keySet());
   }
 
+  void beginEntry() {
+    notes.advance(site.nowMillis);
+    settling.takeSettled(site.nowMillis, site.congestion, changed::add);
+  }
+
   /** Acts on every book that has changed. */
   void flush() {
     if (site.nowMillis - lastReviewMillis >= Ledger.TICK_MILLIS) {
       reviewAll();
     }
-    notes.advance(site.nowMillis);
-    settling.takeSettled(site.nowMillis, site.congested, changed::add);
     for (Key account : changed) {
       Book book = read(account);
       Line line = claims.lines.get(account);

@@ -20,7 +20,8 @@ public final class Streams {
   /** How many of the shelf's spools the streams take, from number 0. */
   static final int SPOOLS = 2 * Topology.MAX_SITES;
 
-  private static final int RECORD_BYTES = 32 << 10;
+  /** A record is never split, so it must be small enough for the slowest link. */
+  private static final int RECORD_BYTES = 1 << 10;
 
   private final int self;
   private final Shelf.Spool[] outboxes;

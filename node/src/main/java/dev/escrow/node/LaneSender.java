@@ -9,11 +9,19 @@ import java.util.List;
 
 /** Sends one outbox in order, and goes back to the first missing record when progress stops. */
 final class LaneSender {
-  private static final int FRAME_BYTES = 64 << 10;
+  private static final int MIN_FRAME_BYTES = 2 << 10;
+  private static final int MAX_FRAME_BYTES = 64 << 10;
+
+  /** A link is silent while a frame crosses it, so none may take much longer than a heartbeat. */
+  private static final long FRAME_NANOS = Millis.toNanos(30);
+
+  /** Both lanes share a connection, so on a full link IDs keep only this much queue in it. */
+  private static final long BULK_QUEUE_NANOS = Millis.toNanos(100);
+
   private static final long SLACK_NANOS = Millis.toNanos(150);
   private static final int MAX_DOUBLINGS = 4;
 
-  private record Sent(long end, int bytes) {}
+  private record Sent(long end, int bytes, long nanos) {}
 
   private final int self;
   private final Lane lane;
@@ -23,6 +31,7 @@ final class LaneSender {
   private final int windowBytes;
 
   private final ArrayDeque<Sent> unapplied = new ArrayDeque<>();
+  private final Throughput throughput = new Throughput();
   private int unappliedBytes;
   private long next;
   private long taken;
@@ -39,7 +48,15 @@ final class LaneSender {
   }
 
   boolean hasMore() {
-    return Math.max(next, outbox.start()) < outbox.end() && unappliedBytes < windowBytes;
+    return Math.max(next, outbox.start()) < outbox.end() && unappliedBytes < window();
+  }
+
+  private long window() {
+    if (lane == Lane.URGENT || !throughput.full()) {
+      return windowBytes;
+    }
+    long bytes = throughput.bytesIn(throughput.fastestNanos() + BULK_QUEUE_NANOS);
+    return Math.clamp(bytes, MIN_FRAME_BYTES, windowBytes);
   }
 
   Frame nextFrame(long nowNanos) {
@@ -50,11 +67,12 @@ final class LaneSender {
     long first = next;
     List<byte[]> records = new ArrayList<>();
     int bytes = 0;
-    while (next < outbox.end() && bytes < FRAME_BYTES) {
+    long frameBytes = Math.clamp(throughput.bytesIn(FRAME_NANOS), MIN_FRAME_BYTES, MAX_FRAME_BYTES);
+    while (next < outbox.end() && bytes < frameBytes) {
       records.add(outbox.read(next++));
       bytes += records.getLast().length;
     }
-    unapplied.add(new Sent(next, bytes));
+    unapplied.add(new Sent(next, bytes, nowNanos));
     unappliedBytes += bytes;
     return new Frame(self, lane, first, records);
   }
@@ -68,7 +86,12 @@ final class LaneSender {
     taken = nowTaken;
     next = Math.max(next, taken);
     while (!unapplied.isEmpty() && unapplied.getFirst().end <= position.received()) {
-      unappliedBytes -= unapplied.removeFirst().bytes;
+      Sent sent = unapplied.removeFirst();
+      unappliedBytes -= sent.bytes;
+      throughput.confirmed(sent.bytes, nowNanos - sent.nanos, nowNanos);
+    }
+    if (next == outbox.end() && unappliedBytes < window()) {
+      throughput.backlogCleared();
     }
   }
 

@@ -1,0 +1,99 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.placement.Layered;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LayeredTest {
+  private static final int SITES = 4;
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+  private static final int WEST = 2;
+  private static final Key ACME = Sites.key("acme");
+
+  private final Sites sites = new Sites(SITES, 100, new Layered());
+  private int jobs;
+
+  private void buy(int site, long units) {
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), units, site));
+    pass(1_000);
+  }
+
+  private void pass(long millis) {
+    sites.runUntilQuiet();
+    for (int link = 0; link < SITES * SITES; link++) {
+      int from = link / SITES;
+      int to = link % SITES;
+      long received = sites.ledger(to).streams().cursor(from, Lane.URGENT);
+      sites.apply(
+          from, 0, List.of(new Receipt(to, Lane.URGENT, received, 0)), List.of(), List.of());
+    }
+    sites.elapse(millis);
+    sites.runUntilQuiet();
+  }
+
+  /** Redeems single units, and counts those that had to wait. */
+  private long waits(int site, int requests) {
+    return IntStream.range(0, requests)
+        .mapToObj(_ -> new Request.Redeem(ACME, own("job-" + jobs++), 1))
+        .filter(request -> !sites.send(site, request).isYes())
+        .count();
+  }
+
+  private long held(int site) {
+    return sites.ledger(site).held(ACME);
+  }
+
+  @Test
+  void aLargePurchaseIsSpreadEvenlyWhereverItWasMade() {
+    sites.settle(WEST, new Request.Purchase(ACME, "acme", sites.minted("m", WEST), 400_000, WEST));
+    pass(1_000);
+    IntStream.range(0, SITES).forEach(site -> assertThat(held(site)).isBetween(99_000L, 101_000L));
+    assertThat(sites.ledger(STEWARD).wantsTicks()).isFalse();
+  }
+
+  @Test
+  void aSmallPurchaseLeansToItsBuyerAndThenFollowsItsSpender() {
+    buy(EAST, 16);
+    assertThat(held(EAST)).isGreaterThan(7);
+    for (int i = 0; i < 12; i++) {
+      assertThat(waits(WEST, 1)).isZero();
+      pass(5_000);
+    }
+  }
+
+  @Test
+  void aHotSiteSpendsNearlyTheWholeBalanceWithoutWaiting() {
+    buy(EAST, 10_000);
+    for (int tenth = 0; tenth < 98; tenth++) {
+      assertThat(waits(WEST, 100)).isZero();
+      pass(100);
+      sites.reload(STEWARD);
+    }
+  }
+
+  @Test
+  void aHabitEarnsASiteWhatItWouldSpendInALongCut() {
+    buy(EAST, 1_000);
+    for (int i = 0; i < 60; i++) {
+      waits(WEST, 1);
+      pass(10_000);
+    }
+    sites.isolate(WEST);
+    assertThat(waits(WEST, 720)).isZero();
+  }
+
+  @Test
+  void theNotesOnAnIdleAccountAreDropped() {
+    Notes notes = new Notes(SITES, 1);
+    notes.write(ACME, new long[] {7});
+    notes.advance(7 * 3_600_000);
+    assertThat(notes.read(ACME)).containsExactly(7);
+    notes.advance(14 * 3_600_000);
+    assertThat(notes.read(ACME)).isNull();
+  }
+}
