@@ -19,7 +19,9 @@ import dev.escrow.core.bytes.Encoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,9 @@ final class Steward {
   /** A claim that only a backlog of IDs can decide is not kept for longer than this. */
   private static final long MAX_WAIT_MILLIS = 3_000;
 
+  /** The most by which an offer is expected to beat the ask that caused it. */
+  private static final long OFFER_LEAD_MILLIS = 50;
+
   private static final Comparator<Claim> BY_DEADLINE = Comparator.comparingLong(c -> c.dueMillis);
 
   final Table books;
@@ -46,6 +51,13 @@ final class Steward {
   private final Shelf.Spool names;
   private final Settling settling = new Settling();
   private final Set<Key> changed = new LinkedHashSet<>();
+
+  /**
+   * When each recent offer came. Its ask may be just behind it, and if the units were lent out
+   * again meanwhile, fetching them twice would make the asker late. So placement leaves these
+   * alone.
+   */
+  private final SequencedMap<Key, Long> offered = new LinkedHashMap<>();
 
   /** A site may have taken purchases while out of reach, until these are answered. */
   private final long[] unansweredPings;
@@ -164,6 +176,7 @@ final class Steward {
   void onOffer(int from, Offer offer) {
     Book book = change(offer.account());
     book.takeBack(from, offer.units());
+    offered.putIfAbsent(offer.account(), site.nowMillis);
     if (offer.pledges() > 0) {
       // The site has just reported and holds nothing, so what is still out is on its way there.
       book.takeBack(from, Math.min(offer.pledges(), book.out(from)));
@@ -188,7 +201,7 @@ final class Steward {
   }
 
   boolean wantsTicks() {
-    return !claims.lines.isEmpty() || !settling.isEmpty();
+    return !claims.lines.isEmpty() || !settling.isEmpty() || !offered.isEmpty();
   }
 
   private void reviewAll() {
@@ -206,6 +219,11 @@ final class Steward {
     if (site.nowMillis - lastReviewMillis >= Ledger.TICK_MILLIS) {
       reviewAll();
     }
+    // After the entry's offers, so that a stream of them cannot keep placement out for good.
+    while (!offered.isEmpty()
+        && site.nowMillis - offered.firstEntry().getValue() >= OFFER_LEAD_MILLIS) {
+      changed.add(offered.pollFirstEntry().getKey());
+    }
     for (Key account : changed) {
       Book book = read(account);
       Line line = claims.lines.get(account);
@@ -215,7 +233,9 @@ final class Steward {
           claims.lines.remove(account);
         }
       }
-      placement.place(book);
+      if (!offered.containsKey(account)) {
+        placement.place(book);
+      }
     }
     changed.clear();
   }
@@ -291,6 +311,7 @@ final class Steward {
     Arrays.stream(unansweredPings).forEach(out::count);
     notes.save(out);
     settling.save(out);
+    out.all(offered.entrySet(), entry -> entry.getKey().encode(out.count(entry.getValue())));
   }
 
   void load(Decoder in) {
@@ -298,5 +319,10 @@ final class Steward {
     Arrays.setAll(unansweredPings, _ -> in.count());
     notes.load(in);
     settling.load(in);
+    in.repeat(
+        () -> {
+          long offeredMillis = in.count();
+          offered.put(Key.decode(in), offeredMillis);
+        });
   }
 }
