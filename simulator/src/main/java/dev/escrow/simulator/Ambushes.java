@@ -37,6 +37,11 @@ final class Ambushes implements Histories.Reader {
     armed.add(ambush);
   }
 
+  void disarmAll() {
+    armed.clear();
+    followed.clear();
+  }
+
   @Override
   public void read(Chapter chapter) {
     Streams streams = chapter.ledger().streams();

@@ -83,11 +83,14 @@ public record Scenario(Workload workload, Node.Settings settings, List<Ambush> a
   }
 
   private static Topology topology(Wan wan) {
-    int[][] rttMillis =
-        Arrays.stream(wan.rttMs())
-            .map(row -> Arrays.stream(row).mapToInt(ms -> (int) Math.ceil(ms)).toArray())
-            .toArray(int[][]::new);
-    return Topology.withCentralStewards(wan.sites(), rttMillis, Topology.DEFAULT_RETENTION_SECONDS);
+    return Topology.withCentralStewards(
+        wan.sites(), rttMillis(wan), Topology.DEFAULT_RETENTION_SECONDS);
+  }
+
+  static int[][] rttMillis(Wan wan) {
+    return Arrays.stream(wan.rttMs())
+        .map(row -> Arrays.stream(row).mapToInt(ms -> (int) Math.ceil(ms)).toArray())
+        .toArray(int[][]::new);
   }
 
   /** Detours and added delays extend the time allowed, and a client must not give up within it. */

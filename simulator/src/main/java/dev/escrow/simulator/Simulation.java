@@ -122,6 +122,8 @@ public final class Simulation {
       world.schedule(waitNanos + Workload.nanos(ambush.afterS()), () -> ambushes.arm(ambush));
     }
 
+    world.schedule(waitNanos + Workload.nanos(workload.durationS()), ambushes::disarmAll);
+
     world.schedule(waitNanos, insights::open);
     world.schedule(
         waitNanos + Workload.nanos(workload.durationS()) + Driver.QUIET_NANOS, insights::close);
