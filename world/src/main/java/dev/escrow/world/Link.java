@@ -18,7 +18,7 @@ final class Link {
 
   private static final long MAX_JITTER_NANOS = 500_000;
   private static final long MIN_TIMEOUT_NANOS = 200_000_000;
-  private static final int MAX_RESENDS = 8;
+  private static final long GIVE_UP_NANOS = 300_000_000;
   private static final long SEND_BUFFER_BYTES = 256 << 10;
 
   private final World world;
@@ -123,17 +123,20 @@ final class Link {
     return random.nextLong(Math.min(oneWayNanos / 10, MAX_JITTER_NANOS) + 1);
   }
 
-  /** A first loss is noticed in about a round trip. Later ones wait for doubling timeouts. */
+  /**
+   * A first loss is noticed in about a round trip. After a second, the sender gives the connection
+   * up, and takes two round trips to open another.
+   */
   private long resendNanos(int packets) {
     long roundTripNanos = 2 * (oneWayNanos + addedNanos);
     long worstNanos = 0;
     for (int packet = 0; packet < packets; packet++) {
       long nanos = 0;
-      for (int resend = 0; resend < MAX_RESENDS && random.nextDouble() < loss; resend++) {
-        nanos +=
-            resend == 0
-                ? roundTripNanos * 5 / 4
-                : (roundTripNanos + MIN_TIMEOUT_NANOS) << (resend - 1);
+      if (random.nextDouble() < loss) {
+        nanos =
+            random.nextDouble() < loss
+                ? 3 * roundTripNanos + GIVE_UP_NANOS
+                : roundTripNanos * 5 / 4;
       }
       worstNanos = Math.max(worstNanos, nanos);
     }
