@@ -29,6 +29,9 @@ final class Claim {
   /** Attempts that use the same ID with other units. They count only if this claim is refused. */
   final Map<Asker, Long> rivals = new LinkedHashMap<>();
 
+  /** What was bought after every asker had asked, too late to be fetched for them. */
+  long boughtTooLate;
+
   boolean granted;
   boolean closed;
 
@@ -47,7 +50,7 @@ final class Claim {
   void save(Encoder out) {
     account.encode(out);
     id.encode(out);
-    out.flag(minted).count(units).signed(dueMillis).flag(granted);
+    out.flag(minted).count(units).signed(dueMillis).flag(granted).count(boughtTooLate);
     out.all(askers, asker -> out.count(asker.site).count(asker.ticket));
     out.all(
         rivals.entrySet(),
@@ -57,6 +60,7 @@ final class Claim {
   static Claim load(Decoder in) {
     Claim claim = new Claim(Key.decode(in), Key.decode(in), in.flag(), in.count(), in.signed());
     claim.granted = in.flag();
+    claim.boughtTooLate = in.count();
     Supplier<Asker> asker = () -> new Asker(in.below(Topology.MAX_SITES), in.count());
     claim.askers.addAll(in.all(asker));
     in.repeat(() -> claim.rivals.put(asker.get(), in.count()));

@@ -76,6 +76,7 @@ final class Claims {
     }
     if (claim.units == ask.units()) {
       claim.askers.add(asker);
+      claim.boughtTooLate = 0;
       byAsker.put(asker, claim);
       if (claim.granted) {
         site.send(from, new Grant(ask.ticket(), from, true));

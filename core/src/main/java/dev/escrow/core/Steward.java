@@ -104,6 +104,24 @@ final class Steward {
   void onBought(int from, Bought bought) {
     enter(bought.account(), bought.name(), bought.units(), from).addOut(from, bought.units());
     site.send(from, new Heard(bought.id()));
+    discountIfTooLate(from, bought);
+  }
+
+  /**
+   * The purchase is acknowledged only from now on, so the claims already waiting have no right to
+   * it. They get it if it comes in time, but do not wait for it beyond their deadline.
+   */
+  private void discountIfTooLate(int buyer, Bought bought) {
+    Line line = claims.lines.get(bought.account());
+    if (line == null || !heardFromEverySite()) {
+      return;
+    }
+    long fetchedMillis = site.nowMillis + site.topology.rttMillis(site.self, buyer);
+    for (Claim claim : line.claims) {
+      if (fetchedMillis - claim.dueMillis > Topology.TRAVEL_BUDGET_MILLIS) {
+        claim.boughtTooLate += bought.units();
+      }
+    }
   }
 
   private Book enter(Key account, String name, long units, int buyer) {
@@ -278,7 +296,7 @@ final class Steward {
   }
 
   private @Nullable No refusal(Claim claim, long ceiling, long notCut) {
-    if (claim.units > ceiling && heardFromEverySite()) {
+    if (claim.units > ceiling - claim.boughtTooLate && heardFromEverySite()) {
       return No.INSUFFICIENT;
     }
     if (site.partitioned() && claim.units > notCut) {

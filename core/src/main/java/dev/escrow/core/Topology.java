@@ -22,7 +22,7 @@ public record Topology(
   public static final long DEFAULT_RETENTION_SECONDS = 24 * 60 * 60;
 
   /** The travel that fits in the promised 500 ms, once the commits on the way are paid for. */
-  private static final int TRAVEL_BUDGET_MILLIS = 400;
+  static final int TRAVEL_BUDGET_MILLIS = 400;
 
   /** What a fourth hop may cost besides its travel: a commit, a wait for a packet, some slack. */
   private static final int HOP_MILLIS = 40;
