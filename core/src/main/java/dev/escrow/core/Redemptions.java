@@ -185,7 +185,9 @@ final class Redemptions {
     unpark(attempt.ticket);
     site.answer(attempt.ticket, reason);
     boolean forLack = reason == No.CUT_OFF || reason == No.INSUFFICIENT;
-    if (forLack && site.partitioned() && site.nowMillis - attempt.sinceMillis > PATIENCE_MILLIS) {
+    // A minted ID may have been forwarded, and have spent the caller's patience on the way.
+    long patienceMillis = attempt.request.id().minted() ? 0 : PATIENCE_MILLIS;
+    if (forLack && site.partitioned() && site.nowMillis - attempt.sinceMillis > patienceMillis) {
       for (Attempt retry : List.copyOf(parkedById.getOrDefault(attempt.id(), List.of()))) {
         abandon(retry, No.CUT_OFF);
       }
