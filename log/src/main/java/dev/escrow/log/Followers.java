@@ -124,8 +124,12 @@ final class Followers {
   }
 
   boolean deserted() {
-    int loyal = members(node -> now - get(node).countedTick < DESERTED_TICKS).size();
-    return 1 + loyal < replica.members().majority();
+    return !majorityHeardWithin(DESERTED_TICKS);
+  }
+
+  boolean majorityHeardWithin(int ticks) {
+    int loyal = members(node -> now - get(node).countedTick < ticks).size();
+    return 1 + loyal >= replica.members().majority();
   }
 
   /** The healthy member that is furthest on, from among the preferred if possible, or nobody. */

@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
 final class Leadership {
   private static final int RESEND_EVERY_TICKS = 4;
   private static final int REJOIN_EVERY_TICKS = 10;
+  private static final int BACKED_TICKS = 6;
   private static final int NEAR_TICKS = 8;
   private static final int SLOW_DISK_TICKS = 40;
   static final int HAND_OVER_TICKS = 20;
@@ -59,6 +60,10 @@ final class Leadership {
   /** Whether every entry of earlier terms has been applied. */
   boolean established() {
     return replica.committed().index() >= opening.index();
+  }
+
+  boolean backed() {
+    return followers.majorityHeardWithin(BACKED_TICKS);
   }
 
   boolean paused() {

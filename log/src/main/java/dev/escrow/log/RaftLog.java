@@ -156,6 +156,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean backed() {
+    return leadership != null && leadership.backed();
+  }
+
+  @Override
   public boolean ready() {
     return caughtUp && !loading && !catchUp.active() && replica.members().contains(peers.self());
   }

@@ -27,6 +27,9 @@ public interface ReplicatedLog {
   /** How long a follower has heard nothing from a leader; a healthy one speaks every 25 ms. */
   long leaderSilenceNanos();
 
+  /** Whether this node leads, and a majority has answered its last few heartbeats. */
+  boolean backed();
+
   /** Whether this node has caught up since it started, and so may vote and answer. */
   boolean ready();
 

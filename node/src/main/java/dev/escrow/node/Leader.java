@@ -159,7 +159,7 @@ final class Leader {
   void tick() {
     long now = noticeStall();
     if (!ledger.streams().wentBack()) {
-      links.tick(now);
+      links.tick(now, log.backed());
     }
     seenNotUp |= view().notUp();
     if (!parked.isEmpty()) {

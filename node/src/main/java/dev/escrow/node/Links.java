@@ -49,6 +49,7 @@ final class Links {
   private final Encoder out = new Encoder();
   private Cluster cluster;
   private Reachability reachability;
+  private boolean backed = true;
   private boolean closed;
 
   /**
@@ -95,15 +96,23 @@ final class Links {
     reachability = new Reachability(cluster.topology(), self, view, nowNanos);
   }
 
-  void tick(long nowNanos) {
-    Packet.Hearing before = reachability.hearing();
+  /**
+   * A leader that is not {@code backed} by a majority can act on nothing, so it owns to no hearing.
+   */
+  void tick(long nowNanos, boolean backed) {
+    Packet.Hearing before = hearing();
+    this.backed = backed;
     reachability.update(nowNanos);
-    boolean news = !before.equals(reachability.hearing());
+    boolean news = !before.equals(hearing());
     for (Link link : links) {
       if (link.site != self) {
         link.tick(nowNanos, news);
       }
     }
+  }
+
+  private Packet.Hearing hearing() {
+    return backed ? reachability.hearing() : Packet.Hearing.NONE;
   }
 
   void hurry(int sites) {
@@ -276,7 +285,7 @@ final class Links {
           host.self().number(),
           nowNanos,
           host.loop().wallMillis() / 60_000,
-          reachability.hearing(),
+          hearing(),
           List.of(inbox.position(site, Lane.BULK), inbox.position(site, Lane.URGENT)),
           frames,
           Math.max(0, theirTerm),

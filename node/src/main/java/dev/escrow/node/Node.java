@@ -15,7 +15,6 @@ import dev.escrow.core.Reach;
 import dev.escrow.core.Request;
 import dev.escrow.core.View;
 import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.core.placement.Layered;
 import dev.escrow.host.Host;
@@ -51,11 +50,8 @@ public final class Node {
   /** Two missed heartbeats from the site's leader. */
   private static final long LEADER_DOUBTED_NANOS = Millis.toNanos(55);
 
-  /** A site that has had no leader for this long is down, and lets the others see it as cut off. */
+  /** A site that has had no leader for this long is down, and keeps no caller waiting. */
   private static final long SITE_DOWN_NANOS = Millis.toNanos(1_500);
-
-  /** How many of a site's nodes speak for it during an election. */
-  private static final int SPOKESMEN = 5;
 
   private final Host host;
   private final Loop loop;
@@ -67,6 +63,7 @@ public final class Node {
   private final RaftLog log;
   private final Attempts attempts;
   private final Forwarding forwarding;
+  private final Spokesman spokesman;
   private final Counters counters = new Counters();
 
   private Cluster cluster;
@@ -103,6 +100,7 @@ public final class Node {
     log = new RaftLog(host, founders, new Replica(), settings.log());
     attempts = new Attempts(loop);
     forwarding = new Forwarding(host, cluster.topology().size(), log, attempts, this::admit);
+    spokesman = new Spokesman(host);
     ledger = emptyLedger();
     ledNanos = loop.nanos() - SITE_DOWN_NANOS;
   }
@@ -234,32 +232,24 @@ public final class Node {
       boolean elected = log.leader() == host.self().number();
       if (!elected && log.leader() != ReplicatedLog.NOBODY && silenceNanos < LEADER_DOUBTED_NANOS) {
         ledNanos = now;
-      } else if (now - ledNanos < SITE_DOWN_NANOS && (elected || isSpokesman())) {
-        sayAlive();
+      } else if (log.backed() && !ledger.streams().wentBack()) {
+        spokesman.sayAlive(cluster);
+      } else if (serving()) {
+        spokesman.keepVigil(cluster, now - ledNanos);
       }
     }
     attempts.expire(now, view().notUp() != 0);
   }
 
-  private boolean isSpokesman() {
-    int rank = cluster.members().get(site).indexOf(host.self().number());
-    return rank >= 0 && rank < SPOKESMEN;
-  }
-
-  private void sayAlive() {
-    for (int other = 0; other < cluster.topology().size(); other++) {
-      if (other != site && !ledger.streams().wentBack()) {
-        byte[] alive = new Envelope(Envelope.Kind.ALIVE, site, other).encode(new Encoder()).take();
-        for (int node : cluster.gateways(other)) {
-          host.network().send(new NodeId(other, node), Channel.SITES, alive);
-        }
-      }
-    }
-  }
-
   private void receivePacket(NodeId from, byte[] packet) {
     Decoder in = new Decoder(packet);
     Envelope envelope = Envelope.decode(in, cluster.topology().size());
+    if (envelope.kind() == Envelope.Kind.LEADERLESS) {
+      if (from.site() == site) {
+        spokesman.heardReport(from.number());
+      }
+      return;
+    }
     boolean passedOn =
         from.site() == site || (envelope.kind() == Envelope.Kind.RELAYED && envelope.to() == site);
     if (envelope.from() == site || (!passedOn && envelope.from() != from.site())) {

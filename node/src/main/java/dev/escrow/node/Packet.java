@@ -55,7 +55,9 @@ record Packet(
       DIRECT,
       RELAYED,
       /** From a follower that has lost its leader: this is an election, and not a cut. */
-      ALIVE
+      ALIVE,
+      /** From such a follower to its own site's spokesmen. */
+      LEADERLESS
     }
 
     Encoder encode(Encoder out) {

@@ -1,0 +1,84 @@
+package dev.escrow.node;
+
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.host.Host;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import dev.escrow.node.Packet.Envelope;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Speaks for a site that is between leaders, so that the others do not take an election for a cut.
+ *
+ * <p>A site without a majority is cut off, and the others must notice that as soon as any cut. So
+ * the nodes that have lost their leader report to the first few, which speak only for a majority.
+ */
+final class Spokesman {
+  private static final int SPOKESMEN = 5;
+  private static final long REPORT_EVERY_NANOS = Millis.toNanos(30);
+
+  /** A report counts for this long. So does the old leader's word, while the first ones come. */
+  private static final long GOOD_FOR_NANOS = Millis.toNanos(120);
+
+  /** A majority that cannot elect in this time is no better than none. */
+  private static final long LONGEST_ELECTION_NANOS = Millis.toNanos(5_000);
+
+  private final Host host;
+  private final int site;
+  private final Map<Integer, Long> reportedNanos = new HashMap<>();
+
+  Spokesman(Host host) {
+    this.host = host;
+    site = host.self().site();
+  }
+
+  void heardReport(int node) {
+    reportedNanos.put(node, host.loop().nanos());
+  }
+
+  /** Runs on each tick of a ready node that has been without a leader for so long. */
+  void keepVigil(Cluster cluster, long leaderlessNanos) {
+    int self = host.self().number();
+    List<Integer> members = cluster.members().get(site);
+    List<Integer> spokesmen = members.subList(0, Math.min(SPOKESMEN, members.size()));
+    if (!reportedWithin(self, REPORT_EVERY_NANOS)) {
+      heardReport(self);
+      tell(site, spokesmen, Envelope.Kind.LEADERLESS);
+    }
+    if (spokesmen.contains(self)
+        && leaderlessNanos < LONGEST_ELECTION_NANOS
+        && (leaderlessNanos < GOOD_FOR_NANOS || mostHaveReported(members))) {
+      sayAlive(cluster);
+    }
+  }
+
+  void sayAlive(Cluster cluster) {
+    for (int other = 0; other < cluster.topology().size(); other++) {
+      if (other != site) {
+        tell(other, cluster.gateways(other), Envelope.Kind.ALIVE);
+      }
+    }
+  }
+
+  private boolean mostHaveReported(List<Integer> members) {
+    long present = members.stream().filter(node -> reportedWithin(node, GOOD_FOR_NANOS)).count();
+    return 2 * present > members.size();
+  }
+
+  private boolean reportedWithin(int node, long nanos) {
+    Long atNanos = reportedNanos.get(node);
+    return atNanos != null && host.loop().nanos() - atNanos < nanos;
+  }
+
+  private void tell(int toSite, List<Integer> nodes, Envelope.Kind kind) {
+    byte[] message = new Envelope(kind, site, toSite).encode(new Encoder()).take();
+    for (int node : nodes) {
+      NodeId to = new NodeId(toSite, node);
+      if (!to.equals(host.self())) {
+        host.network().send(to, Channel.SITES, message);
+      }
+    }
+  }
+}
