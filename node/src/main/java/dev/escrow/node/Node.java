@@ -195,7 +195,7 @@ public final class Node {
   private void route(Attempt attempt) {
     if (leader != null) {
       leader.accept(attempt);
-    } else if (serving() && log.leaderSilenceNanos() < SITE_DOWN_NANOS) {
+    } else if (serving()) {
       forwarding.forward(attempt);
     } else {
       attempts.answer(attempt, Answer.No.UNDECIDED);
@@ -238,7 +238,7 @@ public final class Node {
         spokesman.keepVigil(cluster, now - ledNanos);
       }
     }
-    attempts.expire(now, view().notUp() != 0);
+    attempts.expire(now, view().notUp() != 0 || log.leaderSilenceNanos() >= SITE_DOWN_NANOS);
   }
 
   private void receivePacket(NodeId from, byte[] packet) {
