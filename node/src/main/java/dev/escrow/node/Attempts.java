@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The attempts that wait at this node. Each is answered once, and in time. */
@@ -76,18 +77,19 @@ final class Attempts {
   }
 
   /** Tells those that have waited too long to retry. They may still be decided. */
-  void expire(long nowNanos, boolean partitioned) {
+  void expire(long nowNanos, boolean partitioned, Predicate<Attempt> heldUp) {
     for (Attempt attempt : oldestFirst) {
       if (attempt.done) {
         continue;
       }
-      boolean hurried =
-          partitioned && !attempt.isRead() && attempt.source != Attempt.Source.OTHER_SITE;
+      boolean timed = !attempt.isRead() && attempt.source != Attempt.Source.OTHER_SITE;
       long waitedNanos = nowNanos - attempt.arrivedNanos;
       boolean spared =
           attempt.passedOn && !attempt.isRead() && waitedNanos < ENTERED_PATIENCE_NANOS;
       if ((nowNanos - attempt.deadlineNanos >= 0 && !spared)
-          || (hurried && waitedNanos >= PARTITIONED_PATIENCE_NANOS)) {
+          || (timed
+              && waitedNanos >= PARTITIONED_PATIENCE_NANOS
+              && (partitioned || heldUp.test(attempt)))) {
         answer(attempt, Answer.No.UNDECIDED);
       }
     }

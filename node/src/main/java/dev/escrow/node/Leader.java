@@ -43,6 +43,11 @@ final class Leader {
 
   private static final long STALL_NANOS = Millis.toNanos(40);
 
+  /**
+   * What is left of the promised 500 ms after a tick's delay and the trips to and from a caller.
+   */
+  private static final long CONNECTED_PATIENCE_NANOS = Millis.toNanos(480);
+
   private record Proposal(Entry entry, List<Attempt> attempts) {}
 
   private final Loop loop;
@@ -174,6 +179,18 @@ final class Leader {
         || (idleNanos >= Millis.toNanos(Ledger.TICK_MILLIS) && ledger.wantsTicks())) {
       proposeSoon();
     }
+  }
+
+  /**
+   * Whether trouble on some link is about to make the attempt late. Without trouble it waits on,
+   * since then only added travel can be the cause, which the promise allows for.
+   */
+  boolean isHeldUp(Attempt attempt, long nowNanos) {
+    int decider = attempt.request.decidedBy(topology, self);
+    boolean ownPurchase = attempt.request instanceof Request.Purchase p && !p.id().minted();
+    long forwardingNanos = ownPurchase ? 0 : Millis.toNanos(topology.rttMillis(self, decider));
+    return nowNanos - attempt.arrivedNanos >= CONNECTED_PATIENCE_NANOS + forwardingNanos
+        && links.reachability().disturbedAround(attempt.arrivedNanos);
   }
 
   private long noticeStall() {

@@ -354,7 +354,7 @@ final class Links {
       theirClockNanos = packet.clockNanos();
       clockAheadNanos = packet.clockNanos() - nowNanos;
       wallAheadMinutes = packet.wallMinutes() - host.loop().wallMillis() / 60_000;
-      reachability.says(site, packet.hearing());
+      reachability.says(site, packet.hearing(), nowNanos);
       for (Lane lane : Lane.ALL) {
         Packet.Position position = packet.lanes().get(lane.ordinal());
         lanes.get(lane.ordinal()).heard(position, nowNanos);

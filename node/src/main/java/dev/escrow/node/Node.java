@@ -238,7 +238,10 @@ public final class Node {
         spokesman.keepVigil(cluster, now - ledNanos);
       }
     }
-    attempts.expire(now, view().notUp() != 0 || log.leaderSilenceNanos() >= SITE_DOWN_NANOS);
+    attempts.expire(
+        now,
+        view().notUp() != 0 || log.leaderSilenceNanos() >= SITE_DOWN_NANOS,
+        attempt -> leader != null && leader.isHeldUp(attempt, now));
   }
 
   private void receivePacket(NodeId from, byte[] packet) {

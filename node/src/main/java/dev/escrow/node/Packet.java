@@ -34,9 +34,10 @@ record Packet(
    * @param direct those that it hears directly
    * @param anyhow those that it hears directly or through a third
    * @param heardBy those that say that they hear it directly
+   * @param faltering those that it hears directly, but whose next heartbeat is overdue
    */
-  record Hearing(int direct, int anyhow, int heardBy) {
-    static final Hearing NONE = new Hearing(0, 0, 0);
+  record Hearing(int direct, int anyhow, int heardBy, int faltering) {
+    static final Hearing NONE = new Hearing(0, 0, 0, 0);
   }
 
   /**
@@ -74,7 +75,7 @@ record Packet(
 
   byte[] encode(Envelope envelope, Encoder out) {
     envelope.encode(out).count(term).count(leader).word(clockNanos).signed(wallMinutes);
-    out.count(hearing.direct).count(hearing.anyhow).count(hearing.heardBy);
+    out.count(hearing.direct).count(hearing.anyhow).count(hearing.heardBy).count(hearing.faltering);
     lanes.forEach(lane -> out.count(lane.received).count(lane.queued).count(lane.confirmed));
     return out.all(frames, frame -> frame.encode(out))
         .count(callsTerm)
@@ -89,7 +90,8 @@ record Packet(
         in.below(Cluster.MAX_NODES_PER_SITE),
         in.word(),
         in.signed(),
-        new Hearing(in.below(1 << sites), in.below(1 << sites), in.below(1 << sites)),
+        new Hearing(
+            in.below(1 << sites), in.below(1 << sites), in.below(1 << sites), in.below(1 << sites)),
         List.of(decodePosition(in), decodePosition(in)),
         in.all(() -> Frame.decode(in)),
         in.count(),

@@ -19,8 +19,13 @@ final class Reachability {
   /** A gap in this node's own running after which others may have taken its site for cut off. */
   static final long AWAY_NANOS = Millis.toNanos(600);
 
+  private static final long FALTERS_AFTER_NANOS = Millis.toNanos(50);
   private static final long SILENT_AFTER_NANOS = Millis.toNanos(140);
   private static final long CUT_AFTER_NANOS = Millis.toNanos(550);
+
+  /** The second that the contract gives a link to recover, less the time that news takes. */
+  private static final long RECOVERY_NANOS = Millis.toNanos(700);
+
   private static final long LONG_AGO_NANOS = Millis.toNanos(3_600_000);
 
   private static final class Peer {
@@ -35,6 +40,7 @@ final class Reachability {
   private final Peer[] peers;
   private Hearing hearing = Hearing.NONE;
   private View view;
+  private long disturbedNanos;
 
   Reachability(Topology topology, int self, View inherited, long nowNanos) {
     this.topology = topology;
@@ -48,7 +54,7 @@ final class Reachability {
       peer.heardNanos = inherited.up(site) ? graceEndNanos : nowNanos - LONG_AGO_NANOS;
       peer.heardDirectNanos = peer.heardNanos;
       peer.upNanos = inherited.of(site) == Reach.CUT ? nowNanos - LONG_AGO_NANOS : graceEndNanos;
-      peer.says = inherited.up(site) ? new Hearing(1 << self, 1 << self, 0) : Hearing.NONE;
+      peer.says = inherited.up(site) ? new Hearing(1 << self, 1 << self, 0, 0) : Hearing.NONE;
       peers[site] = peer;
     }
     update(nowNanos);
@@ -62,7 +68,10 @@ final class Reachability {
     }
   }
 
-  void says(int site, Hearing says) {
+  void says(int site, Hearing says, long nowNanos) {
+    if (!says.equals(peers[site].says)) {
+      disturbedNanos = nowNanos;
+    }
     peers[site].says = says;
   }
 
@@ -79,15 +88,21 @@ final class Reachability {
     int direct = 0;
     int anyhow = 0;
     int heardBy = 0;
+    int faltering = 0;
     for (int site = 0; site < peers.length; site++) {
       Peer peer = peers[site];
       if (site != self && nowNanos - peer.heardNanos < SILENT_AFTER_NANOS) {
         anyhow |= 1 << site;
         direct |= nowNanos - peer.heardDirectNanos < SILENT_AFTER_NANOS ? 1 << site : 0;
+        faltering |= nowNanos - peer.heardDirectNanos >= FALTERS_AFTER_NANOS ? 1 << site : 0;
         heardBy |= has(peer.says.direct(), self) ? 1 << site : 0;
       }
     }
-    hearing = new Hearing(direct, anyhow, heardBy);
+    Hearing before = hearing;
+    hearing = new Hearing(direct, anyhow, heardBy, faltering & direct);
+    if (!hearing.equals(before)) {
+      disturbedNanos = nowNanos;
+    }
 
     int notUp = 0;
     int cut = 0;
@@ -105,6 +120,11 @@ final class Reachability {
 
   View view() {
     return view;
+  }
+
+  /** Whether any link, here or elsewhere, has changed since shortly before that time. */
+  boolean disturbedAround(long nanos) {
+    return nanos - disturbedNanos < RECOVERY_NANOS;
   }
 
   Hearing hearing() {
