@@ -124,7 +124,11 @@ public final class Era {
   }
 
   private boolean reroutedSince(Era earlier, int from, int to) {
-    boolean healed = links[from][to].delivers() && !earlier.links[from][to].delivers();
+    boolean healed =
+        links[from][to].loss() == 0
+            && links[from][to].delivers()
+            && isLossy(earlier.links[from][to]);
+    healed |= links[from][to].delivers() && !earlier.links[from][to].delivers();
     boolean detour = !links[from][to].delivers() && carries(from, to);
     boolean newRoute =
         earlier.links[from][to].delivers()
