@@ -38,6 +38,11 @@ record Packet(
    */
   record Hearing(int direct, int anyhow, int heardBy, int faltering) {
     static final Hearing NONE = new Hearing(0, 0, 0, 0);
+
+    /** Whether a link itself has changed, as opposed to what follows from that. */
+    boolean differsInSignal(Hearing other) {
+      return direct != other.direct || faltering != other.faltering;
+    }
   }
 
   /**

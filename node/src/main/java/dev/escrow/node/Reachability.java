@@ -24,7 +24,7 @@ final class Reachability {
   private static final long CUT_AFTER_NANOS = Millis.toNanos(550);
 
   /** The second that the contract gives a link to recover, less the time that news takes. */
-  private static final long RECOVERY_NANOS = Millis.toNanos(700);
+  private static final long RECOVERY_NANOS = Millis.toNanos(550);
 
   private static final long LONG_AGO_NANOS = Millis.toNanos(3_600_000);
 
@@ -69,7 +69,7 @@ final class Reachability {
   }
 
   void says(int site, Hearing says, long nowNanos) {
-    if (!says.equals(peers[site].says)) {
+    if (says.differsInSignal(peers[site].says)) {
       disturbedNanos = nowNanos;
     }
     peers[site].says = says;
@@ -100,7 +100,7 @@ final class Reachability {
     }
     Hearing before = hearing;
     hearing = new Hearing(direct, anyhow, heardBy, faltering & direct);
-    if (!hearing.equals(before)) {
+    if (hearing.differsInSignal(before)) {
       disturbedNanos = nowNanos;
     }
 
