@@ -118,7 +118,7 @@ final class Leader {
   }
 
   private View allSilent() {
-    return new View(((1 << topology.size()) - 1) & ~(1 << self), 0);
+    return new View(((1 << topology.size()) - 1) & ~(1 << self), proposedView.cut());
   }
 
   Links links() {

@@ -143,6 +143,7 @@ final class Links {
     Link link = links.get(envelope.from());
     if (envelope.kind() == Envelope.Kind.ALIVE) {
       reachability.heard(link.site, true, now);
+      reachability.awaitNewLeader(link.site, now);
       return;
     }
     Packet packet = Packet.decode(in, links.size());
@@ -367,6 +368,7 @@ final class Links {
       if (theirTerm >= 0) {
         lanes.forEach(LaneSender::rewind);
       }
+      reachability.awaitNewLeader(site, nowNanos);
       theirTerm = packet.term();
       theirLeader = packet.leader();
       introducedNanos = nowNanos;

@@ -53,7 +53,8 @@ final class Reachability {
       Peer peer = new Peer();
       peer.heardNanos = inherited.up(site) ? graceEndNanos : nowNanos - LONG_AGO_NANOS;
       peer.heardDirectNanos = peer.heardNanos;
-      peer.upNanos = inherited.of(site) == Reach.CUT ? nowNanos - LONG_AGO_NANOS : graceEndNanos;
+      // A cut may have healed during the election, so it is only silence until then.
+      peer.upNanos = graceEndNanos - (inherited.of(site) == Reach.CUT ? CUT_AFTER_NANOS : 0);
       peer.says = inherited.up(site) ? new Hearing(1 << self, 1 << self, 0, 0) : Hearing.NONE;
       peers[site] = peer;
     }
@@ -66,6 +67,16 @@ final class Reachability {
     if (direct) {
       peer.heardDirectNanos = later(peer.heardDirectNanos, nowNanos);
     }
+  }
+
+  /**
+   * The site is changing leaders, so it cannot yet say whether it hears us. It is not taken for cut
+   * off until its new leader has had a round trip to find out.
+   */
+  void awaitNewLeader(int site, long nowNanos) {
+    long knowsNanos =
+        nowNanos + Millis.toNanos(topology.rttMillis(self, site)) + SILENT_AFTER_NANOS;
+    peers[site].upNanos = later(peers[site].upNanos, knowsNanos - CUT_AFTER_NANOS);
   }
 
   void says(int site, Hearing says, long nowNanos) {
