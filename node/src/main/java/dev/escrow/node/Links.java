@@ -36,6 +36,7 @@ final class Links {
   /** Long enough to open a connection to a new leader on the far side of the world. */
   private static final long INTRODUCTION_NANOS = Millis.toNanos(1_500);
 
+  private static final long HELD_BACK_NANOS = Millis.toNanos(100);
   private static final long MAX_CLOCK_ERROR_MINUTES = 61;
 
   private final Host host;
@@ -149,6 +150,9 @@ final class Links {
     Packet packet = Packet.decode(in, links.size());
     if (packet.term() >= link.theirTerm) {
       reachability.heard(link.site, envelope.kind() == Envelope.Kind.DIRECT, now);
+      if (envelope.kind() == Envelope.Kind.DIRECT) {
+        link.timeTransit(packet, now);
+      }
       link.receive(packet, now);
       if (link.reach != Reach.UP) {
         // The log must learn that the link is up no later than it gets the link's frames.
@@ -175,6 +179,7 @@ final class Links {
     int theirLeader;
     long theirClockNanos;
     long clockAheadNanos;
+    long lastTransitNanos;
     long wallAheadMinutes;
     long introducedNanos;
     long sentNanos;
@@ -317,6 +322,15 @@ final class Links {
 
     private void transmitTo(int node, byte[] packet) {
       host.network().send(new NodeId(site, node), Channel.SITES, packet);
+    }
+
+    /** The two clocks differ by a constant, so only a change in the time of transit means much. */
+    void timeTransit(Packet packet, long nowNanos) {
+      long transitNanos = nowNanos - packet.clockNanos();
+      if (packet.term() == theirTerm && transitNanos - lastTransitNanos >= HELD_BACK_NANOS) {
+        reachability.heldBack(site, nowNanos);
+      }
+      lastTransitNanos = transitNanos;
     }
 
     void receive(Packet packet, long nowNanos) {

@@ -35,9 +35,10 @@ record Packet(
    * @param anyhow those that it hears directly or through a third
    * @param heardBy those that say that they hear it directly
    * @param faltering those that it hears directly, but whose next heartbeat is overdue
+   * @param shaky those whose packets the network has lately held back
    */
-  record Hearing(int direct, int anyhow, int heardBy, int faltering) {
-    static final Hearing NONE = new Hearing(0, 0, 0, 0);
+  record Hearing(int direct, int anyhow, int heardBy, int faltering, int shaky) {
+    static final Hearing NONE = new Hearing(0, 0, 0, 0, 0);
 
     /** Whether a link itself has changed, as opposed to what follows from that. */
     boolean differsInSignal(Hearing other) {
@@ -80,7 +81,11 @@ record Packet(
 
   byte[] encode(Envelope envelope, Encoder out) {
     envelope.encode(out).count(term).count(leader).word(clockNanos).signed(wallMinutes);
-    out.count(hearing.direct).count(hearing.anyhow).count(hearing.heardBy).count(hearing.faltering);
+    out.count(hearing.direct)
+        .count(hearing.anyhow)
+        .count(hearing.heardBy)
+        .count(hearing.faltering)
+        .count(hearing.shaky);
     lanes.forEach(lane -> out.count(lane.received).count(lane.queued).count(lane.confirmed));
     return out.all(frames, frame -> frame.encode(out))
         .count(callsTerm)
@@ -96,7 +101,11 @@ record Packet(
         in.word(),
         in.signed(),
         new Hearing(
-            in.below(1 << sites), in.below(1 << sites), in.below(1 << sites), in.below(1 << sites)),
+            in.below(1 << sites),
+            in.below(1 << sites),
+            in.below(1 << sites),
+            in.below(1 << sites),
+            in.below(1 << sites)),
         List.of(decodePosition(in), decodePosition(in)),
         in.all(() -> Frame.decode(in)),
         in.count(),

@@ -23,6 +23,12 @@ final class Reachability {
   private static final long SILENT_AFTER_NANOS = Millis.toNanos(140);
   private static final long CUT_AFTER_NANOS = Millis.toNanos(550);
 
+  /** How long a link that has held packets back is expected to do so again, and for how long. */
+  private static final long SHAKY_NANOS = Millis.toNanos(4_000);
+
+  /** A cut's stragglers arrive within this time of its end. */
+  private static final long STRAGGLERS_NANOS = Millis.toNanos(1_000);
+
   /** The second that the contract gives a link to recover, less the time that news takes. */
   private static final long RECOVERY_NANOS = Millis.toNanos(550);
 
@@ -32,6 +38,8 @@ final class Reachability {
     long heardDirectNanos;
     long heardNanos;
     long upNanos;
+    long cutNanos;
+    long shakyUntilNanos;
     Hearing says = Hearing.NONE;
   }
 
@@ -53,9 +61,11 @@ final class Reachability {
       Peer peer = new Peer();
       peer.heardNanos = inherited.up(site) ? graceEndNanos : nowNanos - LONG_AGO_NANOS;
       peer.heardDirectNanos = peer.heardNanos;
+      peer.cutNanos = nowNanos - LONG_AGO_NANOS;
+      peer.shakyUntilNanos = nowNanos;
       // A cut may have healed during the election, so it is only silence until then.
       peer.upNanos = graceEndNanos - (inherited.of(site) == Reach.CUT ? CUT_AFTER_NANOS : 0);
-      peer.says = inherited.up(site) ? new Hearing(1 << self, 1 << self, 0, 0) : Hearing.NONE;
+      peer.says = inherited.up(site) ? new Hearing(1 << self, 1 << self, 0, 0, 0) : Hearing.NONE;
       peers[site] = peer;
     }
     update(nowNanos);
@@ -79,6 +89,17 @@ final class Reachability {
     peers[site].upNanos = later(peers[site].upNanos, knowsNanos - CUT_AFTER_NANOS);
   }
 
+  /**
+   * The network has held a packet from this site back, and then let it through. TCP turns lost
+   * packets into such stalls, some of them longer than it takes to declare a cut. A late answer is
+   * better than a wrong one, so for a while a silence here must last far longer to count as a cut.
+   */
+  void heldBack(int site, long nowNanos) {
+    if (nowNanos - peers[site].cutNanos > STRAGGLERS_NANOS) {
+      peers[site].shakyUntilNanos = nowNanos + SHAKY_NANOS;
+    }
+  }
+
   void says(int site, Hearing says, long nowNanos) {
     if (says.differsInSignal(peers[site].says)) {
       disturbedNanos = nowNanos;
@@ -100,8 +121,10 @@ final class Reachability {
     int anyhow = 0;
     int heardBy = 0;
     int faltering = 0;
+    int shaky = 0;
     for (int site = 0; site < peers.length; site++) {
       Peer peer = peers[site];
+      shaky |= peer.shakyUntilNanos - nowNanos > 0 ? 1 << site : 0;
       if (site != self && nowNanos - peer.heardNanos < SILENT_AFTER_NANOS) {
         anyhow |= 1 << site;
         direct |= nowNanos - peer.heardDirectNanos < SILENT_AFTER_NANOS ? 1 << site : 0;
@@ -110,7 +133,7 @@ final class Reachability {
       }
     }
     Hearing before = hearing;
-    hearing = new Hearing(direct, anyhow, heardBy, faltering & direct);
+    hearing = new Hearing(direct, anyhow, heardBy, faltering & direct, shaky);
     if (hearing.differsInSignal(before)) {
       disturbedNanos = nowNanos;
     }
@@ -123,7 +146,12 @@ final class Reachability {
         peer.upNanos = later(peer.upNanos, nowNanos);
       } else {
         notUp |= 1 << site;
-        cut |= nowNanos - peer.upNanos >= CUT_AFTER_NANOS && !wayRound(site) ? 1 << site : 0;
+        boolean doubtful = has(shaky, site) || has(peer.says.shaky(), self);
+        if (nowNanos - peer.upNanos >= (doubtful ? SHAKY_NANOS : CUT_AFTER_NANOS)
+            && !wayRound(site)) {
+          cut |= 1 << site;
+          peer.cutNanos = nowNanos;
+        }
       }
     }
     view = new View(notUp, cut);
