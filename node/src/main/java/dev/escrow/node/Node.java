@@ -71,6 +71,7 @@ public final class Node {
   private @Nullable Leader leader;
   private long routedTerm = -1;
   private long ledNanos;
+  private boolean hasServed;
 
   /** Every node of a site must be given the same placement. The rest is each node's own affair. */
   public record Settings(Placement placement, RaftLog.Settings log, Store.Settings store) {
@@ -195,7 +196,8 @@ public final class Node {
   private void route(Attempt attempt) {
     if (leader != null) {
       leader.accept(attempt);
-    } else if (serving()) {
+    } else if (serving() || (hasServed && !ledger.streams().wentBack())) {
+      // One that has only fallen behind need not catch up to pass on the leader's answers.
       forwarding.forward(attempt);
     } else {
       attempts.answer(attempt, Answer.No.UNDECIDED);
@@ -223,6 +225,7 @@ public final class Node {
   private void tick() {
     loop.schedule(TICK_NANOS, this::tick);
     long now = loop.nanos();
+    hasServed |= serving();
     if (leader != null) {
       leader.tick();
       ledNanos = now;
