@@ -201,7 +201,7 @@ final class Leader {
       links.startOver(allSilent(), now);
       wasAway = true;
     } else if (stalledNanos >= STALL_NANOS) {
-      links.reachability().excuse(stalledNanos);
+      links.reachability().excuse(stalledNanos, now);
     }
     return now;
   }

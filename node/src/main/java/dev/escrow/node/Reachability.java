@@ -24,9 +24,9 @@ final class Reachability {
   private static final long CUT_AFTER_NANOS = Millis.toNanos(550);
 
   /** How long a link that has held packets back is expected to do so again, and for how long. */
-  private static final long SHAKY_NANOS = Millis.toNanos(4_000);
+  private static final long SHAKY_NANOS = Millis.toNanos(3_000);
 
-  /** A cut's stragglers arrive within this time of its end. */
+  /** What a cut or a pause has held back arrives within this time of its end. */
   private static final long STRAGGLERS_NANOS = Millis.toNanos(1_000);
 
   /** The second that the contract gives a link to recover, less the time that news takes. */
@@ -38,7 +38,10 @@ final class Reachability {
     long heardDirectNanos;
     long heardNanos;
     long upNanos;
-    long cutNanos;
+
+    /** When the link was last cut, or this node last not there to listen. */
+    long absentNanos;
+
     long shakyUntilNanos;
     Hearing says = Hearing.NONE;
   }
@@ -61,7 +64,7 @@ final class Reachability {
       Peer peer = new Peer();
       peer.heardNanos = inherited.up(site) ? graceEndNanos : nowNanos - LONG_AGO_NANOS;
       peer.heardDirectNanos = peer.heardNanos;
-      peer.cutNanos = nowNanos - LONG_AGO_NANOS;
+      peer.absentNanos = nowNanos;
       peer.shakyUntilNanos = nowNanos;
       // A cut may have healed during the election, so it is only silence until then.
       peer.upNanos = graceEndNanos - (inherited.of(site) == Reach.CUT ? CUT_AFTER_NANOS : 0);
@@ -95,7 +98,7 @@ final class Reachability {
    * better than a wrong one, so for a while a silence here must last far longer to count as a cut.
    */
   void heldBack(int site, long nowNanos) {
-    if (nowNanos - peers[site].cutNanos > STRAGGLERS_NANOS) {
+    if (nowNanos - peers[site].absentNanos > STRAGGLERS_NANOS) {
       peers[site].shakyUntilNanos = nowNanos + SHAKY_NANOS;
     }
   }
@@ -108,8 +111,9 @@ final class Reachability {
   }
 
   /** This node was not running for a while, so that much silence says nothing of the others. */
-  void excuse(long stalledNanos) {
+  void excuse(long stalledNanos, long nowNanos) {
     for (Peer peer : peers) {
+      peer.absentNanos = nowNanos;
       peer.heardNanos += stalledNanos;
       peer.heardDirectNanos += stalledNanos;
       peer.upNanos += stalledNanos;
@@ -150,7 +154,7 @@ final class Reachability {
         if (nowNanos - peer.upNanos >= (doubtful ? SHAKY_NANOS : CUT_AFTER_NANOS)
             && !wayRound(site)) {
           cut |= 1 << site;
-          peer.cutNanos = nowNanos;
+          peer.absentNanos = nowNanos;
         }
       }
     }
