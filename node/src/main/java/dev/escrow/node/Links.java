@@ -95,6 +95,7 @@ final class Links {
   /** After a long stall nothing that was known of the links can be trusted. */
   void startOver(View view, long nowNanos) {
     reachability = new Reachability(cluster.topology(), self, view, nowNanos);
+    reachability.excuse(0, nowNanos);
   }
 
   /**

@@ -64,7 +64,7 @@ final class Reachability {
       Peer peer = new Peer();
       peer.heardNanos = inherited.up(site) ? graceEndNanos : nowNanos - LONG_AGO_NANOS;
       peer.heardDirectNanos = peer.heardNanos;
-      peer.absentNanos = nowNanos;
+      peer.absentNanos = nowNanos - LONG_AGO_NANOS;
       peer.shakyUntilNanos = nowNanos;
       // A cut may have healed during the election, so it is only silence until then.
       peer.upNanos = graceEndNanos - (inherited.of(site) == Reach.CUT ? CUT_AFTER_NANOS : 0);
