@@ -1,0 +1,122 @@
+package dev.escrow.simulator;
+
+import static dev.escrow.simulator.Story.ACCOUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.world.Wires;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Bugs that random seeds found. A seed holds for one commit only, so each is retold here. */
+class FoundBySeedsTest {
+  @Test
+  void aLinkThatIsNeverIdleStillResendsWhatItLost() {
+    var story = new Story(3, "iad", "fra");
+    story.losePackets("fra", 15);
+    Story.Asked lost = story.redeem("fra", story.ownId(), 1);
+    for (int i = 0; i < 500; i++) {
+      story.pass(2);
+      story.redeem("fra", story.ownId(), 1);
+    }
+    lost.gets("insufficient", 500);
+  }
+
+  @Test
+  void anIdPaidFromAPurchaseThatTheStewardHasNotHeardOfIsNotThenRefused() {
+    var story = new Story(3, "iad", "syd");
+    story.buy("syd", story.mintedId("syd"), 5);
+    assertThat(story.redeem("syd", "job", 5).answer()).isEqualTo("yes");
+    story.redeem("iad", "job", 5).gets("yes", 500);
+  }
+
+  @Test
+  void aPurchaseMadeDuringARequestDoesNotKeepItWaiting() {
+    var story = new Story(3, "jnb", "syd");
+    story.buy("syd", story.mintedId("syd"), 1000).answer();
+    story.redeem("jnb", story.ownId(), 1000);
+    Story.Asked loser = story.redeem("jnb", story.ownId(), 1000);
+    story.pass(120);
+    story.buy("syd", story.mintedId("syd"), 1000);
+    loser.gets("insufficient", 500);
+  }
+
+  @Test
+  void aLeaderThatLosesItsMajorityLetsTheOtherSitesKnow() {
+    var story = new Story(3, "iad", "syd");
+    List.of(story.follower("iad", 1), story.follower("iad", 2)).forEach(story::cutPower);
+    story.pass(100);
+    story.redeem("syd", story.ownId(), 1).gets("unavailable", 200);
+  }
+
+  @Test
+  void aMinorityDoesNotPassItsSiteOffAsHoldingAnElection() {
+    var story = new Story(3, "iad", "syd");
+    List.of(story.leader("iad"), story.follower("iad", 1)).forEach(story::cutPower);
+    story.pass(1000);
+    story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  @Test
+  void aNodeThatIsPluggedBackInServesAtOnce() {
+    var story = new Story(3, "iad", "fra");
+    NodeRef stray = story.follower("iad", 1);
+    story.cluster.setUnplugged(List.of(List.of(stray)));
+    story.pass(3000);
+    story.cluster.setUnplugged(List.of());
+    story.ask(stray, Call.purchase(ACCOUNT, story.ownId(), 1)).gets("yes", 500);
+  }
+
+  @Test
+  void aRequestHeldUpByABriefCutIsAnsweredInTime() {
+    var story = new Story(3, "gru", "jnb");
+    story.losePackets("jnb", 80);
+    story.redeem("jnb", story.ownId(), 1).gets("unavailable", 500);
+  }
+
+  @Test
+  void aForwardedRequestThatIsRefusedTooLateHasItsRetryRefusedInTime() {
+    var story = new Story(3, "iad", "sin", "syd");
+    story.isolate("iad");
+    story.pass(2000);
+    String id = story.mintedId("syd");
+    story.redeem("sin", id, 1).gets("unavailable", 200);
+    story.pass(100);
+    story.redeem("sin", id, 1).gets("cut_off", 200);
+  }
+
+  @Test
+  void aNewLeaderDoesNotRepeatACutThatHealedDuringItsElection() {
+    var story = new Story(3, "iad", "syd");
+    Wires.Fault cut = story.isolate("syd");
+    story.pass(2000);
+    NodeRef follower = story.follower("syd", 1);
+    story.cutPower(story.leader("syd"));
+    cut.heal();
+    Story.Asked asked = story.ask(follower, Call.redeem(ACCOUNT, story.ownId(), 1));
+    for (int i = 0; i < 100; i++) {
+      assertThat(asked.answer()).isNotEqualTo("cut_off");
+      asked = story.ask(follower, Call.redeem(ACCOUNT, story.ownId(), 1));
+    }
+  }
+
+  @Test
+  void aLinkThatHasStalledOnceIsNotTakenForCutWhenItStallsAgain() {
+    var story = new Story(1, "iad", "syd");
+    story.stall(250);
+    story.pass(1000);
+    story.stall(1500);
+    story.pass(1000);
+    story.redeem("syd", story.ownId(), 1).gets("unavailable", 200);
+  }
+
+  @Test
+  void anOfferThatOvertakesItsAskStaysInThePool() {
+    var story = new Story(3, "gru", "pnq", "dxb", "syd");
+    story.buy("dxb", story.ownId(), 1_000_000).answer();
+    story.pass(10_000);
+    story.world.wires().degrade((from, to) -> from.site() == 1 && to.site() == 0, 20_000_000, 0);
+    story.redeem("pnq", story.ownId(), 1_000_000).gets("yes", 500);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.escrow.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.MintedId;
+import dev.escrow.api.Reply;
+import dev.escrow.core.Topology;
+import dev.escrow.node.Caller;
+import dev.escrow.node.Cluster;
+import dev.escrow.node.Node;
+import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.workload.model.Wan;
+import dev.escrow.workload.model.WorkloadFile;
+import dev.escrow.world.Wires;
+import dev.escrow.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A running cluster for a scripted test. The first site is every account's steward. */
+final class Story {
+  static final String ACCOUNT = "acme";
+  static final Wan NETWORK = readNetwork();
+
+  final World world = new World(1);
+  final SimulatedCluster cluster;
+
+  private final Wan wan;
+  private int ids;
+
+  /** A call that has been made, and what came of it. */
+  final class Asked implements Caller {
+    private final long sentNanos = world.nanos();
+    private long tookMillis;
+    private @Nullable Reply reply;
+
+    @Override
+    public void reply(long tag, Reply reply) {
+      this.reply = reply;
+      tookMillis = (world.nanos() - sentNanos) / 1_000_000;
+    }
+
+    @Override
+    public void flush() {}
+
+    /** Waits for the reply, and gives "yes" or the problem's code. */
+    String answer() {
+      world.runUntil(() -> reply != null, Duration.ofSeconds(5));
+      return requireNonNull(reply) instanceof Reply.Problem no ? no.code().text() : "yes";
+    }
+
+    void gets(String answer, long withinMillis) {
+      assertThat(answer()).isEqualTo(answer);
+      assertThat(tookMillis).isLessThanOrEqualTo(withinMillis);
+    }
+  }
+
+  Story(int nodesPerSite, String... sites) {
+    wan = NETWORK.only(List.of(sites));
+    var topology =
+        new Topology(
+            wan.sites(), List.of(0), Scenario.rttMillis(wan), Topology.DEFAULT_RETENTION_SECONDS);
+    var layout = Cluster.of(topology, "secret", Collections.nCopies(sites.length, nodesPerSite));
+    var histories = new Histories(sites.length);
+    cluster = new SimulatedCluster(world, wan, layout, Node.Settings.DEFAULT, histories);
+    cluster.start();
+    pass(3000);
+  }
+
+  void pass(long millis) {
+    world.runFor(Duration.ofMillis(millis));
+  }
+
+  String ownId() {
+    return "job-" + ids++;
+  }
+
+  String mintedId(String site) {
+    return MintedId.mint(site, world.wallMillis(), world.splitRandom());
+  }
+
+  Asked buy(String site, String id, long units) {
+    return ask(leader(site), Call.purchase(ACCOUNT, id, units));
+  }
+
+  Asked redeem(String site, String id, long units) {
+    return ask(leader(site), Call.redeem(ACCOUNT, id, units));
+  }
+
+  Asked ask(NodeRef at, Call call) {
+    var running = requireNonNull(cluster.site(at.site()).get(at.node()).running());
+    Node node = running.node();
+    var asked = new Asked();
+    long deadlineNanos = running.loop().nanos() + Duration.ofSeconds(2).toNanos();
+    running.loop().execute(() -> node.submit(node.prepare(call), deadlineNanos, asked, 0));
+    return asked;
+  }
+
+  NodeRef leader(String site) {
+    return new NodeRef(wan.site(site), cluster.leader(wan.site(site)).orElseThrow());
+  }
+
+  /** Counted from the leader, round the site. */
+  NodeRef follower(String site, int nth) {
+    NodeRef leader = leader(site);
+    return new NodeRef(leader.site(), (leader.node() + nth) % cluster.site(leader.site()).size());
+  }
+
+  void cutPower(NodeRef node) {
+    cluster.stop(node, true);
+  }
+
+  Wires.Fault isolate(String site) {
+    int alone = wan.site(site);
+    return world.wires().unplug(node -> node.site() == alone);
+  }
+
+  /** Holds back what the sites send each other from now on, as TCP does after a lost packet. */
+  void stall(long millis) {
+    Wires.Fault delay =
+        world.wires().degrade((from, to) -> from.site() != to.site(), millis * 1_000_000, 0);
+    world.schedule(30_000_000, delay::heal);
+  }
+
+  /** Unlike a cut, which TCP may make up for, this loses all that the site sends meanwhile. */
+  void losePackets(String site, long millis) {
+    int sender = wan.site(site);
+    Wires.Fault loss =
+        world.wires().filter((from, to, _, _) -> from.site() == sender && to.site() != sender);
+    world.schedule(millis * 1_000_000, loss::heal);
+  }
+
+  private static Wan readNetwork() {
+    try {
+      return WorkloadFile.readWan(Path.of("../workloads/wan-12.json"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
