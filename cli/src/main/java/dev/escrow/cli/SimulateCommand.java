@@ -27,6 +27,8 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true,
     footer = {"", "Example: ./escrow simulate --seeds 20"})
 final class SimulateCommand implements Callable<Integer> {
+  private static final int LATE_SEEDS_SHOWN = 8;
+
   @Parameters(arity = "0..1", paramLabel = "WORKLOAD", description = "A file of workloads/.")
   @Nullable Path workloadFile;
 
@@ -97,12 +99,22 @@ final class SimulateCommand implements Callable<Integer> {
 
   private boolean runSeeds(int count) throws IOException {
     long startNanos = System.nanoTime();
-    List<Seeds.Failure> failures =
+    List<Seeds.Result> results =
         randomScenarios().run(firstSeed, count, threads, System.out::println);
+    List<Long> late = seedsWith(Seeds.Verdict.LATE, results);
+    int failed = seedsWith(Seeds.Verdict.FAILED, results).size();
     System.out.printf(
-        "%d of %d seeds passed in %.0f s%n",
-        count - failures.size(), count, (System.nanoTime() - startNanos) / 1e9);
-    return failures.isEmpty();
+        "%d seeds in %.0f s: %d failed, %d had a late answer but no wrong one%s%n",
+        count,
+        (System.nanoTime() - startNanos) / 1e9,
+        failed,
+        late.size(),
+        late.isEmpty() ? "" : ", such as " + late.stream().limit(LATE_SEEDS_SHOWN).toList());
+    return failed == 0;
+  }
+
+  private static List<Long> seedsWith(Seeds.Verdict verdict, List<Seeds.Result> results) {
+    return results.stream().filter(r -> r.verdict() == verdict).map(Seeds.Result::seed).toList();
   }
 
   private Seeds randomScenarios() throws IOException {

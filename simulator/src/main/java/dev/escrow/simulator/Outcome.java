@@ -1,8 +1,11 @@
 package dev.escrow.simulator;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.workload.report.Report;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** How a run ended. */
 public sealed interface Outcome {
@@ -24,10 +27,18 @@ public sealed interface Outcome {
 
     @Override
     public String reason() {
-      return report.tree().path("violations").properties().stream()
-          .filter(counter -> counter.getValue().asLong() > 0)
+      return brokenChecks()
           .map(counter -> counter.getKey() + " " + counter.getValue())
           .collect(Collectors.joining(", "));
+    }
+
+    boolean wasOnlyLate() {
+      return brokenChecks().allMatch(counter -> counter.getKey().equals("late"));
+    }
+
+    private Stream<Map.Entry<String, JsonNode>> brokenChecks() {
+      return report.tree().path("violations").properties().stream()
+          .filter(counter -> counter.getValue().asLong() > 0);
     }
   }
 

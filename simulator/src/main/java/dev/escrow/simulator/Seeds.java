@@ -1,21 +1,30 @@
 package dev.escrow.simulator;
 
 import dev.escrow.workload.model.Wan;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
 
-/** Runs random scenarios, each from its seed and in one thread. */
+/**
+ * Runs random scenarios, each from its seed and in one thread.
+ *
+ * <p>Any wrong answer fails a seed. A late one is only counted, because these scenarios include
+ * faults under which no service could be on time; {@code journal/simulator.md} lists them.
+ */
 public record Seeds(Wan network, String policy) {
   /** In a range, one seed in so many is run twice to see that it does the same. */
   private static final int REPEAT_ONE_IN = 16;
 
-  /** A seed that failed, and why in a line. */
-  public record Failure(long seed, String reason, String replayCommand) {
+  public enum Verdict {
+    CLEAN,
+    LATE,
+    FAILED
+  }
+
+  /** What came of one seed, and why in a line. */
+  public record Result(long seed, Verdict verdict, String reason, String replayCommand) {
     @Override
     public String toString() {
       return "seed %d: %s%n  replay it: %s".formatted(seed, reason, replayCommand);
@@ -26,34 +35,36 @@ public record Seeds(Wan network, String policy) {
     return Scenario.random(seed, network, Policies.named(policy));
   }
 
-  /** Returns the failures in order of seed, and also tells each as it is found, on any thread. */
-  public List<Failure> run(long firstSeed, int count, int threads, Consumer<Failure> onFailure) {
+  /** Returns the results in order of seed. It also tells each failure at once, on any thread. */
+  public List<Result> run(long firstSeed, int count, int threads, Consumer<Result> onFailure) {
     try (var pool = new ForkJoinPool(threads)) {
-      List<ForkJoinTask<?>> runs = new ArrayList<>();
-      var failures = new ConcurrentSkipListMap<Long, Failure>();
-      for (int i = 0; i < count; i++) {
-        long seed = firstSeed + i;
-        runs.add(
-            pool.submit(
-                () -> {
-                  String reason = whyFails(seed);
-                  if (reason == null) return;
-                  var failure = new Failure(seed, reason, replayCommand(seed));
-                  failures.put(seed, failure);
-                  onFailure.accept(failure);
-                }));
-      }
-      runs.forEach(ForkJoinTask::join);
-      return List.copyOf(failures.values());
+      List<ForkJoinTask<Result>> runs =
+          LongStream.range(firstSeed, firstSeed + count)
+              .mapToObj(seed -> pool.submit(() -> run(seed, onFailure)))
+              .toList();
+      return runs.stream().map(ForkJoinTask::join).toList();
     }
   }
 
-  private @Nullable String whyFails(long seed) {
+  public static Verdict judge(Outcome outcome) {
+    if (outcome.passed()) return Verdict.CLEAN;
+    boolean onlyLate = outcome instanceof Outcome.Finished finished && finished.wasOnlyLate();
+    return onlyLate ? Verdict.LATE : Verdict.FAILED;
+  }
+
+  private Result run(long seed, Consumer<Result> onFailure) {
     Outcome outcome = new Simulation(scenario(seed)).run();
-    if (!outcome.passed()) return outcome.reason();
-    boolean differs =
-        seed % REPEAT_ONE_IN == 0 && !sameCourse(outcome, new Simulation(scenario(seed)).run());
-    return differs ? "a second run took another course" : null;
+    Verdict verdict = judge(outcome);
+    String reason = outcome.reason();
+    if (verdict != Verdict.FAILED
+        && seed % REPEAT_ONE_IN == 0
+        && !sameCourse(outcome, new Simulation(scenario(seed)).run())) {
+      verdict = Verdict.FAILED;
+      reason = "a second run took another course";
+    }
+    var result = new Result(seed, verdict, reason, replayCommand(seed));
+    if (verdict == Verdict.FAILED) onFailure.accept(result);
+    return result;
   }
 
   private static boolean sameCourse(Outcome first, Outcome second) {

@@ -2,20 +2,25 @@ package dev.escrow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.workload.model.WorkloadFile;
-import java.io.IOException;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
+  private final Seeds seeds = new Seeds(Story.NETWORK, Policies.SHIPPED);
+
   @Test
-  void aSeedTakesTheSameCourseEachTimeAndAnotherSeedDoesNot() throws IOException {
-    var network = WorkloadFile.readWan(Path.of("../workloads/wan-12.json"));
-    var seeds = new Seeds(network, Policies.SHIPPED);
-    assertThat(trace(seeds, 1)).isEqualTo(trace(seeds, 1)).isNotEqualTo(trace(seeds, 2));
+  void randomClustersUnderRandomFaultsGiveNoWrongAnswer() {
+    int cores = Math.min(12, Runtime.getRuntime().availableProcessors());
+    assertThat(seeds.run(1, 25 * cores, cores, _ -> {}))
+        .filteredOn(result -> result.verdict() == Seeds.Verdict.FAILED)
+        .isEmpty();
   }
 
-  private static long trace(Seeds seeds, long seed) {
+  @Test
+  void aSeedTakesTheSameCourseEachTimeAndAnotherSeedDoesNot() {
+    assertThat(trace(1)).isEqualTo(trace(1)).isNotEqualTo(trace(2));
+  }
+
+  private long trace(long seed) {
     return ((Outcome.Finished) new Simulation(seeds.scenario(seed)).run()).trace();
   }
 }
