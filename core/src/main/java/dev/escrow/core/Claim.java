@@ -26,7 +26,7 @@ final class Claim {
 
   final List<Asker> askers = new ArrayList<>(1);
 
-  /** Attempts that use the same ID with other units. They count only if this claim is refused. */
+  /** Attempts that use the same ID with other units. They wait for this claim to close. */
   final Map<Asker, Long> rivals = new LinkedHashMap<>();
 
   /** What was bought after every asker had asked, too late to be fetched for them. */

@@ -81,8 +81,6 @@ final class Claims {
       if (claim.granted) {
         site.send(from, new Grant(ask.ticket(), from, true));
       }
-    } else if (claim.granted) {
-      site.send(from, new Refuse(ask.ticket(), No.ID_REUSED));
     } else {
       claim.rivals.put(asker, ask.units());
       byAsker.put(asker, claim);
@@ -105,11 +103,6 @@ final class Claims {
     for (Asker asker : claim.askers) {
       site.send(asker.site(), new Grant(asker.ticket(), asker.site(), true));
     }
-    for (Asker rival : claim.rivals.keySet()) {
-      byAsker.remove(rival);
-      site.send(rival.site(), new Refuse(rival.ticket(), No.ID_REUSED));
-    }
-    claim.rivals.clear();
   }
 
   void refuse(Claim claim, No reason) {

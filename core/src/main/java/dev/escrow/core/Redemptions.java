@@ -164,6 +164,12 @@ final class Redemptions {
     if (earlier == null) {
       ids.remember(request.id(), request.units(), grant.site());
     }
+    // The steward must hear that these are withdrawn before the confirmation sets them free.
+    for (Attempt rival : List.copyOf(parkedById.getOrDefault(attempt.id(), List.of()))) {
+      if (rival.request.units() != request.units()) {
+        abandon(rival, No.ID_REUSED);
+      }
+    }
     if (grant.open()) {
       site.send(steward, new Confirm(grant.ticket()));
     }
@@ -189,7 +195,9 @@ final class Redemptions {
     long patienceMillis = attempt.request.id().minted() ? 0 : PATIENCE_MILLIS;
     if (forLack && site.partitioned() && site.nowMillis - attempt.sinceMillis > patienceMillis) {
       for (Attempt retry : List.copyOf(parkedById.getOrDefault(attempt.id(), List.of()))) {
-        abandon(retry, No.CUT_OFF);
+        if (retry.request.units() >= attempt.request.units()) {
+          abandon(retry, No.CUT_OFF);
+        }
       }
       refusedTooLate.remove(attempt.id());
       refusedTooLate.put(attempt.id(), site.nowMillis);
