@@ -43,6 +43,7 @@ final class Reachability {
     long absentNanos;
 
     long shakyUntilNanos;
+    boolean hadWayIn;
     Hearing says = Hearing.NONE;
   }
 
@@ -146,13 +147,19 @@ final class Reachability {
     int cut = 0;
     for (int site = 0; site < peers.length; site++) {
       Peer peer = peers[site];
+      boolean wayIn = wayIn(site);
+      if (wayIn && !peer.hadWayIn) {
+        // The cut is healing, and it takes a round trip to learn whether the way out has too.
+        peer.upNanos = later(peer.upNanos, nowNanos);
+      }
+      peer.hadWayIn = wayIn;
       if (site == self || (has(anyhow, site) && has(peer.says.anyhow(), self))) {
         peer.upNanos = later(peer.upNanos, nowNanos);
       } else {
         notUp |= 1 << site;
         boolean doubtful = has(shaky, site) || has(peer.says.shaky(), self);
         if (nowNanos - peer.upNanos >= (doubtful ? SHAKY_NANOS : CUT_AFTER_NANOS)
-            && !wayRound(site)) {
+            && !(wayIn && wayOut(site))) {
           cut |= 1 << site;
           peer.absentNanos = nowNanos;
         }
@@ -196,12 +203,16 @@ final class Reachability {
         : topology.rttMillis(self, relay) + topology.rttMillis(relay, site);
   }
 
-  private boolean wayRound(int site) {
+  private boolean wayOut(int site) {
+    return has(hearing.heardBy(), site) || relayTo(site) != NO_RELAY;
+  }
+
+  private boolean wayIn(int site) {
     boolean wayIn = has(hearing.anyhow(), site);
-    for (int relay = 0; relay < peers.length; relay++) {
-      wayIn |= has(hearing.direct(), relay) && has(peers[relay].says.direct(), site);
+    for (int relay = 0; relay < peers.length && !wayIn; relay++) {
+      wayIn = has(hearing.direct(), relay) && has(peers[relay].says.direct(), site);
     }
-    return wayIn && (has(hearing.heardBy(), site) || relayTo(site) != NO_RELAY);
+    return wayIn;
   }
 
   private static boolean has(int sites, int site) {
