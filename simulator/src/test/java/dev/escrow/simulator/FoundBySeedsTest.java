@@ -119,4 +119,28 @@ class FoundBySeedsTest {
     story.world.wires().degrade((from, to) -> from.site() == 1 && to.site() == 0, 20_000_000, 0);
     story.redeem("pnq", story.ownId(), 1_000_000).gets("yes", 500);
   }
+
+  @Test
+  void aSiteStopsSayingCutOffAsSoonAsItHearsTheOtherAgain() {
+    var story = new Story(1, "iad", "syd");
+    Wires.Fault cut = story.isolate("syd");
+    story.pass(2000);
+    story.losePackets("syd", 400);
+    cut.heal();
+    story.pass(350);
+    story.redeem("syd", story.ownId(), 1).gets("unavailable", 200);
+  }
+
+  @Test
+  void anIdIsNotCalledReusedForAGrantThatNeverArrived() {
+    var story = new Story(1, "iad", "syd");
+    story.buy("iad", story.ownId(), 3).answer();
+    story.pass(1000);
+    Story.Asked granted = story.redeem("syd", "job", 3);
+    story.pass(50);
+    story.isolate("syd");
+    story.pass(100);
+    assertThat(story.redeem("iad", "job", 1).answer()).isNotEqualTo("id_reused");
+    assertThat(granted.answer()).isEqualTo("unavailable");
+  }
 }
