@@ -26,7 +26,9 @@ final class Claim {
 
   final List<Asker> askers = new ArrayList<>(1);
 
-  /** Attempts that use the same ID with other units. They wait for this claim to close. */
+  /**
+   * Attempts that use the same ID with other units. They count only if this claim comes to nothing.
+   */
   final Map<Asker, Long> rivals = new LinkedHashMap<>();
 
   /** What was bought after every asker had asked, too late to be fetched for them. */

@@ -133,7 +133,9 @@ class FoundBySeedsTest {
 
   @Test
   void anIdIsNotCalledReusedForAGrantThatNeverArrived() {
-    var story = new Story(1, "iad", "syd");
+    var story = new Story(1, "iad", "syd", "fra");
+    story.isolate("fra");
+    story.pass(2000);
     story.buy("iad", story.ownId(), 3).answer();
     story.pass(1000);
     Story.Asked granted = story.redeem("syd", "job", 3);
