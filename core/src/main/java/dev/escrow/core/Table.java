@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * a shard has been written out, the first touch of each of its rows sets the old values aside.
  */
 final class Table {
-  private static final int SHARD_BITS = 10;
+  /** At 20 million rows a shard is still too small for the collector to give it a whole region. */
+  private static final int SHARD_BITS = 12;
+
   private static final int SHARDS = 1 << SHARD_BITS;
   private static final int PREFIX_SLOT_BITS = 3 * Byte.SIZE - SHARD_BITS;
   private static final int KEY_WORDS = 2;

@@ -33,9 +33,9 @@ class NicknamesTest {
         Stream.generate(
                 () ->
                     new Key(
-                        random.nextLong() >>> 10,
+                        random.nextLong() >>> 12,
                         (random.nextLong() << 32)
-                            | Integer.toUnsignedLong(random.nextInt(-1 << 21, 1 << 21))))
+                            | Integer.toUnsignedLong(random.nextInt(-1 << 23, 1 << 23))))
             .limit(200)
             .toList();
     for (int i = 0; i < accounts.size(); i++) {
