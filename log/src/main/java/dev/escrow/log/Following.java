@@ -14,8 +14,13 @@ final class Following {
   private final Consensus consensus;
   private final Admission admission;
   private final CatchUp catchUp;
+  private final Relay relay;
   private int leader = NOBODY;
   private int leaderTerm;
+
+  /** The node that brought the last message, and takes the answer back: the leader or a relay. */
+  private int courier = NOBODY;
+
   private int silentTicks;
   private long matchedIndex;
   private long reportedIndex;
@@ -27,7 +32,9 @@ final class Following {
       Syncer syncer,
       Consensus consensus,
       Admission admission,
-      CatchUp catchUp) {
+      CatchUp catchUp,
+      Relay relay) {
+    this.relay = relay;
     this.peers = peers;
     this.replica = replica;
     this.syncer = syncer;
@@ -53,13 +60,14 @@ final class Following {
   }
 
   /** Adds the entries to the replica if they fit. Nothing is applied yet. */
-  void take(int sender, Append append) {
+  void take(int sender, int broughtBy, Append append) {
     Stretch stretch = busy() ? Stretch.emptyAfter(append.stretch().previous()) : append.stretch();
     long matched =
         consensus.follow(sender, new Append(append.term(), append.commitIndex(), stretch));
     matchedIndex = Math.max(append.term() == leaderTerm ? matchedIndex : 0, matched);
     adrift = matched == Consensus.MISMATCH;
     leader = sender;
+    courier = broughtBy;
     leaderTerm = append.term();
     silentTicks = 0;
     // Usually the disk can work while earlier entries are applied. But a frame that changes the
@@ -100,10 +108,16 @@ final class Following {
     Footing footing = busy() ? Footing.BUSY : adrift ? Footing.ADRIFT : Footing.FOLLOWING;
     reportedIndex = acknowledgedIndex();
     long commitIndex = replica.committed().index();
-    peers.send(
-        leader,
+    Standing standing =
         new Standing(
-            leaderTerm, admission.run(), admission.counts(), footing, reportedIndex, commitIndex));
+            leaderTerm, admission.run(), admission.counts(), footing, reportedIndex, commitIndex);
+    if (courier == leader) {
+      peers.send(leader, standing);
+    } else if (courier == peers.self()) {
+      relay.gather(courier, standing);
+    } else {
+      peers.send(courier, new Message.ForRelay(standing));
+    }
   }
 
   private boolean busy() {

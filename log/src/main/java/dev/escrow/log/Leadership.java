@@ -30,6 +30,7 @@ final class Leadership {
   private final Consensus consensus;
   private final RandomGenerator random;
   private final Followers followers;
+  private final FanOut fanOut;
   private final Position opening;
   private Members wanted = Members.NONE;
 
@@ -48,6 +49,7 @@ final class Leadership {
     this.consensus = consensus;
     this.random = random;
     followers = new Followers(peers.self(), replica);
+    fanOut = new FanOut(peers, replica, followers);
     opening = replica.last();
     Arrays.fill(recentCommits, replica.committed().index());
     send(replica.members().nodes(), new Stretch(replica.committed(), List.copyOf(replica.tail())));
@@ -78,7 +80,7 @@ final class Leadership {
 
   void propose(Content content) {
     Append append = consensus.propose(content);
-    peers.sendAll(followers.members(followers::streaming), append);
+    fanOut.send(append, committedAMomentAgo());
     syncer.flush();
   }
 
@@ -123,7 +125,7 @@ final class Leadership {
       consensus.standDown(term());
       return;
     }
-    send(replica.members().and(wanted).nodes(), Stretch.emptyAfter(replica.last()));
+    fanOut.heartbeat(replica.members().and(wanted).nodes(), term());
     if (handOverTicksLeft > 0) {
       handOverTicksLeft--;
       urgeSuccessor();
@@ -206,8 +208,11 @@ final class Leadership {
 
   /** Whether the node has all that was committed a moment ago. */
   private boolean near(int node) {
-    long earlier = recentCommits[(int) ((followers.now() + 1) % NEAR_TICKS)];
-    return followers.heardLately(node) && followers.get(node).commitIndex >= earlier;
+    return followers.heardLately(node) && followers.get(node).commitIndex >= committedAMomentAgo();
+  }
+
+  private long committedAMomentAgo() {
+    return recentCommits[(int) ((followers.now() + 1) % NEAR_TICKS)];
   }
 
   /**

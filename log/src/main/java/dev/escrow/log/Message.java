@@ -1,5 +1,7 @@
 package dev.escrow.log;
 
+import java.util.List;
+
 /** What a site's nodes say to each other about their log. {@link Wire} encodes it. */
 sealed interface Message {
   /** Raft's AppendEntries. Without entries it is a heartbeat. */
@@ -15,6 +17,19 @@ sealed interface Message {
   record Standing(
       int term, long run, boolean counts, Footing footing, long syncedIndex, long commitIndex)
       implements Message {}
+
+  /**
+   * The leader's entries by way of a relay. The relay's own copy names the group to pass it on to.
+   */
+  record Relayed(int leader, Members group, Append append) implements Message {}
+
+  /** What a relay has gathered from its group. */
+  record Reports(List<Report> gathered) implements Message {}
+
+  record Report(int node, Standing standing) {}
+
+  /** A standing for the relay that brought the entries to pass back. */
+  record ForRelay(Standing standing) implements Message {}
 
   enum Footing {
     FOLLOWING,

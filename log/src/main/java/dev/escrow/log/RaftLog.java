@@ -80,6 +80,7 @@ public final class RaftLog implements ReplicatedLog {
   private final Elections elections;
   private final CatchUp catchUp;
   private final CatchUpSource catchUpSource;
+  private final Relay relay;
   private final Following following;
   private final List<Runnable> awaitingHandOver = new ArrayList<>();
 
@@ -113,7 +114,8 @@ public final class RaftLog implements ReplicatedLog {
     elections = new Elections(peers, replica, syncer, admission, consensus, random);
     catchUp = new CatchUp(host, peers, replica, syncer, checkpoints, new Copies());
     catchUpSource = new CatchUpSource(host, peers, replica, segments, checkpoints);
-    following = new Following(peers, replica, syncer, consensus, admission, catchUp);
+    relay = new Relay(peers, host.loop());
+    following = new Following(peers, replica, syncer, consensus, admission, catchUp, relay);
   }
 
   /** Restores the machine from this node's disk, and joins the site. Call it on the loop. */
@@ -212,7 +214,15 @@ public final class RaftLog implements ReplicatedLog {
       return;
     }
     switch (message) {
-      case Append append -> follow(from, append);
+      case Append append -> follow(from, from, append);
+      case Message.Relayed relayed when from == relayed.leader() -> {
+        relay.passOn(relayed);
+        // Behind the tasks that send, so that the group does not wait while this node applies.
+        host.loop().execute(() -> followAsRelay(relayed));
+      }
+      case Message.Relayed relayed -> follow(relayed.leader(), from, relayed.append());
+      case Message.ForRelay report -> relay.gather(from, report.standing());
+      case Message.Reports reports -> reports.gathered().forEach(r -> hear(r.node(), r.standing()));
       case Standing standing -> hear(from, standing);
       case Message.Canvass canvass -> {
         greet(from);
@@ -232,12 +242,18 @@ public final class RaftLog implements ReplicatedLog {
     settle();
   }
 
-  private void follow(int from, Append append) {
+  private void followAsRelay(Message.Relayed relayed) {
+    if (!loading) {
+      follow(relayed.leader(), peers.self(), relayed.append());
+    }
+  }
+
+  private void follow(int from, int courier, Append append) {
     if (append.term() < replica.term()) {
       following.rebuff(from);
       return;
     }
-    following.take(from, append);
+    following.take(from, courier, append);
     heardLeader();
     settle();
     // The first entry names the founders, who may not be those that MicroRaft was built with.

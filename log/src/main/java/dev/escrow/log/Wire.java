@@ -10,10 +10,14 @@ import dev.escrow.log.Message.Chunk;
 import dev.escrow.log.Message.Complaint;
 import dev.escrow.log.Message.Entries;
 import dev.escrow.log.Message.Footing;
+import dev.escrow.log.Message.ForRelay;
 import dev.escrow.log.Message.Nothing;
 import dev.escrow.log.Message.Offer;
 import dev.escrow.log.Message.Poll;
 import dev.escrow.log.Message.Present;
+import dev.escrow.log.Message.Relayed;
+import dev.escrow.log.Message.Report;
+import dev.escrow.log.Message.Reports;
 import dev.escrow.log.Message.RollCall;
 import dev.escrow.log.Message.Standing;
 import dev.escrow.log.Message.TakeOver;
@@ -32,11 +36,8 @@ final class Wire {
   static byte[] encode(Message message, Encoder out) {
     out.tag(VERSION);
     switch (message) {
-      case Append m -> m.stretch().write(out.tag(0).count(m.term()).count(m.commitIndex()));
-      case Standing m -> {
-        out.tag(1).count(m.term()).word(m.run()).flag(m.counts()).count(m.footing().ordinal());
-        out.count(m.syncedIndex()).count(m.commitIndex());
-      }
+      case Append m -> write(m, out.tag(0));
+      case Standing m -> write(m, out.tag(1));
       case Canvass m ->
           m.last().write(out.tag(2).count(m.poll().ordinal()).count(m.term()).word(m.run()));
       case Vote m ->
@@ -60,8 +61,35 @@ final class Wire {
       case Offer m -> m.manifest().write(out.tag(12).word(m.ticket()).count(m.checkpoint()));
       case Chunk m -> out.tag(13).word(m.ticket()).blob(m.bytes());
       case Nothing m -> out.tag(14).word(m.ticket());
+      case Relayed m -> {
+        m.group().write(out.tag(15).count(m.leader()));
+        write(m.append(), out);
+      }
+      case ForRelay m -> write(m.standing(), out.tag(16));
+      case Reports m ->
+          out.tag(17).all(m.gathered(), r -> write(r.standing(), out.count(r.node())));
     }
     return out.take();
+  }
+
+  private static void write(Append append, Encoder out) {
+    append.stretch().write(out.count(append.term()).count(append.commitIndex()));
+  }
+
+  private static void write(Standing standing, Encoder out) {
+    out.count(standing.term()).word(standing.run()).flag(standing.counts());
+    out.count(standing.footing().ordinal())
+        .count(standing.syncedIndex())
+        .count(standing.commitIndex());
+  }
+
+  private static Append readAppend(Decoder in) {
+    return new Append(Position.readTerm(in), in.count(), Stretch.read(in));
+  }
+
+  private static Standing readStanding(Decoder in) {
+    return new Standing(
+        Position.readTerm(in), in.word(), in.flag(), in.oneOf(FOOTINGS), in.count(), in.count());
   }
 
   static Message decode(byte[] bytes) {
@@ -71,15 +99,8 @@ final class Wire {
       throw new MalformedException("it is in format " + version + ", not " + VERSION);
     }
     return switch (in.tag()) {
-      case 0 -> new Append(Position.readTerm(in), in.count(), Stretch.read(in));
-      case 1 ->
-          new Standing(
-              Position.readTerm(in),
-              in.word(),
-              in.flag(),
-              in.oneOf(FOOTINGS),
-              in.count(),
-              in.count());
+      case 0 -> readAppend(in);
+      case 1 -> readStanding(in);
       case 2 -> new Canvass(in.oneOf(POLLS), Position.readTerm(in), in.word(), Position.read(in));
       case 3 -> new Vote(in.oneOf(POLLS), Position.readTerm(in), in.word(), in.flag());
       case 4 -> new TakeOver(Position.readTerm(in), Position.read(in));
@@ -100,6 +121,9 @@ final class Wire {
       case 12 -> new Offer(in.word(), in.count(), Manifest.read(in));
       case 13 -> new Chunk(in.word(), in.blob());
       case 14 -> new Nothing(in.word());
+      case 15 -> new Relayed(Members.readNode(in), Members.read(in), readAppend(in));
+      case 16 -> new ForRelay(readStanding(in));
+      case 17 -> new Reports(in.all(() -> new Report(Members.readNode(in), readStanding(in))));
       default -> throw new MalformedException("unknown kind of message");
     };
   }

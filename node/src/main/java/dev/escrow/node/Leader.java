@@ -30,8 +30,10 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
   private static final int MAX_REQUESTS_PER_ENTRY = 8192;
 
-  /** Each entry costs the leader a message to and from every node. */
-  private static final long GAP_NANOS_PER_NODE = 80_000;
+  /** Each entry costs every node a sync and some packets, so large sites make fewer. */
+  private static final long GAP_NANOS_PER_NODE = 200_000;
+
+  private static final long MAX_GAP_NANOS = Millis.toNanos(4);
 
   private static final long MIN_GAP_NANOS = Millis.toNanos(1);
 
@@ -97,7 +99,9 @@ final class Leader {
     loop = host.loop();
     topology = cluster.topology();
     self = host.self().site();
-    gapNanos = Math.max(MIN_GAP_NANOS, GAP_NANOS_PER_NODE * cluster.members().get(self).size());
+    gapNanos =
+        Math.clamp(
+            GAP_NANOS_PER_NODE * cluster.members().get(self).size(), MIN_GAP_NANOS, MAX_GAP_NANOS);
     inbox = new Inbox(topology.size(), ledger.streams());
     proposedView = ledger.view();
     links =

@@ -1,0 +1,100 @@
+package dev.escrow.log;
+
+import dev.escrow.log.Followers.Follower;
+import dev.escrow.log.Message.Append;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * How a leader's new entries reach its followers. In a large site its own link and core could not
+ * serve them all, so they form about as many groups as each has members, and one of each group is
+ * its {@link Relay} (after PigPaxos, Charapko et al., 2021).
+ *
+ * <p>A relay that fails only delays its group. Whoever has not been heard from gets heartbeats
+ * directly, which show the leader what it lacks.
+ */
+final class FanOut {
+  /** Up to this many followers, the extra hop costs more than it saves. */
+  private static final int MAX_DIRECT = 6;
+
+  private static final int SILENT_TICKS = 3;
+
+  private final Peers peers;
+  private final Replica replica;
+  private final Followers followers;
+
+  /** Each keeps its duty for as long as it can, since a change may reorder its group's entries. */
+  private final Map<Integer, Integer> relayByGroup = new HashMap<>();
+
+  private Position lastAtTick;
+
+  FanOut(Peers peers, Replica replica, Followers followers) {
+    this.peers = peers;
+    this.replica = replica;
+    this.followers = followers;
+    lastAtTick = replica.last();
+  }
+
+  /**
+   * @param staleIndex a relay that has synced less than this is too slow
+   */
+  void send(Append append, long staleIndex) {
+    List<Integer> streaming = followers.members(followers::streaming);
+    if (!relayed()) {
+      peers.sendAll(streaming, append);
+      return;
+    }
+    int groups = (int) Math.sqrt(replica.members().size());
+    Map<Integer, List<Integer>> nodesByGroup = new TreeMap<>();
+    streaming.forEach(
+        node -> nodesByGroup.computeIfAbsent(node % groups, _ -> new ArrayList<>()).add(node));
+    nodesByGroup.forEach(
+        (group, nodes) -> {
+          Integer relay = relayByGroup.get(group);
+          if (relay == null || !nodes.contains(relay) || !fit(relay, staleIndex)) {
+            relay = nodes.stream().filter(node -> fit(node, staleIndex)).findFirst().orElse(null);
+          }
+          if (relay == null) {
+            peers.sendAll(nodes, append);
+          } else {
+            relayByGroup.put(group, relay);
+            peers.send(relay, new Message.Relayed(peers.self(), Members.of(nodes), append));
+          }
+        });
+  }
+
+  /** Called once a tick. */
+  void heartbeat(List<Integer> nodes, int term) {
+    Position previous = replica.last();
+    List<Integer> waiting = nodes;
+    if (relayed() && !previous.equals(lastAtTick)) {
+      // Entries have served those who answered them, and may still be on their way to the others.
+      waiting =
+          nodes.stream()
+              .filter(node -> !followers.streaming(node) || silentTicks(node) > 1)
+              .toList();
+      previous = lastAtTick;
+    }
+    lastAtTick = replica.last();
+    peers.sendAll(
+        waiting, new Append(term, replica.committed().index(), Stretch.emptyAfter(previous)));
+  }
+
+  private boolean relayed() {
+    return replica.members().size() - 1 > MAX_DIRECT;
+  }
+
+  private boolean fit(int node, long staleIndex) {
+    Follower follower = followers.get(node);
+    return follower.counts
+        && follower.syncedIndex >= staleIndex
+        && silentTicks(node) < SILENT_TICKS;
+  }
+
+  private long silentTicks(int node) {
+    return followers.now() - followers.get(node).heardTick;
+  }
+}
