@@ -1,0 +1,20 @@
+package dev.escrow.simulator.planted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The hunt is too slow for every build, but its list must not rot as the code changes. */
+class BugsTest {
+  @Test
+  void everyBugCanStillBePlanted(@TempDir Path scratch) throws IOException {
+    for (Bug bug : Bugs.ALL) {
+      Path classes = scratch.resolve(bug.name());
+      bug.compile(Path.of(".."), classes);
+      assertThat(classes).isDirectoryRecursivelyContaining("glob:**/" + bug.victim() + ".class");
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.escrow.simulator.planted;
+
+import java.io.BufferedReader;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Plants each bug alone, and runs {@code simulate --seeds} until a seed fails with it and passes
+ * without it. {@code tools/planted-bugs} starts this.
+ */
+record Hunt(Path project, Path scratch, int lastSeed) {
+  private static final Pattern FAILURE = Pattern.compile("seed (\\d+): (.*)");
+  private static final Pattern SUMMARY = Pattern.compile("\\d+ of \\d+ seeds passed.*");
+
+  /** Every bug here breaks more than a time limit, so a late answer could be a coincidence. */
+  private static final Pattern ONLY_LATE = Pattern.compile("late \\d+");
+
+  private static final String ROW = "%-25s %5s  %s%n";
+
+  private record Failure(int seed, String check) {}
+
+  /** Takes the project, a scratch folder, the numbers of seeds and of jobs, and any bugs' names. */
+  public static void main(String[] args)
+      throws IOException, InterruptedException, ExecutionException {
+    var hunt = new Hunt(Path.of(args[0]), Path.of(args[1]), Integer.parseInt(args[2]));
+    List<String> names = List.of(args).subList(4, args.length);
+    List<Bug> bugs = names.isEmpty() ? Bugs.ALL : names.stream().map(Bugs::named).toList();
+    for (Bug bug : bugs) bug.compile(hunt.project, hunt.classesOf(bug));
+
+    System.out.printf(ROW, "bug", "seed", "caught by");
+    int caught = 0;
+    try (var jobs = Executors.newFixedThreadPool(Integer.parseInt(args[3]))) {
+      List<Future<Boolean>> hunts = new ArrayList<>();
+      for (Bug bug : bugs) hunts.add(jobs.submit(() -> hunt.catches(bug)));
+      for (Future<Boolean> each : hunts) caught += each.get() ? 1 : 0;
+    }
+    System.out.printf("%d of %d bugs caught%n", caught, bugs.size());
+    System.exit(caught == bugs.size() ? 0 : 1);
+  }
+
+  private Path classesOf(Bug bug) {
+    return scratch.resolve(bug.name());
+  }
+
+  private boolean catches(Bug bug) throws IOException {
+    String shipped = System.getProperty("java.class.path");
+    String planted = classesOf(bug) + File.pathSeparator + shipped;
+    for (int from = 1; from <= lastSeed; ) {
+      Failure failure = firstFailure(planted, from, lastSeed).orElse(null);
+      if (failure == null) break;
+      if (!ONLY_LATE.matcher(failure.check).matches()
+          && firstFailure(shipped, failure.seed, failure.seed).isEmpty()) {
+        System.out.printf(ROW, bug.name(), failure.seed, failure.check);
+        return true;
+      }
+      from = failure.seed + 1;
+    }
+    System.out.printf(ROW, bug.name(), "none", "SURVIVED: " + bug.mistake());
+    return false;
+  }
+
+  private Optional<Failure> firstFailure(String classPath, int from, int to) throws IOException {
+    Process simulator =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC",
+                "-Xmx2g",
+                "--class-path=" + classPath,
+                "dev.escrow.cli.Main",
+                "simulate",
+                "--threads=1",
+                "--from=" + from,
+                "--seeds=" + (to - from + 1))
+            .directory(project.toFile())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    try (BufferedReader lines = simulator.inputReader()) {
+      for (String line; (line = lines.readLine()) != null; ) {
+        Matcher failure = FAILURE.matcher(line);
+        if (failure.matches()) {
+          return Optional.of(new Failure(Integer.parseInt(failure.group(1)), failure.group(2)));
+        }
+        if (SUMMARY.matcher(line).matches()) return Optional.empty();
+      }
+      throw new IllegalStateException("the simulator gave no verdict on " + classPath);
+    } finally {
+      simulator.destroyForcibly();
+    }
+  }
+}
