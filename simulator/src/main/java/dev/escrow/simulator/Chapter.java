@@ -1,6 +1,7 @@
 package dev.escrow.simulator;
 
 import dev.escrow.core.Answer;
+import dev.escrow.core.Entry;
 import dev.escrow.core.Key;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
@@ -10,14 +11,13 @@ import java.util.List;
  * What one entry of a site's log did.
  *
  * @param ledger the site's state just after it
- * @param requests those that it brought
  * @param verdicts the answers that it gave, to its own requests or earlier ones
  * @param waited its redemptions that had to wait for another site
  */
 record Chapter(
     int site,
     Ledger ledger,
-    List<Request> requests,
+    Entry entry,
     List<Verdict> verdicts,
     List<Transfer> transfers,
     List<Request.Redeem> waited) {
@@ -25,4 +25,8 @@ record Chapter(
   record Verdict(Request request, Answer answer) {}
 
   record Transfer(int to, Key account, long units) {}
+
+  List<Request> requests() {
+    return entry.requests();
+  }
 }

@@ -22,10 +22,12 @@ final class Clients implements Service {
 
   private final World world;
   private final long timeoutNanos;
+  private final DeadlinesKept deadlines;
   private final Listener listener;
   private final List<Dispatcher> dispatchers = new ArrayList<>();
 
-  Clients(World world, Workload workload, SimulatedCluster cluster, Listener listener) {
+  Clients(World world, Workload workload, SimulatedCluster cluster, DeadlinesKept deadlines, Listener listener) {
+ this.deadlines = deadlines;
     this.world = world;
     this.timeoutNanos = workload.client().timeoutNanos();
     this.listener = listener;
@@ -54,6 +56,7 @@ final class Clients implements Service {
   @Override
   public void send(Attempt attempt) {
     long sentNanos = world.nanos();
+    deadlines.sent(attempt.call(), sentNanos + timeoutNanos);
     dispatchers
         .get(attempt.site())
         .attempt(

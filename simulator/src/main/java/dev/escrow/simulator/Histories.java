@@ -104,7 +104,7 @@ final class Histories {
           new Chapter(
               id.site(),
               ledger.get(),
-              entry.requests(),
+              entry,
               new ArrayList<>(),
               new ArrayList<>(),
               new ArrayList<>());

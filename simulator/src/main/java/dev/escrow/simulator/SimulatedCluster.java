@@ -108,6 +108,7 @@ final class SimulatedCluster implements Injector {
   @Override
   public void restart(NodeRef node, Fault.Disk disk, int copy) {
     MemoryDisk memory = node(node).machine().disk();
+    if (disk != Fault.Disk.INTACT) node(node).noteDiskLost();
     switch (disk) {
       case INTACT -> {}
       case EMPTY -> memory.wipe();

@@ -26,6 +26,7 @@ final class SimulatedNode {
   private final Set<ClientStream> streams = new LinkedHashSet<>();
   private @Nullable Running running;
   private boolean powered = true;
+  private boolean lostADisk;
   private long syncDelayNanos;
   private long clockOffsetMillis;
 
@@ -68,6 +69,14 @@ final class SimulatedNode {
       machine.kill();
     }
     if (powered) resetStreams();
+  }
+
+  void noteDiskLost() {
+    lostADisk = true;
+  }
+
+  boolean hasLostADisk() {
+    return lostADisk;
   }
 
   void accept(ClientStream stream) {

@@ -9,6 +9,7 @@ import dev.escrow.workload.faults.Timeline;
 import dev.escrow.workload.load.Driver;
 import dev.escrow.workload.load.Shard;
 import dev.escrow.workload.model.Accounts;
+import dev.escrow.workload.model.Fault;
 import dev.escrow.workload.model.Workload;
 import dev.escrow.workload.report.Progress;
 import dev.escrow.workload.report.Report;
@@ -56,7 +57,12 @@ public final class Simulation {
     histories.addReader(insights);
     watchSomeAccounts();
     cluster = new SimulatedCluster(world, workload.wan(), layout, scenario.settings(), histories);
-    var clients = new Clients(world, workload, cluster, this::ended);
+    histories.addReader(new SyncedByMajority(cluster));
+    var deadlines = new DeadlinesKept(translator);
+    if (workload.faults().stream().noneMatch(fault -> fault.action() instanceof Fault.Clock)) {
+      histories.addReader(deadlines);
+    }
+    var clients = new Clients(world, workload, cluster, deadlines, this::ended);
     driver = new Driver(workload, Shard.WHOLE, timeline, clients);
     driverAlarm = new Alarm(world, driver::nextDueNanos, driver::advance);
   }

@@ -66,6 +66,16 @@ public final class MemoryDisk implements Disk {
     return usedBytes;
   }
 
+  /** What a loss of power is sure to leave of the file. */
+  public byte[] syncedBytes(String path) {
+    Inode inode = syncedNames.get(path);
+    if (inode == null) return new byte[0];
+    var synced = new Inode(inode.syncedCopy());
+    var bytes = ByteBuffer.allocate(Math.toIntExact(synced.size()));
+    synced.read(0, bytes);
+    return bytes.array();
+  }
+
   public Snapshot snapshot() {
     var snapshot = new Snapshot();
     var copies = new IdentityHashMap<Inode, Pages>();

@@ -3,6 +3,7 @@ package dev.escrow.simulator.planted;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,7 +28,21 @@ record Hunt(Path project, Path scratch, int lastSeed) {
 
   private static final String ROW = "%-25s %5s  %s%n";
 
-  private record Failure(int seed, String check) {}
+  private static final String SHIPPED = System.getProperty("java.class.path");
+
+  private record Failure(int seed, String reason) {
+    static Optional<Failure> parse(String line) {
+      Matcher matcher = FAILURE.matcher(line);
+      return matcher.matches()
+          ? Optional.of(new Failure(Integer.parseInt(matcher.group(1)), matcher.group(2)))
+          : Optional.empty();
+    }
+
+    /** The reason, less when and where. */
+    String check() {
+      return reason.replaceFirst("^at \\S+ s, (.* failed at \\S+ s: \\S+: )?", "");
+    }
+  }
 
   /** Takes the project, a scratch folder, the numbers of seeds and of jobs, and any bugs' names. */
   public static void main(String[] args)
@@ -51,26 +67,41 @@ record Hunt(Path project, Path scratch, int lastSeed) {
     return scratch.resolve(bug.name());
   }
 
-  private boolean catches(Bug bug) throws IOException {
-    String shipped = System.getProperty("java.class.path");
-    String planted = classesOf(bug) + File.pathSeparator + shipped;
-    for (int from = 1; from <= lastSeed; ) {
-      Failure failure = firstFailure(planted, from, lastSeed).orElse(null);
-      if (failure == null) break;
-      if (!ONLY_LATE.matcher(failure.check).matches()
-          && firstFailure(shipped, failure.seed, failure.seed).isEmpty()) {
-        System.out.printf(ROW, bug.name(), failure.seed, failure.check);
-        return true;
-      }
-      from = failure.seed + 1;
-    }
-    System.out.printf(ROW, bug.name(), "none", "SURVIVED: " + bug.mistake());
-    return false;
+  private boolean catches(Bug bug) {
+    Optional<Failure> proof =
+        firstFailure(classesOf(bug) + File.pathSeparator + SHIPPED, 1, lastSeed, this::isNew);
+    proof.ifPresentOrElse(
+        failure -> System.out.printf(ROW, bug.name(), failure.seed, failure.check()),
+        () -> System.out.printf(ROW, bug.name(), "none", "SURVIVED: " + bug.mistake()));
+    return proof.isPresent();
   }
 
-  private Optional<Failure> firstFailure(String classPath, int from, int to) throws IOException {
-    Process simulator =
-        new ProcessBuilder(
+  private boolean isNew(Failure failure) {
+    return !ONLY_LATE.matcher(failure.reason).matches()
+        && firstFailure(SHIPPED, failure.seed, failure.seed, _ -> true).isEmpty();
+  }
+
+  private Optional<Failure> firstFailure(
+      String classPath, int from, int to, Predicate<Failure> counts) {
+    try {
+      Process simulator = simulate(classPath, from, to);
+      try (BufferedReader lines = simulator.inputReader()) {
+        for (String line; (line = lines.readLine()) != null; ) {
+          if (SUMMARY.matcher(line).matches()) return Optional.empty();
+          Optional<Failure> failure = Failure.parse(line).filter(counts);
+          if (failure.isPresent()) return failure;
+        }
+        throw new IllegalStateException("the simulator gave no verdict on " + classPath);
+      } finally {
+        simulator.destroyForcibly();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Process simulate(String classPath, int from, int to) throws IOException {
+    return new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseSerialGC",
                 "-Xmx2g",
@@ -83,17 +114,5 @@ record Hunt(Path project, Path scratch, int lastSeed) {
             .directory(project.toFile())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
-    try (BufferedReader lines = simulator.inputReader()) {
-      for (String line; (line = lines.readLine()) != null; ) {
-        Matcher failure = FAILURE.matcher(line);
-        if (failure.matches()) {
-          return Optional.of(new Failure(Integer.parseInt(failure.group(1)), failure.group(2)));
-        }
-        if (SUMMARY.matcher(line).matches()) return Optional.empty();
-      }
-      throw new IllegalStateException("the simulator gave no verdict on " + classPath);
-    } finally {
-      simulator.destroyForcibly();
-    }
   }
 }

@@ -1,0 +1,51 @@
+package dev.escrow.simulator;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.world.MemoryDisk;
+import java.util.List;
+
+/**
+ * When an entry first takes effect, more than half of its site's disks would keep it through a loss
+ * of power. Waiting for the crash that proves otherwise takes thousands of seeds, so this looks for
+ * the entry's bytes on the disks themselves. It knows nothing else of the log's format.
+ */
+final class SyncedByMajority implements Histories.Reader {
+  private static final String LOG_FOLDER = "log/";
+
+  /** A search is costly, so entries are passed over in proportion to what the last one read. */
+  private static final int SEARCHED_BYTES_PER_ENTRY = 2048;
+
+  private final SimulatedCluster cluster;
+  private long debtBytes;
+
+  SyncedByMajority(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Override
+  public void read(Chapter chapter) {
+    debtBytes = Math.max(0, debtBytes - SEARCHED_BYTES_PER_ENTRY);
+    if (debtBytes > 0) return;
+    String entry = new String(chapter.entry().encode(new Encoder()), ISO_8859_1);
+    List<SimulatedNode> nodes = cluster.site(chapter.site());
+    // A disk that has been lost may have had the entry when its node said so.
+    long copies =
+        nodes.stream().filter(n -> n.hasLostADisk() || keeps(n.machine().disk(), entry)).count();
+    if (2 * copies <= nodes.size()) {
+      throw new BrokenInvariantException(
+          "site %d applies an entry that only %d of its %d nodes have synced"
+              .formatted(chapter.site(), copies, nodes.size()));
+    }
+  }
+
+  private boolean keeps(MemoryDisk disk, String entry) {
+    for (String path : disk.list(LOG_FOLDER).reversed()) {
+      byte[] file = disk.syncedBytes(path);
+      debtBytes += file.length;
+      if (new String(file, ISO_8859_1).contains(entry)) return true;
+    }
+    return false;
+  }
+}
