@@ -42,6 +42,7 @@ final class RandomFaults {
             () -> once(new Fault.Stop(anyNodes(), dice.chance(0.5), Fault.Disk.INTACT, 0)),
             () -> once(new Fault.Stop(Nodes.of(anySite(), Pick.ALL), true, Fault.Disk.INTACT, 0)),
             this::loseDisks,
+            this::forgetBesideLaggards,
             this::rollingCrashes,
             () -> once(new Fault.Pause(anyNodes())),
             () -> once(new Fault.Unplug(anyNodes())),
@@ -86,6 +87,18 @@ final class RandomFaults {
       var outage = new Fault.Stop(Nodes.of(site, Pick.ALL), true, Fault.Disk.INTACT, 0);
       add(atS + dice.scale(0.001, 0.5), dice.scale(0.01, 2), outage);
     }
+  }
+
+  /** A minority falls behind, and returns just as the leader forgets: a majority that lacks entries. */
+  private void forgetBesideLaggards() {
+    int site = anySite();
+    int minority = (nodes.get(site) - 1) / 2;
+    if (disksLost[site] == minority) return;
+    disksLost[site]++;
+    Fault lag = once(new Fault.Unplug(Nodes.count(site, minority)));
+    Fault.Disk disk = dice.chance(0.5) ? Fault.Disk.EMPTY : Fault.Disk.OLD;
+    var loss = new Fault.Stop(Nodes.of(site, Pick.LEADER), false, disk, dice.scale(0.5, 10));
+    add(lag.atS() + lag.forS() * dice.scale(0.9, 1), dice.scale(0.01, 0.3), loss);
   }
 
   private void rollingCrashes() {

@@ -38,6 +38,7 @@ final class RandomLoad {
             this::wholeBalances,
             this::draining,
             this::boughtAndSpentAtOnce,
+            this::hedged,
             this::ample);
     dice.someOf(kinds, dice.between(1, 4)).forEach(Runnable::run);
   }
@@ -84,6 +85,29 @@ final class RandomLoad {
   private void boughtAndSpentAtOnce() {
     addGroup("new", dice.between(1, 20), Dist.constant(0));
     add(Op.BUY, steady(dice.scale(2, 20)), Dist.between(1, 1000), spreadOfSites(sites));
+  }
+
+  /** Own IDs that go to two sites at once, on accounts that keep running dry. */
+  private void hedged() {
+    int balance = dice.between(100, 1000);
+    addGroup("hedged", dice.between(1, 4), Dist.constant(balance));
+    double rate = dice.scale(30, 150);
+    int perBalance = dice.between(10, 60);
+    var hedge = new Repeat(dice.scale(0.2, 1), Dist.between(1, 20), Target.OTHER_SITE, 0);
+    streams.add(
+        new Stream(
+            groups.size() - 1,
+            Op.REDEEM,
+            steady(rate),
+            0,
+            durationS,
+            new Popularity(false, 0, 0),
+            Dist.constant(1),
+            Dist.between(1, 2L * balance / perBalance),
+            IdForm.UUID,
+            null,
+            List.of(hedge)));
+    add(Op.BUY, steady(rate / perBalance / dice.scale(1, 2)), Dist.constant(balance));
   }
 
   private void ample() {

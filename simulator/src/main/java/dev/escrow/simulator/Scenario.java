@@ -16,8 +16,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
-/** Everything that decides a run. */
-public record Scenario(Workload workload, Node.Settings settings, List<Ambush> ambushes) {
+/**
+ * Everything that decides a run.
+ *
+ * @param stragglers whether the reports of duplicates fall behind: see {@link Stragglers}
+ */
+public record Scenario(Workload workload, Node.Settings settings, List<Ambush> ambushes, boolean stragglers) {
   /** A node's default depends on its heap, and a run must not. */
   private static final long FILTER_BYTES = 256 << 20;
 
@@ -28,7 +32,7 @@ public record Scenario(Workload workload, Node.Settings settings, List<Ambush> a
         new Store.Settings(
             usual.tableCharges(), FILTER_BYTES, usual.spoolBytes(), usual.scrubBytes());
     var settings = new Node.Settings(placement, RaftLog.Settings.DEFAULT, store);
-    return new Scenario(workload, settings, List.of());
+    return new Scenario(workload, settings, List.of(), false);
   }
 
   /** A random cluster on some of the network's sites, with a random load and random faults. */
@@ -63,7 +67,7 @@ public record Scenario(Workload workload, Node.Settings settings, List<Ambush> a
         IntStream.range(0, dice.chance(0.4) ? dice.between(1, 4) : 0)
             .mapToObj(i -> Ambush.random(dice, durationS))
             .toList();
-    return new Scenario(workload, crampedSettings(dice, placement), ambushes);
+    return new Scenario(workload, crampedSettings(dice, placement), ambushes, dice.chance(0.25));
   }
 
   /** A few lines for people. */
@@ -75,6 +79,7 @@ public record Scenario(Workload workload, Node.Settings settings, List<Ambush> a
     lines.add("%.0f s of load, %s".formatted(workload.durationS(), workload.client()));
     workload.groups().forEach(group -> lines.add(group.count() + " accounts " + group.name()));
     ambushes.forEach(ambush -> lines.add(ambush.toString()));
+    if (stragglers) lines.add("reports of duplicates straggle");
     return String.join("\n", lines);
   }
 

@@ -17,6 +17,7 @@ import dev.escrow.world.World;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjDoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link Scenario}: the shipped nodes and clients, in one thread and virtual time. */
@@ -36,6 +37,7 @@ public final class Simulation {
   private final Translator translator;
   private final Histories histories;
   private final RightsConserved conservation;
+  private final RefusalsFounded refusals;
   private final Insights insights;
   private final SimulatedCluster cluster;
   private final Timeline timeline;
@@ -53,7 +55,9 @@ public final class Simulation {
     histories = new Histories(workload.sites());
     conservation = new RightsConserved(histories);
     insights = new Insights(workload, layout, histories, world.wires(), timeline);
+    refusals = new RefusalsFounded(world, histories);
     histories.addReader(conservation);
+    histories.addReader(refusals);
     histories.addReader(insights);
     watchSomeAccounts();
     cluster = new SimulatedCluster(world, workload.wan(), layout, scenario.settings(), histories);
@@ -115,14 +119,16 @@ public final class Simulation {
             });
     faultAlarm.set();
 
-    var ambushes =
-        new Ambushes(
-            world,
-            workload.wan(),
-            (action, forS) -> {
-              faults.strike(action, forS, world.nanos());
-              faultAlarm.set();
-            });
+    ObjDoubleConsumer<Fault.Action> strike =
+        (action, forS) -> {
+          faults.strike(action, forS, world.nanos());
+          faultAlarm.set();
+        };
+    if (scenario.stragglers()) {
+      long endNanos = startNanos + Workload.nanos(workload.durationS());
+      histories.addReader(new Stragglers(world, strike, endNanos));
+    }
+    var ambushes = new Ambushes(world, workload.wan(), strike);
     histories.addReader(ambushes);
     for (Ambush ambush : scenario.ambushes()) {
       world.schedule(waitNanos + Workload.nanos(ambush.afterS()), () -> ambushes.arm(ambush));
@@ -161,6 +167,7 @@ public final class Simulation {
       for (int i = 0; i < watched; i++) {
         String name = accounts.name(accounts.firstOf(group) + i);
         conservation.watch(translator.account(name), name);
+        refusals.watch(translator.account(name));
       }
     }
   }
