@@ -47,6 +47,7 @@ final class RandomFaults {
             () -> once(new Fault.Pause(anyNodes())),
             () -> once(new Fault.Unplug(anyNodes())),
             () -> once(new Fault.SlowDisk(anyNodes(), dice.scale(5, 500))),
+            this::unevenDisks,
             this::stepClocks);
     List<Runnable> chosen = dice.someOf(kinds, dice.between(1, 6));
     for (int left = dice.between(0, 8); left > 0; left--) dice.oneOf(chosen).run();
@@ -104,6 +105,12 @@ final class RandomFaults {
   private void rollingCrashes() {
     Nodes victims = dice.chance(0.5) ? Nodes.of(anySite(), Pick.LEADER) : Nodes.count(anySite(), 1);
     recur(new Fault.Stop(victims, dice.chance(0.5), Fault.Disk.INTACT, 0));
+  }
+
+  /** With equal disks every node has an entry by the time that a majority has. */
+  private void unevenDisks() {
+    var some = new Nodes(Nodes.ALL_SITES, Pick.COUNT, dice.between(1, 2));
+    once(new Fault.SlowDisk(some, dice.scale(3, 20)));
   }
 
   /** Errors that overlap add up, and the contract covers an hour. */

@@ -14,8 +14,10 @@ import javax.tools.ToolProvider;
  * @param victim the module and the class, such as {@code core/Ledger}
  * @param right code that occurs once in that class, however it is laid out
  * @param wrong what takes its place
+ * @param symptom a pattern for the failures that count. Any edit changes the course of a run, and
+ *     could lead it to some other fault
  */
-record Bug(String name, String mistake, String victim, String right, String wrong) {
+record Bug(String name, String mistake, String victim, String right, String wrong, String symptom) {
   /** Compiles the victim, with the bug in it, against this program's own class path. */
   void compile(Path project, Path classes) throws IOException {
     String module = victim.substring(0, victim.indexOf('/'));

@@ -4,6 +4,12 @@ import java.util.List;
 
 /** Mistakes that a careful person could make, each of which breaks a promise of the contract. */
 final class Bugs {
+  private static final String MADE = "rights were made";
+  private static final String LOST = "rights were lost";
+  private static final String UNFOUNDED = "called insufficient while";
+  private static final String UNSYNCED = "nodes have synced";
+  private static final String DIVERGED = "disagrees with its site";
+
   static final List<Bug> ALL =
       List.of(
           new Bug(
@@ -12,97 +18,97 @@ final class Bugs {
               "core/Streams",
               "int index = index(frame.from(), frame.lane());",
               "int index = index(frame.from(), frame.lane());"
-                  + " cursors[index] = Math.min(cursors[index], frame.first());"),
+                  + " cursors[index] = Math.min(cursors[index], frame.first());", MADE),
           new Bug(
               "no-debit",
               "A site gives rights to a borrower and keeps them too",
               "core/Holdings",
               "debit(account, placement.gift(held(account), borrow.units()))",
-              "placement.gift(held(account), borrow.units())"),
+              "placement.gift(held(account), borrow.units())", MADE),
           new Bug(
               "broken-pledge",
               "A site keeps a loan that it had pledged back",
               "core/Holdings",
               "units -= takenBack;",
-              ""),
+              "", MADE),
           new Bug(
               "duplicate-kept",
               "An ID charged at two sites is paid for twice",
               "core/Claims",
               "Math.max(cost, charged.units()) - cost",
-              "charged.units()"),
+              "charged.units()", LOST),
           new Bug(
               "duplicate-returned-twice",
               "A withdrawn grant is refunded though its duplicate already was",
               "core/Claims",
               "recorded - Math.max(recorded, claim.units)",
-              "-claim.units"),
+              "-claim.units", MADE),
           new Bug(
               "no-ceiling",
               "Insufficient is judged by the rights in sight, though a duplicate may return",
               "core/Steward",
               "refusal(claim, book.ceiling(), notCut)",
-              "refusal(claim, book.within(-1), notCut)"),
+              "refusal(claim, book.within(-1), notCut)", "wrong_refusal"),
           new Bug(
               "no-catching-up",
               "After a heal, insufficient is judged before the other side's purchases arrive",
               "core/Ledger",
               "steward.catchUpWith(absent & site.upSites());",
-              "steward.catchUpWith(0);"),
+              "steward.catchUpWith(0);", UNFOUNDED),
           new Bug(
               "no-withdrawal",
               "A site gives up on a request and does not tell the steward",
               "core/Redemptions",
               "site.send(site.topology.stewardOf(account), new Withdraw(attempt.ticket));",
-              ""),
+              "", LOST),
           new Bug(
               "hasty-purchase",
               "A minted purchase is acknowledged before the steward has heard of it",
               "core/Purchases",
               "waiting.answers.add(new Held(ticket, answer));",
-              "site.answer(ticket, answer);"),
+              "site.answer(ticket, answer);", "wrong_refusal"),
           new Bug(
               "parked-id-spends",
               "A retry spends local rights while its first attempt waits for the steward",
               "core/Redemptions",
               "parked.isEmpty() || !parkedById.containsKey(id)",
-              "true"),
+              "true", LOST + "|charged_twice"),
           new Bug(
               "grant-forgotten",
               "A site does not remember an ID that the steward paid for",
               "core/Redemptions",
               "ids.remember(request.id(), request.units(), grant.site());",
-              ""),
+              "", "charged_twice|lost"),
           new Bug(
               "image-lacks-pledges",
               "A checkpoint leaves out the pledges",
               "core/Holdings",
               "out.all(pledges.entrySet(),",
-              "out.all(Map.<Key, List<Long>>of().entrySet(),"),
+              "out.all(Map.<Key, List<Long>>of().entrySet(),", DIVERGED + "|" + MADE + "|NullPointerException"),
           new Bug(
               "past-deadline",
               "An attempt enters the log after its deadline",
               "node/Leader",
               "nowNanos - attempt.deadlineNanos >= 0",
-              "false"),
+              "false", "past its deadline"),
           new Bug(
               "half-is-enough",
               "An entry commits on exactly half of an even site",
               "log/Followers",
               "int majority = replica.members().majority();",
-              "int majority = (nodes.size() + 1) / 2;"),
+              "int majority = (nodes.size() + 1) / 2;", UNSYNCED),
           new Bug(
               "ack-before-sync",
               "The leader counts its own copy of an entry before syncing it",
               "log/Followers",
               "return replica.syncedIndex();",
-              "return replica.lastIndex();"),
+              "return replica.lastIndex();", UNSYNCED),
           new Bug(
               "no-voting-rule",
               "A restarted node trusts its disk, and votes at once",
               "log/Admission",
               "proven = trusted;",
-              "proven = true;"));
+              "proven = true;", DIVERGED + "|went back in time"));
 
   private Bugs() {}
 

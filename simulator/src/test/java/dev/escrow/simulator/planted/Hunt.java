@@ -16,15 +16,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Plants each bug alone, and runs {@code simulate --seeds} until a seed fails with it and passes
- * without it. {@code tools/planted-bugs} starts this.
+ * Plants each bug alone, and runs {@code simulate --seeds} until a seed shows its symptom with it
+ * and does not fail without it. {@code tools/planted-bugs} starts this.
  */
 record Hunt(Path project, Path scratch, int lastSeed) {
   private static final Pattern FAILURE = Pattern.compile("seed (\\d+): (.*)");
   private static final Pattern SUMMARY = Pattern.compile("\\d+ of \\d+ seeds passed.*");
-
-  /** Every bug here breaks more than a time limit, so a late answer could be a coincidence. */
-  private static final Pattern ONLY_LATE = Pattern.compile("late \\d+");
 
   private static final String ROW = "%-25s %5s  %s%n";
 
@@ -69,15 +66,15 @@ record Hunt(Path project, Path scratch, int lastSeed) {
 
   private boolean catches(Bug bug) {
     Optional<Failure> proof =
-        firstFailure(classesOf(bug) + File.pathSeparator + SHIPPED, 1, lastSeed, this::isNew);
+        firstFailure(classesOf(bug) + File.pathSeparator + SHIPPED, 1, lastSeed, failure -> proves(failure, bug));
     proof.ifPresentOrElse(
         failure -> System.out.printf(ROW, bug.name(), failure.seed, failure.check()),
         () -> System.out.printf(ROW, bug.name(), "none", "SURVIVED: " + bug.mistake()));
     return proof.isPresent();
   }
 
-  private boolean isNew(Failure failure) {
-    return !ONLY_LATE.matcher(failure.reason).matches()
+  private boolean proves(Failure failure, Bug bug) {
+    return Pattern.compile(bug.symptom()).matcher(failure.reason).find()
         && firstFailure(SHIPPED, failure.seed, failure.seed, _ -> true).isEmpty();
   }
 
