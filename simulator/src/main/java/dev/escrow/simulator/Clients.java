@@ -26,8 +26,13 @@ final class Clients implements Service {
   private final Listener listener;
   private final List<Dispatcher> dispatchers = new ArrayList<>();
 
-  Clients(World world, Workload workload, SimulatedCluster cluster, DeadlinesKept deadlines, Listener listener) {
- this.deadlines = deadlines;
+  Clients(
+      World world,
+      Workload workload,
+      SimulatedCluster cluster,
+      DeadlinesKept deadlines,
+      Listener listener) {
+    this.deadlines = deadlines;
     this.world = world;
     this.timeoutNanos = workload.client().timeoutNanos();
     this.listener = listener;

@@ -90,7 +90,9 @@ final class RandomFaults {
     }
   }
 
-  /** A minority falls behind, and returns just as the leader forgets: a majority that lacks entries. */
+  /**
+   * A minority falls behind, and returns just as the leader forgets: a majority that lacks entries.
+   */
   private void forgetBesideLaggards() {
     int site = anySite();
     int minority = (nodes.get(site) - 1) / 2;

@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
  *
  * @param stragglers whether the reports of duplicates fall behind: see {@link Stragglers}
  */
-public record Scenario(Workload workload, Node.Settings settings, List<Ambush> ambushes, boolean stragglers) {
+public record Scenario(
+    Workload workload, Node.Settings settings, List<Ambush> ambushes, boolean stragglers) {
   /** A node's default depends on its heap, and a run must not. */
   private static final long FILTER_BYTES = 256 << 20;
 

@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.function.ObjDoubleConsumer;
 
 /**
- * Loses the packet that reports a duplicate charge, so that balances overtake it. In life that takes
- * the backlog of a long cut, which a run of seconds never has.
+ * Loses the packet that reports a duplicate charge, so that balances overtake it. In life that
+ * takes the backlog of a long cut, which a run of seconds never has.
  */
 final class Stragglers implements Histories.Reader {
   /** A little over one heartbeat. */

@@ -66,7 +66,11 @@ record Hunt(Path project, Path scratch, int lastSeed) {
 
   private boolean catches(Bug bug) {
     Optional<Failure> proof =
-        firstFailure(classesOf(bug) + File.pathSeparator + SHIPPED, 1, lastSeed, failure -> proves(failure, bug));
+        firstFailure(
+            classesOf(bug) + File.pathSeparator + SHIPPED,
+            1,
+            lastSeed,
+            failure -> proves(failure, bug));
     proof.ifPresentOrElse(
         failure -> System.out.printf(ROW, bug.name(), failure.seed, failure.check()),
         () -> System.out.printf(ROW, bug.name(), "none", "SURVIVED: " + bug.mistake()));
@@ -99,17 +103,17 @@ record Hunt(Path project, Path scratch, int lastSeed) {
 
   private Process simulate(String classPath, int from, int to) throws IOException {
     return new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:+UseSerialGC",
-                "-Xmx2g",
-                "--class-path=" + classPath,
-                "dev.escrow.cli.Main",
-                "simulate",
-                "--threads=1",
-                "--from=" + from,
-                "--seeds=" + (to - from + 1))
-            .directory(project.toFile())
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:+UseSerialGC",
+            "-Xmx2g",
+            "--class-path=" + classPath,
+            "dev.escrow.cli.Main",
+            "simulate",
+            "--threads=1",
+            "--from=" + from,
+            "--seeds=" + (to - from + 1))
+        .directory(project.toFile())
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
   }
 }
