@@ -125,8 +125,7 @@ public final class Simulation {
           faultAlarm.set();
         };
     if (scenario.stragglers()) {
-      long endNanos = startNanos + Workload.nanos(workload.durationS());
-      histories.addReader(new Stragglers(world, strike, endNanos));
+      histories.addReader(new Stragglers(world, workload, startNanos, strike));
     }
     var ambushes = new Ambushes(world, workload.wan(), strike);
     histories.addReader(ambushes);
