@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.function.ObjDoubleConsumer;
 
 /**
- * Holds up the sites' reports of IDs, so that balances overtake them. In life that takes the backlog
- * of a long cut, which a run of seconds never has. Here, every packet that carries one chosen record
- * of the bulk lane is lost for a while.
+ * Holds up the sites' reports of IDs, so that balances overtake them. In life that takes the
+ * backlog of a long cut, which a run of seconds never has. Here, every packet that carries one
+ * chosen record of the bulk lane is lost for a while.
  */
 final class Stragglers implements Histories.Reader {
   private static final double LOST_S = 1;

@@ -3,15 +3,12 @@ package dev.escrow.simulator.planted;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -20,26 +17,13 @@ import java.util.regex.Pattern;
  * and does not fail without it. {@code tools/planted-bugs} starts this.
  */
 record Hunt(Path project, Path scratch, int lastSeed) {
-  private static final Pattern FAILURE = Pattern.compile("seed (\\d+): (.*)");
-  private static final Pattern SUMMARY = Pattern.compile("\\d+ of \\d+ seeds passed.*");
-
-  private static final String ROW = "%-25s %5s  %s%n";
+  /** A line of the simulator's. When and on which node it failed is left out of the table. */
+  private static final Pattern FAILURE =
+      Pattern.compile(
+          "seed (?<seed>\\d+): (at \\S+ s, )?(.* failed at \\S+ s: (\\S+: )?)?(?<check>.*)");
 
   private static final String SHIPPED = System.getProperty("java.class.path");
-
-  private record Failure(int seed, String reason) {
-    static Optional<Failure> parse(String line) {
-      Matcher matcher = FAILURE.matcher(line);
-      return matcher.matches()
-          ? Optional.of(new Failure(Integer.parseInt(matcher.group(1)), matcher.group(2)))
-          : Optional.empty();
-    }
-
-    /** The reason, less when and where. */
-    String check() {
-      return reason.replaceFirst("^at \\S+ s, (.* failed at \\S+ s: \\S+: )?", "");
-    }
-  }
+  private static final String ROW = "%-25s %5s  %s%n";
 
   /** Takes the project, a scratch folder, the numbers of seeds and of jobs, and any bugs' names. */
   public static void main(String[] args)
@@ -64,41 +48,24 @@ record Hunt(Path project, Path scratch, int lastSeed) {
     return scratch.resolve(bug.name());
   }
 
-  private boolean catches(Bug bug) {
-    Optional<Failure> proof =
-        firstFailure(
-            classesOf(bug) + File.pathSeparator + SHIPPED,
-            1,
-            lastSeed,
-            failure -> proves(failure, bug));
-    proof.ifPresentOrElse(
-        failure -> System.out.printf(ROW, bug.name(), failure.seed, failure.check()),
-        () -> System.out.printf(ROW, bug.name(), "none", "SURVIVED: " + bug.mistake()));
-    return proof.isPresent();
-  }
-
-  private boolean proves(Failure failure, Bug bug) {
-    return Pattern.compile(bug.symptom()).matcher(failure.reason).find()
-        && firstFailure(SHIPPED, failure.seed, failure.seed, _ -> true).isEmpty();
-  }
-
-  private Optional<Failure> firstFailure(
-      String classPath, int from, int to, Predicate<Failure> counts) {
-    try {
-      Process simulator = simulate(classPath, from, to);
-      try (BufferedReader lines = simulator.inputReader()) {
-        for (String line; (line = lines.readLine()) != null; ) {
-          if (SUMMARY.matcher(line).matches()) return Optional.empty();
-          Optional<Failure> failure = Failure.parse(line).filter(counts);
-          if (failure.isPresent()) return failure;
+  private boolean catches(Bug bug) throws IOException, InterruptedException {
+    Pattern symptom = Pattern.compile(bug.symptom());
+    Process simulator = simulate(classesOf(bug) + File.pathSeparator + SHIPPED, 1, lastSeed);
+    try (BufferedReader lines = simulator.inputReader()) {
+      for (String line; (line = lines.readLine()) != null; ) {
+        Matcher failure = FAILURE.matcher(line);
+        if (!failure.matches() || !symptom.matcher(line).find()) continue;
+        int seed = Integer.parseInt(failure.group("seed"));
+        if (simulate(SHIPPED, seed, seed).waitFor() == 0) {
+          System.out.printf(ROW, bug.name(), seed, failure.group("check"));
+          return true;
         }
-        throw new IllegalStateException("the simulator gave no verdict on " + classPath);
-      } finally {
-        simulator.destroyForcibly();
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } finally {
+      simulator.destroyForcibly();
     }
+    System.out.printf(ROW, bug.name(), "none", "SURVIVED: " + bug.mistake());
+    return false;
   }
 
   private Process simulate(String classPath, int from, int to) throws IOException {
