@@ -39,6 +39,7 @@ final class RandomLoad {
             this::draining,
             this::boughtAndSpentAtOnce,
             this::hedged,
+            this::boughtElsewhere,
             this::ample);
     dice.someOf(kinds, dice.between(1, 4)).forEach(Runnable::run);
   }
@@ -94,20 +95,20 @@ final class RandomLoad {
     double rate = dice.scale(30, 150);
     int perBalance = dice.between(10, 60);
     var hedge = new Repeat(dice.scale(0.2, 1), Dist.between(1, 20), Target.OTHER_SITE, 0);
-    streams.add(
-        new Stream(
-            groups.size() - 1,
-            Op.REDEEM,
-            steady(rate),
-            0,
-            durationS,
-            new Popularity(false, 0, 0),
-            Dist.constant(1),
-            Dist.between(1, 2L * balance / perBalance),
-            IdForm.UUID,
-            null,
-            List.of(hedge)));
+    Dist units = Dist.between(1, 2L * balance / perBalance);
+    add(Op.REDEEM, steady(rate), units, IdForm.UUID, null, List.of(hedge));
     add(Op.BUY, steady(rate / perBalance / dice.scale(1, 2)), Dist.constant(balance));
+  }
+
+  /** One site spends whatever the others buy, so a cut leaves purchases on its far side. */
+  private void boughtElsewhere() {
+    addGroup("bought-elsewhere", dice.between(1, 3), Dist.constant(0));
+    double[] spender = new double[sites];
+    spender[dice.between(0, sites - 1)] = 1;
+    double rate = dice.scale(30, 150);
+    add(Op.REDEEM, List.of(new Phase(durationS, rate, Weights.of(spender))), Dist.between(1, 3));
+    var everywhere = new Phase(durationS, rate / dice.scale(5, 20), Weights.even(sites));
+    add(Op.BUY, List.of(everywhere), Dist.between(1, 5), IdForm.MINTED, null, List.of());
   }
 
   private void ample() {
@@ -128,6 +129,16 @@ final class RandomLoad {
   }
 
   private void add(Op op, List<Phase> phases, Dist units, @Nullable Weights thenRedeemAt) {
+    add(op, phases, units, dice.oneOf(List.of(IdForm.values())), thenRedeemAt, repeats());
+  }
+
+  private void add(
+      Op op,
+      List<Phase> phases,
+      Dist units,
+      IdForm ids,
+      @Nullable Weights thenRedeemAt,
+      List<Repeat> repeats) {
     streams.add(
         new Stream(
             groups.size() - 1,
@@ -138,9 +149,9 @@ final class RandomLoad {
             new Popularity(dice.chance(0.5), 0, 0),
             op == Op.REDEEM && dice.chance(0.15) ? Dist.between(1, 5) : Dist.constant(1),
             units,
-            dice.oneOf(List.of(IdForm.values())),
+            ids,
             thenRedeemAt,
-            repeats()));
+            repeats));
   }
 
   private List<Repeat> repeats() {

@@ -25,6 +25,9 @@ final class RefusalsFounded implements Histories.Reader {
   /** By then the steward has heard of an acknowledged purchase, or noticed that it might not. */
   private static final long RECENT_NANOS = 1_500_000_000;
 
+  /** A hot account has too many waiting to follow them all. */
+  private static final int MAX_WAITS = 64;
+
   private static final long ALL_SITES = -1;
 
   private record Acknowledged(long nanos, long units) {}
@@ -87,7 +90,7 @@ final class RefusalsFounded implements Histories.Reader {
     if (request instanceof Request.Purchase purchase) {
       account.unacknowledgedUnits += purchase.units();
       account.waits.values().forEach(wait -> wait.recentUnits += purchase.units());
-    } else if (request instanceof Request.Redeem) {
+    } else if (request instanceof Request.Redeem && account.waits.size() < MAX_WAITS) {
       var wait = new Wait();
       wait.recentUnits = account.unitsBoughtSince(earliestNanos - RECENT_NANOS);
       account.waits.put(request, wait);
