@@ -44,6 +44,10 @@ final class Reachability {
 
     long shakyUntilNanos;
     boolean hadWayIn;
+
+    /** Whether it has had no route since it was last up. Then a route is news, and not an echo. */
+    boolean lostRoute;
+
     Hearing says = Hearing.NONE;
   }
 
@@ -155,11 +159,17 @@ final class Reachability {
       peer.hadWayIn = wayIn;
       if (site == self || (has(anyhow, site) && has(peer.says.anyhow(), self))) {
         peer.upNanos = later(peer.upNanos, nowNanos);
+        peer.lostRoute = false;
       } else {
         notUp |= 1 << site;
+        boolean routed = wayIn && wayOut(site);
+        peer.lostRoute |= !routed;
+        if (routed && peer.lostRoute) {
+          // If the new route fails before it is proven, that is a fresh silence.
+          peer.upNanos = later(peer.upNanos, nowNanos);
+        }
         boolean doubtful = has(shaky, site) || has(peer.says.shaky(), self);
-        if (nowNanos - peer.upNanos >= (doubtful ? SHAKY_NANOS : CUT_AFTER_NANOS)
-            && !(wayIn && wayOut(site))) {
+        if (nowNanos - peer.upNanos >= (doubtful ? SHAKY_NANOS : CUT_AFTER_NANOS) && !routed) {
           cut |= 1 << site;
           peer.absentNanos = nowNanos;
         }
