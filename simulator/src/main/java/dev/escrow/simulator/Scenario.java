@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 /**
  * Everything that decides a run.
  *
- * @param stragglers whether the reports of IDs fall behind: see {@link Stragglers}
+ * @param stragglers whether some records fall behind: see {@link Stragglers}
  */
 public record Scenario(
     Workload workload, Node.Settings settings, List<Ambush> ambushes, boolean stragglers) {
@@ -80,7 +80,7 @@ public record Scenario(
     lines.add("%.0f s of load, %s".formatted(workload.durationS(), workload.client()));
     workload.groups().forEach(group -> lines.add(group.count() + " accounts " + group.name()));
     ambushes.forEach(ambush -> lines.add(ambush.toString()));
-    if (stragglers) lines.add("reports of IDs straggle");
+    if (stragglers) lines.add("some records straggle");
     return String.join("\n", lines);
   }
 

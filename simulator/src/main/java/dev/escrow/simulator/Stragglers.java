@@ -3,19 +3,20 @@ package dev.escrow.simulator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.escrow.core.Lane;
+import dev.escrow.core.Reach;
 import dev.escrow.core.Shelf;
 import dev.escrow.workload.model.Fault;
 import dev.escrow.workload.model.Workload;
-import dev.escrow.world.Wires;
 import dev.escrow.world.World;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ObjDoubleConsumer;
 
 /**
- * Holds up the sites' reports of IDs, so that balances overtake them. In life that takes the
- * backlog of a long cut, which a run of seconds never has. Here, every packet that carries one
- * chosen record of the bulk lane is lost for a while.
+ * Holds up chosen records, so that balances overtake the reports of IDs, and heartbeats overtake
+ * what a site did while it was cut off. In life that takes the backlog of a long cut, which a run
+ * of seconds never has. Here, every packet that carries the record is lost for a while.
  */
 final class Stragglers implements Histories.Reader {
   private static final double LOST_S = 1;
@@ -25,42 +26,67 @@ final class Stragglers implements Histories.Reader {
 
   private static final double TOKEN_LOSS = 0.001;
 
+  /** A shorter record could turn up by chance in any packet. */
+  private static final int MIN_RECORD_BYTES = 16;
+
+  private record Route(int from, int to, Lane lane) {}
+
+  private static final class Straggler {
+    final String bytes;
+    boolean sent;
+
+    Straggler(byte[] record) {
+      bytes = new String(record, ISO_8859_1);
+    }
+  }
+
   private final World world;
   private final ObjDoubleConsumer<Fault.Action> strike;
-  private final long[][] nextNanos;
+  private final int sites;
+  private final long firstNanos;
   private final long lastNanos;
+  private final Map<Route, Straggler> chosen = new HashMap<>();
 
   /** {@code strike} begins a fault now, for so many seconds. */
   Stragglers(
       World world, Workload workload, long startNanos, ObjDoubleConsumer<Fault.Action> strike) {
     this.world = world;
     this.strike = strike;
-    nextNanos = new long[workload.sites()][workload.sites()];
-    for (long[] row : nextNanos) Arrays.fill(row, startNanos);
+    sites = workload.sites();
+    firstNanos = startNanos;
     lastNanos = startNanos + Workload.nanos(workload.durationS() - LOSSY_S);
+    world
+        .wires()
+        .filter(
+            (from, to, _, packet) ->
+                Lane.ALL.stream()
+                    .anyMatch(lane -> loses(new Route(from.site(), to.site(), lane), packet)));
   }
 
   @Override
   public void read(Chapter chapter) {
-    if (world.nanos() > lastNanos) return;
-    int from = chapter.site();
-    for (int to = 0; to < nextNanos.length; to++) {
-      Shelf.Spool outbox = chapter.ledger().streams().outbox(to, Lane.BULK);
-      if (outbox.end() > outbox.start() && world.nanos() >= nextNanos[from][to]) {
-        nextNanos[from][to] = world.nanos() + Workload.nanos(LOST_S);
-        lose(new String(outbox.read(outbox.end() - 1), ISO_8859_1), from, to);
+    if (world.nanos() < firstNanos) return;
+    for (int to = 0; to < sites; to++) {
+      Lane lane = chapter.ledger().view().of(to) == Reach.CUT ? Lane.URGENT : Lane.BULK;
+      Shelf.Spool outbox = chapter.ledger().streams().outbox(to, lane);
+      if (outbox.end() > outbox.start()) {
+        byte[] record = outbox.read(outbox.end() - 1);
+        if (record.length >= MIN_RECORD_BYTES) {
+          chosen.putIfAbsent(new Route(chapter.site(), to, lane), new Straggler(record));
+        }
       }
     }
   }
 
-  private void lose(String record, int fromSite, int toSite) {
-    var link = new Fault.Links(List.of(fromSite), List.of(toSite), true);
-    world.schedule(0, () -> strike.accept(new Fault.Degrade(link, 0, TOKEN_LOSS), LOSSY_S));
-    Wires.Filter carriesIt =
-        (from, to, _, packet) ->
-            from.site() == fromSite
-                && to.site() == toSite
-                && new String(packet, ISO_8859_1).contains(record);
-    world.schedule(Workload.nanos(LOST_S), world.wires().filter(carriesIt)::heal);
+  private boolean loses(Route route, byte[] packet) {
+    Straggler straggler = chosen.get(route);
+    if (straggler == null || !new String(packet, ISO_8859_1).contains(straggler.bytes)) return false;
+    if (!straggler.sent && world.nanos() <= lastNanos) {
+      straggler.sent = true;
+      var link = new Fault.Links(List.of(route.from), List.of(route.to), true);
+      world.schedule(0, () -> strike.accept(new Fault.Degrade(link, 0, TOKEN_LOSS), LOSSY_S));
+      world.schedule(Workload.nanos(LOST_S), () -> chosen.remove(route));
+    }
+    return straggler.sent;
   }
 }
