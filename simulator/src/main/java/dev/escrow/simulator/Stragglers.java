@@ -80,7 +80,8 @@ final class Stragglers implements Histories.Reader {
 
   private boolean loses(Route route, byte[] packet) {
     Straggler straggler = chosen.get(route);
-    if (straggler == null || !new String(packet, ISO_8859_1).contains(straggler.bytes)) return false;
+    if (straggler == null || !new String(packet, ISO_8859_1).contains(straggler.bytes))
+      return false;
     if (!straggler.sent && world.nanos() <= lastNanos) {
       straggler.sent = true;
       var link = new Fault.Links(List.of(route.from), List.of(route.to), true);
