@@ -53,16 +53,16 @@ final class FanOut {
         node -> nodesByGroup.computeIfAbsent(node % groups, _ -> new ArrayList<>()).add(node));
     nodesByGroup.forEach(
         (group, nodes) -> {
-          Integer relay = relayByGroup.get(group);
-          if (relay == null || !nodes.contains(relay) || !fit(relay, staleIndex)) {
-            relay = nodes.stream().filter(node -> fit(node, staleIndex)).findFirst().orElse(null);
-          }
-          if (relay == null) {
-            peers.sendAll(nodes, append);
-          } else {
+          int relay = relayByGroup.getOrDefault(group, ReplicatedLog.NOBODY);
+          if (!nodes.contains(relay) || !fit(relay, staleIndex)) {
+            // If none seems fit the leader is probably overworked, and must not serve them all
+            // itself.
+            int otherwise = nodes.contains(relay) ? relay : nodes.getFirst();
+            relay =
+                nodes.stream().filter(node -> fit(node, staleIndex)).findFirst().orElse(otherwise);
             relayByGroup.put(group, relay);
-            peers.send(relay, new Message.Relayed(peers.self(), Members.of(nodes), append));
           }
+          peers.send(relay, new Message.Relayed(peers.self(), Members.of(nodes), append));
         });
   }
 

@@ -22,6 +22,10 @@ final class Leadership {
   private static final int BACKED_TICKS = 6;
   private static final int NEAR_TICKS = 8;
   private static final int SLOW_DISK_TICKS = 40;
+
+  /** Followers fall behind together, and resending to all at once would silence the heartbeats. */
+  private static final long RESEND_BYTES_PER_TICK = 512 << 10;
+
   static final int HAND_OVER_TICKS = 20;
 
   private final Peers peers;
@@ -37,6 +41,7 @@ final class Leadership {
   /** What was committed at each of the last few ticks. */
   private final long[] recentCommits = new long[NEAR_TICKS];
 
+  private long resendAllowanceBytes = RESEND_BYTES_PER_TICK;
   private int slowDiskTicks;
   private int handOverTicksLeft;
   private long nextHandOverTick;
@@ -120,6 +125,7 @@ final class Leadership {
   void tick() {
     watchOwnDisk();
     followers.tick();
+    resendAllowanceBytes = Math.min(0, resendAllowanceBytes) + RESEND_BYTES_PER_TICK;
     recentCommits[(int) (followers.now() % NEAR_TICKS)] = replica.committed().index();
     if (followers.deserted()) {
       consensus.standDown(term());
@@ -182,7 +188,12 @@ final class Leadership {
         replica.members().contains(node)
             ? consensus.entriesAfter(node, follower.commitIndex)
             : null;
+    if (missing != null && resendAllowanceBytes <= 0) {
+      follower.footing = Footing.ADRIFT;
+      return;
+    }
     if (missing != null) {
+      resendAllowanceBytes -= missing.entries().stream().mapToLong(Entry::bytes).sum();
       follower.footing = Footing.FOLLOWING;
       follower.nextResendTick = followers.now() + RESEND_EVERY_TICKS;
       send(List.of(node), missing);

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
   private static final int MAX_REQUESTS_PER_ENTRY = 8192;
 
+  /** Every node gets a copy, and a burst of large ones would hold up the site's heartbeats. */
+  private static final int MAX_REQUEST_COPIES_PER_ENTRY = 100_000;
+
   /** Each entry costs every node a sync and some packets, so large sites make fewer. */
   private static final long GAP_NANOS_PER_NODE = 200_000;
 
@@ -61,6 +64,7 @@ final class Leader {
   private final Inbox inbox;
   private final Links links;
   private final long gapNanos;
+  private final int batchLimit;
   private final Encoder out = new Encoder();
 
   private final ArrayDeque<Attempt> queue = new ArrayDeque<>();
@@ -99,9 +103,9 @@ final class Leader {
     loop = host.loop();
     topology = cluster.topology();
     self = host.self().site();
-    gapNanos =
-        Math.clamp(
-            GAP_NANOS_PER_NODE * cluster.members().get(self).size(), MIN_GAP_NANOS, MAX_GAP_NANOS);
+    int nodes = cluster.members().get(self).size();
+    gapNanos = Math.clamp(GAP_NANOS_PER_NODE * nodes, MIN_GAP_NANOS, MAX_GAP_NANOS);
+    batchLimit = Math.min(MAX_REQUESTS_PER_ENTRY, MAX_REQUEST_COPIES_PER_ENTRY / nodes);
     inbox = new Inbox(topology.size(), ledger.streams());
     proposedView = ledger.view();
     links =
@@ -262,8 +266,8 @@ final class Leader {
   }
 
   private List<Attempt> nextBatch(long nowNanos) {
-    List<Attempt> batch = new ArrayList<>(Math.min(queue.size(), MAX_REQUESTS_PER_ENTRY));
-    while (!queue.isEmpty() && batch.size() < MAX_REQUESTS_PER_ENTRY) {
+    List<Attempt> batch = new ArrayList<>(Math.min(queue.size(), batchLimit));
+    while (!queue.isEmpty() && batch.size() < batchLimit) {
       Attempt attempt = queue.remove();
       if (nowNanos - attempt.deadlineNanos >= 0) {
         attempts.answer(attempt, Answer.No.UNDECIDED);

@@ -27,6 +27,9 @@ final class Dialer {
   /** How long a resent segment may go unanswered, beyond a round trip. */
   private static final int SILENCE_MILLIS = 200;
 
+  /** Within a site, a reset loses entries that must then be sent again, so it waits for longer. */
+  private static final int SITE_SILENCE_MILLIS = 700;
+
   /** A node that is catching up may stop reading for a while. */
   private static final int BULK_SILENCE_MILLIS = 3_000;
 
@@ -90,7 +93,8 @@ final class Dialer {
     if (!socket.isActive()) {
       return;
     }
-    Sockets.giveUpAfter(socket, roundTripMillis + (bulk ? BULK_SILENCE_MILLIS : SILENCE_MILLIS));
+    int silenceMillis = to.site() == self.site() ? SITE_SILENCE_MILLIS : SILENCE_MILLIS;
+    Sockets.giveUpAfter(socket, roundTripMillis + (bulk ? BULK_SILENCE_MILLIS : silenceMillis));
     Runnable greet =
         () -> {
           ByteBuf hello = socket.alloc().ioBuffer();
