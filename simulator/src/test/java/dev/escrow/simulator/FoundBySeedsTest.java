@@ -145,4 +145,18 @@ class FoundBySeedsTest {
     assertThat(story.redeem("iad", "job", 1).answer()).isNotEqualTo("id_reused");
     assertThat(granted.answer()).isEqualTo("unavailable");
   }
+
+  @Test
+  void aWayRoundThatFailsBeforeItIsProvenIsNotACutAtOnce() {
+    var story = new Story(1, "fra", "nrt", "iad");
+    Wires.Fault cut = story.isolate("iad");
+    story.pass(2000);
+    story.world.wires().cut((from, to) -> from.site() == 0 && to.site() == 1);
+    story.pass(350);
+    cut.heal();
+    story.pass(150);
+    story.losePackets("fra", 2000);
+    story.pass(500);
+    story.redeem("fra", story.ownId(), 1).gets("unavailable", 200);
+  }
 }
