@@ -21,7 +21,11 @@ final class Reachability {
 
   private static final long FALTERS_AFTER_NANOS = Millis.toNanos(50);
   private static final long SILENT_AFTER_NANOS = Millis.toNanos(140);
-  private static final long CUT_AFTER_NANOS = Millis.toNanos(550);
+
+  /** The second within which a cut must be declared, less slack for a busy machine. */
+  private static final long DECLARE_WITHIN_NANOS = Millis.toNanos(900);
+
+  private static final long MIN_CUT_AFTER_NANOS = Millis.toNanos(550);
 
   /** How long a link that has held packets back is expected to do so again, and for how long. */
   private static final long SHAKY_NANOS = Millis.toNanos(3_000);
@@ -72,7 +76,7 @@ final class Reachability {
       peer.absentNanos = nowNanos - LONG_AGO_NANOS;
       peer.shakyUntilNanos = nowNanos;
       // A cut may have healed during the election, so it is only silence until then.
-      peer.upNanos = graceEndNanos - (inherited.of(site) == Reach.CUT ? CUT_AFTER_NANOS : 0);
+      peer.upNanos = graceEndNanos - (inherited.of(site) == Reach.CUT ? cutAfterNanos(site) : 0);
       peer.says = inherited.up(site) ? new Hearing(1 << self, 1 << self, 0, 0, 0) : Hearing.NONE;
       peers[site] = peer;
     }
@@ -94,7 +98,7 @@ final class Reachability {
   void awaitNewLeader(int site, long nowNanos) {
     long knowsNanos =
         nowNanos + Millis.toNanos(topology.rttMillis(self, site)) + SILENT_AFTER_NANOS;
-    peers[site].upNanos = later(peers[site].upNanos, knowsNanos - CUT_AFTER_NANOS);
+    peers[site].upNanos = later(peers[site].upNanos, knowsNanos - cutAfterNanos(site));
   }
 
   /**
@@ -169,7 +173,7 @@ final class Reachability {
           peer.upNanos = later(peer.upNanos, nowNanos);
         }
         boolean doubtful = has(shaky, site) || has(peer.says.shaky(), self);
-        if (nowNanos - peer.upNanos >= (doubtful ? SHAKY_NANOS : CUT_AFTER_NANOS) && !routed) {
+        if (nowNanos - peer.upNanos >= (doubtful ? SHAKY_NANOS : cutAfterNanos(site)) && !routed) {
           cut |= 1 << site;
           peer.absentNanos = nowNanos;
         }
@@ -211,6 +215,16 @@ final class Reachability {
     return relay == NO_RELAY
         ? topology.rttMillis(self, site)
         : topology.rttMillis(self, relay) + topology.rttMillis(relay, site);
+  }
+
+  /**
+   * A stall looks just like a cut, so a site stays silent for as long as the promise allows. A cut
+   * shows after a trip from the other site, or after a round trip if only the way there is cut.
+   */
+  private long cutAfterNanos(int site) {
+    int rttMillis = topology.rttMillis(self, site);
+    long travelNanos = Millis.toNanos(has(hearing.anyhow(), site) ? rttMillis : rttMillis / 2);
+    return Math.max(MIN_CUT_AFTER_NANOS, DECLARE_WITHIN_NANOS - SILENT_AFTER_NANOS - travelNanos);
   }
 
   private boolean wayOut(int site) {
