@@ -54,6 +54,7 @@ final class Link {
   }
 
   void suffer(List<Impairment> impairments) {
+    boolean wasLossy = loss > 0;
     cut = false;
     addedNanos = 0;
     loss = 0;
@@ -69,7 +70,14 @@ final class Link {
         }
       }
     }
+    if (wasLossy && loss == 0) redialIfStalled();
     if (!cut && !held.isEmpty()) release();
+  }
+
+  /** A stall was timed by the delays of a fault that is over. A new connection takes two trips. */
+  private void redialIfStalled() {
+    long redialedNanos = world.nanos() + GIVE_UP_NANOS + 5 * (oneWayNanos + addedNanos);
+    Arrays.setAll(lastArrivalNanos, channel -> Math.min(lastArrivalNanos[channel], redialedNanos));
   }
 
   void send(Channel channel, byte[] message) {
