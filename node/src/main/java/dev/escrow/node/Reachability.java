@@ -47,6 +47,7 @@ final class Reachability {
     long absentNanos;
 
     long shakyUntilNanos;
+    long electingNanos;
     boolean hadWayIn;
 
     /** Whether it has had no route since it was last up. Then a route is news, and not an echo. */
@@ -71,6 +72,9 @@ final class Reachability {
       // Nothing can be heard until the others have learnt where this site's leader is.
       long graceEndNanos = nowNanos + Millis.toNanos(topology.rttMillis(self, site) + 100L);
       Peer peer = new Peer();
+      peers[site] = peer;
+      peer.upNanos = nowNanos;
+      peer.electingNanos = nowNanos - LONG_AGO_NANOS;
       peer.heardNanos = inherited.up(site) ? graceEndNanos : nowNanos - LONG_AGO_NANOS;
       peer.heardDirectNanos = peer.heardNanos;
       peer.absentNanos = nowNanos - LONG_AGO_NANOS;
@@ -78,7 +82,6 @@ final class Reachability {
       // A cut may have healed during the election, so it is only silence until then.
       peer.upNanos = graceEndNanos - (inherited.of(site) == Reach.CUT ? cutAfterNanos(site) : 0);
       peer.says = inherited.up(site) ? new Hearing(1 << self, 1 << self, 0, 0, 0) : Hearing.NONE;
-      peers[site] = peer;
     }
     update(nowNanos);
   }
@@ -98,7 +101,8 @@ final class Reachability {
   void awaitNewLeader(int site, long nowNanos) {
     long knowsNanos =
         nowNanos + Millis.toNanos(topology.rttMillis(self, site)) + SILENT_AFTER_NANOS;
-    peers[site].upNanos = later(peers[site].upNanos, knowsNanos - cutAfterNanos(site));
+    peers[site].upNanos = later(peers[site].upNanos, knowsNanos - MIN_CUT_AFTER_NANOS);
+    peers[site].electingNanos = nowNanos;
   }
 
   /**
@@ -222,6 +226,9 @@ final class Reachability {
    * shows after a trip from the other site, or after a round trip if only the way there is cut.
    */
   private long cutAfterNanos(int site) {
+    if (peers[site].upNanos - peers[site].electingNanos <= SILENT_AFTER_NANOS) {
+      return MIN_CUT_AFTER_NANOS; // Its spokesmen have used up the slack.
+    }
     int rttMillis = topology.rttMillis(self, site);
     long travelNanos = Millis.toNanos(has(hearing.anyhow(), site) ? rttMillis : rttMillis / 2);
     return Math.max(MIN_CUT_AFTER_NANOS, DECLARE_WITHIN_NANOS - SILENT_AFTER_NANOS - travelNanos);
