@@ -5,12 +5,12 @@ and an election or a pause is silent for longer than 200 ms. No one timeout does
 here are argued from the contract's limits; the simulator and `bench` check them.
 
 **Two stages.** After 140 ms without a heartbeat a site is *silent*: callers who wait get `unavailable`,
-which claims nothing. After 550 ms more, and only if no third site still reaches it, it is *cut*, which
+which claims nothing. After 550 to 750 ms more, the longer for nearer sites, and only if no third site still reaches it, it is *cut*, which
 fits the contract's first second. A false alarm in the first stage costs a retry.
 
 **Elections.** The design had several nodes of each site send heartbeats all the time. Here followers
-speak only when their own leader has missed two beats, and stop after 1.5 s without one, when the site
-really is down. That costs nothing while all is well. A leader whose own loop has stalled discounts
+speak only when their own leader has missed two beats, and only while a majority of them is there
+([simulator.md](simulator.md)). That costs nothing while all is well. A leader whose own loop has stalled discounts
 that much silence.
 
 **Far answers during a cut.** While any site is cut off, all are partitioned and owe answers in 200 ms,
