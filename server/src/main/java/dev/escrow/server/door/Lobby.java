@@ -1,5 +1,7 @@
 package dev.escrow.server.door;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
@@ -7,16 +9,22 @@ import dev.escrow.host.Loop;
 import dev.escrow.node.Caller;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Guard;
-import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What lies between the doors and the node. Doors read and write on threads of their own, so that a
  * flood of callers cannot delay a heartbeat; calls cross to the loop and back in batches.
+ *
+ * <p>The node sheds the load that its log cannot carry. What the doors cannot even read in time is
+ * shed here, before it is fingerprinted.
  */
 public final class Lobby {
   /** The node sheds load long before this. It bounds what can pile up behind a stalled loop. */
@@ -24,6 +32,8 @@ public final class Lobby {
 
   private static final Reply.Problem FULL =
       new Reply.Problem(Code.OVERLOADED, "this node has too many calls open");
+  private static final Reply.Problem BEHIND =
+      new Reply.Problem(Code.OVERLOADED, "this node is behind with its calls");
   private static final Reply.Problem STOPPING =
       new Reply.Problem(Code.UNAVAILABLE, "this node is stopping; try another");
 
@@ -34,6 +44,7 @@ public final class Lobby {
   private final Supplier<View> view;
   private final HotAccounts hotAccounts;
   private final AtomicInteger openCalls = new AtomicInteger();
+  private final Map<ScheduledExecutorService, Laps> lapsByThread = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   public Lobby(Loop loop, Backend backend, Guard guard, Metrics metrics, Supplier<View> view) {
@@ -53,7 +64,7 @@ public final class Lobby {
     void flush();
   }
 
-  public Session open(Executor thread, Listener listener) {
+  public Session open(ScheduledExecutorService thread, Listener listener) {
     return new Session(thread, listener);
   }
 
@@ -92,25 +103,36 @@ public final class Lobby {
 
   /** The calls of one connection or stream, for use on its thread. Each gets exactly one reply. */
   public final class Session {
-    private final Executor thread;
+    private final ScheduledExecutorService thread;
+    private final Laps laps;
+    private final Backlog backlog = new Backlog();
     private final Listener listener;
     private final Outbox outbox = new Outbox();
-    private final LongObjectHashMap<Ticket> tickets = new LongObjectHashMap<>();
+
+    /** Not open addressing, in which a run of serials makes each removal scan all the rest. */
+    private final Map<Long, Ticket> tickets = new HashMap<>();
+
     private List<Runnable> submissions = new ArrayList<>();
     private long nextSerial;
+    private long waitedNanos;
 
-    private Session(Executor thread, Listener listener) {
+    private Session(ScheduledExecutorService thread, Listener listener) {
       this.thread = thread;
       this.listener = listener;
+      laps = lapsByThread.computeIfAbsent(thread, _ -> new Laps(loop, thread));
+    }
+
+    /** For a caller who dates its calls: those offered next have waited this long to be read. */
+    public void noteWait(long waitedNanos, long nowNanos) {
+      this.waitedNanos = waitedNanos;
+      backlog.note(waitedNanos, nowNanos);
     }
 
     /** A call that is turned away gets its reply at once, with no flush. */
     public void offer(long tag, Call call, Access access, long arrivedNanos, long deadlineNanos) {
       Reply.Problem objection = access.objection(call);
-      if (objection == null && closed) {
-        objection = STOPPING;
-      } else if (objection == null && openCalls.get() + submissions.size() >= MAX_OPEN_CALLS) {
-        objection = FULL;
+      if (objection == null) {
+        objection = obstacle(arrivedNanos);
       }
       if (objection != null) {
         metrics.count(call.kind(), objection);
@@ -121,6 +143,16 @@ public final class Lobby {
       long serial = nextSerial++;
       tickets.put(serial, new Ticket(tag, call.kind(), arrivedNanos));
       submissions.add(backend.prepare(call, deadlineNanos, outbox, serial));
+    }
+
+    private Reply.@Nullable Problem obstacle(long nowNanos) {
+      if (closed) {
+        return STOPPING;
+      }
+      if (laps.isFull(nowNanos) || backlog.turnsAway(waitedNanos, nowNanos)) {
+        return BEHIND;
+      }
+      return openCalls.get() + submissions.size() >= MAX_OPEN_CALLS ? FULL : null;
     }
 
     /** Hands the node all that was offered since the last time. */
@@ -146,7 +178,7 @@ public final class Lobby {
       long now = loop.nanos();
       try {
         for (Answer answer : answers) {
-          Ticket ticket = tickets.remove(answer.serial());
+          Ticket ticket = requireNonNull(tickets.remove(answer.serial()));
           metrics.count(ticket.kind(), answer.reply());
           metrics.waited(ticket.kind(), now - ticket.arrivedNanos());
           listener.reply(ticket.tag(), answer.reply());

@@ -13,7 +13,7 @@ import dev.escrow.server.door.View;
 import dev.escrow.server.security.Access;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 
 /**
@@ -28,11 +28,12 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private static final int MAX_BATCH_REPLIES = 2_048;
 
   private final Lobby lobby;
-  private final Executor thread;
+  private final ScheduledExecutorService thread;
   private final Supplier<Access> access;
   private final ServerCallStreamObserver<ReplyBatch> out;
   private final Lobby.Session session;
   private final ReplyBatches.Writer replies;
+  private long leastAgeNanos = Long.MAX_VALUE;
   private boolean requested;
   private boolean pinged;
   private boolean lastBatchRead;
@@ -40,7 +41,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
 
   Exchange(
       Lobby lobby,
-      Executor thread,
+      ScheduledExecutorService thread,
       Supplier<Access> access,
       ServerCallStreamObserver<ReplyBatch> out) {
     this.lobby = lobby;
@@ -98,6 +99,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
       session.afterLoop(this::answerPing);
     }
     long now = lobby.nanos();
+    session.noteWait(queuedNanos(batch, now), now);
     CallBatches.read(
         batch,
         now,
@@ -114,6 +116,16 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
         });
     session.submit();
     flush();
+  }
+
+  /** The least age yet seen is put down to distance, so a far caller is not taken for a queue. */
+  private long queuedNanos(CallBatch batch, long nowNanos) {
+    if (!batch.hasSentNodeNanos()) {
+      return 0;
+    }
+    long ageNanos = Math.max(0, nowNanos - batch.getSentNodeNanos());
+    leastAgeNanos = Math.min(leastAgeNanos, ageNanos);
+    return ageNanos - leastAgeNanos;
   }
 
   private void answerPing() {
