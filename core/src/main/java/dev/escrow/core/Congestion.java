@@ -70,7 +70,7 @@ final class Congestion {
     if (lapIsOver) {
       lapStartMillis = site.nowMillis;
       for (int to = 0; to < awaitedEnds.length; to++) {
-        Shelf.Spool outbox = site.streams.outbox(to, Lane.URGENT);
+        Outbox outbox = site.streams.outbox(to, Lane.URGENT);
         awaitedEnds[to] = outbox.end() > outbox.start() && site.view.up(to) ? outbox.end() : 0;
       }
     }

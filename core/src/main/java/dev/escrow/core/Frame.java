@@ -2,20 +2,53 @@ package dev.escrow.core;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.CRC32C;
 
-/** Consecutive records of one stream, on their way from a site. A repeat does no harm. */
-public record Frame(int from, Lane lane, long first, List<byte[]> records) {
+/**
+ * Consecutive records of one stream, on their way from a site. A repeat does no harm.
+ *
+ * @param checksum of the whole stream, up to the frame's end
+ */
+public record Frame(int from, Lane lane, long first, List<byte[]> records, int checksum) {
   public long end() {
     return first + records.size();
   }
 
+  public int bytes() {
+    return records.stream().mapToInt(record -> record.length).sum();
+  }
+
+  /**
+   * Whether it holds the next record of a stream that has got so far. It does not if its sender has
+   * gone back in time, and has written other records under the same numbers.
+   */
+  public boolean continues(long cursor, int checksumSoFar) {
+    if (cursor < first || cursor >= end()) {
+      return false;
+    }
+    int running = checksumSoFar;
+    for (byte[] record : records.subList((int) (cursor - first), records.size())) {
+      running = extend(running, record);
+    }
+    return running == checksum;
+  }
+
+  static int extend(int checksum, byte[] record) {
+    var crc = new CRC32C();
+    crc.update(ByteBuffer.allocate(Integer.BYTES).putInt(checksum).array());
+    crc.update(record);
+    return (int) crc.getValue();
+  }
+
   public void encode(Encoder out) {
-    out.count(from).count(lane.ordinal()).count(first).all(records, out::blob);
+    out.count(from).count(lane.ordinal()).count(first).all(records, out::blob).checksum(checksum);
   }
 
   public static Frame decode(Decoder in) {
-    return new Frame(in.below(Topology.MAX_SITES), Lane.decode(in), in.count(), in.all(in::blob));
+    return new Frame(
+        in.below(Topology.MAX_SITES), Lane.decode(in), in.count(), in.all(in::blob), in.checksum());
   }
 
   /** Throws a {@link MalformedException} now, so that a bad record never reaches the log. */

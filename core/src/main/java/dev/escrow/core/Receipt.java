@@ -7,14 +7,16 @@ import dev.escrow.core.bytes.Encoder;
  * What another site's log says about one lane between it and this site.
  *
  * @param received how many of this site's records it has applied
+ * @param checksum of those records
  * @param confirmed how many of its own records this site has told it are applied
  */
-public record Receipt(int from, Lane lane, long received, long confirmed) {
+public record Receipt(int from, Lane lane, long received, int checksum, long confirmed) {
   public void encode(Encoder out) {
-    out.count(from).count(lane.ordinal()).count(received).count(confirmed);
+    out.count(from).count(lane.ordinal()).count(received).checksum(checksum).count(confirmed);
   }
 
   public static Receipt decode(Decoder in) {
-    return new Receipt(in.below(Topology.MAX_SITES), Lane.decode(in), in.count(), in.count());
+    return new Receipt(
+        in.below(Topology.MAX_SITES), Lane.decode(in), in.count(), in.checksum(), in.count());
   }
 }

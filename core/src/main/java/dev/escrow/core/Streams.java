@@ -5,7 +5,6 @@ import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,23 +23,25 @@ public final class Streams {
   private static final int RECORD_BYTES = 1 << 10;
 
   private final int self;
-  private final Shelf.Spool[] outboxes;
+  private final Outbox[] outboxes;
   private final MessageCodec[] codecs;
   private final long[] cursors;
+  private final int[] checksums;
   private final ArrayDeque<Message> toSelf = new ArrayDeque<>();
   private boolean wentBack;
   private int hurriedSites;
 
   Streams(int sites, int self, Shelf shelf, Nicknames nicknames) {
     this.self = self;
-    outboxes = IntStream.range(0, 2 * sites).mapToObj(shelf::spool).toArray(Shelf.Spool[]::new);
+    outboxes = new Outbox[2 * sites];
+    Arrays.setAll(outboxes, index -> new Outbox(self, Lane.ALL.get(index % 2), shelf.spool(index)));
     codecs = new MessageCodec[outboxes.length];
     Arrays.setAll(codecs, index -> new MessageCodec(nicknames, index / 2));
     cursors = new long[outboxes.length];
+    checksums = new int[outboxes.length];
   }
 
-  /** The records that the site has not yet confirmed. Only the ledger may change it. */
-  public Shelf.Spool outbox(int to, Lane lane) {
+  public Outbox outbox(int to, Lane lane) {
     return outboxes[index(to, lane)];
   }
 
@@ -49,7 +50,12 @@ public final class Streams {
     return cursors[index(from, lane)];
   }
 
-  /** Whether another site remembers more of this site's past than this site does. */
+  /** The checksum of those records. */
+  public int checksum(int from, Lane lane) {
+    return checksums[index(from, lane)];
+  }
+
+  /** Whether another site remembers a past of this site that this site does not. */
   public boolean wentBack() {
     return wentBack;
   }
@@ -60,9 +66,10 @@ public final class Streams {
   }
 
   /** Whether the receipt speaks of records that this site has no memory of. */
-  public boolean belies(Receipt receipt) {
+  private boolean belies(Receipt receipt) {
     int index = index(receipt.from(), receipt.lane());
-    return receipt.received() > outboxes[index].end() || receipt.confirmed() > cursors[index];
+    return !outboxes[index].began(receipt.received(), receipt.checksum())
+        || receipt.confirmed() > cursors[index];
   }
 
   /** The sites to which the last entry sent something that a caller may be waiting for. */
@@ -100,7 +107,11 @@ public final class Streams {
 
   void receive(Frame frame, Consumer<Message> receiver) {
     int index = index(frame.from(), frame.lane());
-    while (frame.first() <= cursors[index] && cursors[index] < frame.end()) {
+    if (!frame.continues(cursors[index], checksums[index])) {
+      return;
+    }
+    checksums[index] = frame.checksum();
+    while (cursors[index] < frame.end()) {
       codecs[index].decode(frame.records().get((int) (cursors[index]++ - frame.first())), receiver);
     }
   }
@@ -108,8 +119,8 @@ public final class Streams {
   void receive(Receipt receipt) {
     if (belies(receipt)) {
       wentBack = true;
-    } else if (isNews(receipt)) {
-      outbox(receipt.from(), receipt.lane()).trim(receipt.received());
+    } else {
+      outbox(receipt.from(), receipt.lane()).confirm(receipt.received());
     }
   }
 
@@ -132,10 +143,14 @@ public final class Streams {
   void save(Encoder out) {
     out.flag(wentBack);
     Arrays.stream(cursors).forEach(out::count);
+    Arrays.stream(checksums).forEach(out::checksum);
+    Arrays.stream(outboxes).forEach(outbox -> outbox.save(out));
   }
 
   void load(Decoder in) {
     wentBack = in.flag();
     Arrays.setAll(cursors, _ -> in.count());
+    Arrays.setAll(checksums, _ -> in.checksum());
+    Arrays.stream(outboxes).forEach(outbox -> outbox.load(in));
   }
 }

@@ -4,7 +4,6 @@ import static dev.escrow.core.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.core.placement.Layered;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,11 +25,7 @@ class LayeredTest {
   private void pass(long millis) {
     sites.runUntilQuiet();
     for (int link = 0; link < SITES * SITES; link++) {
-      int from = link / SITES;
-      int to = link % SITES;
-      long received = sites.ledger(to).streams().cursor(from, Lane.URGENT);
-      sites.apply(
-          from, 0, List.of(new Receipt(to, Lane.URGENT, received, 0)), List.of(), List.of());
+      sites.confirm(link / SITES, link % SITES, Lane.URGENT);
     }
     sites.elapse(millis);
     sites.runUntilQuiet();

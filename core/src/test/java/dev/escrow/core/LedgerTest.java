@@ -206,8 +206,41 @@ class LedgerTest {
   @Test
   void aSiteThatOthersRememberMoreOfStopsServing() {
     buy(100);
-    sites.apply(EAST, 0, List.of(new Receipt(STEWARD, Lane.BULK, 1, 0)), List.of(), List.of());
+    sites.apply(EAST, 0, List.of(new Receipt(STEWARD, Lane.BULK, 1, 0, 0)), List.of(), List.of());
     assertThat(sites.send(EAST, redeem(own("a"), 1)).answer).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
+  void aSiteThatHasRewrittenItsPastIsNotHeededAndStopsServing() {
+    Sites fork = new Sites(3, 250, new EvenSplit());
+    fork.settle(STEWARD, purchase(own("order-100"), 100));
+    fork.send(EAST, redeem(own("b"), 1));
+    fork.send(EAST, redeem(own("c"), 1));
+    buy(100);
+    sites.settle(EAST, redeem(own("a"), 1));
+    sites.replace(EAST, fork);
+
+    sites.deliver(EAST, STEWARD, Lane.BULK);
+    assertThat(sites.ledger(STEWARD).streams().cursor(EAST, Lane.BULK)).isOne();
+
+    sites.confirm(EAST, STEWARD, Lane.BULK);
+    assertThat(sites.send(EAST, redeem(own("d"), 1)).answer).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
+  void accountsThatDoNotExistLeaveNothingBehind() {
+    for (int n = 0; n < 3000; n++) {
+      Request ghost = new Request.Redeem(Sites.key("ghost-" + n), own("job-" + n), 1);
+      assertThat(sites.settle(n % 3, ghost)).isEqualTo(No.INSUFFICIENT);
+    }
+    for (int site = 0; site < 3; site++) {
+      Image image = sites.ledger(site).image();
+      int bytes = 0;
+      for (byte[] block; (block = image.next()) != null; ) {
+        bytes += block.length;
+      }
+      assertThat(bytes).isLessThan(500);
+    }
   }
 
   @Test

@@ -22,7 +22,8 @@ class NicknamesTest {
     Key acme = Sites.key("acme");
     buy(acme, 100);
     sites.send(EAST, new Request.Redeem(acme, Sites.own("a"), 1));
-    assertThat(sites.ledger(EAST).streams().outbox(STEWARD, Lane.BULK).read(0)).hasSize(16 + 5);
+    assertThat(sites.ledger(EAST).streams().outbox(STEWARD, Lane.BULK).frame(0, 1).bytes())
+        .isEqualTo(16 + 5);
   }
 
   @Test

@@ -31,6 +31,7 @@ class PurityTest {
             "java.util",
             "java.util.function",
             "java.util.stream",
+            "java.util.zip",
             "org.jspecify..")
         .check(CORE);
   }

@@ -116,18 +116,21 @@ final class Sites {
 
   /** Delivers all that waits on one lane, and tells whether there was anything. */
   boolean deliver(int from, int to, Lane lane) {
-    Shelf.Spool outbox = ledger(from).streams().outbox(to, lane);
+    Outbox outbox = ledger(from).streams().outbox(to, lane);
     long first = ledger(to).streams().cursor(from, lane);
     if (first == outbox.end() || !views[from].up(to)) {
       return false;
     }
-    List<byte[]> records = new ArrayList<>();
-    for (long number = first; number < outbox.end(); number++) {
-      records.add(outbox.read(number));
-    }
-    Frame frame = new Frame(from, lane, first, records);
+    Frame frame = outbox.frame(first, Integer.MAX_VALUE);
     apply(to, 0, List.of(), List.of(frame, frame), List.of());
     return true;
+  }
+
+  /** Tells the sender how much of one lane has been applied. */
+  void confirm(int from, int to, Lane lane) {
+    Streams theirs = ledger(to).streams();
+    var receipt = new Receipt(to, lane, theirs.cursor(from, lane), theirs.checksum(from, lane), 0);
+    apply(from, 0, List.of(receipt), List.of(), List.of());
   }
 
   void runUntilQuiet() {
@@ -147,6 +150,12 @@ final class Sites {
 
   long heldEverywhere(Key account) {
     return ledgers.stream().mapToLong(ledger -> ledger.held(account)).sum();
+  }
+
+  /** Puts another history's ledger in place of a site's own. */
+  void replace(int site, Sites other) {
+    ledgers.set(site, other.ledger(site));
+    pending.set(site, other.pending.get(site));
   }
 
   /** Replaces a ledger with one loaded from its image. */

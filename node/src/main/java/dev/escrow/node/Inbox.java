@@ -17,29 +17,36 @@ final class Inbox {
 
   private final Streams streams;
   private final long[][] queuedEnds;
+  private final int[][] queuedChecksums;
   private final List<ArrayDeque<Frame>> lanes = List.of(new ArrayDeque<>(), new ArrayDeque<>());
   private final Receipt[] receipts;
 
   Inbox(int sites, Streams streams) {
     this.streams = streams;
     queuedEnds = new long[sites][Lane.ALL.size()];
+    queuedChecksums = new int[sites][Lane.ALL.size()];
     receipts = new Receipt[sites * Lane.ALL.size()];
   }
 
   Packet.Position position(int site, Lane lane) {
     long received = streams.cursor(site, lane);
     long queued = Math.max(0, queuedEnds[site][lane.ordinal()] - received);
-    return new Packet.Position(received, queued, streams.outbox(site, lane).start());
+    return new Packet.Position(
+        received, streams.checksum(site, lane), queued, streams.outbox(site, lane).start());
   }
 
   void offer(Frame frame) {
     int lane = frame.lane().ordinal();
-    long wanted =
-        Math.max(queuedEnds[frame.from()][lane], streams.cursor(frame.from(), frame.lane()));
-    if (frame.first() <= wanted && wanted < frame.end()) {
+    int from = frame.from();
+    if (queuedEnds[from][lane] <= streams.cursor(from, frame.lane())) {
+      queuedEnds[from][lane] = streams.cursor(from, frame.lane());
+      queuedChecksums[from][lane] = streams.checksum(from, frame.lane());
+    }
+    if (frame.continues(queuedEnds[from][lane], queuedChecksums[from][lane])) {
       frame.validate();
       lanes.get(lane).add(frame);
-      queuedEnds[frame.from()][lane] = frame.end();
+      queuedEnds[from][lane] = frame.end();
+      queuedChecksums[from][lane] = frame.checksum();
     }
   }
 
@@ -66,9 +73,7 @@ final class Inbox {
       int bytes = 0;
       while (!lane.isEmpty() && bytes < BYTES_PER_LANE_PER_ENTRY) {
         frames.add(lane.remove());
-        for (byte[] record : frames.getLast().records()) {
-          bytes += record.length;
-        }
+        bytes += frames.getLast().bytes();
       }
     }
     return frames;

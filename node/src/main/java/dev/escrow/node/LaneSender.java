@@ -2,10 +2,8 @@ package dev.escrow.node;
 
 import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
-import dev.escrow.core.Shelf;
+import dev.escrow.core.Outbox;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Sends one outbox in order, and goes back to the first missing record when progress stops. */
 final class LaneSender {
@@ -23,9 +21,8 @@ final class LaneSender {
 
   private record Sent(long end, int bytes, long nanos) {}
 
-  private final int self;
   private final Lane lane;
-  private final Shelf.Spool outbox;
+  private final Outbox outbox;
 
   /** It also bounds what the receiver holds in memory for its log. */
   private final int windowBytes;
@@ -38,8 +35,7 @@ final class LaneSender {
   private long progressNanos;
   private int doublings;
 
-  LaneSender(int self, Lane lane, Shelf.Spool outbox) {
-    this.self = self;
+  LaneSender(Lane lane, Outbox outbox) {
     this.lane = lane;
     this.outbox = outbox;
     windowBytes = lane == Lane.URGENT ? 2 << 20 : 1 << 20;
@@ -64,17 +60,12 @@ final class LaneSender {
     if (next <= taken) {
       progressNanos = nowNanos;
     }
-    long first = next;
-    List<byte[]> records = new ArrayList<>();
-    int bytes = 0;
-    long frameBytes = Math.clamp(throughput.bytesIn(FRAME_NANOS), MIN_FRAME_BYTES, MAX_FRAME_BYTES);
-    while (next < outbox.end() && bytes < frameBytes) {
-      records.add(outbox.read(next++));
-      bytes += records.getLast().length;
-    }
-    unapplied.add(new Sent(next, bytes, nowNanos));
-    unappliedBytes += bytes;
-    return new Frame(self, lane, first, records);
+    int frameBytes = Math.clamp(throughput.bytesIn(FRAME_NANOS), MIN_FRAME_BYTES, MAX_FRAME_BYTES);
+    Frame frame = outbox.frame(next, frameBytes);
+    next = frame.end();
+    unapplied.add(new Sent(next, frame.bytes(), nowNanos));
+    unappliedBytes += unapplied.getLast().bytes;
+    return frame;
   }
 
   void heard(Packet.Position position, long nowNanos) {

@@ -191,9 +191,7 @@ final class Links {
     Link(int site, Streams streams) {
       this.site = site;
       lanes =
-          Lane.ALL.stream()
-              .map(lane -> new LaneSender(self, lane, streams.outbox(site, lane)))
-              .toList();
+          Lane.ALL.stream().map(lane -> new LaneSender(lane, streams.outbox(site, lane))).toList();
       calls = new RemoteCalls(attempts, host.loop().random(), this::sendSoon);
       sentNanos = host.loop().nanos() - HEARTBEAT_NANOS;
       hurriedNanos = sentNanos;
@@ -374,7 +372,9 @@ final class Links {
       for (Lane lane : Lane.ALL) {
         Packet.Position position = packet.lanes().get(lane.ordinal());
         lanes.get(lane.ordinal()).heard(position, nowNanos);
-        inbox.offer(new Receipt(site, lane, position.received(), position.confirmed()));
+        inbox.offer(
+            new Receipt(
+                site, lane, position.received(), position.checksum(), position.confirmed()));
       }
     }
 

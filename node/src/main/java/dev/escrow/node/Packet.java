@@ -48,10 +48,11 @@ record Packet(
 
   /**
    * @param received how many of the receiver's records the sender has applied
+   * @param checksum of those records
    * @param queued how many more are on their way into its log
    * @param confirmed how many of its own records it has dropped as applied
    */
-  record Position(long received, long queued, long confirmed) {}
+  record Position(long received, int checksum, long queued, long confirmed) {}
 
   /** The first bytes of anything sent between sites, which is all that a relay reads. */
   record Envelope(Kind kind, int from, int to) {
@@ -86,7 +87,12 @@ record Packet(
         .count(hearing.heardBy)
         .count(hearing.faltering)
         .count(hearing.shaky);
-    lanes.forEach(lane -> out.count(lane.received).count(lane.queued).count(lane.confirmed));
+    lanes.forEach(
+        lane ->
+            out.count(lane.received)
+                .checksum(lane.checksum)
+                .count(lane.queued)
+                .count(lane.confirmed));
     return out.all(frames, frame -> frame.encode(out))
         .count(callsTerm)
         .all(calls, call -> call.encode(out))
@@ -114,6 +120,6 @@ record Packet(
   }
 
   private static Position decodePosition(Decoder in) {
-    return new Position(in.count(), in.count(), in.count());
+    return new Position(in.count(), in.checksum(), in.count(), in.count());
   }
 }

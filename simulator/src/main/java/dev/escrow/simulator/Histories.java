@@ -6,8 +6,8 @@ import dev.escrow.core.Key;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Observer;
+import dev.escrow.core.Outbox;
 import dev.escrow.core.Request;
-import dev.escrow.core.Shelf;
 import dev.escrow.host.NodeId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -154,15 +154,15 @@ final class Histories {
 
     private void digestRecordsSent() {
       for (int index = 0; index < outboxEnds.length; index++) {
-        Shelf.Spool outbox = outbox(index);
+        Outbox outbox = outbox(index);
         digest(outbox.end());
-        for (long record = outboxEnds[index]; record < outbox.end(); record++) {
-          digest(Arrays.hashCode(outbox.read(record)));
+        if (outboxEnds[index] < outbox.end()) {
+          digest(outbox.frame(outbox.end() - 1, 1).checksum());
         }
       }
     }
 
-    private Shelf.Spool outbox(int index) {
+    private Outbox outbox(int index) {
       int lanes = Lane.ALL.size();
       return ledger.get().streams().outbox(index / lanes, Lane.ALL.get(index % lanes));
     }

@@ -3,8 +3,8 @@ package dev.escrow.simulator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.escrow.core.Lane;
+import dev.escrow.core.Outbox;
 import dev.escrow.core.Reach;
-import dev.escrow.core.Shelf;
 import dev.escrow.workload.model.Fault;
 import dev.escrow.workload.model.Workload;
 import dev.escrow.world.World;
@@ -68,9 +68,9 @@ final class Stragglers implements Histories.Reader {
     if (world.nanos() < firstNanos) return;
     for (int to = 0; to < sites; to++) {
       Lane lane = chapter.ledger().view().of(to) == Reach.CUT ? Lane.URGENT : Lane.BULK;
-      Shelf.Spool outbox = chapter.ledger().streams().outbox(to, lane);
+      Outbox outbox = chapter.ledger().streams().outbox(to, lane);
       if (outbox.end() > outbox.start()) {
-        byte[] record = outbox.read(outbox.end() - 1);
+        byte[] record = outbox.frame(outbox.end() - 1, 1).records().getFirst();
         if (record.length >= MIN_RECORD_BYTES) {
           chosen.putIfAbsent(new Route(chapter.site(), to, lane), new Straggler(record));
         }

@@ -31,6 +31,10 @@ public final class Decoder {
     return (long) Encoder.LONGS.get(bytes, advance(Long.BYTES));
   }
 
+  public int checksum() {
+    return tag() | tag() << 8 | tag() << 16 | tag() << 24;
+  }
+
   public long count() {
     long value = 0;
     for (int shift = 0; shift < 63; shift += 7) {

@@ -45,6 +45,11 @@ public final class Encoder {
     return this;
   }
 
+  /** Four bytes. */
+  public Encoder checksum(int value) {
+    return tag(value).tag(value >> 8).tag(value >> 16).tag(value >> 24);
+  }
+
   /** A value that is not negative, in as few bytes as it needs. */
   public Encoder count(long value) {
     check(value >= 0, "counts are not negative");

@@ -1,0 +1,77 @@
+package dev.escrow.core;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The records of one stream that the other site has not yet confirmed. Each is kept with the
+ * checksum of the whole stream up to it, by which both ends tell that they mean the same history.
+ */
+public final class Outbox {
+  private final int self;
+  private final Lane lane;
+  private final Shelf.Spool spool;
+  private int checksum;
+
+  Outbox(int self, Lane lane, Shelf.Spool spool) {
+    this.self = self;
+    this.lane = lane;
+    this.spool = spool;
+  }
+
+  /** How many records have been confirmed. */
+  public long start() {
+    return spool.start();
+  }
+
+  public long end() {
+    return spool.end();
+  }
+
+  /** The records from this one on, which must be here, until they reach about so many bytes. */
+  public Frame frame(long first, int maxBytes) {
+    List<byte[]> records = new ArrayList<>();
+    byte[] kept;
+    long bytes = 0;
+    do {
+      kept = spool.read(first + records.size());
+      records.add(Arrays.copyOf(kept, kept.length - Integer.BYTES));
+      bytes += records.getLast().length;
+    } while (bytes < maxBytes && first + records.size() < end());
+    return new Frame(self, lane, first, records, checksumIn(kept));
+  }
+
+  void append(byte[] record) {
+    checksum = Frame.extend(checksum, record);
+    spool.append(
+        ByteBuffer.allocate(record.length + Integer.BYTES).put(record).putInt(checksum).array());
+  }
+
+  /** Whether the stream began with so many records. Those before the start were checked already. */
+  boolean began(long records, int theirChecksum) {
+    return records <= start()
+        || (records <= end() && checksumIn(spool.read(records - 1)) == theirChecksum);
+  }
+
+  void confirm(long records) {
+    if (records > start()) {
+      spool.trim(records);
+    }
+  }
+
+  private static int checksumIn(byte[] kept) {
+    return ByteBuffer.wrap(kept).getInt(kept.length - Integer.BYTES);
+  }
+
+  void save(Encoder out) {
+    out.checksum(checksum);
+  }
+
+  void load(Decoder in) {
+    checksum = in.checksum();
+  }
+}
