@@ -116,7 +116,8 @@ public final class Bench {
 
   private record Strike(int site, long nanos) {}
 
-  private record Measured(Results results, Costs costs, Duration longestStall) {}
+  private record Measured(
+      Results results, Costs costs, Duration longestStall, List<Long> failoverMillis) {}
 
   private Measured load(
       ClusterFile cluster,
@@ -153,7 +154,10 @@ public final class Bench {
           played.join();
         }
         return new Measured(
-            results, Costs.of(duringLoad.join(), untilAudit.join()), generator.longestStall());
+            results,
+            Costs.of(duringLoad.join(), untilAudit.join()),
+            generator.longestStall(),
+            generator.failoverMillis(startNanos));
       }
     }
   }
@@ -165,6 +169,7 @@ public final class Bench {
         found.results,
         found.costs.byMetric(),
         found.longestStall.toMillis(),
+        found.failoverMillis,
         timeline.events(),
         timeline.faultsNotInjected(),
         mishaps,

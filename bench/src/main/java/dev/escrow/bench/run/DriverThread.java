@@ -27,6 +27,7 @@ final class DriverThread implements AutoCloseable {
 
   private final Workload workload;
   private final List<EscrowClient> clients;
+  private final List<Silences> silences;
   private final long timeoutNanos;
   private final Driver driver;
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
@@ -38,10 +39,17 @@ final class DriverThread implements AutoCloseable {
 
   /**
    * @param clients one for each site
+   * @param silences likewise
    */
-  DriverThread(Workload workload, Shard shard, Timeline timeline, List<EscrowClient> clients) {
+  DriverThread(
+      Workload workload,
+      Shard shard,
+      Timeline timeline,
+      List<EscrowClient> clients,
+      List<Silences> silences) {
     this.workload = workload;
     this.clients = clients;
+    this.silences = silences;
     timeoutNanos = workload.client().timeoutNanos();
     driver = new Driver(workload, shard, timeline, this::send);
     Thread.ofPlatform().name("driver-" + shard.index()).daemon().start(this::run);
@@ -116,6 +124,9 @@ final class DriverThread implements AutoCloseable {
 
     @Override
     public void answered(int node, Reply reply) {
+      if (reply instanceof Reply.Yes) {
+        silences.get(attempt.site()).heardYes(System.nanoTime());
+      }
       end(node, reply);
     }
 

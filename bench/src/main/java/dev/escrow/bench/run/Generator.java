@@ -27,7 +27,9 @@ final class Generator implements AutoCloseable {
   private static final int MAX_OPEN_CALLS = 100_000_000;
 
   private final List<EscrowClient> clients;
+  private final List<Silences> silences;
   private final List<DriverThread> threads;
+  private final Timeline timeline;
   private final PrintStream out;
 
   /** Starts on the opening purchases at once. */
@@ -39,6 +41,8 @@ final class Generator implements AutoCloseable {
       Timeline timeline,
       PrintStream out) {
     this.out = out;
+    this.timeline = timeline;
+    silences = IntStream.range(0, workload.sites()).mapToObj(Silences::new).toList();
     clients =
         workload.wan().sites().stream().map(site -> connect(cluster, site, credentials)).toList();
     int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
@@ -46,7 +50,7 @@ final class Generator implements AutoCloseable {
     threads =
         IntStream.range(0, count)
             .mapToObj(i -> new Shard(share.index() + i * share.count(), count * share.count()))
-            .map(shard -> new DriverThread(workload, shard, timeline, clients))
+            .map(shard -> new DriverThread(workload, shard, timeline, clients, silences))
             .toList();
   }
 
@@ -76,6 +80,13 @@ final class Generator implements AutoCloseable {
   Duration longestStall() {
     return Duration.ofNanos(
         threads.stream().mapToLong(DriverThread::longestRoundNanos).max().orElseThrow());
+  }
+
+  /** How long a site said yes to nobody, for each time that its leader failed. */
+  List<Long> failoverMillis(long loadStartNanos) {
+    return silences.stream()
+        .flatMap(site -> site.failoverMillis(timeline.eras(), loadStartNanos).stream())
+        .toList();
   }
 
   @Override

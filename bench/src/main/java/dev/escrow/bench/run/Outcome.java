@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  *
  * @param run tells apart runs whose outcomes must not be merged
  * @param costs the whole cluster's, by metric; every machine measures the same
+ * @param failoverMillis how long a site said yes to nobody, for each failure of a leader
  * @param mishaps nodes that crashed and faults that did not take, either of which fails the run
  * @param notes how this run differs from what the workload describes
  */
@@ -29,6 +30,7 @@ public record Outcome(
     Results results,
     Map<String, Double> costs,
     long longestStallMillis,
+    List<Long> failoverMillis,
     List<String> timeline,
     List<String> faultsNotInjected,
     List<String> mishaps,
@@ -66,6 +68,7 @@ public record Outcome(
         parts.stream().map(Outcome::results).reduce(Results::plus).orElseThrow(),
         first.costs,
         parts.stream().mapToLong(Outcome::longestStallMillis).max().orElseThrow(),
+        first.failoverMillis,
         first.timeline,
         first.faultsNotInjected,
         parts.stream().flatMap(part -> part.mishaps.stream()).toList(),
@@ -87,6 +90,12 @@ public record Outcome(
       json.put("wan_wait_share", wanWaits / Math.max(1, json.path("requests").asDouble()));
     }
     json.put("longest_driver_stall_ms", longestStallMillis);
+    if (!failoverMillis.isEmpty()) {
+      List<Long> sorted = failoverMillis.stream().sorted().toList();
+      ObjectNode failover = json.putObject("failover_ms");
+      failover.put("p50", sorted.get(sorted.size() / 2)).put("max", sorted.getLast());
+      failoverMillis.forEach(failover.putArray("each")::add);
+    }
     timeline.forEach(json.putArray("timeline")::add);
     faultsNotInjected.forEach(json.putArray("faults_not_injected")::add);
     mishaps.forEach(json.putArray("mishaps")::add);

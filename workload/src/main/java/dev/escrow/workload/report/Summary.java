@@ -41,6 +41,10 @@ final class Summary {
         out.format("%s %.4g%n", ratio, report.path(ratio).asDouble());
       }
     }
+    if (report.has("failover_ms")) {
+      JsonNode failover = report.path("failover_ms");
+      out.format("failover_ms p50 %s, max %s%n", failover.path("p50"), failover.path("max"));
+    }
     report.path("faults_not_injected").forEach(f -> out.format("not injected: %s%n", f.asText()));
     report.path("rates_not_reached").forEach(r -> out.format("rate not reached: %s%n", r.asText()));
     if (!report.path("excused").isEmpty()) {
