@@ -77,6 +77,24 @@ class FaultsIT {
   }
 
   @Test
+  void stoppingAndStartingNodesOneByOneFailsNoCall() throws Exception {
+    try (var load = new Load(demo.accountSpreadWith(PLENTY))) {
+      NodeProcess leader = demo.cluster().leader("fra").orElseThrow();
+      for (int turn = 0; turn < 3; turn++) {
+        NodeProcess node = demo.cluster().nodes("fra").get((leader.id().number() + turn) % 3);
+        boolean led = node.endpoint().leads();
+        node.stop();
+        if (led) {
+          assertThat(demo.cluster().leader("fra")).as("its successor").isPresent();
+        }
+        node.restart();
+        demo.cluster().awaitReady();
+      }
+      load.stopAndCheck();
+    }
+  }
+
+  @Test
   void aCutOffSiteServesItsRightsAndAfterTheHealRedeemsAllThatRemains() throws Exception {
     String account = demo.accountSpreadWith(900);
     EscrowClient sin = demo.client("sin");

@@ -108,6 +108,15 @@ public final class NodeProcess {
     powerless = false;
   }
 
+  /** Asks it to stop, with SIGTERM, and returns once it has. */
+  public synchronized void stop() {
+    if (process != null) {
+      process.destroy();
+      process.onExit().join();
+      process = null;
+    }
+  }
+
   public synchronized void pause() {
     if (!powerless) {
       paused = signal("STOP");
