@@ -72,6 +72,10 @@ final class Attempts {
     lastAnswered = null;
   }
 
+  boolean isEmpty() {
+    return oldestFirst.isEmpty();
+  }
+
   List<Attempt> unanswered() {
     return oldestFirst.stream().filter(attempt -> !attempt.done).toList();
   }

@@ -71,6 +71,9 @@ public final class Node {
   private @Nullable Leader leader;
   private long routedTerm = -1;
   private long ledNanos;
+  private long ticksSet;
+  private boolean dozing;
+  private Runnable onNewLeader = () -> {};
   private boolean hasServed;
 
   /** Every node of a site must be given the same placement. The rest is each node's own affair. */
@@ -112,6 +115,11 @@ public final class Node {
     reconfigure(cluster);
     log.start();
     tick();
+  }
+
+  /** Has the task run soon after each change of the site's leader. */
+  public void onNewLeader(Runnable task) {
+    onNewLeader = task;
   }
 
   /** Takes up new lists of members. The site follows its leader's, a node at a time. */
@@ -188,6 +196,7 @@ public final class Node {
   }
 
   private void admit(Attempt attempt) {
+    wake();
     if (attempts.admit(attempt)) {
       route(attempt);
     }
@@ -222,9 +231,28 @@ public final class Node {
     }
   }
 
+  /** Takes the place of any tick that is set already. */
+  private void setTick(long delayNanos) {
+    long number = ++ticksSet;
+    loop.schedule(
+        delayNanos,
+        () -> {
+          if (number == ticksSet) {
+            tick();
+          }
+        });
+  }
+
+  private void wake() {
+    if (dozing) {
+      dozing = false;
+      setTick(TICK_NANOS);
+    }
+  }
+
   private void tick() {
-    loop.schedule(TICK_NANOS, this::tick);
     long now = loop.nanos();
+    long pauseNanos = TICK_NANOS;
     hasServed |= serving();
     if (leader != null) {
       leader.tick();
@@ -234,13 +262,19 @@ public final class Node {
       long silenceNanos = log.leaderSilenceNanos();
       boolean elected = log.leader() == host.self().number();
       if (!elected && log.leader() != ReplicatedLog.NOBODY && silenceNanos < LEADER_DOUBTED_NANOS) {
-        ledNanos = now;
+        if (attempts.isEmpty()) {
+          // There is nothing to do until the leader could be in doubt, or a call comes.
+          pauseNanos = Math.max(TICK_NANOS, LEADER_DOUBTED_NANOS - silenceNanos);
+        }
+        ledNanos = now + pauseNanos - TICK_NANOS;
       } else if (log.backed() && !ledger.streams().wentBack()) {
         spokesman.sayAlive(cluster);
       } else if (serving()) {
         spokesman.keepVigil(cluster, now - ledNanos);
       }
     }
+    dozing = pauseNanos > TICK_NANOS;
+    setTick(pauseNanos);
     attempts.expire(
         now,
         view().notUp() != 0 || log.leaderSilenceNanos() >= SITE_DOWN_NANOS,
@@ -369,6 +403,8 @@ public final class Node {
 
     @Override
     public void leadershipChanged() {
+      wake();
+      loop.execute(onNewLeader);
       boolean newTerm = log.term() != routedTerm;
       if (!newTerm && log.leads() == leads()) {
         return;

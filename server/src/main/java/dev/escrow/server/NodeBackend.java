@@ -11,7 +11,8 @@ import dev.escrow.server.door.Backend;
 /** The real node. The doors' tests put one in its place whose replies they can hold back. */
 public record NodeBackend(Node node) implements Backend {
   @Override
-  public void start() {
+  public void start(Runnable onNewLeader) {
+    node.onNewLeader(onNewLeader);
     node.start();
   }
 

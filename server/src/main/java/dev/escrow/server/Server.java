@@ -115,7 +115,7 @@ public final class Server {
   }
 
   private View begin() {
-    node.start();
+    node.start(watch::refresh);
     watch.start();
     if (settings.tokenKeys() != null) {
       reloadKeys();

@@ -17,7 +17,10 @@ import org.slf4j.LoggerFactory;
 /** Looks at the node often, keeps the latest view for other threads, and logs what has changed. */
 final class Watch {
   private static final Logger LOG = LoggerFactory.getLogger(Watch.class);
-  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(25);
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(200);
+
+  /** A node that is not ready is watched more closely, so that callers soon hear when it is. */
+  private static final long UNREADY_PERIOD_NANOS = MILLISECONDS.toNanos(25);
 
   /** A loop that has not run for this long is not fit to be sent calls. */
   private static final long STUCK_NANOS = SECONDS.toNanos(1);
@@ -59,6 +62,12 @@ final class Watch {
   }
 
   private void tick() {
+    refresh();
+    loop.schedule(view().ready() ? PERIOD_NANOS : UNREADY_PERIOD_NANOS, this::tick);
+  }
+
+  /** On the loop. */
+  void refresh() {
     View before = requireNonNull(latest);
     boolean wasReady = view().ready();
     View now = look.get();
@@ -68,7 +77,6 @@ final class Watch {
       onNews.run();
     }
     log(before, now);
-    loop.schedule(PERIOD_NANOS, this::tick);
   }
 
   private void log(View before, View now) {

@@ -84,7 +84,7 @@ public final class ScriptedNode implements Backend {
   }
 
   @Override
-  public void start() {}
+  public void start(Runnable onNewLeader) {}
 
   @Override
   public void reconfigure(Cluster cluster) {}

@@ -7,7 +7,8 @@ import dev.escrow.node.NodeStatus;
 
 /** What a server needs of the node inside it. All but {@link #prepare} runs on the node's loop. */
 public interface Backend {
-  void start();
+  /** The task is to run soon after each change of the site's leader. */
+  void start(Runnable onNewLeader);
 
   /** Does what can be done for a call on any thread, and returns the rest, for the loop to run. */
   Runnable prepare(Call call, long deadlineNanos, Caller caller, long tag);
