@@ -34,10 +34,5 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
-    <dependency>
-      <groupId>dev.escrow</groupId>
-      <artifactId>escrow-world</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

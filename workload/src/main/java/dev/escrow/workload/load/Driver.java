@@ -109,11 +109,6 @@ public final class Driver {
     load = new Load(run, keepsakes, epochMillis);
   }
 
-  /** Whether the audit has begun: the moment to stop counting what the load cost. */
-  public boolean isAuditing() {
-    return audit != null;
-  }
-
   public boolean isDone() {
     return audit != null && audit.isDone();
   }
