@@ -39,6 +39,11 @@ import org.jspecify.annotations.Nullable;
 final class Redemptions {
   private static final int MAX_PARKED = 100_000;
 
+  /**
+   * Far more than retries need. The work of deciding them grows with the square of their number.
+   */
+  private static final int MAX_PARKED_PER_ID = 100;
+
   /** While partitioned, a caller who has waited this long may have been told to retry instead. */
   private static final long PATIENCE_MILLIS = 150;
 
@@ -99,6 +104,8 @@ final class Redemptions {
       site.answer(ticket, answer);
     } else if (site.partitioned() && refusedTooLate.remove(id) != null) {
       site.answer(ticket, No.CUT_OFF);
+    } else if (parkedById.getOrDefault(id, List.of()).size() >= MAX_PARKED_PER_ID) {
+      site.answer(ticket, No.UNDECIDED);
     } else if (parked.size() >= MAX_PARKED) {
       site.answer(ticket, No.OVERLOADED);
     } else {
