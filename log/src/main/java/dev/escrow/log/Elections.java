@@ -15,6 +15,14 @@ import java.util.random.RandomGenerator;
 final class Elections {
   static final int SILENCE_TICKS = 10;
 
+  /**
+   * A new leader meets every caller's retry at once, in code that it has not yet run. If that has
+   * just cost one leader its place, the next is given more patience while it settles in.
+   */
+  private static final int SETTLING_IN_TICKS = 80;
+
+  private static final int SETTLING_IN_PATIENCE_TICKS = 30;
+  private static final int BRIEF_REIGN_TICKS = 32;
   private static final int JITTER_TICKS = 6;
   private static final int RETRY_TICKS = 3;
   private static final int MAX_DOUBLINGS = 4;
@@ -28,6 +36,8 @@ final class Elections {
   private int patienceTicks;
   private int jitterTicks;
   private int lastLeadersTerm;
+  private long reignTicks = BRIEF_REIGN_TICKS;
+  private int settlingInTicks;
 
   Elections(
       Peers peers,
@@ -47,11 +57,18 @@ final class Elections {
 
   /** There is a leader, which may be this node. */
   void heardLeader() {
-    patienceTicks = SILENCE_TICKS + jitterTicks;
+    if (lastLeadersTerm != replica.term()) {
+      settlingInTicks = reignTicks < BRIEF_REIGN_TICKS ? SETTLING_IN_TICKS : 0;
+      reignTicks = 0;
+    }
+    patienceTicks =
+        SILENCE_TICKS + jitterTicks + (settlingInTicks > 0 ? SETTLING_IN_PATIENCE_TICKS : 0);
     lastLeadersTerm = replica.term();
   }
 
   void tick() {
+    reignTicks++;
+    settlingInTicks = Math.max(0, settlingInTicks - 1);
     if (!mayStand()) {
       patienceTicks = Math.max(patienceTicks - 1, jitterTicks);
     } else if (--patienceTicks <= 0) {

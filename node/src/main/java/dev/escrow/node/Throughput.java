@@ -6,6 +6,9 @@ package dev.escrow.node;
 final class Throughput {
   private static final long SPAN_NANOS = Millis.toNanos(500);
 
+  /** So long without a receipt is a cut or a lull, which must not be taken for a slow link. */
+  private static final long GAP_NANOS = Millis.toNanos(1_000);
+
   /** Receipts wait for a heartbeat and for an entry, so they vary by half of this anyway. */
   private static final long QUEUE_NANOS = Millis.toNanos(150);
 
@@ -15,12 +18,19 @@ final class Throughput {
   private long fastestNanos = Millis.toNanos(1_000);
   private double bytesPerNano;
   private long spanStartNanos;
+  private long confirmedNanos;
   private long spanBytes;
   private boolean queuedAllSpan;
   private boolean full;
 
   void confirmed(int bytes, long tookNanos, long nowNanos) {
     fastestNanos = Math.min(fastestNanos, tookNanos);
+    if (nowNanos - confirmedNanos > GAP_NANOS) {
+      spanBytes = 0;
+      queuedAllSpan = false;
+      full = false;
+    }
+    confirmedNanos = nowNanos;
     long spanNanos = nowNanos - spanStartNanos;
     if (spanBytes == 0 || spanNanos >= SPAN_NANOS) {
       bytesPerNano = spanBytes == 0 ? 0 : (double) spanBytes / (double) spanNanos;
