@@ -4,7 +4,6 @@ import static dev.escrow.workload.check.Limits.ADJUST_NANOS;
 import static dev.escrow.workload.check.Limits.PARTITIONED_NANOS;
 
 import dev.escrow.workload.faults.Era;
-import dev.escrow.workload.model.Wan;
 import dev.escrow.workload.model.Workload;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +60,7 @@ final class Stretch {
     long returned = before.era.down() & ~era.down();
     long hearingNanos =
         Math.max(slowestRoundTrip() + PARTITIONED_NANOS, returned == 0 ? 0 : ADJUST_NANOS);
-    boolean stalled = isStalled(workload.wan());
+    boolean stalled = isStalled();
     for (int site = 0; site < workload.sites(); site++) {
       noteCuts(site, before.era);
       if (era.isPartitioned(site) || stalled) {
@@ -133,15 +132,10 @@ final class Stretch {
   }
 
   /** A link that holds packets for longer than a cut may go unnoticed cannot be told from one. */
-  private boolean isStalled(Wan wan) {
+  private boolean isStalled() {
     for (int a = 0; a < cutBeganNanos.length; a++) {
       for (int b = 0; b < cutBeganNanos.length; b++) {
-        long addedNanos = era.link(a, b).addedDelayNanos();
-        long roundTripNanos =
-            2 * wan.oneWayNanos(a, b) + addedNanos + era.link(b, a).addedDelayNanos();
-        // One lost packet holds up those behind it for at least a round trip.
-        long resendNanos = era.link(a, b).loss() > 0 ? roundTripNanos : 0;
-        if (addedNanos + resendNanos >= ADJUST_NANOS) {
+        if (era.link(a, b).addedDelayNanos() >= ADJUST_NANOS) {
           return true;
         }
       }
