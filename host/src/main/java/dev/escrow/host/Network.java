@@ -18,13 +18,19 @@ public interface Network {
 
   void listen(Channel channel, Receiver receiver);
 
-  /** Who a message is for. Only {@link #SITES} may cross from one site to another. */
+  /** Who a message is for. */
   enum Channel {
     LOG,
     /** Bulk copies for a node that has fallen behind, which must not hold up the rest. */
     CATCH_UP,
     CALLS,
-    SITES
+    SITES,
+    /** Tiny messages that are never resent, so that one that is lost holds up no other. */
+    BEACON;
+
+    public boolean crossesSites() {
+      return this == SITES || this == BEACON;
+    }
   }
 
   /** Called on the loop. It must not change the array. */

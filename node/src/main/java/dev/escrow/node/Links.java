@@ -30,6 +30,8 @@ import java.util.stream.IntStream;
 final class Links {
   private static final long HEARTBEAT_NANOS = Millis.toNanos(20);
 
+  private static final long BEACON_NANOS = Millis.toNanos(70);
+
   /** A packet's headers outweigh its messages, so a busy link gathers them for this long. */
   private static final long HURRY_GAP_NANOS = Millis.toNanos(15);
 
@@ -185,6 +187,7 @@ final class Links {
     long introducedNanos;
     long sentNanos;
     long hurriedNanos;
+    long beaconNanos;
     long probes;
     boolean sendScheduled;
 
@@ -195,6 +198,7 @@ final class Links {
       calls = new RemoteCalls(attempts, host.loop().random(), this::sendSoon);
       sentNanos = host.loop().nanos() - HEARTBEAT_NANOS;
       hurriedNanos = sentNanos;
+      beaconNanos = sentNanos;
     }
 
     void forward(Attempt attempt) {
@@ -233,6 +237,14 @@ final class Links {
         lane.rewindIfStuck(nowNanos, Millis.toNanos(reachability.rttMillis(relay, site)));
       }
       calls.forgetOld(nowNanos);
+      if (backed && nowNanos - beaconNanos >= BEACON_NANOS) {
+        beaconNanos = nowNanos;
+        host.network()
+            .send(
+                new NodeId(site, theirLeader),
+                Channel.BEACON,
+                out.flag(reachability.seesBeacon(site, nowNanos)).take());
+      }
       if (news || nowNanos - sentNanos >= HEARTBEAT_NANOS) {
         send(nowNanos);
       }

@@ -112,6 +112,7 @@ public final class Node {
   public void start() {
     listen(Channel.CALLS, forwarding::receive);
     listen(Channel.SITES, this::receivePacket);
+    listen(Channel.BEACON, this::receiveBeacon);
     reconfigure(cluster);
     log.start();
     tick();
@@ -279,6 +280,12 @@ public final class Node {
         now,
         view().notUp() != 0 || log.leaderSilenceNanos() >= SITE_DOWN_NANOS,
         attempt -> leader != null && leader.isHeldUp(attempt, now));
+  }
+
+  private void receiveBeacon(NodeId from, byte[] beacon) {
+    if (leader != null) {
+      leader.links().reachability().beacon(from.site(), new Decoder(beacon).flag(), loop.nanos());
+    }
   }
 
   private void receivePacket(NodeId from, byte[] packet) {

@@ -36,6 +36,9 @@ final class Reachability {
   /** The second that the contract gives a link to recover, less the time that news takes. */
   private static final long RECOVERY_NANOS = Millis.toNanos(550);
 
+  /** Several beacons in a row, yet less than it takes to declare a cut. */
+  private static final long BEACON_GOOD_NANOS = Millis.toNanos(450);
+
   private static final long LONG_AGO_NANOS = Millis.toNanos(3_600_000);
 
   private static final class Peer {
@@ -47,6 +50,8 @@ final class Reachability {
     long absentNanos;
 
     long shakyUntilNanos;
+    long beaconNanos;
+    boolean beaconHearsUs;
     long electingNanos;
     boolean hadWayIn;
 
@@ -78,6 +83,7 @@ final class Reachability {
       peer.heardNanos = inherited.up(site) ? graceEndNanos : nowNanos - LONG_AGO_NANOS;
       peer.heardDirectNanos = peer.heardNanos;
       peer.absentNanos = nowNanos - LONG_AGO_NANOS;
+      peer.beaconNanos = peer.absentNanos;
       peer.shakyUntilNanos = nowNanos;
       // A cut may have healed during the election, so it is only silence until then.
       peer.upNanos = graceEndNanos - (inherited.of(site) == Reach.CUT ? cutAfterNanos(site) : 0);
@@ -114,6 +120,19 @@ final class Reachability {
     if (nowNanos - peers[site].absentNanos > STRAGGLERS_NANOS) {
       peers[site].shakyUntilNanos = nowNanos + SHAKY_NANOS;
     }
+  }
+
+  /**
+   * A lost packet stalls a connection, sometimes for as long as a cut takes to declare. Beacons go
+   * on passing through such a stall, and so tell it from a cut even the first time.
+   */
+  void beacon(int site, boolean hearsUs, long nowNanos) {
+    peers[site].beaconNanos = nowNanos;
+    peers[site].beaconHearsUs = hearsUs;
+  }
+
+  boolean seesBeacon(int site, long nowNanos) {
+    return nowNanos - peers[site].beaconNanos < BEACON_GOOD_NANOS;
   }
 
   void says(int site, Hearing says, long nowNanos) {
@@ -176,7 +195,10 @@ final class Reachability {
           // If the new route fails before it is proven, that is a fresh silence.
           peer.upNanos = later(peer.upNanos, nowNanos);
         }
-        boolean doubtful = has(shaky, site) || has(peer.says.shaky(), self);
+        boolean doubtful =
+            has(shaky, site)
+                || has(peer.says.shaky(), self)
+                || (peer.beaconHearsUs && seesBeacon(site, nowNanos));
         if (nowNanos - peer.upNanos >= (doubtful ? SHAKY_NANOS : cutAfterNanos(site)) && !routed) {
           cut |= 1 << site;
           peer.absentNanos = nowNanos;

@@ -8,13 +8,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 
-/** One direction between two machines: a TCP connection for each channel. */
+/** One direction between two machines: a TCP connection for each channel, and UDP for beacons. */
 final class Link {
   private static final int MESSAGE_HEADER_BYTES = 10;
   private static final int TLS_RECORD_BYTES = 16_384;
   private static final int TLS_OVERHEAD_BYTES = 22;
   private static final int PACKET_BYTES = 1448;
   private static final int TCP_IP_HEADER_BYTES = 52;
+
+  private static final int DATAGRAM_HEADER_BYTES = 38;
 
   private static final long MAX_JITTER_NANOS = 500_000;
   private static final long MIN_TIMEOUT_NANOS = 200_000_000;
@@ -83,7 +85,12 @@ final class Link {
   void send(Channel channel, byte[] message) {
     Incarnation receiver = to.process();
     if (receiver == null) return;
-    if (!cut) {
+    if (channel == Channel.BEACON) {
+      bytesSent += message.length + DATAGRAM_HEADER_BYTES;
+      if (!cut && (loss == 0 || random.nextDouble() >= loss)) {
+        receiver.deliver(oneWayNanos + addedNanos, from, channel, message);
+      }
+    } else if (!cut) {
       transmit(receiver, channel, message, 0);
     } else if (heldBytes < SEND_BUFFER_BYTES) {
       held.add(new Held(receiver, channel, message));

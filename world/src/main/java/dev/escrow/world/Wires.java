@@ -93,7 +93,7 @@ public final class Wires {
     if (message.length > Network.MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException("a message of " + message.length + " bytes is too large");
     }
-    if (from.site() != to.site() && channel != Channel.SITES) {
+    if (from.site() != to.site() && !channel.crossesSites()) {
       throw new IllegalArgumentException(channel + " may not leave its site");
     }
     for (int i = 0; i < filters.size(); i++) {

@@ -42,6 +42,7 @@ public final class PeerNetwork implements Network {
   private final Complaints complaints = new Complaints();
   private final ConnectionLimit limit = new ConnectionLimit(MAX_CONNECTIONS);
   private final Dialer dialer;
+  private final Beacons beacons;
   private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
   private final Map<Lane, Link> links = new HashMap<>();
   private final Map<Lane, Inlet> inlets = new HashMap<>();
@@ -57,6 +58,7 @@ public final class PeerNetwork implements Network {
     this.tls = tls;
     this.loop = loop;
     this.dialer = new Dialer(file, self, tls, loop, complaints);
+    this.beacons = new Beacons(cluster, self, loop, this::deliverBeacon);
   }
 
   /** Opens the port and dials the usual peers. Not for the loop. It all closes with the loop. */
@@ -71,6 +73,7 @@ public final class PeerNetwork implements Network {
           }
           socket.pipeline().addLast(new Inlet(socket));
         });
+    beacons.open(file.member(self).peer());
     loop.execute(() -> reconfigure(file));
   }
 
@@ -79,6 +82,7 @@ public final class PeerNetwork implements Network {
     file = changed;
     members = Set.copyOf(file.nodeIds());
     dialer.reconfigure(file);
+    beacons.learn(members.stream().map(peer -> file.member(peer).peer()).toList());
     Cluster layout = file.cluster();
     for (int site = 0; site < file.sites().size(); site++) {
       for (int number : site == self.site() ? layout.members().get(site) : layout.gateways(site)) {
@@ -93,9 +97,11 @@ public final class PeerNetwork implements Network {
   @Override
   public void send(NodeId to, Channel channel, byte[] message) {
     check(message.length <= MAX_MESSAGE_BYTES, "messages fit in a frame");
-    check(mayCarry(to, channel), "only SITES leaves the site");
+    check(mayCarry(to, channel), "the channel may leave the site");
     if (to.equals(self)) {
       loop.execute(() -> deliver(self, channel, message));
+    } else if (channel == Channel.BEACON && members.contains(to)) {
+      beacons.send(file.member(to).peer(), message);
     } else if (!members.contains(to)
         || !link(new Lane(to, channel == Channel.CATCH_UP)).send(channel.ordinal(), message)) {
       droppedMessages++;
@@ -116,11 +122,17 @@ public final class PeerNetwork implements Network {
   }
 
   private boolean mayCarry(NodeId peer, Channel channel) {
-    return peer.site() == self.site() || channel == Channel.SITES;
+    return peer.site() == self.site() || channel.crossesSites();
   }
 
   private Link link(Lane lane) {
     return links.computeIfAbsent(lane, key -> new Link(key.peer(), key.bulk(), dialer, loop));
+  }
+
+  private void deliverBeacon(NodeId from, byte[] message) {
+    if (members.contains(from)) {
+      deliver(from, Channel.BEACON, message);
+    }
   }
 
   private void deliver(NodeId from, Channel channel, byte[] message) {

@@ -1,0 +1,81 @@
+package dev.escrow.server.peer;
+
+import dev.escrow.host.Network;
+import dev.escrow.host.NodeId;
+import dev.escrow.server.config.Address;
+import dev.escrow.server.machine.NettyLoop;
+import dev.escrow.server.machine.Sockets;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DatagramChannel;
+import io.netty.channel.socket.DatagramPacket;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The beacon channel, as UDP on the peers' port. It has no TLS: a forged beacon can only put off
+ * {@code cut_off} for a few seconds, and where UDP is blocked the node does without.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A datagram that cannot be sent is just lost.
+final class Beacons extends SimpleChannelInboundHandler<DatagramPacket> {
+  private static final byte VERSION = 1;
+  private static final int CLUSTER_BYTES = 7;
+
+  private final NettyLoop loop;
+  private final Network.Receiver receiver;
+  private final DatagramChannel socket = Sockets.datagrams();
+  private final byte[] preamble;
+  private final NodeId self;
+  private final Map<Address, InetSocketAddress> resolved = new ConcurrentHashMap<>();
+
+  Beacons(String cluster, NodeId self, NettyLoop loop, Network.Receiver receiver) {
+    this.self = self;
+    this.loop = loop;
+    this.receiver = receiver;
+    preamble =
+        ByteBuffer.allocate(1 + CLUSTER_BYTES)
+            .put(VERSION)
+            .put(HexFormat.of().parseHex(cluster), 0, CLUSTER_BYTES)
+            .array();
+  }
+
+  void open(Address own) {
+    socket.pipeline().addLast(this);
+    loop.thread().register(socket);
+    socket.bind(own.resolve());
+  }
+
+  /** Looks addresses up off the loop, since that may block. */
+  void learn(List<Address> peers) {
+    Thread.startVirtualThread(() -> peers.forEach(peer -> resolved.put(peer, peer.resolve())));
+  }
+
+  void send(Address to, byte[] message) {
+    InetSocketAddress address = resolved.get(to);
+    if (address != null && !address.isUnresolved() && socket.isActive() && socket.isWritable()) {
+      ByteBuf bytes = socket.alloc().ioBuffer().writeBytes(preamble);
+      bytes.writeByte(self.site()).writeByte(self.number()).writeBytes(message);
+      socket.writeAndFlush(new DatagramPacket(bytes, address));
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+    byte[] bytes = ByteBufUtil.getBytes(packet.content());
+    int end = preamble.length;
+    if (bytes.length >= end + 2 && Arrays.equals(bytes, 0, end, preamble, 0, end)) {
+      var from = new NodeId(bytes[end], bytes[end + 1]);
+      loop.runNow(() -> receiver.receive(from, Arrays.copyOfRange(bytes, end + 2, bytes.length)));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable unreachablePeer) {}
+}
