@@ -1,8 +1,10 @@
 package dev.escrow.api;
 
+import com.google.protobuf.ByteString;
 import dev.escrow.api.v1.Problem;
 import dev.escrow.api.v1.ReplyBatch;
 import dev.escrow.api.v1.TaggedReply;
+import org.jspecify.annotations.Nullable;
 
 /** Replies, as they travel on the batching stream. */
 public final class ReplyBatches {
@@ -19,6 +21,10 @@ public final class ReplyBatches {
     private final int number;
     private ReplyBatch.Builder batch = ReplyBatch.newBuilder();
 
+    // An overloaded node says the same to most calls, and must spend little on saying it.
+    private Reply.@Nullable Problem lastProblem;
+    private Problem lastEncoded = Problem.getDefaultInstance();
+
     /** Takes the writing node's site, and its position there. */
     public Writer(String site, int number) {
       this.site = site;
@@ -28,9 +34,23 @@ public final class ReplyBatches {
     public void add(long tag, Reply reply) {
       if (reply instanceof Reply.Yes yes && !yes.replayed() && yes.site().equals(site)) {
         batch.addYesTags(tag).addYesUnits(yes.units());
+      } else if (reply instanceof Reply.Problem problem) {
+        batch.addReplies(TaggedReply.newBuilder().setTag(tag).setProblem(encode(problem)));
       } else {
         batch.addReplies(toMessage(tag, reply));
       }
+    }
+
+    private Problem encode(Reply.Problem problem) {
+      if (!problem.equals(lastProblem)) {
+        lastProblem = problem;
+        lastEncoded =
+            Problem.newBuilder()
+                .setCodeBytes(ByteString.copyFromUtf8(problem.code().text()))
+                .setDetailBytes(ByteString.copyFromUtf8(problem.detail()))
+                .build();
+      }
+      return lastEncoded;
     }
 
     public int size() {
@@ -69,9 +89,6 @@ public final class ReplyBatches {
     TaggedReply.Builder message = TaggedReply.newBuilder().setTag(tag);
     if (reply instanceof Reply.Yes yes) {
       message.setReceipt(Messages.toMessage(yes));
-    } else if (reply instanceof Reply.Problem problem) {
-      message.setProblem(
-          Problem.newBuilder().setCode(problem.code().text()).setDetail(problem.detail()));
     } else if (reply instanceof Reply.Balance balance) {
       message.setBalance(Messages.toMessage(balance));
     } else {
