@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,12 +85,23 @@ class NodeIT {
 
   @Test
   void aFloodedNodeTurnsCallsAwayUnchargedAndRecovers() throws Exception {
+    assertTurnsCallsAway(16, () -> Call.redeem("acme", UUID.randomUUID().toString(), 1));
+  }
+
+  @Test
+  void aNodeFloodedWithCheapReadsDoesLikewise() throws Exception {
+    Call read = Call.localBalance("acme");
+    assertTurnsCallsAway(8, () -> read);
+  }
+
+  private void assertTurnsCallsAway(int streams, Supplier<Call> calls) throws Exception {
     start();
     admin.buy("acme", "order-1", Call.MAX_UNITS);
-    List<EscrowClient> flooders = Stream.generate(() -> client(admin.token())).limit(16).toList();
+    List<EscrowClient> flooders =
+        Stream.generate(() -> client(admin.token())).limit(streams).toList();
     var probes = new AtomicInteger();
     try {
-      flooders.forEach(NodeIT::flood);
+      flooders.forEach(client -> flood(client, calls));
       SharedDemo.await(
           "a call is turned away",
           () -> {
@@ -176,13 +188,12 @@ class NodeIT {
     assertThat(run.err()).contains(mention).doesNotContain("Exception").hasLineCount(1);
   }
 
-  /** Keeps as many redemptions open as one stream may, until the client is closed. */
-  private static void flood(EscrowClient client) {
+  /** Keeps as many calls open as one stream may, until the client is closed. */
+  private static void flood(EscrowClient client, Supplier<Call> calls) {
     var again =
         new AttemptListener() {
           void send() {
-            Call call = Call.redeem("acme", UUID.randomUUID().toString(), 1);
-            client.attempt(call, 0, SharedDemo.PATIENCE.toNanos(), this);
+            client.attempt(calls.get(), 0, SharedDemo.PATIENCE.toNanos(), this);
           }
 
           @Override
