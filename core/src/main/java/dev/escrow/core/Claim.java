@@ -34,6 +34,9 @@ final class Claim {
   /** What was bought after every asker had asked, too late to be fetched for them. */
   long boughtTooLate;
 
+  /** Once granted, when the confirmation would be back if it spent no time but on travel. */
+  long confirmationMillis;
+
   boolean granted;
   boolean closed;
 
@@ -49,10 +52,20 @@ final class Claim {
     return !granted && !closed;
   }
 
+  /** By how much the account's ceiling falls short of it. */
+  long lacking(long ceiling) {
+    return units - (ceiling - boughtTooLate);
+  }
+
   void save(Encoder out) {
     account.encode(out);
     id.encode(out);
-    out.flag(minted).count(units).signed(dueMillis).flag(granted).count(boughtTooLate);
+    out.flag(minted)
+        .count(units)
+        .signed(dueMillis)
+        .flag(granted)
+        .count(boughtTooLate)
+        .count(confirmationMillis);
     out.all(askers, asker -> out.count(asker.site).count(asker.ticket));
     out.all(
         rivals.entrySet(),
@@ -63,6 +76,7 @@ final class Claim {
     Claim claim = new Claim(Key.decode(in), Key.decode(in), in.flag(), in.count(), in.signed());
     claim.granted = in.flag();
     claim.boughtTooLate = in.count();
+    claim.confirmationMillis = in.count();
     Supplier<Asker> asker = () -> new Asker(in.below(Topology.MAX_SITES), in.count());
     claim.askers.addAll(in.all(asker));
     in.repeat(() -> claim.rivals.put(asker.get(), in.count()));

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An ID costs the larger of its recorded charge and its open grant. Every event books the change
  * in that cost, so whatever a site paid beyond it returns to the pool, exactly once.
  *
- * <p>A grant counts as spent from the moment it is made. Waiting for its confirmation would make
- * the loser of a race wait for another round trip, and only a cut can make the winner withdraw.
+ * <p>A grant counts as spent from the moment it is made, though a cut can still make its asker
+ * withdraw. So the loser of a race waits for the winner's confirmation, if it has the time.
  */
 final class Claims {
   /** The waiting claims of one account. */
@@ -46,6 +46,7 @@ final class Claims {
   private final RequestIds ids;
   private final Map<Key, Claim> byId = new LinkedHashMap<>();
   private final Map<Asker, Claim> byAsker = new HashMap<>();
+  private final Map<Key, OpenGrants> openGrants = new HashMap<>();
 
   Claims(Site site, RequestIds ids) {
     this.site = site;
@@ -58,6 +59,18 @@ final class Claims {
 
   @Nullable Claim of(Asker asker) {
     return byAsker.get(asker);
+  }
+
+  /**
+   * Whether a claim that lacks this many units could have them if open grants were withdrawn, and
+   * can still hear of one of those and be answered in time. A confirmation that is overdue is
+   * waited for, since a cut is the likely cause.
+   */
+  boolean shouldAwaitConfirmation(Claim claim, long lacking) {
+    OpenGrants open = openGrants.get(claim.account);
+    return open != null
+        && lacking <= open.units()
+        && open.firstConfirmationMillis() - claim.dueMillis <= Topology.CONFIRMATION_BUDGET_MILLIS;
   }
 
   void onAsk(int from, Ask ask) {
@@ -100,10 +113,13 @@ final class Claims {
   void grant(Book book, Claim claim) {
     book.charge(claim.units, 0);
     claim.granted = true;
+    claim.confirmationMillis =
+        site.nowMillis + site.topology.rttMillis(site.self, claim.askers.getFirst().site());
+    noteOpenGrant(claim);
     site.countTransfer(claim.askers.getFirst().site(), claim.account, claim.units);
     // Each says yes in its own name, since any other may yet withdraw.
     for (Asker asker : claim.askers) {
-      site.send(asker.site(), new Grant(asker.ticket(), asker.site(), true));
+      tell(claim, asker, new Grant(asker.ticket(), asker.site(), true));
     }
     if (grantsStand()) {
       for (Asker rival : claim.rivals.keySet()) {
@@ -120,8 +136,17 @@ final class Claims {
   }
 
   void refuse(Claim claim, No reason) {
-    claim.askers.forEach(asker -> site.send(asker.site(), new Refuse(asker.ticket(), reason)));
+    claim.askers.forEach(asker -> tell(claim, asker, new Refuse(asker.ticket(), reason)));
     close(claim);
+  }
+
+  private void tell(Claim claim, Asker asker, Message verdict) {
+    site.send(asker.site(), verdict);
+    site.rushIfFar(asker.site(), site.nowMillis - claim.dueMillis);
+  }
+
+  private void noteOpenGrant(Claim claim) {
+    openGrants.computeIfAbsent(claim.account, _ -> new OpenGrants()).add(claim);
   }
 
   void confirm(Claim claim, int confirmer) {
@@ -173,6 +198,9 @@ final class Claims {
 
   private void close(Claim claim) {
     claim.closed = true;
+    if (claim.granted && !requireNonNull(openGrants.get(claim.account)).remainAfter(claim)) {
+      openGrants.remove(claim.account);
+    }
     byId.remove(claim.id);
     claim.askers.forEach(byAsker::remove);
     claim.rivals.forEach(
@@ -199,6 +227,9 @@ final class Claims {
       byId.put(claim.id, claim);
       claim.askers.forEach(asker -> byAsker.put(asker, claim));
       claim.rivals.keySet().forEach(rival -> byAsker.put(rival, claim));
+      if (claim.granted) {
+        noteOpenGrant(claim);
+      }
     }
     in.repeat(
         () -> {

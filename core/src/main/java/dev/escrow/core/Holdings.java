@@ -123,7 +123,7 @@ final class Holdings {
    * loans that it sent before it read the offer, and those are exactly the loans that arrive here
    * before its {@link Release}.
    */
-  void onHelp(Help help) {
+  void onHelp(int asker, Help help) {
     Key account = help.account();
     long units = debit(account, help.units());
     long lacking = help.units() - units;
@@ -131,7 +131,9 @@ final class Holdings {
       pledges.computeIfAbsent(account, _ -> new ArrayList<>()).add(lacking);
     }
     report(account);
-    site.transfer(site.topology.stewardOf(account), new Offer(account, units, lacking), units);
+    int steward = site.topology.stewardOf(account);
+    site.transfer(steward, new Offer(account, units, lacking), units);
+    site.rushIfFar(steward, site.topology.helpMillis(asker, steward, site.self));
   }
 
   void onRelease(Release release) {

@@ -154,7 +154,7 @@ public final class Ledger {
       case Pong _ -> steward.onPong(from);
       case Lend m -> holdings.onLend(m);
       case Recall m -> holdings.onRecall(from, m);
-      case Help m -> holdings.onHelp(m);
+      case Help m -> holdings.onHelp(from, m);
       case Release m -> holdings.onRelease(m);
       case Borrow m -> holdings.onBorrow(from, m);
       case Gift m -> redemptions.onGift(from, m);
@@ -170,6 +170,13 @@ public final class Ledger {
   /** The ticket that the next request will get. */
   public long nextTicket() {
     return nextTicket;
+  }
+
+  /** Whether this write got that ticket, and has yet to be answered. */
+  public boolean isParked(long ticket, Request request) {
+    return request instanceof Request.Purchase purchase
+        ? purchases.isParked(ticket, purchase)
+        : redemptions.isParked(ticket, request);
   }
 
   public boolean wantsTicks() {

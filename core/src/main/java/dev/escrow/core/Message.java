@@ -30,7 +30,7 @@ sealed interface Message {
   record Ask(Key account, long ticket, Key id, boolean minted, long units) implements About {}
 
   /** The holder has said yes on the strength of an open {@link Grant}. */
-  record Confirm(long ticket) implements Leisurely {}
+  record Confirm(long ticket) implements Message {}
 
   /** The holder will never say yes to this attempt. */
   record Withdraw(long ticket) implements Message {}

@@ -83,6 +83,11 @@ final class Purchases {
     unheardUnits.merge(purchase.account, purchase.units, Math::addExact);
   }
 
+  boolean isParked(long ticket, Purchase request) {
+    Unheard waiting = unheard.get(request.id().key());
+    return waiting != null && waiting.answers.stream().anyMatch(held -> held.ticket == ticket);
+  }
+
   /** What was bought here, and may not have reached the steward yet. */
   long unheardUnits(Key account) {
     return unheardUnits.isEmpty() ? 0 : unheardUnits.getOrDefault(account, 0L);

@@ -45,7 +45,7 @@ final class Redemptions {
   private static final int MAX_PARKED_PER_ID = 100;
 
   /** While partitioned, a caller who has waited this long may have been told to retry instead. */
-  private static final long PATIENCE_MILLIS = 150;
+  private static final long PATIENCE_MILLIS = 130;
 
   /** Longer than a client's longest pause between retries. */
   private static final long RETRY_MILLIS = 5_000;
@@ -137,6 +137,11 @@ final class Redemptions {
   private boolean outrunsItsPurchase(Redeem request) {
     long unheard = request.id().minted() ? 0 : purchases.unheardUnits(request.account());
     return unheard > 0 && holdings.held(request.account()) - unheard < request.units();
+  }
+
+  boolean isParked(long ticket, Request request) {
+    Attempt attempt = parked.get(ticket);
+    return attempt != null && attempt.request.equals(request);
   }
 
   /** What this site alone knows of an ID. */
@@ -289,6 +294,7 @@ final class Redemptions {
     for (int holder = 0; holder < site.topology.size(); holder++) {
       if (site.view.up(holder) && site.topology.tooFarToRecall(site.self, steward, holder)) {
         site.send(holder, new Help(account, units));
+        site.rushIfFar(holder, site.topology.helpMillis(site.self, steward, holder));
       }
     }
   }

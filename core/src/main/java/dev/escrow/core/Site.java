@@ -47,6 +47,13 @@ final class Site {
     streams.send(to, message);
   }
 
+  /** Has what was just sent leave at once, if the request that waits for it has this far to go. */
+  void rushIfFar(int to, long travelMillis) {
+    if (to != self && travelMillis > Topology.RUSH_BEYOND_MILLIS) {
+      streams.rush(to);
+    }
+  }
+
   void sendToAll(int sites, Message message) {
     for (int rest = sites; rest != 0; rest &= rest - 1) {
       send(Integer.numberOfTrailingZeros(rest), message);

@@ -97,29 +97,33 @@ final class Steward {
   }
 
   void purchase(Request.Purchase request) {
+    discountIfTooLate(request.account(), request.units(), site.self);
     Book book = enter(request.account(), request.name(), request.units(), request.madeAt());
     book.row.add(Book.POOL, request.units());
   }
 
   void onBought(int from, Bought bought) {
+    discountIfTooLate(bought.account(), bought.units(), from);
     enter(bought.account(), bought.name(), bought.units(), from).addOut(from, bought.units());
     site.send(from, new Heard(bought.id()));
-    discountIfTooLate(from, bought);
   }
 
   /**
    * The purchase is acknowledged only from now on, so the claims already waiting have no right to
-   * it. They get it if it comes in time, but do not wait for it beyond their deadline.
+   * it. They get it if it comes in time, but do not wait for it beyond their deadline. Nor does one
+   * that awaits a confirmation, and has used up the time in which to gather the rest.
    */
-  private void discountIfTooLate(int buyer, Bought bought) {
-    Line line = claims.lines.get(bought.account());
+  private void discountIfTooLate(Key account, long units, int buyer) {
+    Line line = claims.lines.get(account);
     if (line == null || !heardFromEverySite()) {
       return;
     }
     long fetchedMillis = site.nowMillis + site.topology.rttMillis(site.self, buyer);
+    long ceiling = read(account).ceiling();
     for (Claim claim : line.claims) {
-      if (fetchedMillis - claim.dueMillis > Topology.TRAVEL_BUDGET_MILLIS) {
-        claim.boughtTooLate += bought.units();
+      if (fetchedMillis - claim.dueMillis > Topology.TRAVEL_BUDGET_MILLIS
+          || awaitsConfirmation(claim, ceiling)) {
+        claim.boughtTooLate += units;
       }
     }
   }
@@ -172,6 +176,9 @@ final class Steward {
     Claim claim = claims.of(new Asker(from, confirm.ticket()));
     if (claim != null) {
       claims.confirm(claim, from);
+      if (claims.lines.containsKey(claim.account)) {
+        changed.add(claim.account);
+      }
     }
   }
 
@@ -285,7 +292,7 @@ final class Steward {
         No refusal = refusal(claim, book.ceiling(), notCut);
         if (refusal != null) {
           claims.refuse(claim, refusal);
-        } else if (claim.units <= reachable) {
+        } else if (claim.units <= reachable && !awaitsConfirmation(claim, book.ceiling())) {
           gathering = Units.addWants(gathering, claim.units);
         }
       }
@@ -296,13 +303,18 @@ final class Steward {
   }
 
   private @Nullable No refusal(Claim claim, long ceiling, long notCut) {
-    if (claim.units > ceiling - claim.boughtTooLate && heardFromEverySite()) {
+    if (claim.lacking(ceiling) > 0 && heardFromEverySite() && !awaitsConfirmation(claim, ceiling)) {
       return No.INSUFFICIENT;
     }
     if (site.partitioned() && claim.units > notCut) {
       return No.CUT_OFF;
     }
     return site.nowMillis - claim.dueMillis > MAX_WAIT_MILLIS ? No.UNDECIDED : null;
+  }
+
+  private boolean awaitsConfirmation(Claim claim, long ceiling) {
+    long lacking = claim.lacking(ceiling);
+    return lacking > 0 && claims.shouldAwaitConfirmation(claim, lacking);
   }
 
   private boolean heardFromEverySite() {
@@ -320,6 +332,8 @@ final class Steward {
       if (more > 0 && book.reachable(holder)) {
         line.recalled[holder] += more;
         book.recall(holder, more);
+        long backMillis = site.nowMillis + site.topology.rttMillis(site.self, holder);
+        site.rushIfFar(holder, backMillis - line.claims.getFirst().dueMillis);
       }
     }
   }

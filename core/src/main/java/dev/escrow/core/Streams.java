@@ -30,6 +30,7 @@ public final class Streams {
   private final ArrayDeque<Message> toSelf = new ArrayDeque<>();
   private boolean wentBack;
   private int hurriedSites;
+  private int rushedSites;
 
   Streams(int sites, int self, Shelf shelf, Nicknames nicknames) {
     this.self = self;
@@ -77,8 +78,18 @@ public final class Streams {
     return hurriedSites;
   }
 
+  /** Those of the {@link #hurriedSites} where that caller is close to its limit. */
+  public int rushedSites() {
+    return rushedSites;
+  }
+
+  void rush(int to) {
+    rushedSites |= 1 << to;
+  }
+
   void beginEntry() {
     hurriedSites = 0;
+    rushedSites = 0;
   }
 
   void send(int to, Message message) {

@@ -24,8 +24,14 @@ public record Topology(
   /** The travel that fits in the promised 500 ms, once the commits on the way are paid for. */
   static final int TRAVEL_BUDGET_MILLIS = 400;
 
-  /** What a fourth hop may cost besides its travel: a commit, a wait for a packet, some slack. */
-  private static final int HOP_MILLIS = 40;
+  /** The travel that leaves time for a fourth hop, and for two hops to wait for a packet. */
+  private static final int RECALL_BUDGET_MILLIS = 330;
+
+  /** The same for a refusal that waits for a rival's confirmation, where a wrong no is at stake. */
+  static final int CONFIRMATION_BUDGET_MILLIS = 360;
+
+  /** With more travel than this, a request cannot spare the wait for a packet at every hop. */
+  static final int RUSH_BEYOND_MILLIS = 300;
 
   private static final int MAX_CENTRAL_SITES = 5;
 
@@ -103,7 +109,11 @@ public record Topology(
 
   /** Whether a recall that goes by way of the steward would take too long for this asker. */
   boolean tooFarToRecall(int asker, int steward, int holder) {
-    return rttMillis(asker, steward) + rttMillis(steward, holder)
-        > TRAVEL_BUDGET_MILLIS - HOP_MILLIS;
+    return rttMillis(asker, steward) + rttMillis(steward, holder) > RECALL_BUDGET_MILLIS;
+  }
+
+  /** The travel from an asker to a holder, on to the steward, and back to the asker. */
+  int helpMillis(int asker, int steward, int holder) {
+    return (rttMillis(asker, holder) + rttMillis(holder, steward) + rttMillis(steward, asker)) / 2;
   }
 }

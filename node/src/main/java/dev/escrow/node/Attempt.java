@@ -5,9 +5,14 @@ import dev.escrow.core.Request;
 
 /** One try at a request, waiting at this node for its answer. */
 final class Attempt {
+  static final long NO_TICKET = 0;
+
   /** Where an answer goes: a caller, another node of this site, or another site. */
   interface Origin {
     void answer(long tag, Answer answer);
+
+    /** Only a sender that may send the attempt again has a use for its ticket. */
+    default void parked(long tag, long ticket) {}
 
     /** Follows each run of answers. */
     void flush();
@@ -19,6 +24,9 @@ final class Attempt {
     FOLLOWER,
     OTHER_SITE
   }
+
+  /** Given by the node that the caller asked, and kept on every hop. */
+  final long number;
 
   final Request request;
   final long arrivedNanos;
@@ -33,21 +41,50 @@ final class Attempt {
   /** Whether that copy was for an earlier leader. */
   boolean resent;
 
+  /** Under which the deciding site's ledger has parked it. */
+  long ticket = NO_TICKET;
+
   boolean done;
 
   Attempt(
+      long number,
       Request request,
       long arrivedNanos,
       long deadlineNanos,
       Source source,
       Origin origin,
       long tag) {
+    this.number = number;
     this.request = request;
     this.arrivedNanos = arrivedNanos;
     this.deadlineNanos = deadlineNanos;
     this.source = source;
     this.origin = origin;
     this.tag = tag;
+  }
+
+  static Attempt of(Forwarded copy, Request request, long nowNanos, Source source, Origin origin) {
+    long number = copy.number();
+    var attempt =
+        new Attempt(number, request, nowNanos, copy.deadlineNanos(), source, origin, number);
+    attempt.ticket = copy.ticket();
+    return attempt;
+  }
+
+  Forwarded copy(long theirDeadlineNanos) {
+    return new Forwarded(number, theirDeadlineNanos, ticket, request);
+  }
+
+  /**
+   * What may truly be said of this attempt, given the answer to its last copy. An earlier copy may
+   * have been charged, so it is not known to be turned away, nor to be another attempt's replay.
+   */
+  Answer inViewOfEarlierCopies(Answer answer) {
+    if (!resent) {
+      return answer;
+    }
+    boolean replay = !isRead() && answer instanceof Answer.Yes yes && yes.replayed();
+    return replay || answer == Answer.No.OVERLOADED ? Answer.No.UNDECIDED : answer;
   }
 
   boolean isRead() {

@@ -11,10 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The attempts that wait at this node. Each is answered once, and in time. */
 final class Attempts {
-  /**
-   * What is left of the promised 200 ms after a tick's delay and the trips to and from a caller.
-   */
-  private static final long PARTITIONED_PATIENCE_NANOS = Millis.toNanos(170);
+  /** The promised 200 ms, less a tick, the trips to and from a caller, and a pause of either. */
+  private static final long PARTITIONED_PATIENCE_NANOS = Millis.toNanos(150);
 
   /**
    * A write that may be in a log gets the promised 500 ms and some slack, however short its
@@ -29,9 +27,16 @@ final class Attempts {
   private final Set<Attempt.Origin> unflushed = new LinkedHashSet<>();
   private Attempt.@Nullable Origin lastAnswered;
   private int waiting;
+  private long nextNumber;
 
   Attempts(Loop loop) {
     this.loop = loop;
+    nextNumber = loop.random().nextLong(1L << 55);
+  }
+
+  /** Numbers start at random, so that no other node or process is likely to use the same. */
+  long nextNumber() {
+    return nextNumber++;
   }
 
   /** Takes charge of the attempt, and tells whether there was room for it. */
@@ -48,15 +53,25 @@ final class Attempts {
       return;
     }
     drop(attempt);
-    // To be turned away means not to be charged, which is more than is known of an earlier copy.
-    boolean unsure = attempt.resent && answer == Answer.No.OVERLOADED;
-    attempt.origin.answer(attempt.tag, unsure ? Answer.No.UNDECIDED : answer);
-    if (!attempt.origin.equals(lastAnswered)) {
+    attempt.origin.answer(attempt.tag, attempt.inViewOfEarlierCopies(answer));
+    flushSoon(attempt.origin);
+  }
+
+  void parked(Attempt attempt, long ticket) {
+    if (!attempt.isRead()) {
+      attempt.ticket = ticket;
+      attempt.origin.parked(attempt.tag, ticket);
+      flushSoon(attempt.origin);
+    }
+  }
+
+  private void flushSoon(Attempt.Origin origin) {
+    if (!origin.equals(lastAnswered)) {
       if (unflushed.isEmpty()) {
         loop.execute(this::flush);
       }
-      unflushed.add(attempt.origin);
-      lastAnswered = attempt.origin;
+      unflushed.add(origin);
+      lastAnswered = origin;
     }
   }
 

@@ -6,27 +6,43 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 
 /**
- * An attempt on its way to the leader that can decide it.
+ * A copy of an attempt on its way to the leader that can decide it.
  *
+ * @param number the same in every copy of the attempt
  * @param deadlineNanos on that leader's clock, so that it holds through a pause at either end
+ * @param ticket under which an earlier copy was parked, or {@link Attempt#NO_TICKET}
  */
-record Forwarded(long number, long deadlineNanos, Request request) {
-  /** The answer on its way back. */
-  record Answered(long number, Answer answer) {
-    void encode(Encoder out) {
-      answer.encode(out.count(number));
+record Forwarded(long number, long deadlineNanos, long ticket, Request request) {
+  /** What comes back. */
+  sealed interface News {
+    long number();
+
+    default void encode(Encoder out) {
+      switch (this) {
+        case Answered news -> news.answer.encode(out.count(number()).count(Attempt.NO_TICKET));
+        case Parked news -> out.count(number()).count(news.ticket);
+      }
     }
 
-    static Answered decode(Decoder in, int sites) {
-      return new Answered(in.count(), Answer.decode(in, sites));
+    static News decode(Decoder in, int sites) {
+      long number = in.count();
+      long ticket = in.count();
+      return ticket == Attempt.NO_TICKET
+          ? new Answered(number, Answer.decode(in, sites))
+          : new Parked(number, ticket);
     }
   }
 
+  record Answered(long number, Answer answer) implements News {}
+
+  /** The answer will take a while. Should the leader change, the next can find it by the ticket. */
+  record Parked(long number, long ticket) implements News {}
+
   void encode(Encoder out) {
-    request.encode(out.count(number).word(deadlineNanos));
+    request.encode(out.count(number).word(deadlineNanos).count(ticket));
   }
 
   static Forwarded decode(Decoder in) {
-    return new Forwarded(in.count(), in.word(), Request.decode(in));
+    return new Forwarded(in.count(), in.word(), in.count(), Request.decode(in));
   }
 }

@@ -9,6 +9,8 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.log.ReplicatedLog;
 import dev.escrow.node.Forwarded.Answered;
+import dev.escrow.node.Forwarded.News;
+import dev.escrow.node.Forwarded.Parked;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,7 +42,6 @@ final class Forwarding {
   // As a follower.
   private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
   private final Map<Long, Attempt> sent = new HashMap<>();
-  private long nextNumber;
   private boolean flushScheduled;
   private long clockTerm = -1;
   private long clockReadNanos;
@@ -56,8 +57,6 @@ final class Forwarding {
     this.log = log;
     this.attempts = attempts;
     this.toLeader = toLeader;
-    // An answer meant for this node's previous process must not match one of its own attempts.
-    nextNumber = host.loop().random().nextLong(1L << 55);
   }
 
   void forward(Attempt attempt) {
@@ -105,9 +104,8 @@ final class Forwarding {
       Attempt attempt = unsent.remove();
       if (!attempt.done) {
         attempt.passedOn = true;
-        sent.put(nextNumber, attempt);
-        batch.add(
-            new Forwarded(nextNumber++, attempt.deadlineNanos + leaderAheadNanos, attempt.request));
+        sent.put(attempt.number, attempt);
+        batch.add(attempt.copy(attempt.deadlineNanos + leaderAheadNanos));
       }
     }
     return batch;
@@ -121,7 +119,7 @@ final class Forwarding {
     }
     switch (kind) {
       case ATTEMPTS -> receiveAttempts(from.number(), in.all(() -> Forwarded.decode(in)));
-      case ANSWERS -> receiveAnswers(in.word(), in.all(() -> Answered.decode(in, sites)));
+      case ANSWERS -> receiveAnswers(in.word(), in.all(() -> News.decode(in, sites)));
       default -> throw new MalformedException("unknown kind of message about calls");
     }
   }
@@ -136,21 +134,23 @@ final class Forwarding {
     }
     long now = host.loop().nanos();
     for (Forwarded f : batch) {
-      toLeader.accept(
-          new Attempt(
-              f.request(), now, f.deadlineNanos(), Attempt.Source.FOLLOWER, follower, f.number()));
+      toLeader.accept(Attempt.of(f, f.request(), now, Attempt.Source.FOLLOWER, follower));
     }
   }
 
-  private void receiveAnswers(long leaderNanos, List<Answered> answers) {
+  private void receiveAnswers(long leaderNanos, List<News> answers) {
     // The message took time to come, so this errs towards earlier deadlines.
     clockTerm = log.term();
     clockReadNanos = host.loop().nanos();
     leaderAheadNanos = leaderNanos - clockReadNanos;
-    for (Answered answered : answers) {
-      Attempt attempt = sent.remove(answered.number());
+    for (News news : answers) {
+      Attempt attempt =
+          news instanceof Parked ? sent.get(news.number()) : sent.remove(news.number());
       if (attempt != null) {
-        attempts.answer(attempt, answered.answer());
+        switch (news) {
+          case Answered answered -> attempts.answer(attempt, answered.answer());
+          case Parked parked -> attempt.ticket = parked.ticket();
+        }
       }
     }
     attempts.flush();
@@ -164,7 +164,7 @@ final class Forwarding {
   private final class Follower implements Attempt.Origin {
     private final int number;
     private final long term;
-    private final List<Answered> answers = new ArrayList<>();
+    private final List<News> answers = new ArrayList<>();
 
     Follower(int number, long term) {
       this.number = number;
@@ -174,6 +174,11 @@ final class Forwarding {
     @Override
     public void answer(long tag, Answer answer) {
       answers.add(new Answered(tag, answer));
+    }
+
+    @Override
+    public void parked(long tag, long ticket) {
+      answers.add(new Parked(tag, ticket));
     }
 
     @Override

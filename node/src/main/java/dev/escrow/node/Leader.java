@@ -69,6 +69,11 @@ final class Leader {
 
   private final ArrayDeque<Attempt> queue = new ArrayDeque<>();
   private final Map<Long, Attempt> parked = new HashMap<>();
+
+  /** Answers to what earlier leaders parked, until the attempts are sent here. */
+  private final Map<Long, Answer> unclaimed = new HashMap<>();
+
+  private final long firstOwnTicket;
   private @Nullable Proposal inFlight;
   private List<Attempt> applying = List.of();
   private long firstTicket;
@@ -107,6 +112,7 @@ final class Leader {
     gapNanos = Math.clamp(GAP_NANOS_PER_NODE * nodes, MIN_GAP_NANOS, MAX_GAP_NANOS);
     batchLimit = Math.min(MAX_REQUESTS_PER_ENTRY, MAX_REQUEST_COPIES_PER_ENTRY / nodes);
     inbox = new Inbox(topology.size(), ledger.streams());
+    firstOwnTicket = ledger.nextTicket();
     proposedView = ledger.view();
     links =
         new Links(
@@ -152,6 +158,9 @@ final class Leader {
   }
 
   private void enqueue(Attempt attempt) {
+    if (attempt.ticket != Attempt.NO_TICKET && adopt(attempt)) {
+      return;
+    }
     if (queue.size() >= MAX_REQUESTS_PER_ENTRY
         && attempt.arrivedNanos - queue.getFirst().arrivedNanos > MAX_QUEUE_NANOS) {
       attempts.answer(attempt, Answer.No.OVERLOADED);
@@ -159,6 +168,20 @@ final class Leader {
       queue.add(attempt);
       proposeSoon();
     }
+  }
+
+  /** Takes over an attempt that an earlier leader parked. A second copy would only replay it. */
+  private boolean adopt(Attempt attempt) {
+    Answer answer = unclaimed.remove(attempt.ticket);
+    if (answer != null) {
+      attempts.answer(attempt, answer);
+    } else if (ledger.isParked(attempt.ticket, attempt.request)) {
+      attempt.passedOn = true;
+      parked.put(attempt.ticket, attempt);
+    } else {
+      return false;
+    }
+    return true;
   }
 
   void receive(Packet.Envelope envelope, Decoder packet) {
@@ -289,11 +312,12 @@ final class Leader {
     for (int i = 0; i < applying.size(); i++) {
       if (!applying.get(i).done) {
         parked.put(firstTicket + i, applying.get(i));
+        attempts.parked(applying.get(i), firstTicket + i);
       }
     }
     applying = List.of();
     attempts.flush();
-    links.hurry(ledger.streams().hurriedSites());
+    links.hurry(ledger.streams().hurriedSites(), ledger.streams().rushedSites());
     if (pressing()) {
       proposeSoon();
     }
@@ -304,6 +328,8 @@ final class Leader {
         ticket >= firstTicket ? applying.get((int) (ticket - firstTicket)) : parked.remove(ticket);
     if (attempt != null) {
       attempts.answer(attempt, answer);
+    } else if (ticket < firstOwnTicket) {
+      unclaimed.put(ticket, answer);
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Reach;
 import dev.escrow.core.Receipt;
+import dev.escrow.core.Request;
 import dev.escrow.core.Streams;
 import dev.escrow.core.View;
 import dev.escrow.core.bytes.Decoder;
@@ -34,6 +35,9 @@ final class Links {
 
   /** A packet's headers outweigh its messages, so a busy link gathers them for this long. */
   private static final long HURRY_GAP_NANOS = Millis.toNanos(15);
+
+  /** It gathers them for only this long when a request is close to its limit. */
+  private static final long RUSH_GAP_NANOS = Millis.toNanos(3);
 
   /** Long enough to open a connection to a new leader on the far side of the world. */
   private static final long INTRODUCTION_NANOS = Millis.toNanos(1_500);
@@ -90,7 +94,13 @@ final class Links {
     return reachability;
   }
 
+  /** The answers that are ready still leave, since the next leader could not give them. */
   void close() {
+    for (Link link : links) {
+      if (link.calls.hasMore()) {
+        link.send(host.loop().nanos());
+      }
+    }
     closed = true;
   }
 
@@ -119,9 +129,14 @@ final class Links {
     return backed ? reachability.hearing() : Packet.Hearing.NONE;
   }
 
-  void hurry(int sites) {
+  void hurry(int sites, int rushedSites) {
     for (int rest = sites; rest != 0; rest &= rest - 1) {
-      links.get(Integer.numberOfTrailingZeros(rest)).sendSoon();
+      int site = Integer.numberOfTrailingZeros(rest);
+      if ((rushedSites >> site & 1) != 0) {
+        links.get(site).rush();
+      } else {
+        links.get(site).sendSoon();
+      }
     }
   }
 
@@ -145,9 +160,11 @@ final class Links {
   void receive(Envelope envelope, Decoder in) {
     long now = host.loop().nanos();
     Link link = links.get(envelope.from());
-    if (envelope.kind() == Envelope.Kind.ALIVE) {
+    if (envelope.kind() == Envelope.Kind.ALIVE || envelope.kind() == Envelope.Kind.LEADERLESS) {
       reachability.heard(link.site, true, now);
-      reachability.awaitNewLeader(link.site, now);
+      if (envelope.kind() == Envelope.Kind.ALIVE) {
+        reachability.awaitNewLeader(link.site, now);
+      }
       return;
     }
     Packet packet = Packet.decode(in, links.size());
@@ -190,12 +207,13 @@ final class Links {
     long beaconNanos;
     long probes;
     boolean sendScheduled;
+    boolean rushScheduled;
 
     Link(int site, Streams streams) {
       this.site = site;
       lanes =
           Lane.ALL.stream().map(lane -> new LaneSender(lane, streams.outbox(site, lane))).toList();
-      calls = new RemoteCalls(attempts, host.loop().random(), this::sendSoon);
+      calls = new RemoteCalls(attempts, this::sendSoon);
       sentNanos = host.loop().nanos() - HEARTBEAT_NANOS;
       hurriedNanos = sentNanos;
       beaconNanos = sentNanos;
@@ -207,7 +225,7 @@ final class Links {
       } else if (theirTerm < 0) {
         early.add(attempt);
       } else {
-        calls.send(attempt, clockAheadNanos);
+        calls.send(attempt, host.loop().nanos());
       }
     }
 
@@ -233,9 +251,9 @@ final class Links {
         early.forEach(this::fail);
         early.clear();
       }
-      for (LaneSender lane : lanes) {
-        lane.rewindIfStuck(nowNanos, Millis.toNanos(reachability.rttMillis(relay, site)));
-      }
+      long rttNanos = Millis.toNanos(reachability.rttMillis(relay, site));
+      lanes.forEach(lane -> lane.rewindIfStuck(nowNanos, rttNanos));
+      calls.resendOverdue(nowNanos, rttNanos);
       calls.forgetOld(nowNanos);
       if (backed && nowNanos - beaconNanos >= BEACON_NANOS) {
         beaconNanos = nowNanos;
@@ -269,6 +287,21 @@ final class Links {
       hurriedNanos = now - Math.min(HURRY_GAP_NANOS, now - hurriedNanos - HURRY_GAP_NANOS);
       if (!closed) {
         send(now);
+      }
+    }
+
+    private void rush() {
+      if (!rushScheduled) {
+        rushScheduled = true;
+        long waitNanos = sentNanos + RUSH_GAP_NANOS - host.loop().nanos();
+        host.loop().schedule(Math.max(0, waitNanos), this::sendInARush);
+      }
+    }
+
+    private void sendInARush() {
+      rushScheduled = false;
+      if (!closed) {
+        send(host.loop().nanos());
       }
     }
 
@@ -306,8 +339,8 @@ final class Links {
           List.of(inbox.position(site, Lane.BULK), inbox.position(site, Lane.URGENT)),
           frames,
           Math.max(0, theirTerm),
-          loaded ? calls.takeCalls() : List.of(),
-          loaded ? calls.takeAnswers() : List.of());
+          loaded ? calls.takeCalls(clockAheadNanos) : List.of(),
+          loaded ? calls.takeNews() : List.of());
     }
 
     void transmit(byte[] packet, long nowNanos) {
@@ -358,17 +391,11 @@ final class Links {
         }
         inbox.offer(frame);
       }
-      packet.answers().forEach(answered -> calls.receive(answered, nowNanos));
+      packet.answers().forEach(news -> calls.receive(news, nowNanos));
       for (Forwarded call : packet.calls()) {
-        if (packet.callsTerm() == term && calls.isFirstCopy(call)) {
-          Attempt attempt =
-              new Attempt(
-                  call.request().forwardedFrom(site),
-                  nowNanos,
-                  call.deadlineNanos(),
-                  Attempt.Source.OTHER_SITE,
-                  calls,
-                  call.number());
+        if (packet.callsTerm() == term && calls.isFirstCopy(call, nowNanos)) {
+          Request request = call.request().forwardedFrom(site);
+          Attempt attempt = Attempt.of(call, request, nowNanos, Attempt.Source.OTHER_SITE, calls);
           if (attempts.admit(attempt)) {
             toLedger.accept(attempt);
           }
@@ -390,7 +417,7 @@ final class Links {
       }
     }
 
-    /** Whatever was on its way to the old leader is lost. */
+    /** Whatever was on its way to the old leader is in its log already, or is lost. */
     private void meet(Packet packet, long nowNanos) {
       if (theirTerm >= 0) {
         lanes.forEach(LaneSender::rewind);
@@ -400,10 +427,13 @@ final class Links {
       theirLeader = packet.leader();
       introducedNanos = nowNanos;
       calls.senderChanged();
-      calls.giveUp().forEach(this::fail);
+      for (Attempt attempt : calls.giveUp()) {
+        attempt.resent = true;
+        early.add(attempt);
+      }
       early.stream()
           .filter(attempt -> !attempt.done)
-          .forEach(attempt -> calls.send(attempt, clockAheadNanos));
+          .forEach(attempt -> calls.send(attempt, nowNanos));
       early.clear();
       sendSoon();
     }

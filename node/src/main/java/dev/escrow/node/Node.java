@@ -147,6 +147,7 @@ public final class Node {
       case Submission.Valid(Request request) ->
           admit(
               new Attempt(
+                  attempts.nextNumber(),
                   request,
                   loop.nanos(),
                   deadlineNanos,
@@ -214,17 +215,16 @@ public final class Node {
     }
   }
 
-  /** Sends the callers' attempts to the new leader, so that an election costs them no retry. */
+  /**
+   * Sends the callers' attempts to the new leader, so that an election costs them no retry. No
+   * first copy can enter a log after its second, since other sites too ignore a leader once they
+   * have heard the next.
+   */
   private void reroute() {
     forwarding.forgetAll();
     for (Attempt attempt : attempts.unanswered()) {
       if (attempt.source != Attempt.Source.CALLER) {
         attempts.drop(attempt);
-      } else if (attempt.passedOn
-          && !attempt.isRead()
-          && attempt.request.decidedBy(cluster.topology(), site) != site) {
-        // Its first copy could reach the other site after the second.
-        attempts.answer(attempt, Answer.No.UNDECIDED);
       } else {
         attempt.resent = attempt.passedOn;
         route(attempt);
@@ -291,7 +291,7 @@ public final class Node {
   private void receivePacket(NodeId from, byte[] packet) {
     Decoder in = new Decoder(packet);
     Envelope envelope = Envelope.decode(in, cluster.topology().size());
-    if (envelope.kind() == Envelope.Kind.LEADERLESS) {
+    if (envelope.kind() == Envelope.Kind.LEADERLESS && envelope.from() == site) {
       if (from.site() == site) {
         spokesman.heardReport(from.number());
       }

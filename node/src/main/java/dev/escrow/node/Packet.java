@@ -4,7 +4,7 @@ import dev.escrow.core.Frame;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
-import dev.escrow.node.Forwarded.Answered;
+import dev.escrow.node.Forwarded.News;
 import java.util.List;
 
 /**
@@ -26,7 +26,7 @@ record Packet(
     List<Frame> frames,
     long callsTerm,
     List<Forwarded> calls,
-    List<Answered> answers) {
+    List<News> answers) {
 
   /**
    * The sender's links, as sets of sites.
@@ -64,7 +64,9 @@ record Packet(
       RELAYED,
       /** From a follower that has lost its leader: this is an election, and not a cut. */
       ALIVE,
-      /** From such a follower to its own site's spokesmen. */
+      /**
+       * From such a follower to its site's spokesmen, and from them while a majority is in doubt.
+       */
       LEADERLESS
     }
 
@@ -116,7 +118,7 @@ record Packet(
         in.all(() -> Frame.decode(in)),
         in.count(),
         in.all(() -> Forwarded.decode(in)),
-        in.all(() -> Answered.decode(in, sites)));
+        in.all(() -> News.decode(in, sites)));
   }
 
   private static Position decodePosition(Decoder in) {

@@ -4,6 +4,7 @@ import dev.escrow.core.Reach;
 import dev.escrow.core.Topology;
 import dev.escrow.core.View;
 import dev.escrow.node.Packet.Hearing;
+import java.util.stream.IntStream;
 
 /**
  * Works out from heartbeats which sites can be reached, and by which route.
@@ -39,6 +40,9 @@ final class Reachability {
   /** Several beacons in a row, yet less than it takes to declare a cut. */
   private static final long BEACON_GOOD_NANOS = Millis.toNanos(450);
 
+  /** The round trips that it may take to hear from a site over a new connection. */
+  private static final int HANDSHAKE_TRIPS = 4;
+
   private static final long LONG_AGO_NANOS = Millis.toNanos(3_600_000);
 
   private static final class Peer {
@@ -68,6 +72,11 @@ final class Reachability {
   private View view;
   private long disturbedNanos;
 
+  /** A new leader that has heard no site at all by then is cut off, and gives no more grace. */
+  private long aloneFromNanos;
+
+  private boolean heardAny;
+
   Reachability(Topology topology, int self, View inherited, long nowNanos) {
     this.topology = topology;
     this.self = self;
@@ -89,10 +98,19 @@ final class Reachability {
       peer.upNanos = graceEndNanos - (inherited.of(site) == Reach.CUT ? cutAfterNanos(site) : 0);
       peer.says = inherited.up(site) ? new Hearing(1 << self, 1 << self, 0, 0, 0) : Hearing.NONE;
     }
+    int nearestMillis =
+        IntStream.range(0, peers.length)
+            .filter(site -> site != self)
+            .map(site -> topology.rttMillis(self, site))
+            .min()
+            .orElse(0);
+    aloneFromNanos =
+        nowNanos + Math.max(MIN_CUT_AFTER_NANOS, HANDSHAKE_TRIPS * Millis.toNanos(nearestMillis));
     update(nowNanos);
   }
 
   void heard(int site, boolean direct, long nowNanos) {
+    heardAny = true;
     Peer peer = peers[site];
     peer.heardNanos = later(peer.heardNanos, nowNanos);
     if (direct) {
@@ -127,6 +145,7 @@ final class Reachability {
    * on passing through such a stall, and so tell it from a cut even the first time.
    */
   void beacon(int site, boolean hearsUs, long nowNanos) {
+    heardAny = true;
     peers[site].beaconNanos = nowNanos;
     peers[site].beaconHearsUs = hearsUs;
   }
@@ -144,6 +163,7 @@ final class Reachability {
 
   /** This node was not running for a while, so that much silence says nothing of the others. */
   void excuse(long stalledNanos, long nowNanos) {
+    aloneFromNanos += stalledNanos;
     for (Peer peer : peers) {
       peer.absentNanos = nowNanos;
       peer.heardNanos += stalledNanos;
@@ -176,6 +196,7 @@ final class Reachability {
 
     int notUp = 0;
     int cut = 0;
+    boolean alone = !heardAny && nowNanos - aloneFromNanos >= 0;
     for (int site = 0; site < peers.length; site++) {
       Peer peer = peers[site];
       boolean wayIn = wayIn(site);
@@ -199,7 +220,8 @@ final class Reachability {
             has(shaky, site)
                 || has(peer.says.shaky(), self)
                 || (peer.beaconHearsUs && seesBeacon(site, nowNanos));
-        if (nowNanos - peer.upNanos >= (doubtful ? SHAKY_NANOS : cutAfterNanos(site)) && !routed) {
+        boolean lasted = nowNanos - peer.upNanos >= (doubtful ? SHAKY_NANOS : cutAfterNanos(site));
+        if ((alone || lasted) && !routed) {
           cut |= 1 << site;
           peer.absentNanos = nowNanos;
         }

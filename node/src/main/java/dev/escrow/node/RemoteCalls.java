@@ -4,6 +4,8 @@ import dev.escrow.core.Answer;
 import dev.escrow.core.Key;
 import dev.escrow.core.Request;
 import dev.escrow.node.Forwarded.Answered;
+import dev.escrow.node.Forwarded.News;
+import dev.escrow.node.Forwarded.Parked;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,25 +14,38 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Attempts that cross one link because the site at its far end must decide them. They are not
- * durable: if one is lost, its caller retries.
+ * Attempts that cross one link because the site at its far end must decide them.
+ *
+ * <p>The sender repeats each until it is answered. The receiver decides only the first copy, since
+ * a second could be charged after the first's refusal, and gives later ones the same answer.
  */
 final class RemoteCalls implements Attempt.Origin {
-  private static final long REMEMBER_NANOS = Millis.toNanos(10_000);
+  /** No copy may enter a log later than this, so none outlives the memory of the others. */
+  private static final long LONGEST_DEADLINE_NANOS = Millis.toNanos(5_000);
+
+  private static final long REMEMBER_NANOS = 2 * LONGEST_DEADLINE_NANOS;
+  private static final long RESEND_SLACK_NANOS = Millis.toNanos(100);
   private static final int MAX_PER_PACKET = 4096;
 
+  private record Sent(Attempt attempt, long atNanos, int repeats) {}
+
   private record LateYes(Answer.Yes yes, long atNanos) {}
+
+  private static final class Received {
+    long lastCopyNanos;
+    boolean fromEarlierLeader;
+    @Nullable Answer answer;
+  }
 
   private final Attempts attempts;
   private final Runnable hurry;
 
   // Those that this site sends.
-  private final Map<Long, Attempt> sent = new LinkedHashMap<>();
-  private final ArrayDeque<Forwarded> unsent = new ArrayDeque<>();
-  private long nextNumber;
+  private final Map<Long, Sent> sent = new LinkedHashMap<>();
+  private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
 
   /**
    * While partitioned, a caller is told to retry before a far site's yes can come. It waits here.
@@ -38,65 +53,103 @@ final class RemoteCalls implements Attempt.Origin {
   private final Map<Key, LateYes> lateYeses = new LinkedHashMap<>();
 
   // Those that it receives.
-  private final ArrayDeque<Answered> answers = new ArrayDeque<>();
-  private long lastNumber = -1;
+  private final Map<Long, Received> received = new LinkedHashMap<>();
+  private final ArrayDeque<News> news = new ArrayDeque<>();
 
-  /** Numbers start at random, so that an answer meant for an earlier leader matches nothing. */
-  RemoteCalls(Attempts attempts, RandomGenerator random, Runnable hurry) {
+  RemoteCalls(Attempts attempts, Runnable hurry) {
     this.attempts = attempts;
     this.hurry = hurry;
-    nextNumber = random.nextLong(1L << 55);
   }
 
-  void send(Attempt attempt, long theirClockAheadNanos) {
+  void send(Attempt attempt, long nowNanos) {
     LateYes late = attempt.isRead() ? null : lateYeses.get(idOf(attempt));
     if (late != null && late.yes.units() == unitsOf(attempt)) {
       attempts.answer(attempt, new Answer.Yes(late.yes.units(), late.yes.site(), true));
       return;
     }
     attempt.passedOn = true;
-    sent.put(nextNumber, attempt);
-    unsent.add(
-        new Forwarded(nextNumber++, attempt.deadlineNanos + theirClockAheadNanos, attempt.request));
+    sent.put(attempt.number, new Sent(attempt, nowNanos, 0));
+    unsent.add(attempt);
     hurry.run();
   }
 
-  void receive(Answered answered, long nowNanos) {
-    Attempt attempt = sent.remove(answered.number());
-    if (attempt == null) {
+  /** A call or its answer may be lost with its connection. Each wait is twice the last. */
+  void resendOverdue(long nowNanos, long rttNanos) {
+    for (Map.Entry<Long, Sent> entry : sent.entrySet()) {
+      Sent last = entry.getValue();
+      if (!last.attempt.done
+          && nowNanos - last.atNanos > (rttNanos + RESEND_SLACK_NANOS) << last.repeats) {
+        entry.setValue(new Sent(last.attempt, nowNanos, last.repeats + 1));
+        unsent.add(last.attempt);
+        hurry.run();
+      }
+    }
+  }
+
+  void receive(News news, long nowNanos) {
+    Sent call = sent.get(news.number());
+    if (call == null) {
       return;
     }
-    if (attempt.done && !attempt.isRead() && answered.answer() instanceof Answer.Yes yes) {
-      lateYeses.putIfAbsent(idOf(attempt), new LateYes(yes, nowNanos));
+    Attempt attempt = call.attempt;
+    switch (news) {
+      case Parked parked -> attempt.ticket = parked.ticket();
+      case Answered(long number, Answer answer) -> {
+        sent.remove(number);
+        if (attempt.done && !attempt.isRead() && answer instanceof Answer.Yes yes) {
+          lateYeses.putIfAbsent(idOf(attempt), new LateYes(yes, nowNanos));
+        }
+        attempts.answer(attempt, answer);
+      }
     }
-    attempts.answer(attempt, answered.answer());
   }
 
   /** Returns the attempts whose answers will not come now. */
   List<Attempt> giveUp() {
-    List<Attempt> lost = sent.values().stream().filter(attempt -> !attempt.done).toList();
+    List<Attempt> lost =
+        sent.values().stream().map(Sent::attempt).filter(attempt -> !attempt.done).toList();
     sent.clear();
     unsent.clear();
     return lost;
   }
 
-  /**
-   * A packet may come by two routes, and a second copy could be charged after the first's refusal.
-   */
-  boolean isFirstCopy(Forwarded call) {
-    boolean first = call.number() > lastNumber;
-    lastNumber = Math.max(lastNumber, call.number());
-    return first;
+  /** Tells whether the call is new. If it has been answered, that answer is sent again. */
+  boolean isFirstCopy(Forwarded call, long nowNanos) {
+    Received earlier = received.remove(call.number());
+    Received latest = earlier == null ? new Received() : earlier;
+    latest.lastCopyNanos = nowNanos;
+    received.put(call.number(), latest);
+    if (latest.answer != null) {
+      news.add(new Answered(call.number(), latest.answer));
+      hurry.run();
+    }
+    return earlier == null;
   }
 
+  /**
+   * The other site's new leader is told only of yeses. For all that it knows, the old one also sent
+   * a refused call to a successor of this node, which charged it.
+   */
   void senderChanged() {
-    lastNumber = -1;
-    answers.clear();
+    news.clear();
+    received.values().removeIf(call -> call.answer != null && !(call.answer instanceof Answer.Yes));
+    received.values().forEach(call -> call.fromEarlierLeader = true);
   }
 
   @Override
   public void answer(long tag, Answer answer) {
-    answers.add(new Answered(tag, answer));
+    Received call = received.get(tag);
+    if (call == null || (call.fromEarlierLeader && !(answer instanceof Answer.Yes))) {
+      received.remove(tag);
+    } else {
+      call.answer = answer;
+      news.add(new Answered(tag, answer));
+    }
+  }
+
+  @Override
+  public void parked(long tag, long ticket) {
+    news.add(new Parked(tag, ticket));
   }
 
   @Override
@@ -105,15 +158,21 @@ final class RemoteCalls implements Attempt.Origin {
   }
 
   boolean hasMore() {
-    return !unsent.isEmpty() || !answers.isEmpty();
+    return !unsent.isEmpty() || !news.isEmpty();
   }
 
-  List<Forwarded> takeCalls() {
-    return take(unsent);
+  List<Forwarded> takeCalls(long theirClockAheadNanos) {
+    List<Forwarded> calls = new ArrayList<>();
+    for (Attempt attempt : take(unsent)) {
+      long lifeNanos =
+          Math.min(attempt.deadlineNanos - attempt.arrivedNanos, LONGEST_DEADLINE_NANOS);
+      calls.add(attempt.copy(attempt.arrivedNanos + lifeNanos + theirClockAheadNanos));
+    }
+    return calls;
   }
 
-  List<Answered> takeAnswers() {
-    return take(answers);
+  List<News> takeNews() {
+    return take(news);
   }
 
   private static <T> List<T> take(ArrayDeque<T> queue) {
@@ -125,9 +184,9 @@ final class RemoteCalls implements Attempt.Origin {
   }
 
   void forgetOld(long nowNanos) {
-    dropWhile(
-        sent.values(), attempt -> attempt.done && nowNanos - attempt.arrivedNanos > REMEMBER_NANOS);
+    dropWhile(sent.values(), call -> call.attempt.done && nowNanos - call.atNanos > REMEMBER_NANOS);
     dropWhile(lateYeses.values(), late -> nowNanos - late.atNanos > REMEMBER_NANOS);
+    dropWhile(received.values(), call -> nowNanos - call.lastCopyNanos > REMEMBER_NANOS);
   }
 
   private static <T> void dropWhile(Collection<T> oldestFirst, Predicate<T> old) {

@@ -47,17 +47,24 @@ final class Spokesman {
       heardReport(self);
       tell(site, spokesmen, Envelope.Kind.LEADERLESS);
     }
-    if (spokesmen.contains(self)
-        && leaderlessNanos < LONGEST_ELECTION_NANOS
-        && (leaderlessNanos < GOOD_FOR_NANOS || mostHaveReported(members))) {
+    if (!spokesmen.contains(self) || leaderlessNanos >= LONGEST_ELECTION_NANOS) {
+      return;
+    }
+    if (mostHaveReported(members)) {
       sayAlive(cluster);
+    } else if (leaderlessNanos < GOOD_FOR_NANOS) {
+      tellOtherSites(cluster, Envelope.Kind.LEADERLESS);
     }
   }
 
   void sayAlive(Cluster cluster) {
+    tellOtherSites(cluster, Envelope.Kind.ALIVE);
+  }
+
+  private void tellOtherSites(Cluster cluster, Envelope.Kind kind) {
     for (int other = 0; other < cluster.topology().size(); other++) {
       if (other != site) {
-        tell(other, cluster.gateways(other), Envelope.Kind.ALIVE);
+        tell(other, cluster.gateways(other), kind);
       }
     }
   }

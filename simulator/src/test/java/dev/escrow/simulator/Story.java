@@ -55,8 +55,17 @@ final class Story {
       return requireNonNull(reply) instanceof Reply.Problem no ? no.code().text() : "yes";
     }
 
+    boolean replayed() {
+      return answer().equals("yes") && reply instanceof Reply.Yes yes && yes.replayed();
+    }
+
+    long tookMillis() {
+      var _ = answer();
+      return tookMillis;
+    }
+
     void gets(String answer, long withinMillis) {
-      assertThat(answer()).isEqualTo(answer);
+      assertThat(answer()).as("the answer after %d ms", tookMillis()).isEqualTo(answer);
       assertThat(tookMillis).isLessThanOrEqualTo(withinMillis);
     }
   }
@@ -114,6 +123,14 @@ final class Story {
 
   void cutPower(NodeRef node) {
     cluster.stop(node, true);
+  }
+
+  /** Stops the leader as a rolling restart does. */
+  void handOver(String site) {
+    NodeRef leader = leader(site);
+    var running = requireNonNull(cluster.site(leader.site()).get(leader.node()).running());
+    Runnable stopSoon = () -> world.schedule(100_000_000, () -> cluster.stop(leader, false));
+    running.loop().execute(() -> running.node().handOver(stopSoon));
   }
 
   Wires.Fault isolate(String site) {

@@ -1,0 +1,150 @@
+package dev.escrow.simulator;
+
+import static dev.escrow.simulator.Story.ACCOUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.simulator.Story.Asked;
+import dev.escrow.workload.faults.NodeRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** What {@code check/run} found on real processes, retold in virtual time. */
+class FoundByTheCheckTest {
+  @Test
+  void anOnlyAttemptThatWasCommittingWhenItsLeaderDiedIsNotCalledAReplay() {
+    var story = new Story(3, "iad");
+    story.buy("iad", story.ownId(), 1000).answer();
+    NodeRef follower = story.follower("iad", 1);
+    List<Asked> asked = everyMilli(story, 50, () -> redeemOne(story, follower, story.ownId()));
+    story.cutPower(story.leader("iad"));
+
+    assertThat(asked).noneMatch(Asked::replayed);
+  }
+
+  @Test
+  void aRequestThatIsParkedWhenItsLeaderDiesGetsItsOwnYes() {
+    var story = new Story(3, "iad", "ord");
+    story.buy("iad", story.ownId(), 1).answer();
+    Asked parked = redeemOne(story, story.follower("ord", 1), story.ownId());
+    story.pass(15);
+    story.cutPower(story.leader("ord"));
+
+    parked.gets("yes", 500);
+    assertThat(parked.replayed()).isFalse();
+  }
+
+  @Test
+  void theLoserOfARaceIsNotToldInsufficientWhenACutStopsTheWinner() {
+    var story = new Story(3, "iad", "syd", "ord");
+    story.buy("iad", story.ownId(), 100).answer();
+    Asked winner = story.redeem("syd", story.ownId(), 100);
+    story.pass(70);
+    story.isolate("syd");
+    story.pass(50);
+    String id = story.ownId();
+
+    story.redeem("ord", id, 101).gets("insufficient", 50);
+    assertThat(story.redeem("ord", id, 100).answer()).isEqualTo("unavailable");
+    story.pass(1000);
+    story.redeem("ord", id, 100).gets("cut_off", 200);
+    assertThat(winner.answer()).isEqualTo("unavailable");
+  }
+
+  @Test
+  void theLoserOfARaceHearsInTimeWhetherOrNotItCanWaitForTheWinner() {
+    for (String loser : List.of("ord", "fra", "jnb")) {
+      var story = new Story(3, "iad", "sin", loser);
+      story.buy("iad", story.ownId(), 100).answer();
+      Asked winner = story.redeem("sin", story.ownId(), 100);
+      story.pass(130);
+      story.redeem(loser, story.ownId(), 100).gets("insufficient", 400);
+      winner.gets("yes", 300);
+    }
+  }
+
+  @Test
+  void aSiteThatLosesItsMajorityRoundALiveLeaderIsSoonSilentAndThenCutOff() {
+    var story = new Story(4, "iad", "sin");
+    List.of(story.follower("iad", 1), story.follower("iad", 2))
+        .forEach(node -> story.cluster.setPaused(node, true));
+    story.pass(118); // The last packet has now crossed.
+    NodeRef far = story.follower("sin", 1);
+    List<Asked> early = everyMilli(story, 882, () -> redeemOne(story, far, story.ownId()));
+    List<Asked> later = everyMilli(story, 2000, () -> redeemOne(story, far, story.ownId()));
+
+    early.forEach(asked -> assertThat(asked.tookMillis()).isLessThanOrEqualTo(200));
+    later.forEach(asked -> asked.gets("cut_off", 200));
+  }
+
+  @Test
+  void anElectionIsNotTakenForACut() {
+    var story = new Story(4, "iad", "sin");
+    NodeRef far = story.follower("sin", 1);
+    story.cutPower(story.leader("iad"));
+    List<Asked> asked = everyMilli(story, 2000, () -> redeemOne(story, far, story.ownId()));
+
+    assertThat(asked).extracting(Asked::answer).doesNotContain("cut_off");
+  }
+
+  @Test
+  void aForwardedCallIsSentAgainIfItOrItsAnswerIsLost() {
+    for (String loser : List.of("fra", "iad")) {
+      var story = new Story(3, "iad", "fra");
+      story.buy("iad", story.ownId(), 1000).answer();
+      story.world.schedule(
+          loser.equals("iad") ? 40_000_000 : 0, () -> story.losePackets(loser, 25));
+      story.pass(1);
+      Asked forwarded = story.redeem("fra", story.mintedId("iad"), 1);
+
+      forwarded.gets("yes", 500);
+      assertThat(forwarded.replayed()).isFalse();
+    }
+  }
+
+  @Test
+  void aHandOverAtEitherEndCostsAForwardedCallNothing() {
+    for (String site : List.of("fra", "sin")) {
+      var story = new Story(3, "iad", "fra", "sin");
+      story.buy("iad", story.ownId(), 1000).answer();
+      NodeRef asker = story.follower("fra", 1);
+      story.world.schedule(400_000_000, () -> story.handOver(site));
+      NodeRef leader = story.leader(site);
+      List<Asked> asked =
+          everyMilli(story, 800, () -> redeemOne(story, asker, story.mintedId("sin")));
+
+      assertThat(story.leader(site)).isNotEqualTo(leader);
+      asked.forEach(call -> call.gets("yes", 1000));
+      assertThat(asked).noneMatch(Asked::replayed);
+    }
+  }
+
+  @Test
+  void aCutOffSiteThatChangesLeaderSaysCutOffWithinASecond() {
+    for (long intoTheCutMillis : List.of(0L, 100L, 400L, 2000L)) {
+      var story = new Story(3, "iad", "fra", "sin");
+      story.isolate("sin");
+      story.pass(intoTheCutMillis);
+      NodeRef survivor = story.follower("sin", 1);
+      story.cutPower(story.leader("sin"));
+      story.pass(1000);
+
+      redeemOne(story, survivor, story.ownId()).gets("cut_off", 200);
+    }
+  }
+
+  private static Asked redeemOne(Story story, NodeRef at, String id) {
+    return story.ask(at, Call.redeem(ACCOUNT, id, 1));
+  }
+
+  private static List<Asked> everyMilli(Story story, int millis, Supplier<Asked> call) {
+    List<Asked> asked = new ArrayList<>();
+    for (int i = 0; i < millis; i++) {
+      asked.add(call.get());
+      story.pass(1);
+    }
+    return asked;
+  }
+}
