@@ -16,12 +16,16 @@ import java.util.List;
  * ends.
  *
  * <p>Across a cut only what the site could have heard of counts. That leaves out far purchases and
- * far charges. It also leaves out a far refusal: a request that was pending as its site was cut off
- * may have been granted units, and those are gone until the site can say that it declined them.
+ * far charges. A request that was pending as its site was cut off may have been granted units that
+ * it never took. Those explain a refusal only as the cut begins, and only one that would have been
+ * late had it waited to hear from that site.
  */
 final class EnoughBalance {
   /** A redemption that asked across a link that was then cut, and got no yes. */
   private record Stranded(Attempt attempt, long sinceNanos) {}
+
+  /** The promised 500 ms, less the commits and packets of four hops. */
+  private static final long TRAVEL_NANOS = 350_000_000;
 
   private final int sites;
   private final Books books;
@@ -103,11 +107,30 @@ final class EnoughBalance {
       boolean charged =
           request.countedUnits > 0 && request.chargeableSinceNanos() <= attempt.sentNanos;
       if (!charged && suspected.get(request.account)) {
-        long untilNanos = past.reconnectedNanos(attempt.decidingSite(), attempt.endedNanos);
-        suspects.get(request.account).tieUp(grant.sinceNanos, untilNanos, attempt.call().units());
+        suspects
+            .get(request.account)
+            .tieUp(
+                grant.sinceNanos,
+                attempt.endedNanos + Limits.ADJUST_NANOS,
+                attempt.call().units(),
+                refusal -> couldNotWaitFor(attempt.decidingSite(), refusal));
       }
     }
     suspected.stream().forEach(account -> suspects.get(account).judge(this::judge));
+  }
+
+  /** Whether some site that the refusal had time to ask is too far from the winner's as well. */
+  private boolean couldNotWaitFor(int winner, Attempt refusal) {
+    Attempt first = refusal.request.earliest(a -> !(a.isFinal() && a.endedBefore(refusal)));
+    long waitedNanos = refusal.endedNanos - (first == null ? refusal : first).sentNanos;
+    waitedNanos -= past.usualRoundTripNanos(refusal.site(), refusal.decidingSite());
+    for (int judge = 0; judge < sites; judge++) {
+      if (past.usualRoundTripNanos(refusal.decidingSite(), judge) <= waitedNanos
+          && waitedNanos + past.usualRoundTripNanos(judge, winner) > TRAVEL_NANOS) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void judge(Attempt refusal, long spare, long tiedUp) {

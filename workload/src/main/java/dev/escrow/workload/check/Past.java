@@ -49,13 +49,8 @@ final class Past {
     return at(attempt.endedNanos).feelsCutOffUntilNanos[site] >= attempt.sentNanos;
   }
 
-  /** When every site could first know that this one, partitioned at that time, was back. */
-  long reconnectedNanos(int site, long partitionedNanos) {
-    Stretch stretch = at(partitionedNanos);
-    while (stretch.feelsCutOffUntilNanos[site] == Stretch.FOR_NOW && stretch.next != null) {
-      stretch = stretch.next;
-    }
-    return stretch.feelsCutOffUntilNanos[site];
+  long usualRoundTripNanos(int from, int to) {
+    return from == to ? 0 : 2 * workload.wan().oneWayNanos(from, to);
   }
 
   /**

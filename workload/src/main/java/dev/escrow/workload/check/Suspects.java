@@ -2,6 +2,7 @@ package dev.escrow.workload.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * One account's refusals that the charges known so far do not explain, in the order that they
@@ -19,10 +20,10 @@ final class Suspects {
     final long returnedNanos;
     final long spare;
     final long ownCharge;
+    long tiedUp;
 
     // Marks for the runs that end with this suspect, less those for the runs that begin after it.
     long charged;
-    long tiedUp;
 
     Suspect(Attempt refusal, long returnedNanos, long spare) {
       this.refusal = refusal;
@@ -48,22 +49,17 @@ final class Suspects {
     }
   }
 
-  /** Units that may have been out of everyone's reach between these times. */
-  void tieUp(long fromNanos, long untilNanos, long units) {
-    int first = returnedBefore(fromNanos);
-    int end = returnedBefore(untilNanos + Limits.CONNECTED_NANOS);
-    if (first < end) {
-      suspects.get(end - 1).tiedUp += units;
-      if (first > 0) {
-        suspects.get(first - 1).tiedUp -= units;
-      }
+  /** Units that some of the refusals that returned between these times had to take for spent. */
+  void tieUp(long fromNanos, long untilNanos, long units, Predicate<Attempt> chosen) {
+    for (Suspect suspect :
+        suspects.subList(returnedBefore(fromNanos), returnedBefore(untilNanos))) {
+      suspect.tiedUp += chosen.test(suspect.refusal) ? units : 0;
     }
   }
 
   void judge(Judge judge) {
     for (int i = suspects.size() - 2; i >= 0; i--) {
       suspects.get(i).charged += suspects.get(i + 1).charged;
-      suspects.get(i).tiedUp += suspects.get(i + 1).tiedUp;
     }
     for (Suspect suspect : suspects) {
       Request own = suspect.refusal.request;
