@@ -372,7 +372,7 @@ final class Links {
     void timeTransit(Packet packet, long nowNanos) {
       long transitNanos = nowNanos - packet.clockNanos();
       if (packet.term() == theirTerm && transitNanos - lastTransitNanos >= HELD_BACK_NANOS) {
-        reachability.heldBack(site, nowNanos);
+        reachability.heldBack(site, packet.clockNanos() + lastTransitNanos, nowNanos);
       }
       lastTransitNanos = transitNanos;
     }

@@ -31,8 +31,8 @@ final class Reachability {
   /** How long a link that has held packets back is expected to do so again, and for how long. */
   private static final long SHAKY_NANOS = Millis.toNanos(3_000);
 
-  /** What a cut or a pause has held back arrives within this time of its end. */
-  private static final long STRAGGLERS_NANOS = Millis.toNanos(1_000);
+  /** What a cut or a pause has held back was due no later than this after its end. */
+  private static final long STRAGGLERS_NANOS = Millis.toNanos(100);
 
   /** The second that the contract gives a link to recover, less the time that news takes. */
   private static final long RECOVERY_NANOS = Millis.toNanos(550);
@@ -134,8 +134,8 @@ final class Reachability {
    * packets into such stalls, some of them longer than it takes to declare a cut. A late answer is
    * better than a wrong one, so for a while a silence here must last far longer to count as a cut.
    */
-  void heldBack(int site, long nowNanos) {
-    if (nowNanos - peers[site].absentNanos > STRAGGLERS_NANOS) {
+  void heldBack(int site, long dueNanos, long nowNanos) {
+    if (dueNanos - peers[site].absentNanos > STRAGGLERS_NANOS) {
       peers[site].shakyUntilNanos = nowNanos + SHAKY_NANOS;
     }
   }

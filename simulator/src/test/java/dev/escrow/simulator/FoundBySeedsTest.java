@@ -112,6 +112,20 @@ class FoundBySeedsTest {
   }
 
   @Test
+  void aStallSoonAfterAHealIsNotPutDownToTheCut() {
+    var story = new Story(1, "iad", "syd");
+    Wires.Fault cut = story.isolate("syd");
+    story.pass(2000);
+    cut.heal();
+    story.pass(700);
+    story.stall(250);
+    story.pass(1000);
+    story.stall(1500);
+    story.pass(1000);
+    story.redeem("syd", story.ownId(), 1).gets("unavailable", 200);
+  }
+
+  @Test
   void anOfferThatOvertakesItsAskStaysInThePool() {
     var story = new Story(3, "gru", "pnq", "dxb", "syd");
     story.buy("dxb", story.ownId(), 1_000_000).answer();
