@@ -164,6 +164,8 @@ final class Links {
       reachability.heard(link.site, true, now);
       if (envelope.kind() == Envelope.Kind.ALIVE) {
         reachability.awaitNewLeader(link.site, now);
+      } else {
+        reachability.lostItsLeader(link.site, now);
       }
       return;
     }

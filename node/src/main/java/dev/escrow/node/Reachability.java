@@ -126,6 +126,10 @@ final class Reachability {
     long knowsNanos =
         nowNanos + Millis.toNanos(topology.rttMillis(self, site)) + SILENT_AFTER_NANOS;
     peers[site].upNanos = later(peers[site].upNanos, knowsNanos - MIN_CUT_AFTER_NANOS);
+    lostItsLeader(site, nowNanos);
+  }
+
+  void lostItsLeader(int site, long nowNanos) {
     peers[site].electingNanos = nowNanos;
   }
 
