@@ -11,6 +11,7 @@ import dev.escrow.server.door.Backend;
 import dev.escrow.server.door.Lobby;
 import dev.escrow.server.door.Metrics;
 import dev.escrow.server.door.View;
+import dev.escrow.server.grpc.DoorRehearsal;
 import dev.escrow.server.grpc.GrpcDoor;
 import dev.escrow.server.http.HttpDoor;
 import dev.escrow.server.machine.DataFolder;
@@ -29,12 +30,15 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node on a real machine. On one core it has two busy threads: the loop, which also carries the
  * peers' sockets, and one for both doors. Others sleep in syncs or do offloaded work.
  */
 public final class Server {
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final long HAND_OVER_MILLIS = 2_000;
   private static final long DRAIN_MILLIS = 3_000;
 
@@ -76,12 +80,15 @@ public final class Server {
     node = loop.call(() -> newNode.apply(host));
     watch = new Watch(loop, this::look);
     loop.call(this::begin);
-    network.open();
 
     lobby = new Lobby(loop, node, guard, new Metrics(), watch::view);
     watchProcess(host, tls);
     int cores = Runtime.getRuntime().availableProcessors();
     doorThreads = Sockets.threads("door", Math.clamp(cores / 2, 1, 4));
+    if (!DoorRehearsal.run(new Lobby(loop, node, guard, new Metrics(), watch::view), doorThreads)) {
+      LOG.warn("Could not call this node on loopback, so its first callers may be slow");
+    }
+    network.open();
     grpc = new GrpcDoor(settings.member().grpc(), lobby, tls, doorThreads);
     watch.onNews(grpc::announce);
     HttpDoor.open(settings.member().http(), lobby, tls, doorThreads);

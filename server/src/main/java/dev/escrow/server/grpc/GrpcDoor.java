@@ -79,6 +79,14 @@ public final class GrpcDoor {
     service.announce();
   }
 
+  int port() {
+    return server.getPort();
+  }
+
+  void closeNow() {
+    server.shutdownNow();
+  }
+
   /** Gives the last replies a moment to leave. Streams end when the threads do. */
   public void close() throws InterruptedException {
     server.shutdown().awaitTermination(100, MILLISECONDS);

@@ -4,6 +4,7 @@ import dev.escrow.server.config.SetupException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks callers' tokens against a file of keys, which may change while the node runs. */
@@ -38,6 +39,13 @@ public final class Guard {
     } catch (SetupException e) {
       trouble = "Mend the token keys; the last good ones stay in use. " + e.getMessage();
     }
+  }
+
+  /** A valid token that lets its bearer spend nothing, for the node to try its own door with. */
+  public String tokenForNoAccount() {
+    Keyring current = keyring;
+    var grant = new Access.Granted(Set.of(Role.REDEEM), Set.of(), clock.instant().plusSeconds(60));
+    return current == null ? "" : current.issue(grant);
   }
 
   public boolean checksTokens() {
