@@ -6,6 +6,9 @@ import dev.escrow.server.Server;
 import dev.escrow.server.Settings;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.Editions;
+import dev.escrow.simulator.Rehearsal;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.security.Security;
 import java.time.Duration;
@@ -78,6 +81,7 @@ final class NodeCommand implements Callable<Void> {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
 
     ClusterFile file = ClusterFile.read(config);
+    rehearse();
     Node.Settings tuning = trustDisk ? Node.Settings.DEFAULT.trustingDisk() : Node.Settings.DEFAULT;
     var server =
         new Server(
@@ -89,6 +93,17 @@ final class NodeCommand implements Callable<Void> {
     while (true) {
       Thread.sleep(Duration.ofSeconds(1));
       editions.next().ifPresent(server::reconfigure);
+    }
+  }
+
+  /** Its imaginary nodes' elections would only mislead a reader of the log. */
+  private static void rehearse() {
+    PrintStream log = System.err;
+    System.setErr(new PrintStream(OutputStream.nullOutputStream()));
+    try {
+      var _ = Rehearsal.run();
+    } finally {
+      System.setErr(log);
     }
   }
 

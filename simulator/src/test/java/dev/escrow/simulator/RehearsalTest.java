@@ -1,0 +1,17 @@
+package dev.escrow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import org.junit.jupiter.api.Test;
+
+class RehearsalTest {
+  @Test
+  void itReachesTheAnswersThatAreSlowestToGive() {
+    assertThat(Rehearsal.run())
+        .anyMatch(Reply.Yes.class::isInstance)
+        .map(reply -> reply instanceof Reply.Problem problem ? problem.code() : null)
+        .contains(Code.INSUFFICIENT, Code.CUT_OFF, Code.UNAVAILABLE);
+  }
+}
