@@ -13,6 +13,9 @@ speak only when their own leader has missed two beats, and only while a majority
 ([simulator.md](simulator.md)). That costs nothing while all is well. A leader whose own loop has stalled discounts
 that much silence.
 
+**Patience.** A partitioned caller is told to retry after 150 ms. At 170, the pauses of a busy machine
+took many answers past 200.
+
 **Far answers during a cut.** While any site is cut off, all are partitioned and owe answers in 200 ms,
 though a steward may be 275 ms away. The caller is told to retry, and the request stays parked. A yes
 then replays. A refusal is not remembered, so each retry would time out in turn, for the whole cut. A

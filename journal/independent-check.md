@@ -24,26 +24,22 @@ Each has a test in `LedgerTest` or `ServerTest`. The first, second and fourth we
 4. **A yes named a site that then refused the ID.** Two sites asked for one own ID, and the shared grant named the first, which a cut made
    withdraw. Each now says yes in its own name.
 
-## Open: wrong answers
-5. **`replayed: true` on an ID's only attempt**, against `openapi.yaml`. Kill or stop a leader while a request is parked or committing: `Node.reroute`
-   sends it again and the copy replays. The charge is right, but a caller who skips the job on `replayed` pays for nothing. Either the charge must record
-   its attempt, or the HTTP documents must warn of this as `EscrowClient` does. Until then `check/run` fails with `false_replay`.
-6. **`insufficient` with the whole balance left.** Three sites race for all 100 units, and a cut begins 70 ms later. The steward grants one racer and tells
-   another `insufficient`; the cut makes the winner withdraw. Nobody wins, and `redeemed` ends at 0. [Gathering rights](gathering-rights.md) chose this
-   and `workload` excuses it as `decline_unheard`, but the contract calls `insufficient` proven and names no such exception.
+## Mended later
+Each is retold in virtual time in `FoundByTheCheckTest`, and was seen to fail there before the change.
 
-## Open: late answers
-These four come from the design, not from the busy machine. The causes were found by reading.
+5. **`replayed: true` on an ID's only attempt**, when a leader changed while it was parked or committing. See [sending an attempt twice](sending-twice.md).
+6. **`insufficient` with the whole balance left**, when a cut made the winner of a race withdraw. The loser now waits for the winner's confirmation if it has
+   the time. **If it has not, the answer can still be wrong**: see [gathering rights](gathering-rights.md).
+7. **A site that lost its majority stalled callers at the others for up to 2 s.** A leader without a majority now says that it hears nobody, and only
+   a majority's spokesmen put off a cut.
+8. **A forwarded call could hang for 2 s after a heal.** Such calls are now sent again.
+9. **A rolling restart failed forwarded calls over HTTP.** They now go on to the new leader, at either end.
+10. **A cut-off site that changed leader** said `unavailable` up to 2.7 s into the cut. A new leader that hears no site at all now gives up after 550 ms,
+    or four round trips to the nearest if that is longer. One that hears some still gives the rest a fresh grace, since a false `cut_off` is worse.
 
-7. **A site that loses its majority stalls callers at the others for up to 2 s**, where 200 ms is owed (`--faults pause_half`). Its leader heartbeats
-   for 500 ms more, and then its nodes speak for it for 1.5 s.
-8. **A forwarded call sent within 250 ms of a heal can hang for 2 s.** Such calls are never sent again. Probably it is lost with its connection, or is
-   overtaken as the route shortens and then dropped by `isFirstCopy`; neither was confirmed.
-9. **A rolling restart fails calls over HTTP.** Those being forwarded to or from the site get `unavailable` at each handover. The library retries them.
-10. **A cut-off site that changes leader** still says `unavailable` up to 2.7 s into the cut, since a new leader gives the links a fresh grace.
-
+## Late answers
 Reads also say `complete: false` for about a second after one link is cut, as [the note on cuts](cut-or-hiccup.md) expects. Most other late answers were near
-misses: of 1,887 slow answers in partitions in the last runs, 1,664 took under 300 ms. The node gives up at 170 ms, and the recorders themselves stalled for up to 616 ms,
+misses: of 1,887 slow answers in partitions in the last runs, 1,664 took under 300 ms. The node then gave up at 170 ms, now at 150, and the recorders themselves stalled for up to 616 ms,
 so timing needs a quiet machine.
 
 ## Corrections to the check itself
@@ -51,6 +47,10 @@ so timing needs a quiet machine.
 - Finding 5 was first counted under `charged_twice`. It has its own name, and still fails.
 - The 200 ms limit was applied while a cut was only being ordered, and in the last second before a returned majority was seen ready. It no longer is.
 - A request with bad units that timed out crashed the verdict.
+
+A second reader found `4dfde80` and `9e2a718` as strict as the contract, and `c006c3f` stricter than before. Two are looser than the contract.
+`4f6f57d` excuses every attempt for a second before a majority is seen to return, as well as the second after. `513f486` allows 500 ms at every site
+while any cut is being ordered or healed, even at one that another fault has certainly cut off.
 
 ## Review of `workload`'s checks
 **The changed reference counter (`05ed94c`) left the test as strict.** The failure came before the commit, so history cannot show that the check stayed. But the first
@@ -61,7 +61,7 @@ never says yes at a cut-off site, so it shows less about false alarms; the simul
 
 | Excuse | The contract | The check |
 |---|---|---|
-| `decline_unheard` | Only charged requests explain `insufficient` | Uncharged ones do too, until after the heal. It hides finding 6 |
+| `decline_unheard` | Only charged requests explain `insufficient` | Uncharged ones do too, but now only as a cut begins and for a refusal that had no time to wait |
 | `failover_elsewhere`, `packet_loss_elsewhere` | Attempts that *need* the site or link | Any attempt in earshot, for any length of time. `failover` has no upper bound either, as in the contract |
 | `fetching_rights`, `fetched_in_vain` | Only if a retry will succeed | Also when the retry is refused |
 | `decider_out_of_reach` | When it is | Every own-ID purchase in any partition |

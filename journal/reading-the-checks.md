@@ -31,8 +31,8 @@ measured. Most have a test with a legal history and a wrong one a millisecond or
     plus 200 ms (`purchase_unheard` until then).
   - A charge beyond a cut proves nothing, so an `insufficient` that is true only by luck is wrong.
   - A far refusal is unheard too. A request that could ask across a link which was cut before its answer may have been granted
-    units. They count as charged until 500 ms after its site could know of the heal (`decline_unheard`). Waiting to hear that each
-    grant was taken would cost the losing racer another round trip, beyond 500 ms. A request sent by a site already alone gets no such credit.
+    units. They count as charged only in the second after its first unserved attempt, and only for a refusal whose wait, with a round trip
+    to the winner from some site that it had time to ask, exceeds 350 ms (`decline_unheard`). A request sent by a site already alone gets no such credit.
 - "`cut_off` with enough local rights" can be seen only at a site that hears no other, since that one gains no rights except by a
   purchase made there. If it later spends as much, or its local balance shows as much, it had enough. Each shard
   reads up to 10 local balances a second to find out. For sites that still have neighbours, see `needless_cut_off_share`.

@@ -1,0 +1,19 @@
+# Sending an attempt twice
+
+**The problem.** A node sends an attempt again when a leader changes, so that an election costs the caller no retry. If the first copy
+was charged, the second replayed it, and [the independent check](independent-check.md) saw `replayed: true` on an ID's only attempt. Calls between
+sites were never sent again, so they hung when lost and failed at each handover. The options are argued; `FoundByTheCheckTest` tests the choice.
+
+| Option | Outcome |
+|---|---|
+| Record the attempt with its charge | Exact, but every request pays for it in the log and on disk |
+| A stopping leader holds new calls until the old ones finish | Adds a round trip to each, and does nothing for a crash |
+| Answer `unavailable` when a second copy replays | True and free, but alone it fails every parked or forwarded call at a handover |
+| **That, and let the second copy find the first one's answer** | Chosen |
+
+A second copy finds the first in two ways. An attempt keeps one number on every hop, and the far site's leader remembers its answers by
+number for 10 s. That covers lost packets and a new leader at the asking site. And a leader that parks an attempt tells its sender the ledger's
+ticket, by which the next leader takes it over. That covers a new leader at the deciding site.
+
+**What is left.** An attempt that was committing as its leader died gets `unavailable`, and so does a true retry that meets a change of
+leader. The next retry replays.
