@@ -20,7 +20,7 @@ One node a site unless said, since three need about 30 GB for `peak` (estimated 
 | `churn` without its faults | Waited; bytes a request | 10%; 40 | 6.6%; **42.8, missed** |
 
 Every counter was zero in those runs. `churn` with its faults, on 3 nodes a site, **failed** (6.7%, 47.6 bytes; `late` 43,068, `unsettled` 14,596; no wrong answer). That was before the mending of late answers
-around faults, which also took `partition-2h` from 27 late to none; it has not been run at full scale since. `peak` is from before that mending too.
+around faults, which also took `partition-2h` from 27 late to none; it has not been run at full scale since. A suspect (argued) for what stayed unsettled is the limit on IDs for slow links, which an outage or a resent frame could set off on a fast one; both are now guarded against. `peak` is from before that mending too.
 
 On real processes (`hot-drain` at scale 0.1, one node a site, on a machine with more runnable threads than cores) the load went as in the simulator: 13.3% waited, refusals included, against 13.5%,
 and none for over 310 ms. The closing audit, which is not scaled, then **failed**: nodes stalled and answered late or with partial balances. It has yet to be run on a quiet machine.

@@ -19,7 +19,7 @@ final class LaneSender {
   private static final long SLACK_NANOS = Millis.toNanos(150);
   private static final int MAX_DOUBLINGS = 4;
 
-  private record Sent(long end, int bytes, long nanos) {}
+  private record Sent(long end, int bytes, boolean alone, long nanos) {}
 
   private final Lane lane;
   private final Outbox outbox;
@@ -33,6 +33,7 @@ final class LaneSender {
   private long next;
   private long taken;
   private long progressNanos;
+  private long usualRttNanos;
   private int doublings;
 
   LaneSender(Lane lane, Outbox outbox) {
@@ -63,7 +64,7 @@ final class LaneSender {
     int frameBytes = Math.clamp(throughput.bytesIn(FRAME_NANOS), MIN_FRAME_BYTES, MAX_FRAME_BYTES);
     Frame frame = outbox.frame(next, frameBytes);
     next = frame.end();
-    unapplied.add(new Sent(next, frame.bytes(), nowNanos));
+    unapplied.add(new Sent(next, frame.bytes(), unapplied.isEmpty(), nowNanos));
     unappliedBytes += unapplied.getLast().bytes;
     return frame;
   }
@@ -79,7 +80,9 @@ final class LaneSender {
     while (!unapplied.isEmpty() && unapplied.getFirst().end <= position.received()) {
       Sent sent = unapplied.removeFirst();
       unappliedBytes -= sent.bytes;
-      throughput.confirmed(sent.bytes, nowNanos - sent.nanos, nowNanos);
+      // A resent frame may be confirmed for its earlier copy, sooner than any trip could take.
+      long tookNanos = Math.max(nowNanos - sent.nanos, usualRttNanos);
+      throughput.confirmed(sent.bytes, sent.alone, tookNanos, nowNanos);
     }
     if (next == outbox.end() && unappliedBytes < window()) {
       throughput.backlogCleared();
@@ -87,6 +90,7 @@ final class LaneSender {
   }
 
   void rewindIfStuck(long nowNanos, long rttNanos) {
+    usualRttNanos = rttNanos;
     if (next > taken && nowNanos - progressNanos > (rttNanos + SLACK_NANOS) << doublings) {
       int soFar = doublings;
       rewind();

@@ -23,8 +23,9 @@ final class Throughput {
   private boolean queuedAllSpan;
   private boolean full;
 
-  void confirmed(int bytes, long tookNanos, long nowNanos) {
-    fastestNanos = Math.min(fastestNanos, tookNanos);
+  /** A frame sent {@code alone} queued behind no other, so it shows what the route takes now. */
+  void confirmed(int bytes, boolean alone, long tookNanos, long nowNanos) {
+    fastestNanos = alone ? tookNanos : Math.min(fastestNanos, tookNanos);
     if (nowNanos - confirmedNanos > GAP_NANOS) {
       spanBytes = 0;
       queuedAllSpan = false;
