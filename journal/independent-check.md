@@ -37,6 +37,9 @@ Each is retold in virtual time in `FoundByTheCheckTest`, and was seen to fail th
 10. **A cut-off site that changed leader** said `unavailable` up to 2.7 s into the cut. A new leader that hears no site at all now gives up after 550 ms,
     or four round trips to the nearest if that is longer. One that hears some still gives the rest a fresh grace, since a false `cut_off` is worse.
 
+One run since (3 sites of 4, 80 s of killed and paused leaders, `pause_half` and rolling restarts, 31,098 calls) had no wrong answer and 10 late ones.
+Those shown were true retries that met a handover, and were told `unavailable`.
+
 ## Late answers
 Reads also say `complete: false` for about a second after one link is cut, as [the note on cuts](cut-or-hiccup.md) expects. Most other late answers were near
 misses: of 1,887 slow answers in partitions in the last runs, 1,664 took under 300 ms. The node then gave up at 170 ms, now at 150, and the recorders themselves stalled for up to 616 ms,
