@@ -3,6 +3,9 @@ package dev.escrow.server.grpc;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.CallBatches;
+import dev.escrow.api.Messages;
+import dev.escrow.api.ReplyBatches;
 import dev.escrow.api.v1.CallBatch;
 import dev.escrow.api.v1.EscrowGrpc;
 import dev.escrow.api.v1.ReplyBatch;
@@ -16,9 +19,6 @@ import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.EventLoopGroup;
 import java.util.concurrent.CompletableFuture;
-import dev.escrow.api.CallBatches;
-import dev.escrow.api.Messages;
-import dev.escrow.api.ReplyBatches;
 
 /**
  * Makes one call through a door of its own, on loopback. Otherwise a node's first caller would wait
@@ -31,7 +31,9 @@ public final class DoorRehearsal implements StreamObserver<ReplyBatch> {
 
   private DoorRehearsal() {}
 
-  /** Closes the lobby first, so that the call never reaches the node. Tells whether it got a reply. */
+  /**
+   * Closes the lobby first, so that the call never reaches the node. Tells whether it got a reply.
+   */
   public static boolean run(Lobby scratch, EventLoopGroup threads) {
     scratch.close();
     var door = new GrpcDoor(Address.loopback(0), scratch, null, threads);
