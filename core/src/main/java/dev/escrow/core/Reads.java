@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Balances and lookups. A steward hears of spending late, so it first polls every site in reach:
- * its answer then reflects every yes that was given before the read began.
+ * Balances and lookups. A steward hears of spending late, so it first polls every site: its answer
+ * then reflects every yes that was given before the read began. A read is in no hurry, so it sits
+ * out a silence, and does without a site only once that is cut off.
  */
 final class Reads {
   private static final int MAX_POLLING = 100_000;
@@ -64,8 +65,8 @@ final class Reads {
       site.answer(ticket, No.OVERLOADED);
       return;
     }
-    polling.put(ticket, new Read(request, site.upSites(), site.view.notUp() == 0));
-    site.sendToAll(site.upSites(), new Poll(request.account(), ticket));
+    polling.put(ticket, new Read(request, site.uncutSites(), !site.partitioned()));
+    site.sendToAll(site.uncutSites(), new Poll(request.account(), ticket));
   }
 
   void onPoll(int from, Poll poll) {
@@ -84,8 +85,8 @@ final class Reads {
   void viewChanged() {
     for (long ticket : List.copyOf(polling.keySet())) {
       Read read = requireNonNull(polling.get(ticket));
-      read.complete &= (read.awaitedSites & site.view.notUp()) == 0;
-      stopAwaiting(ticket, read, site.view.notUp());
+      read.complete &= (read.awaitedSites & site.view.cut()) == 0;
+      stopAwaiting(ticket, read, site.view.cut());
     }
   }
 

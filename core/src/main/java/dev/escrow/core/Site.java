@@ -31,6 +31,11 @@ final class Site {
     return ((1 << topology.size()) - 1) & ~view.notUp();
   }
 
+  /** Those and the silent ones. */
+  int uncutSites() {
+    return ((1 << topology.size()) - 1) & ~view.cut();
+  }
+
   boolean partitioned() {
     return view.cut() != 0;
   }

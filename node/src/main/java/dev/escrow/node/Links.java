@@ -192,7 +192,7 @@ final class Links {
     final List<LaneSender> lanes;
     final RemoteCalls calls;
 
-    /** Attempts that wait for a first reading of the other leader's clock. */
+    /** Attempts that wait to hear from the other site's leader. */
     final List<Attempt> early = new ArrayList<>();
 
     Reach reach = Reach.UP;
@@ -231,13 +231,21 @@ final class Links {
       }
     }
 
-    /** A read gets what this site can say alone. */
+    /** A read sits out a silence, and after a cut gets what this site can say alone. */
     private void fail(Attempt attempt) {
-      if (attempt.isRead() && !reachability.view().up(site)) {
+      if (!attempt.isRead()) {
+        attempts.answer(attempt, Answer.No.UNDECIDED);
+      } else if (reachability.view().of(site) == Reach.CUT) {
         toLedger.accept(attempt);
       } else {
-        attempts.answer(attempt, Answer.No.UNDECIDED);
+        early.add(attempt);
       }
+    }
+
+    private List<Attempt> takeEarly() {
+      List<Attempt> waiting = early.stream().filter(attempt -> !attempt.done).toList();
+      early.clear();
+      return waiting;
     }
 
     void tick(long nowNanos, boolean news) {
@@ -250,8 +258,9 @@ final class Links {
       relay = newRelay;
       if (reach != Reach.UP) {
         calls.giveUp().forEach(this::fail);
-        early.forEach(this::fail);
-        early.clear();
+        takeEarly().forEach(this::fail);
+      } else if (theirTerm >= 0 && !early.isEmpty()) {
+        takeEarly().forEach(attempt -> calls.send(attempt, nowNanos));
       }
       long rttNanos = Millis.toNanos(reachability.rttMillis(relay, site));
       lanes.forEach(lane -> lane.rewindIfStuck(nowNanos, rttNanos));
@@ -433,10 +442,7 @@ final class Links {
         attempt.resent = true;
         early.add(attempt);
       }
-      early.stream()
-          .filter(attempt -> !attempt.done)
-          .forEach(attempt -> calls.send(attempt, nowNanos));
-      early.clear();
+      takeEarly().forEach(attempt -> calls.send(attempt, nowNanos));
       sendSoon();
     }
   }
