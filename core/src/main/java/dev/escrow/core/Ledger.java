@@ -24,8 +24,10 @@ import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * One site's replicated state, a pure function of its log's entries.
@@ -38,6 +40,7 @@ public final class Ledger {
   /** How often a ledger that {@link #wantsTicks} should get an entry, even an empty one. */
   public static final long TICK_MILLIS = 250;
 
+  private static final int LOOKAHEAD_ITEMS = 32;
   private static final int IMAGE_VERSION = 1;
 
   private final Site site;
@@ -90,12 +93,8 @@ public final class Ledger {
     }
     site.congestion.measure();
     steward.beginEntry();
-    for (Frame frame : entry.frames()) {
-      site.streams.receive(frame, message -> receive(frame.from(), message));
-    }
-    for (Request request : entry.requests()) {
-      decide(nextTicket++, request);
-    }
+    entry.frames().forEach(this::receive);
+    lookingAhead(entry.requests(), this::expect, request -> decide(nextTicket++, request));
     do {
       redemptions.flush();
       receiveFromSelf();
@@ -104,6 +103,39 @@ public final class Ledger {
     redemptions.endEntry();
     site.streams.sealAll();
     site.congestion.endEntry();
+  }
+
+  /**
+   * Most of a ledger's time would go on waiting for memory, one row after another. Hints for a few
+   * dozen items in a row share that wait. They change nothing.
+   */
+  private static <T> void lookingAhead(List<T> items, Consumer<T> hint, Consumer<T> action) {
+    for (int first = 0; first < items.size(); first += LOOKAHEAD_ITEMS) {
+      int end = Math.min(first + LOOKAHEAD_ITEMS, items.size());
+      for (int i = first; i < end; i++) {
+        hint.accept(items.get(i));
+      }
+      for (int i = first; i < end; i++) {
+        action.accept(items.get(i));
+      }
+    }
+  }
+
+  private void expect(Request request) {
+    if (request instanceof Request.Redeem(Key account, RequestId id, long _)) {
+      ids.expect(id.key());
+      holdings.table.expect(account);
+      if (!id.minted() && site.topology.stewardOf(account) == site.self) {
+        steward.books.expect(account);
+        ids.expectAnywhere(id.key());
+      }
+    }
+  }
+
+  private void expect(Message message) {
+    if (message instanceof Charged charged) {
+      ids.expectAnywhere(charged.id());
+    }
   }
 
   private void changeView(View view, boolean wasAway) {
@@ -139,6 +171,18 @@ public final class Ledger {
       receive(site.self, message);
     }
     return any;
+  }
+
+  private void receive(Frame frame) {
+    Consumer<Message> receiver = message -> receive(frame.from(), message);
+    if (frame.lane() == Lane.BULK) {
+      // No charge alters how the next is read, so they can all be read first.
+      List<Message> charges = new ArrayList<>();
+      site.streams.receive(frame, charges::add);
+      lookingAhead(charges, this::expect, receiver);
+    } else {
+      site.streams.receive(frame, receiver);
+    }
   }
 
   private void receive(int from, Message message) {

@@ -55,6 +55,16 @@ final class RequestIds {
     }
   }
 
+  /** A hint that {@link #settled} will soon be asked. */
+  void expect(Key id) {
+    shelf.expect(id);
+  }
+
+  /** A hint that {@link #anywhere} will soon be asked. */
+  void expectAnywhere(Key id) {
+    shelf.expect(stewardKey(id));
+  }
+
   @Nullable Charge charge(RequestId id) {
     return shelf.charge(id.key());
   }

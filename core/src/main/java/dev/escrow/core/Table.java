@@ -25,6 +25,7 @@ final class Table {
   private static final int SHARDS = 1 << SHARD_BITS;
   private static final int PREFIX_SLOT_BITS = 3 * Byte.SIZE - SHARD_BITS;
   private static final int KEY_WORDS = 2;
+  private static final int LINE_WORDS = 8;
   private static final int BLOCK_BYTES = 128 << 10;
   private static final long[] ABSENT = {};
 
@@ -65,9 +66,26 @@ final class Table {
   private final Map<Integer, Map<Key, long[]>> setAside = new HashMap<>();
   private int nextShardToSave = SHARDS;
 
+  /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
   Table(int words) {
     stride = KEY_WORDS + words;
     Arrays.fill(shards, ABSENT);
+  }
+
+  /** A hint like {@link Shelf#expect}. It loads the key's first slot, and a little of what follows. */
+  void expect(Key key) {
+    long[] words = shards[shardOf(key)];
+    if (words.length > 0) {
+      int at = homeOf(words, key.low()) * stride;
+      int last = words.length - 1;
+      touched +=
+          words[at]
+              + words[Math.min(at + LINE_WORDS, last)]
+              + words[Math.min(at + 2 * LINE_WORDS, last)];
+    }
   }
 
   @Nullable Row find(Key key) {
