@@ -171,14 +171,18 @@ final class Claims {
 
   /** Books a charge that a site made from its own rights, and tells whether any came back. */
   boolean onCharged(Book book, int from, Charged charged) {
-    Charge earlier = ids.anywhere(charged.id());
+    // This site spends only on an ID of which it has no record, and has just made the first.
+    boolean here = from == site.self;
+    Charge earlier = here ? null : ids.anywhere(charged.id());
     if (earlier != null && earlier.site() == from) {
       earlier = null; // A site charges an ID again only after the retention period.
     }
     Claim claim = byId.isEmpty() ? null : byId.get(charged.id());
     long cost = Math.max(unitsOf(earlier), claim != null && claim.granted ? claim.units : 0);
     book.charge(Math.max(cost, charged.units()) - cost, charged.units());
-    record(charged.id(), charged.units(), from, earlier);
+    if (!here) {
+      record(charged.id(), charged.units(), from, earlier);
+    }
     if (claim != null && claim.waiting()) {
       claim.askers.forEach(asker -> replay(asker, claim.units, charged.units(), from));
       close(claim);

@@ -127,14 +127,13 @@ public final class Ledger {
       holdings.table.expect(account);
       if (!id.minted() && site.topology.stewardOf(account) == site.self) {
         steward.books.expect(account);
-        ids.expectAnywhere(id.key());
       }
     }
   }
 
   private void expect(Message message) {
     if (message instanceof Charged charged) {
-      ids.expectAnywhere(charged.id());
+      ids.expect(charged.id());
     }
   }
 

@@ -1,12 +1,16 @@
 package dev.escrow.core;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests that this site has said yes to.
+ * The requests that this site has said yes to, and the callers' own IDs that it has heard of as
+ * their steward. One record serves both: an ID's first charge, made here or elsewhere. The rare ID
+ * that is then charged for more elsewhere gets a second, so that a yes given here always replays.
  *
  * <p>They are forgotten by the ledger's own clock, so a wrong wall clock can never drop one early.
  * And no minted ID is accepted unless it is newer than all that were forgotten, so a wrong wall
@@ -55,14 +59,9 @@ final class RequestIds {
     }
   }
 
-  /** A hint that {@link #settled} will soon be asked. */
+  /** A hint that the ID will soon be looked up. */
   void expect(Key id) {
     shelf.expect(id);
-  }
-
-  /** A hint that {@link #anywhere} will soon be asked. */
-  void expectAnywhere(Key id) {
-    shelf.expect(stewardKey(id));
   }
 
   @Nullable Charge charge(RequestId id) {
@@ -73,7 +72,8 @@ final class RequestIds {
   @Nullable Answer settled(RequestId id, long units) {
     Charge charge = charge(id);
     if (charge != null) {
-      return Answer.replay(charge, units);
+      Charge later = charge.units() == units ? null : laterCharge(id.key(), charge);
+      return Answer.replay(later == null ? charge : later, units);
     }
     if (expired(id)) {
       return Answer.No.EXPIRED;
@@ -93,21 +93,34 @@ final class RequestIds {
   }
 
   /**
-   * The steward's record of a caller's own ID, across all sites. It lapses before any site's own
-   * record does, so that an ID reused after the retention period is not taken for a duplicate.
+   * What a caller's own ID costs across all sites. This lapses before any site's own record does, so
+   * that an ID reused after the retention period is not taken for a duplicate.
    */
   @Nullable Charge anywhere(Key id) {
-    Charge charge = shelf.charge(stewardKey(id));
-    return charge != null && site.nowSecond() - charge.second() <= retentionSeconds()
-        ? charge
-        : null;
+    Charge first = shelf.charge(id);
+    if (first == null) {
+      return null;
+    }
+    Charge latest = requireNonNullElse(laterCharge(id, first), first);
+    return lapsed(latest) ? null : latest;
   }
 
   void rememberAnywhere(Key id, long units, int chargedAt) {
-    shelf.put(stewardKey(id), new Charge(units, chargedAt, site.nowSecond()));
+    Charge first = shelf.charge(id);
+    Key key = first == null || lapsed(first) ? id : laterKey(id);
+    shelf.put(key, new Charge(units, chargedAt, site.nowSecond()));
   }
 
-  private static Key stewardKey(Key id) {
+  private @Nullable Charge laterCharge(Key id, Charge first) {
+    Charge charge = shelf.charge(laterKey(id));
+    return charge != null && charge.second() >= first.second() ? charge : null;
+  }
+
+  private boolean lapsed(Charge charge) {
+    return site.nowSecond() - charge.second() > retentionSeconds();
+  }
+
+  private static Key laterKey(Key id) {
     return new Key(~id.high(), ~id.low());
   }
 
