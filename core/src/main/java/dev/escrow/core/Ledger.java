@@ -125,15 +125,15 @@ public final class Ledger {
     if (request instanceof Request.Redeem(Key account, RequestId id, long _)) {
       ids.expect(id.key());
       holdings.table.expect(account);
-      if (!id.minted() && site.topology.stewardOf(account) == site.self) {
-        steward.books.expect(account);
-      }
     }
   }
 
-  private void expect(Message message) {
+  private void expect(int from, Message message) {
     if (message instanceof Charged charged) {
-      ids.expect(charged.id());
+      steward.books.expect(charged.account());
+      if (from != site.self) {
+        ids.expect(charged.id());
+      }
     }
   }
 
@@ -166,22 +166,25 @@ public final class Ledger {
 
   private boolean receiveFromSelf() {
     boolean any = false;
-    for (Message message; (message = site.streams.nextToSelf()) != null; any = true) {
-      receive(site.self, message);
+    for (; site.streams.hasToSelf(); any = true) {
+      receive(site.self, site.streams.takeToSelf());
     }
     return any;
   }
 
   private void receive(Frame frame) {
-    Consumer<Message> receiver = message -> receive(frame.from(), message);
     if (frame.lane() == Lane.BULK) {
       // No charge alters how the next is read, so they can all be read first.
       List<Message> charges = new ArrayList<>();
       site.streams.receive(frame, charges::add);
-      lookingAhead(charges, this::expect, receiver);
+      receive(frame.from(), charges);
     } else {
-      site.streams.receive(frame, receiver);
+      site.streams.receive(frame, message -> receive(frame.from(), message));
     }
+  }
+
+  private void receive(int from, List<Message> messages) {
+    lookingAhead(messages, message -> expect(from, message), message -> receive(from, message));
   }
 
   private void receive(int from, Message message) {
@@ -269,9 +272,9 @@ public final class Ledger {
         return out.take();
       }
       for (int table = 0; table < tables.size(); table++) {
-        Encoder block = new Encoder().count(table);
-        if (tables.get(table).saveMore(block)) {
-          return block.take();
+        if (tables.get(table).isSaving()) {
+          tables.get(table).saveMore(out.count(table));
+          return out.take();
         }
       }
       return null;

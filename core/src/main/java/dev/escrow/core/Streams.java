@@ -2,10 +2,10 @@ package dev.escrow.core;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * This site's ends of the streams between sites.
@@ -27,7 +27,7 @@ public final class Streams {
   private final MessageCodec[] codecs;
   private final long[] cursors;
   private final int[] checksums;
-  private final ArrayDeque<Message> toSelf = new ArrayDeque<>();
+  private final List<Message> toSelf = new ArrayList<>();
   private boolean wentBack;
   private int hurriedSites;
   private int rushedSites;
@@ -112,8 +112,14 @@ public final class Streams {
   }
 
   /** A steward and the holder at its own site talk like any others, only at once. */
-  @Nullable Message nextToSelf() {
-    return toSelf.poll();
+  List<Message> takeToSelf() {
+    List<Message> taken = List.copyOf(toSelf);
+    toSelf.clear();
+    return taken;
+  }
+
+  boolean hasToSelf() {
+    return !toSelf.isEmpty();
   }
 
   void receive(Frame frame, Consumer<Message> receiver) {

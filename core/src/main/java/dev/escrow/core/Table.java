@@ -5,9 +5,6 @@ import static dev.escrow.core.Invariants.check;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +60,7 @@ final class Table {
   private final int stride;
   private final long[][] shards = new long[SHARDS][];
   private final int[] sizes = new int[SHARDS];
-  private final Map<Integer, Map<Key, long[]>> setAside = new HashMap<>();
+  private final @Nullable Moment[] unsaved = new Moment[SHARDS];
   private int nextShardToSave = SHARDS;
 
   /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
@@ -98,9 +95,7 @@ final class Table {
     if (isFree(words, at)) {
       return null;
     }
-    if (shard >= nextShardToSave) {
-      setAside(shard).computeIfAbsent(key, _ -> Arrays.copyOfRange(words, at, at + stride));
-    }
+    beforeChange(shard, at);
     return new Row(words, at + KEY_WORDS);
   }
 
@@ -110,14 +105,12 @@ final class Table {
       return row;
     }
     int shard = shardOf(key);
-    if (shard >= nextShardToSave) {
-      setAside(shard).put(key, ABSENT);
-    }
     if (5L * ++sizes[shard] * stride > 4L * shards[shard].length) {
       resize(shard, sizes[shard] * 3 / 2 + 2);
     }
     long[] words = shards[shard];
     int at = slotOf(words, key.high(), key.low());
+    beforeChange(shard, at);
     words[at] = key.high();
     words[at + 1] = key.low();
     return new Row(words, at + KEY_WORDS);
@@ -148,8 +141,11 @@ final class Table {
     return null;
   }
 
-  private Map<Key, long[]> setAside(int shard) {
-    return setAside.computeIfAbsent(shard, _ -> new HashMap<>());
+  private void beforeChange(int shard, int at) {
+    Moment moment = unsaved[shard];
+    if (moment != null) {
+      moment.beforeChange(shards[shard], at);
+    }
   }
 
   private void resize(int shard, int slots) {
@@ -185,36 +181,33 @@ final class Table {
 
   /** Fixes the moment that {@link #saveMore} describes. */
   void beginSaving() {
-    check(nextShardToSave == SHARDS, "one image is taken at a time");
+    check(!isSaving(), "one image is taken at a time");
     nextShardToSave = 0;
+    Arrays.setAll(unsaved, shard -> sizes[shard] == 0 ? null : new Moment(shards[shard], stride, sizes[shard]));
   }
 
-  /** Writes about a block's worth of shards, and tells whether there were any left. */
-  boolean saveMore(Encoder out) {
-    if (nextShardToSave == SHARDS) {
-      return false;
-    }
-    while (nextShardToSave < SHARDS && out.size() < BLOCK_BYTES) {
+  boolean isSaving() {
+    return nextShardToSave < SHARDS;
+  }
+
+  /** Writes about a block's worth of shards. */
+  void saveMore(Encoder out) {
+    while (isSaving() && out.size() < BLOCK_BYTES) {
       saveShard(nextShardToSave++, out);
     }
-    return true;
   }
 
   private void saveShard(int shard, Encoder out) {
-    long[] words = shards[shard];
-    if (words.length == 0) {
+    Moment moment = unsaved[shard];
+    if (moment == null) {
       return;
     }
-    Map<Key, long[]> old = Objects.requireNonNullElse(setAside.remove(shard), Map.of());
-    out.count(shard).count(sizes[shard] - old.values().stream().filter(r -> r.length == 0).count());
+    unsaved[shard] = null;
+    long[] words = moment.wordsAsTheyWere();
+    out.count(shard).count(moment.rows);
     for (int at = 0; at < words.length; at += stride) {
       if (!isFree(words, at)) {
-        long[] oldRow = old.isEmpty() ? null : old.get(new Key(words[at], words[at + 1]));
-        if (oldRow == null) {
-          saveRow(words, at, out);
-        } else if (oldRow.length > 0) {
-          saveRow(oldRow, 0, out);
-        }
+        saveRow(words, at, out);
       }
     }
   }

@@ -24,7 +24,8 @@ class TableTest {
 
     Table copy = new Table(2);
     table.beginSaving();
-    for (Encoder block = new Encoder(); table.saveMore(block); ) {
+    for (Encoder block = new Encoder(); table.isSaving(); ) {
+      table.saveMore(block);
       copy.load(new Decoder(block.take()));
       random.ints(9_000, 0, keys.size()).forEach(i -> table.findOrAdd(keys.get(i)).add(1, 7));
     }
