@@ -27,6 +27,14 @@ final class Checkpoints {
   private static final String MANIFEST = ".manifest";
   private static final int LOAN_TICKS = 200;
 
+  /**
+   * A busy node with a large ledger would otherwise be saving all the time. It rests this many times
+   * as long as it took, within a limit that keeps the log short enough to replay.
+   */
+  private static final int REST_PER_SAVING = 4;
+
+  private static final int MAX_REST_TICKS = 1200;
+
   record Checkpoint(long number, Manifest manifest) {
     long index() {
       return manifest.position().index();
@@ -46,6 +54,7 @@ final class Checkpoints {
   private long lastNumber;
   private long bytesUntilDue;
   private long ticks;
+  private long restUntilTick;
   private boolean filling;
 
   Checkpoints(
@@ -115,6 +124,7 @@ final class Checkpoints {
   /** Has the next checkpoint taken soon, to supersede something found damaged. */
   void hasten() {
     bytesUntilDue = 0;
+    restUntilTick = 0;
   }
 
   void tick(boolean roomToSave) {
@@ -122,7 +132,7 @@ final class Checkpoints {
     if (loansByPeer.values().removeIf(loan -> loan.untilTick() < now)) {
       discardUnused();
     }
-    if (bytesUntilDue <= 0 && roomToSave && !filling) {
+    if (bytesUntilDue <= 0 && now >= restUntilTick && roomToSave && !filling) {
       save();
     }
   }
@@ -131,10 +141,12 @@ final class Checkpoints {
     long number = beginFolder();
     Position position = replica.committed();
     Members members = replica.committedMembers();
+    long startTick = ticks;
     postpone();
     machine.checkpoint(
         folder(number),
         () -> {
+          restUntilTick = ticks + Math.min(MAX_REST_TICKS, REST_PER_SAVING * (ticks - startTick));
           Manifest manifest = new Manifest(position, members, partsOf(number));
           seal(number, manifest, () -> adopt(new Checkpoint(number, manifest)), this::endFolder);
         });
