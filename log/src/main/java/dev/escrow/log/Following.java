@@ -84,6 +84,11 @@ final class Following {
     }
   }
 
+  /** A relay's answer is no, since it must be free for its group's reports when the sync ends. */
+  boolean awaitsSync() {
+    return matchedIndex > replica.syncedIndex() && courier != peers.self();
+  }
+
   void synced() {
     if (acknowledgedIndex() != reportedIndex) {
       report();

@@ -294,6 +294,9 @@ public final class RaftLog implements ReplicatedLog {
       settle();
     } else {
       following.synced();
+      if (consensus.commitIndex() > replica.committed().index()) {
+        host.loop().execute(this::settle); // Behind the task that sends the report.
+      }
     }
   }
 
@@ -337,7 +340,7 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     announce();
-    if (consensus.commitIndex() > replica.committed().index()) {
+    if (consensus.commitIndex() > replica.committed().index() && !acknowledgesFirst()) {
       replica.commitThrough(consensus.commitIndex());
       if (leadership != null) {
         leadership.urgeSuccessor();
@@ -352,6 +355,18 @@ public final class RaftLog implements ReplicatedLog {
       awaitingHandOver.forEach(host.loop()::execute);
       awaitingHandOver.clear();
     }
+  }
+
+  /**
+   * News of a commit comes with the next entry, for which callers are waiting. So a follower syncs
+   * and reports that one first, and applies the last while the leader applies the new.
+   */
+  private boolean acknowledgesFirst() {
+    return leadership == null
+        && ready()
+        && following.awaitsSync()
+        && consensus.commitIndex() == replica.committed().index() + 1
+        && replica.members().equals(replica.committedMembers());
   }
 
   private void announce() {
