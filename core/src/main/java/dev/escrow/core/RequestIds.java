@@ -93,8 +93,8 @@ final class RequestIds {
   }
 
   /**
-   * What a caller's own ID costs across all sites. This lapses before any site's own record does, so
-   * that an ID reused after the retention period is not taken for a duplicate.
+   * What a caller's own ID costs across all sites. This lapses before any site's own record does,
+   * so that an ID reused after the retention period is not taken for a duplicate.
    */
   @Nullable Charge anywhere(Key id) {
     Charge first = shelf.charge(id);

@@ -72,7 +72,9 @@ final class Table {
     Arrays.fill(shards, ABSENT);
   }
 
-  /** A hint like {@link Shelf#expect}. It loads the key's first slot, and a little of what follows. */
+  /**
+   * A hint like {@link Shelf#expect}. It loads the key's first slot, and a little of what follows.
+   */
   void expect(Key key) {
     long[] words = shards[shardOf(key)];
     if (words.length > 0) {
@@ -183,7 +185,9 @@ final class Table {
   void beginSaving() {
     check(!isSaving(), "one image is taken at a time");
     nextShardToSave = 0;
-    Arrays.setAll(unsaved, shard -> sizes[shard] == 0 ? null : new Moment(shards[shard], stride, sizes[shard]));
+    Arrays.setAll(
+        unsaved,
+        shard -> sizes[shard] == 0 ? null : new Moment(shards[shard], stride, sizes[shard]));
   }
 
   boolean isSaving() {

@@ -28,8 +28,8 @@ final class Checkpoints {
   private static final int LOAN_TICKS = 200;
 
   /**
-   * A busy node with a large ledger would otherwise be saving all the time. It rests this many times
-   * as long as it took, within a limit that keeps the log short enough to replay.
+   * A busy node with a large ledger would otherwise be saving all the time. It rests this many
+   * times as long as it took, within a limit that keeps the log short enough to replay.
    */
   private static final int REST_PER_SAVING = 4;
 
