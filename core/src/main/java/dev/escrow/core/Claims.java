@@ -35,6 +35,9 @@ final class Claims {
     /** What each site has been asked to return for them, and has not yet answered for. */
     final long[] recalled;
 
+    /** The sites of the purchases that some claims discount. */
+    int lateBuyers;
+
     Line(int sites) {
       recalled = new long[sites];
     }
@@ -222,6 +225,7 @@ final class Claims {
         entry -> {
           entry.getKey().encode(out);
           Arrays.stream(entry.getValue().recalled).forEach(out::count);
+          out.count(entry.getValue().lateBuyers);
           out.all(entry.getValue().claims, claim -> claim.id.encode(out));
         });
   }
@@ -240,6 +244,7 @@ final class Claims {
           Line line = new Line(site.topology.size());
           lines.put(Key.decode(in), line);
           Arrays.setAll(line.recalled, _ -> in.count());
+          line.lateBuyers = (int) in.count();
           line.claims.addAll(in.all(() -> requireNonNull(byId.get(Key.decode(in)))));
         });
   }

@@ -124,7 +124,30 @@ final class Steward {
       if (fetchedMillis - claim.dueMillis > Topology.TRAVEL_BUDGET_MILLIS
           || awaitsConfirmation(claim, ceiling)) {
         claim.boughtTooLate += units;
+        line.lateBuyers |= 1 << buyer;
       }
+    }
+  }
+
+  /**
+   * An own ID may have been charged at a site that has yet to say so. It is safe from refusal only
+   * because the ceiling still counts those units, and discounting a purchase that has since been
+   * spent would take them off. So no more is discounted than its buyer is known to have kept. A
+   * purchase that went to the pool could be anywhere by now.
+   */
+  private void limitDiscounts(Key account, int holder, long kept) {
+    Line line = claims.lines.get(account);
+    if (line == null || (line.lateBuyers & (1 << holder | 1 << site.self)) == 0) {
+      return;
+    }
+    long limit = (line.lateBuyers >> site.self & 1) == 0 ? kept : 0;
+    for (Claim claim : line.claims) {
+      if (!claim.minted) {
+        claim.boughtTooLate = Math.min(claim.boughtTooLate, limit);
+      }
+    }
+    if (limit == 0) {
+      line.lateBuyers = 0;
     }
   }
 
@@ -146,6 +169,7 @@ final class Steward {
   }
 
   void onCharged(int from, Charged charged) {
+    limitDiscounts(charged.account(), from, 0);
     // It may overtake the news of the purchase that paid for it.
     boolean returned = claims.onCharged(open(charged.account()), from, charged);
     if (returned || claims.lines.containsKey(charged.account())) {
@@ -162,6 +186,7 @@ final class Steward {
     if (report.requests() > 0) {
       placement.demanded(book, from, report.requests(), Math.max(0, -report.change()));
     }
+    limitDiscounts(report.account(), from, book.out(from));
   }
 
   void onAsk(int from, Ask ask) {
@@ -196,6 +221,7 @@ final class Steward {
     if (line != null) {
       line.recalled[from] = Math.max(0, line.recalled[from] - returned.wanted());
     }
+    limitDiscounts(returned.account(), from, read(returned.account()).out(from));
   }
 
   void onOffer(int from, Offer offer) {
@@ -207,6 +233,7 @@ final class Steward {
       book.takeBack(from, Math.min(offer.pledges(), book.out(from)));
       site.send(from, new Release(offer.account()));
     }
+    limitDiscounts(offer.account(), from, book.out(from));
   }
 
   /** Finds out what these sites did while they could not be reached. */
@@ -284,6 +311,7 @@ final class Steward {
         }
         if (claim.units <= book.pool() - gathering) {
           claims.grant(book, claim);
+          limitDiscounts(claim.account, site.self, 0);
           reachable -= claim.units;
           notCut -= claim.units;
           grantedAny = true;
