@@ -114,6 +114,20 @@ class LedgerTest {
   }
 
   @Test
+  void theStewardsOwnYesStillReplaysOnceTheIdHasCostMoreElsewhere() {
+    buy(100);
+    sites.isolate(WEST);
+    assertThat(sites.settle(STEWARD, redeem(own("a"), 5))).isEqualTo(new Yes(5, STEWARD, false));
+    assertThat(sites.settle(WEST, redeem(own("a"), 7))).isInstanceOf(Yes.class);
+    sites.heal();
+    sites.runUntilQuiet();
+    assertThat(sites.settle(STEWARD, redeem(own("a"), 5))).isEqualTo(new Yes(5, STEWARD, true));
+    assertThat(sites.settle(STEWARD, redeem(own("a"), 7))).isEqualTo(new Yes(7, WEST, true));
+    assertThat(sites.settle(STEWARD, redeem(own("a"), 6))).isEqualTo(No.ID_REUSED);
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(93);
+  }
+
+  @Test
   void aRetryElsewhereOfTheLastUnitsIsNotToldInsufficient() {
     buy(4);
     sites.send(EAST, redeem(own("a"), 1));
