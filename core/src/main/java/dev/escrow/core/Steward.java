@@ -50,7 +50,7 @@ final class Steward {
   private final Claims claims;
   private final Shelf.Spool names;
   private final Settling settling = new Settling();
-  private final Set<Key> changed = new LinkedHashSet<>();
+  private Set<Key> changed = new LinkedHashSet<>();
 
   /**
    * When each recent offer came. Its ask may be just behind it, and if the units were lent out
@@ -289,7 +289,7 @@ final class Steward {
         placement.place(book);
       }
     }
-    changed.clear();
+    changed = new LinkedHashSet<>(); // Clearing takes as long as the set was ever large.
   }
 
   /** Decides the claims that can be decided, and returns what the rest are gathering. */

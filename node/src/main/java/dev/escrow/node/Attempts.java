@@ -98,11 +98,12 @@ final class Attempts {
   /** Tells those that have waited too long to retry. They may still be decided. */
   void expire(long nowNanos, boolean partitioned, Predicate<Attempt> heldUp) {
     for (Attempt attempt : oldestFirst) {
-      if (attempt.done) {
+      long waitedNanos = nowNanos - attempt.arrivedNanos;
+      boolean young = waitedNanos < PARTITIONED_PATIENCE_NANOS;
+      if (attempt.done || (young && nowNanos - attempt.deadlineNanos < 0)) {
         continue;
       }
       boolean timed = !attempt.isRead() && attempt.source != Attempt.Source.OTHER_SITE;
-      long waitedNanos = nowNanos - attempt.arrivedNanos;
       boolean spared =
           attempt.passedOn && !attempt.isRead() && waitedNanos < ENTERED_PATIENCE_NANOS;
       if ((nowNanos - attempt.deadlineNanos >= 0 && !spared)
