@@ -19,8 +19,7 @@ def judge(call, timeline):
     until = min(call["got"], sent + CONNECTED_S + timeline.rtt_s(site, decider))
     during = timeline.maybe.during(sent, until)
     lately = timeline.maybe.during(sent - GRACE_S, until)
-    partitioned = (timeline.cuts_are_sure(sent, sent + PARTITIONED_S) and
-                   all(site in m.partitioned for m in timeline.maybe.during(sent, sent + PARTITIONED_S)))
+    partitioned = all(site in m.partitioned for m in timeline.maybe.during(sent, sent + PARTITIONED_S))
     limit = PARTITIONED_S if partitioned else CONNECTED_S + timeline.rtt_s(site, decider)
     if partitioned:
         began = max(m.start for m in timeline.maybe.during(sent - GRACE_S, sent))
@@ -31,14 +30,11 @@ def judge(call, timeline):
         return None
     if any((site, call["node"]) in m.down for m in during) or any(site in m.dead for m in lately):
         return "excused: its node or site was down"
-    # A majority has returned a little before its nodes are seen to be ready.
-    returning = lately[0].dead - timeline.maybe.during(sent, sent + GRACE_S)[-1].dead
-    if timeline.leader_failed(sent - GRACE_S, until) or returning:
+    if timeline.leader_failed(sent - GRACE_S, until) or lately[0].dead - lately[-1].dead:
         return "excused: a leader failed or a majority returned"
     if any(m.lossy for m in during):
         return "excused: packet loss"
-    changing = len({(frozenset(m.cut), frozenset(m.dead)) for m in lately}) > 1
-    if changing or not timeline.cuts_are_sure(sent - GRACE_S, until):
+    if len({frozenset(m.cut) for m in lately}) > 1 or len({frozenset(m.dead) for m in lately}) > 1:
         if code == "unavailable" and waited <= (limit if partitioned else CONNECTED_S):
             return "excused: a cut had just begun or healed"
     if any(site in m.partitioned for m in during):

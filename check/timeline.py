@@ -70,12 +70,6 @@ class Timeline:
     def maybe_partitioned(self, site, start, end):
         return any(site in moment.partitioned for moment in self.maybe.during(start, end))
 
-    def cuts_are_sure(self, start, end):
-        """Whether the time lies clear of the moments in which a cut was being made or healed."""
-        edges = (edge for f in self.faults if f["do"] == "cut" for edge in (
-            (f["start"], f.get("sure_start", f["start"])), (f.get("sure_end", f["end"]), f["end"])))
-        return not any(first - self.skew_s <= end and start <= last + self.skew_s for first, last in edges)
-
     def leader_failed(self, start, end):
         return any(f["do"] == "down" and f.get("leader", True)
                    and start - self.skew_s <= f["start"] <= end + self.skew_s for f in self.faults)
