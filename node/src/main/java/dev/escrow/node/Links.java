@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 final class Links {
   private static final long HEARTBEAT_NANOS = Millis.toNanos(20);
 
-  private static final long BEACON_NANOS = Millis.toNanos(70);
+  private static final long BEACON_NANOS = Millis.toNanos(50);
 
   /** A packet's headers outweigh its messages, so a busy link gathers them for this long. */
   private static final long HURRY_GAP_NANOS = Millis.toNanos(15);
@@ -208,6 +208,8 @@ final class Links {
     long hurriedNanos;
     long beaconNanos;
     long probes;
+    long beacons;
+    Beacon lastBeacon = new Beacon(self, null);
     boolean sendScheduled;
     boolean rushScheduled;
 
@@ -266,17 +268,28 @@ final class Links {
       lanes.forEach(lane -> lane.rewindIfStuck(nowNanos, rttNanos));
       calls.resendOverdue(nowNanos, rttNanos);
       calls.forgetOld(nowNanos);
-      if (backed && nowNanos - beaconNanos >= BEACON_NANOS) {
-        beaconNanos = nowNanos;
-        host.network()
-            .send(
-                new NodeId(site, theirLeader),
-                Channel.BEACON,
-                out.flag(reachability.seesBeacon(site, nowNanos)).take());
+      if (backed) {
+        signal(nowNanos);
       }
       if (news || nowNanos - sentNanos >= HEARTBEAT_NANOS) {
         send(nowNanos);
       }
+    }
+
+    /** Every other beacon goes by way of some other node, so that a new leader misses few. */
+    private void signal(long nowNanos) {
+      Beacon beacon = reachability.beaconFor(site);
+      if (nowNanos - beaconNanos >= BEACON_NANOS || !beacon.equals(lastBeacon)) {
+        beaconNanos = nowNanos;
+        lastBeacon = beacon;
+        int node = ++beacons % 2 == 0 && theirTerm >= 0 ? theirLeader : nodeInTurn(beacons / 2);
+        host.network().send(new NodeId(site, node), Channel.BEACON, beacon.encode());
+      }
+    }
+
+    private int nodeInTurn(long turn) {
+      List<Integer> nodes = turn % 2 == 0 ? cluster.gateways(site) : cluster.members().get(site);
+      return nodes.get((int) (turn / 2 % nodes.size()));
     }
 
     private void sendSoon() {
@@ -363,9 +376,7 @@ final class Links {
       }
       if (reach != Reach.UP || theirTerm < 0) {
         // Both sites may have changed leaders, and the gateways may all be down.
-        List<Integer> nodes =
-            ++probes % 2 == 0 ? cluster.gateways(site) : cluster.members().get(site);
-        transmitToOther(nodes.get((int) (probes / 2 % nodes.size())), packet);
+        transmitToOther(nodeInTurn(++probes), packet);
       }
     }
 

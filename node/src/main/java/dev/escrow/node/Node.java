@@ -282,9 +282,18 @@ public final class Node {
         attempt -> leader != null && leader.isHeldUp(attempt, now));
   }
 
-  private void receiveBeacon(NodeId from, byte[] beacon) {
-    if (leader != null) {
-      leader.links().reachability().beacon(from.site(), new Decoder(beacon).flag(), loop.nanos());
+  private void receiveBeacon(NodeId from, byte[] bytes) {
+    if (leader == null) {
+      passToLeader(from, Channel.BEACON, bytes);
+    } else {
+      leader.links().reachability().saw(Beacon.decode(bytes, cluster.topology().size()), loop.nanos());
+    }
+  }
+
+  private void passToLeader(NodeId from, Channel channel, byte[] message) {
+    int to = log.leader();
+    if (from.site() != site && to != ReplicatedLog.NOBODY && to != host.self().number()) {
+      host.network().send(new NodeId(site, to), channel, message);
     }
   }
 
@@ -303,10 +312,7 @@ public final class Node {
       throw new MalformedException("a packet that is not from the site that it names");
     }
     if (leader == null) {
-      int to = log.leader();
-      if (from.site() != site && to != ReplicatedLog.NOBODY && to != host.self().number()) {
-        host.network().send(new NodeId(site, to), Channel.SITES, packet);
-      }
+      passToLeader(from, Channel.SITES, packet);
     } else if (envelope.to() == site) {
       leader.receive(envelope, in);
     } else if (envelope.kind() == Envelope.Kind.RELAYED) {

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
  *
  * <p>A site is up while it is heard and says that it hears us, directly or through a third site.
  * Silence must be noticed within the promised 200 ms, which is too soon to be sure of a cut. So a
- * site is first silent, which only makes callers retry, and is cut only once that has lasted and no
- * third site offers a way round.
+ * site is first silent, which only makes callers retry, and is cut only once that has lasted, with
+ * no way round through a third site, and with no beacons getting there and back either.
  */
 final class Reachability {
   static final int NO_RELAY = -1;
@@ -21,7 +21,7 @@ final class Reachability {
   static final long AWAY_NANOS = Millis.toNanos(600);
 
   private static final long FALTERS_AFTER_NANOS = Millis.toNanos(50);
-  private static final long SILENT_AFTER_NANOS = Millis.toNanos(140);
+  static final long SILENT_AFTER_NANOS = Millis.toNanos(140);
 
   /** The second within which a cut must be declared, less slack for a busy machine. */
   private static final long DECLARE_WITHIN_NANOS = Millis.toNanos(900);
@@ -37,8 +37,8 @@ final class Reachability {
   /** The second that the contract gives a link to recover, less the time that news takes. */
   private static final long RECOVERY_NANOS = Millis.toNanos(550);
 
-  /** Several beacons in a row, yet less than it takes to declare a cut. */
-  private static final long BEACON_GOOD_NANOS = Millis.toNanos(450);
+  /** A connection that stalls for longer is broken, and its site is cut in spite of beacons. */
+  private static final long LONGEST_STALL_NANOS = Millis.toNanos(10_000);
 
   /** The round trips that it may take to hear from a site over a new connection. */
   private static final int HANDSHAKE_TRIPS = 4;
@@ -54,8 +54,11 @@ final class Reachability {
     long absentNanos;
 
     long shakyUntilNanos;
-    long beaconNanos;
-    boolean beaconHearsUs;
+
+    /** When it was last up, or else when beacons began to get through without a long break. */
+    long stalledNanos;
+
+    long connectedNanos;
     long electingNanos;
     boolean hadWayIn;
 
@@ -68,6 +71,7 @@ final class Reachability {
   private final Topology topology;
   private final int self;
   private final Peer[] peers;
+  private final Lookout lookout;
   private Hearing hearing = Hearing.NONE;
   private View view;
   private long disturbedNanos;
@@ -81,6 +85,7 @@ final class Reachability {
     this.topology = topology;
     this.self = self;
     view = inherited;
+    lookout = new Lookout(topology, self, nowNanos - LONG_AGO_NANOS);
     peers = new Peer[topology.size()];
     for (int site = 0; site < peers.length; site++) {
       // Nothing can be heard until the others have learnt where this site's leader is.
@@ -92,7 +97,7 @@ final class Reachability {
       peer.heardNanos = inherited.up(site) ? graceEndNanos : nowNanos - LONG_AGO_NANOS;
       peer.heardDirectNanos = peer.heardNanos;
       peer.absentNanos = nowNanos - LONG_AGO_NANOS;
-      peer.beaconNanos = peer.absentNanos;
+      peer.connectedNanos = peer.absentNanos;
       peer.shakyUntilNanos = nowNanos;
       // A cut may have healed during the election, so it is only silence until then.
       peer.upNanos = graceEndNanos - (inherited.of(site) == Reach.CUT ? cutAfterNanos(site) : 0);
@@ -144,18 +149,13 @@ final class Reachability {
     }
   }
 
-  /**
-   * A lost packet stalls a connection, sometimes for as long as a cut takes to declare. Beacons go
-   * on passing through such a stall, and so tell it from a cut even the first time.
-   */
-  void beacon(int site, boolean hearsUs, long nowNanos) {
+  void saw(Beacon beacon, long nowNanos) {
     heardAny = true;
-    peers[site].beaconNanos = nowNanos;
-    peers[site].beaconHearsUs = hearsUs;
+    lookout.saw(beacon, nowNanos);
   }
 
-  boolean seesBeacon(int site, long nowNanos) {
-    return nowNanos - peers[site].beaconNanos < BEACON_GOOD_NANOS;
+  Beacon beaconFor(int site) {
+    return new Beacon(self, lookout.sightFor(site));
   }
 
   void says(int site, Hearing says, long nowNanos) {
@@ -198,6 +198,7 @@ final class Reachability {
       disturbedNanos = nowNanos;
     }
 
+    lookout.update(nowNanos);
     int notUp = 0;
     int cut = 0;
     boolean alone = !heardAny && nowNanos - aloneFromNanos >= 0;
@@ -212,18 +213,19 @@ final class Reachability {
       if (site == self || (has(anyhow, site) && has(peer.says.anyhow(), self))) {
         peer.upNanos = later(peer.upNanos, nowNanos);
         peer.lostRoute = false;
+        peer.stalledNanos = nowNanos;
       } else {
         notUp |= 1 << site;
+        if (lookout.connects(site)) {
+          excuseStall(peer, nowNanos);
+        }
         boolean routed = wayIn && wayOut(site);
         peer.lostRoute |= !routed;
         if (routed && peer.lostRoute) {
           // If the new route fails before it is proven, that is a fresh silence.
           peer.upNanos = later(peer.upNanos, nowNanos);
         }
-        boolean doubtful =
-            has(shaky, site)
-                || has(peer.says.shaky(), self)
-                || (peer.beaconHearsUs && seesBeacon(site, nowNanos));
+        boolean doubtful = has(shaky, site) || has(peer.says.shaky(), self);
         boolean lasted = nowNanos - peer.upNanos >= (doubtful ? SHAKY_NANOS : cutAfterNanos(site));
         if ((alone || lasted) && !routed) {
           cut |= 1 << site;
@@ -232,6 +234,17 @@ final class Reachability {
       }
     }
     view = new View(notUp, cut);
+  }
+
+  /** The network connects the two sites, so the silence so far has been no cut. */
+  private static void excuseStall(Peer peer, long nowNanos) {
+    if (nowNanos - peer.connectedNanos >= MIN_CUT_AFTER_NANOS) {
+      peer.stalledNanos = nowNanos;
+    }
+    peer.connectedNanos = nowNanos;
+    if (nowNanos - peer.stalledNanos < LONGEST_STALL_NANOS) {
+      peer.upNanos = later(peer.upNanos, nowNanos);
+    }
   }
 
   View view() {
@@ -294,7 +307,7 @@ final class Reachability {
     return wayIn;
   }
 
-  private static boolean has(int sites, int site) {
+  static boolean has(int sites, int site) {
     return (sites >> site & 1) != 0;
   }
 

@@ -59,6 +59,14 @@ final class Spokesman {
 
   void sayAlive(Cluster cluster) {
     tellOtherSites(cluster, Envelope.Kind.ALIVE);
+    byte[] beacon = new Beacon(site, null).encode();
+    for (int other = 0; other < cluster.topology().size(); other++) {
+      if (other != site) {
+        for (int node : cluster.gateways(other)) {
+          host.network().send(new NodeId(other, node), Channel.BEACON, beacon);
+        }
+      }
+    }
   }
 
   private void tellOtherSites(Cluster cluster, Envelope.Kind kind) {

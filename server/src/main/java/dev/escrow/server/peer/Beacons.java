@@ -20,12 +20,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The beacon channel, as UDP on the peers' port. It has no TLS: a forged beacon can only put off
- * {@code cut_off} for a few seconds, and where UDP is blocked the node does without.
+ * The beacon channel, as UDP on the peers' port. It has no TLS: forged beacons can only turn
+ * {@code cut_off} into {@code unavailable}, and where UDP is blocked the node does without.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A datagram that cannot be sent is just lost.
 final class Beacons extends SimpleChannelInboundHandler<DatagramPacket> {
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
   private static final int CLUSTER_BYTES = 7;
 
   private final NettyLoop loop;
