@@ -413,9 +413,12 @@ final class Links {
         }
         inbox.offer(frame);
       }
+      if (packet.callsTerm() != term) {
+        return; // A refusal that was meant for an earlier leader does not hold for this one's copy.
+      }
       packet.answers().forEach(news -> calls.receive(news, nowNanos));
       for (Forwarded call : packet.calls()) {
-        if (packet.callsTerm() == term && calls.isFirstCopy(call, nowNanos)) {
+        if (calls.isFirstCopy(call, nowNanos)) {
           Request request = call.request().forwardedFrom(site);
           Attempt attempt = Attempt.of(call, request, nowNanos, Attempt.Source.OTHER_SITE, calls);
           if (attempts.admit(attempt)) {
