@@ -286,7 +286,10 @@ public final class Node {
     if (leader == null) {
       passToLeader(from, Channel.BEACON, bytes);
     } else {
-      leader.links().reachability().saw(Beacon.decode(bytes, cluster.topology().size()), loop.nanos());
+      leader
+          .links()
+          .reachability()
+          .saw(Beacon.decode(bytes, cluster.topology().size()), loop.nanos());
     }
   }
 

@@ -173,4 +173,44 @@ class FoundBySeedsTest {
     story.pass(500);
     story.redeem("fra", story.ownId(), 1).gets("unavailable", 200);
   }
+
+  @Test
+  void aRefusalMeantForTheOldLeaderIsNotGivenForACopyThatIsThenCharged() {
+    var story = new Story(3, "iad", "syd");
+    NodeRef follower = story.follower("syd", 1);
+    Story.Asked asked = story.ask(follower, Call.redeem(ACCOUNT, story.mintedId("iad"), 1));
+    story.pass(130);
+    story.handOver("syd");
+    story.buy("iad", story.ownId(), 1).gets("yes", 50);
+    asked.gets("yes", 500);
+  }
+
+  @Test
+  void aStallOnTheWayRoundACutLinkIsNoCut() {
+    var story = new Story(1, "iad", "syd", "fra");
+    story.world.wires().cut((from, to) -> from.site() + to.site() == 1);
+    story.pass(4000);
+    story.stallConnections("fra", "syd");
+    story.pass(1500);
+    story.redeem("syd", story.ownId(), 1).gets("unavailable", 200);
+  }
+
+  @Test
+  void aNewLeaderThatHasHeardOnlyBeaconsIsNotCutOff() {
+    var story = new Story(3, "iad", "syd");
+    story.stallConnections("iad", "syd");
+    story.cutPower(story.leader("syd"));
+    story.pass(1500);
+    story.redeem("syd", story.ownId(), 1).gets("unavailable", 200);
+  }
+
+  @Test
+  void aConnectionThatNeverRecoversIsACutInTheEnd() {
+    var story = new Story(1, "iad", "syd");
+    story.stallConnections("iad", "syd");
+    story.pass(9000);
+    story.redeem("syd", story.ownId(), 1).gets("unavailable", 200);
+    story.pass(2000);
+    story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+  }
 }

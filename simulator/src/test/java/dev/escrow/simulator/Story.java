@@ -7,6 +7,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
 import dev.escrow.core.Topology;
+import dev.escrow.host.Network.Channel;
 import dev.escrow.node.Caller;
 import dev.escrow.node.Cluster;
 import dev.escrow.node.Node;
@@ -151,6 +152,17 @@ final class Story {
     Wires.Fault loss =
         world.wires().filter((from, to, _, _) -> from.site() == sender && to.site() != sender);
     world.schedule(millis * 1_000_000, loss::heal);
+  }
+
+  /** From now on only beacons get from one site to the other, as in a long stall. */
+  void stallConnections(String fromSite, String toSite) {
+    world
+        .wires()
+        .filter(
+            (from, to, channel, _) ->
+                from.site() == wan.site(fromSite)
+                    && to.site() == wan.site(toSite)
+                    && channel != Channel.BEACON);
   }
 
   private static Wan readNetwork() {

@@ -20,8 +20,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The beacon channel, as UDP on the peers' port. It has no TLS: forged beacons can only turn
- * {@code cut_off} into {@code unavailable}, and where UDP is blocked the node does without.
+ * The beacon channel, as UDP on the peers' port. It has no TLS: forged beacons can only turn {@code
+ * cut_off} into {@code unavailable}, and where UDP is blocked the node does without.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A datagram that cannot be sent is just lost.
 final class Beacons extends SimpleChannelInboundHandler<DatagramPacket> {
