@@ -102,13 +102,14 @@ final class Redemptions {
     Answer answer = answerLocally(request, parked.isEmpty() || !parkedById.containsKey(id));
     if (answer != null) {
       site.answer(ticket, answer);
-    } else if (site.partitioned() && refusedTooLate.remove(id) != null) {
+    } else if (site.partitioned() && takeKeptRefusal(request.id())) {
       site.answer(ticket, No.CUT_OFF);
     } else if (parkedById.getOrDefault(id, List.of()).size() >= MAX_PARKED_PER_ID) {
       site.answer(ticket, No.UNDECIDED);
     } else if (parked.size() >= MAX_PARKED) {
       site.answer(ticket, No.OVERLOADED);
     } else {
+      refusedTooLate.remove(id); // It must not answer a retry while this attempt may be charged.
       Attempt attempt = new Attempt(ticket, request, site.nowMillis);
       park(attempt);
       newlyParked.add(attempt);
@@ -119,6 +120,11 @@ final class Redemptions {
         ask(ticket, request);
       }
     }
+  }
+
+  /** A minted ID's stays, since this retry too may have been forwarded and hear of it too late. */
+  private boolean takeKeptRefusal(RequestId id) {
+    return (id.minted() ? refusedTooLate.get(id.key()) : refusedTooLate.remove(id.key())) != null;
   }
 
   private @Nullable Answer answerLocally(Redeem request, boolean maySpend) {

@@ -87,6 +87,19 @@ class FoundBySeedsTest {
   }
 
   @Test
+  void aRetryFromAfarDoesNotUseUpTheRefusalThatWasKept() {
+    var story = new Story(3, "iad", "gru", "syd");
+    story.isolate("iad");
+    story.pass(2000);
+    String id = story.mintedId("syd");
+    story.redeem("syd", id, 1).gets("unavailable", 200);
+    story.pass(400);
+    story.redeem("gru", id, 1).gets("unavailable", 200);
+    story.pass(400);
+    story.redeem("syd", id, 1).gets("cut_off", 200);
+  }
+
+  @Test
   void aNewLeaderDoesNotRepeatACutThatHealedDuringItsElection() {
     var story = new Story(3, "iad", "syd");
     Wires.Fault cut = story.isolate("syd");
