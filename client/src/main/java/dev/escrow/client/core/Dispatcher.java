@@ -77,7 +77,7 @@ public final class Dispatcher {
       Link link = links.get(node);
       assign(attempt, link);
       link.pinned.add(attempt);
-      link.maybeOpen();
+      link.openSoon();
     }
     scheduleFlush();
   }
@@ -104,7 +104,7 @@ public final class Dispatcher {
     for (Link link : links) {
       link.pinned.removeIf(attempt -> attempt.ended);
       if (!link.pinned.isEmpty()) {
-        link.maybeOpen();
+        link.openSoon();
         scheduleFlush();
       }
     }

@@ -49,6 +49,7 @@ final class Link {
   private @Nullable Stream stream;
   private int number;
   private long usedNanos;
+  private long failedNanos;
   private long reopenAtNanos;
   private long reopenDelayNanos = MIN_REOPEN_NANOS;
   private boolean everLost;
@@ -62,6 +63,7 @@ final class Link {
     this.events = events;
     this.number = node;
     this.reopenAtNanos = timers.nanos();
+    this.failedNanos = reopenAtNanos - MIN_REOPEN_NANOS;
   }
 
   /** The node's number in its site. Until it has spoken, its place in our list is the guess. */
@@ -99,6 +101,14 @@ final class Link {
     stream = new Stream();
     usedNanos = timers.nanos();
     return true;
+  }
+
+  /** An attempt that no other node may have should not sit out a long pause once this is back. */
+  void openSoon() {
+    if (timers.nanos() - failedNanos >= MIN_REOPEN_NANOS) {
+      reopenAtNanos = timers.nanos();
+      maybeOpen();
+    }
   }
 
   void send(long nowNanos, List<TimedCall> calls) {
@@ -193,7 +203,8 @@ final class Link {
       }
       noteLoss();
       close();
-      reopenAtNanos = timers.nanos() + reopenDelayNanos;
+      failedNanos = timers.nanos();
+      reopenAtNanos = failedNanos + reopenDelayNanos;
       reopenDelayNanos = Math.min(2 * reopenDelayNanos, MAX_REOPEN_NANOS);
       events.closed(Link.this, why);
     }

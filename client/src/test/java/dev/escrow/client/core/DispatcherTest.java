@@ -68,6 +68,21 @@ class DispatcherTest {
   }
 
   @Test
+  void reachesAChosenNodeAsSoonAsItIsBack() {
+    site.node(5).kill();
+    for (int i = 0; i < 10; i++) {
+      attempt(5, 400);
+      site.runMillis(500);
+    }
+    attempt(5, 400);
+    site.runMillis(50);
+    site.node(5).restart();
+    attempt(5, 400);
+    site.runMillis(50);
+    assertThat(outcomes).last().isEqualTo("yes at 5");
+  }
+
+  @Test
   void holdsAttemptsThroughAnElection() {
     site.runMillis(100);
     site.node(0).kill();
