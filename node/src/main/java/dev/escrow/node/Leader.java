@@ -12,6 +12,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
+import dev.escrow.host.NodeId;
 import dev.escrow.log.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -184,9 +185,9 @@ final class Leader {
     return true;
   }
 
-  void receive(Packet.Envelope envelope, Decoder packet) {
+  void receive(NodeId from, Packet.Envelope envelope, Decoder packet) {
     noticeStall();
-    links.receive(envelope, packet);
+    links.receive(from, envelope, packet);
     if (inbox.pressing()) {
       proposeSoon();
     }

@@ -157,7 +157,7 @@ final class Links {
         .toList();
   }
 
-  void receive(Envelope envelope, Decoder in) {
+  void receive(NodeId from, Envelope envelope, Decoder in) {
     long now = host.loop().nanos();
     Link link = links.get(envelope.from());
     if (envelope.kind() == Envelope.Kind.ALIVE || envelope.kind() == Envelope.Kind.LEADERLESS) {
@@ -171,9 +171,12 @@ final class Links {
     }
     Packet packet = Packet.decode(in, links.size());
     if (packet.term() >= link.theirTerm) {
-      reachability.heard(link.site, envelope.kind() == Envelope.Kind.DIRECT, now);
-      if (envelope.kind() == Envelope.Kind.DIRECT) {
-        link.timeTransit(packet, now);
+      // A node of this site that wakes from a pause passes on old copies, which prove nothing.
+      if (from.site() != self || link.isNewest(packet)) {
+        reachability.heard(link.site, envelope.kind() == Envelope.Kind.DIRECT, now);
+        if (envelope.kind() == Envelope.Kind.DIRECT) {
+          link.timeTransit(packet, now);
+        }
       }
       link.receive(packet, now);
       if (link.reach != Reach.UP) {
@@ -388,6 +391,10 @@ final class Links {
 
     private void transmitTo(int node, byte[] packet) {
       host.network().send(new NodeId(site, node), Channel.SITES, packet);
+    }
+
+    boolean isNewest(Packet packet) {
+      return packet.term() > theirTerm || packet.clockNanos() - theirClockNanos > 0;
     }
 
     /** The two clocks differ by a constant, so only a change in the time of transit means much. */

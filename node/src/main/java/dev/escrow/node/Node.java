@@ -317,7 +317,7 @@ public final class Node {
     if (leader == null) {
       passToLeader(from, Channel.SITES, packet);
     } else if (envelope.to() == site) {
-      leader.receive(envelope, in);
+      leader.receive(from, envelope, in);
     } else if (envelope.kind() == Envelope.Kind.RELAYED) {
       leader.links().relay(envelope, packet);
     }

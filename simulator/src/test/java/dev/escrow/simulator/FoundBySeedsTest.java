@@ -100,6 +100,20 @@ class FoundBySeedsTest {
   }
 
   @Test
+  void oldPacketsPassedOnByANodeThatWakesDoNotHideACut() {
+    var story = new Story(3, "iad", "syd");
+    NodeRef sleeper = story.leader("syd");
+    story.cluster.setPaused(sleeper, true);
+    story.pass(1000);
+    story.isolate("iad");
+    story.pass(400);
+    Story.Asked asked = story.redeem("syd", story.ownId(), 1);
+    story.pass(100);
+    story.cluster.setPaused(sleeper, false);
+    asked.gets("unavailable", 200);
+  }
+
+  @Test
   void aNewLeaderDoesNotRepeatACutThatHealedDuringItsElection() {
     var story = new Story(3, "iad", "syd");
     Wires.Fault cut = story.isolate("syd");
