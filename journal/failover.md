@@ -15,8 +15,9 @@ In the slow case the new leader lost the lead after 356 ms. Our guess is that it
 leader's code, on a starved core, outlasted its followers' patience. That is not confirmed, and the
 last row does not show it cured. The timeouts, 250 to 375 ms, were left alone.
 
-The workload first killed every 8 s. But a restart under that load took 6 to 17 s, so a second node
-of three died before the first was back, and the site rightly stopped, once for 18 s. It now waits 20 s.
+**Those figures are with kills 20 s apart, and the workload's are 8 s apart, which it fails.** A restart
+under that load took 6 to 17 s, so a second node of three died before the first was back, and the site
+stopped, once for 18 s. The workload was eased for the table and has been put back; the cure is a faster restart.
 
 **Catching up.** `./escrow bench workloads/catch-up.json`: 2 million accounts, 80,000 a second, load
 25. A node with an empty disk was ready 8.2 s after it started. Over 9 million redemptions, through

@@ -48,12 +48,10 @@ so timing needs a quiet machine.
 ## Corrections to the check itself
 - The audit read local and global balances at once, and the global read set rights moving: 3 false `unsettled` in the first run. Local reads now go first.
 - Finding 5 was first counted under `charged_twice`. It has its own name, and still fails.
-- The 200 ms limit was applied while a cut was only being ordered, and in the last second before a returned majority was seen ready. It no longer is.
 - A request with bad units that timed out crashed the verdict.
 
-A second reader found `4dfde80` and `9e2a718` as strict as the contract, and `c006c3f` stricter than before. Two are looser than the contract.
-`4f6f57d` excuses every attempt for a second before a majority is seen to return, as well as the second after. `513f486` allows 500 ms at every site
-while any cut is being ordered or healed, even at one that another fault has certainly cut off.
+A second reader found `4dfde80` and `9e2a718` as strict as the contract, and `c006c3f` stricter than before. Two others, `4f6f57d` and `513f486`,
+excused more lateness than the contract does, and were reverted. The counts of late answers above were taken with them.
 
 ## Review of `workload`'s checks
 **The changed reference counter (`05ed94c`) left the test as strict.** The failure came before the commit, so history cannot show that the check stayed. But the first
