@@ -25,3 +25,8 @@ suffered from [a quadratic map at the door](overload.md), found later.
 - *That a backlog's window could follow the link's measured speed.* A cut looked like a slow link, and
   ten seconds' worth of IDs then took over 20 s to cross, which failed the audit. A gap in the receipts now
   resets the estimate. Doubling the window whenever the link seemed calm also failed: it overshot a slow link.
+
+**Where it stands with 60 nodes.** 50,000 a second passed with p50, p99 and p99.9 of 10, 61 and 89 ms, and the
+leader 83% busy, half of that outside the JVM. At 100,000 it kept up for 3 s, then met a stall, and the retries
+held it over its capacity. The stall came at about 1.2 million IDs in two runs, so we suspect that all nodes write
+their first table of IDs at once. Next: stagger that, shrink the entries, and move the door's work to the followers.

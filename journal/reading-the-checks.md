@@ -12,7 +12,7 @@ measured. Most have a test with a legal history and a wrong one a millisecond or
 - A site may **feel** cut off until the network's longest round trip plus 200 ms after a heal: only an
   exchange shows a link to work both ways, and 200 ms is the contract's time to act on what a site knows.
   After a site's majority returns it is at least the contract's 1 s for an election. A link with 1 s or more of added
-  delay, or on which one lost packet costs that much, cannot be told from a cut. `cut_off` at these times is counted as `heal_unheard`; later it is wrong.
+  delay cannot be told from a cut. `cut_off` at these times is counted as `heal_unheard`; later it is wrong.
 
 ## `overspent`, `lost`, `charged_twice`
 - An ID counts once, at the largest amount that had a yes or that a lookup found. A purchase covers spending from

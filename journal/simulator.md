@@ -34,7 +34,7 @@ Those with a star are retold in `FoundBySeedsTest`. None overspent, lost a yes o
 - A stalled link backed off for up to 25 s, and outlived its fault. It now gives up and redials, as the server does.
 - An ID sent again for *more* units is not a retry. To answer `id_reused` instead of a true `insufficient`, the steward would have to
   poll every holder before each refusal.
-- A link heals when its loss ends. And one on which a single lost packet costs a second cannot be told from a cut.
+- A link heals when its loss ends. An excuse for slow, lossy links was added too, and taken out again: beacons mended the system instead.
 
 ## What remains
 The last run of 3,000 seeds, a few commits before this page, had 2 with a wrong refusal and 483 with a late answer. So `--seeds` counts late
