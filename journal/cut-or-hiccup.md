@@ -8,6 +8,22 @@ here are argued from the contract's limits; the simulator and `bench` check them
 which claims nothing. After 550 to 750 ms more, the longer for nearer sites, and only if no third site still reaches it, it is *cut*, which
 fits the contract's first second. A false alarm in the first stage costs a retry.
 
+**Beacons.** TCP turns a lost packet into a stall, which can outlast the time to declare a cut. So leaders also send each other a
+UDP datagram every 50 ms, and the rule is that **no site is cut while beacons get there and back**, directly or through a third (`Lookout`).
+Every other one goes by way of another node, so a new leader gets them at once, and a site between leaders sends them too. Beacons never make a site
+up, so a forged one can only turn `cut_off` into `unavailable`. A connection that stays stalled for 10 s is a cut after all.
+
+| Option | Random seeds with a wrong refusal | Late |
+|---|---|---|
+| TCP only | 9 of 600 | 10% |
+| TCP only, with 3 s of grace for a link that has stalled before (kept, for where UDP is blocked) | 1 of 800; later 2 of 3,000 | 14%; 16% |
+| Beacons from leader to leader on direct links, which earn that grace | `cut_off` while connected: 1 of about 6,900, and 4 of 2,000 chosen for having delay or loss | 167 of seeds 1 to 1,000; 536 of the 2,000 |
+| **Beacons on every route, which restart the clock** | `cut_off` while connected: 0 of 10,000, and 0 of the same 2,000 | 184; 536 |
+
+The rows are from different commits, with other cures between them; the first two count every kind of wrong refusal. The last row costs 4 to 5% more
+wide-area bytes than the one before in simulated `smoke`, `racers` and `faults`, scaled down so far that heartbeats are most of the traffic.
+Its full totals, 1 failed and 1,954 late of 10,000, are explained in [simulator.md](simulator.md).
+
 **Elections.** The design had several nodes of each site send heartbeats all the time. Here followers
 speak only when their own leader has missed two beats, and only while a majority of them is there
 ([simulator.md](simulator.md)). That costs nothing while all is well. A leader whose own loop has stalled discounts

@@ -14,7 +14,7 @@ All figures are from a busy machine.
 - **Wires behave like TCP:** a lost packet stalls those behind it. A cut heals within 200 ms, though, where a real redial takes two round trips.
 
 ## Bugs found
-Those with a star are retold in `FoundBySeedsTest`. None overspent, lost a yes or charged twice.
+Those with a star are retold in `FoundBySeedsTest`. None overspent or lost a yes.
 
 | Seen as | Cause | Cure |
 |---|---|---|
@@ -23,6 +23,9 @@ Those with a star are retold in `FoundBySeedsTest`. None overspent, lost a yes o
 | `id_reused` for an ID never charged* | The rival was refused for a grant that was then withdrawn | While partitioned, it waits for the confirmation. Waiting always made 6 of 1,500 seeds late |
 | `cut_off` while connected* | A new leader repeated its predecessor's cut; an election hid a heal; a heal counted only once both ways were proven | Each now makes the site silent, not cut |
 | `cut_off` on a lossy link* | Stalls outlasted the 690 ms that made a cut | A link that has held packets back gets 3 s. Seeds with a wrong refusal fell from 9 of 600 to 1 of 800, and late ones rose from 10% to 14% |
+| `cut_off` in a link's first stall, on a detour, or at a new leader* | No connection showed that the network still worked | [Beacons](cut-or-hiccup.md) |
+| `charged_twice`: refused, and yet charged* | A new leader took a refusal that was meant for the old one, while its own copy was on its way | Answers count only for the term that they name |
+| A charged ID told `insufficient` (10 of about 6,900 seeds) | The steward discounted a late purchase that had been spent, which cancelled the units of a charge that it had not heard of | It discounts only what the buyer has kept |
 | `late`* | A minority spoke for its site for 1.5 s, and a deserted leader for 0.5 s | `Spokesman` speaks only for a majority |
 | `late`* | A brief cut or a detour pushed a request past 500 ms | `unavailable` at 480 ms if any link has just faltered |
 | `late`* | A request waited for a purchase made after it; an offer overtook its ask and was lent back | The steward discounts the one and holds the other |
@@ -37,13 +40,17 @@ Those with a star are retold in `FoundBySeedsTest`. None overspent, lost a yes o
 - A link heals when its loss ends. An excuse for slow, lossy links was added too, and taken out again: beacons mended the system instead.
 
 ## What remains
-The last run of 3,000 seeds, a few commits before this page, had 2 with a wrong refusal and 483 with a late answer. So `--seeds` counts late
-answers, and does not fail on them.
+Seeds 1 to 10,000 at 2e7f1ac: **1 failed, and 1,954 had a late answer but no wrong one.** They ran as two ranges, the first
+before the commit was formatted. So `--seeds` counts late answers, and does not fail on them.
 
-**`cut_off` on a link that loses 10% or more, when its first stall is a long one.** Both seeds had a site of one node, and so one connection.
-Such a stall is a silence as long as a cut's, and a cut must be answered `cut_off` within a second. Heartbeats by UDP should end this (argued).
+**Seed 4874 fails, and the fault injector is the cause.** One cut ends in the same millisecond as another begins. `FaultSchedule` heals the link and
+cuts it again, which lets the held packets through, while its timeline shows one unbroken cut. Rights arrive at a site that the check takes to be
+alone, so it blames an earlier, true `cut_off`. With the links set once for each instant, as a trial, the seed passed. The injector has not been changed.
 
-Late seeds of a similar run, sorted by the faults near their first late answer, and only sampled beyond that:
+**Seeds 10,001 to 15,000 had 967 late and one more failure, a true one.** In 14729 a rival with other units is told `id_reused` on the strength of
+an open grant. The steward saw no cut, but the asker had just given up during one (read from the history and the code, not traced).
+
+Late seeds of an earlier run of about 3,000, sorted by the faults near their first late answer, and only sampled beyond that:
 
 | Seeds | Cause | The network's limit? |
 |---|---|---|

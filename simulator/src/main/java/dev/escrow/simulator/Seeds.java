@@ -10,8 +10,9 @@ import java.util.stream.LongStream;
 /**
  * Runs random scenarios, each from its seed and in one thread.
  *
- * <p>Any wrong answer fails a seed. A late one is only counted, because these scenarios include
- * faults under which no service could be on time; {@code journal/simulator.md} lists them.
+ * <p>Any wrong answer fails a seed. A late one is only counted, and about one seed in five has one.
+ * Some come of faults under which no service could be on time, and others of this one's choice to
+ * be late rather than wrong; {@code journal/simulator.md} sorts them.
  */
 public record Seeds(Wan network, String policy) {
   /** In a range, one seed in so many is run twice to see that it does the same. */
