@@ -53,6 +53,9 @@ public final class Node {
   /** A site that has had no leader for this long is down, and keeps no caller waiting. */
   private static final long SITE_DOWN_NANOS = Millis.toNanos(1_500);
 
+  /** A tick that is this late shows that the node was not running. */
+  private static final long PAUSE_NANOS = Millis.toNanos(200);
+
   private final Host host;
   private final Loop loop;
   private final int site;
@@ -72,6 +75,8 @@ public final class Node {
   private long routedTerm = -1;
   private long ledNanos;
   private long ticksSet;
+  private long tickDueNanos;
+  private long resumedNanos;
   private boolean dozing;
   private Runnable onNewLeader = () -> {};
   private boolean hasServed;
@@ -107,6 +112,8 @@ public final class Node {
     spokesman = new Spokesman(host);
     ledger = emptyLedger();
     ledNanos = loop.nanos() - SITE_DOWN_NANOS;
+    tickDueNanos = loop.nanos();
+    resumedNanos = tickDueNanos - TICK_NANOS;
   }
 
   public void start() {
@@ -234,6 +241,10 @@ public final class Node {
 
   /** Takes the place of any tick that is set already. */
   private void setTick(long delayNanos) {
+    if (tickIsOverdue()) {
+      resumedNanos = loop.nanos();
+    }
+    tickDueNanos = loop.nanos() + delayNanos;
     long number = ++ticksSet;
     loop.schedule(
         delayNanos,
@@ -242,6 +253,10 @@ public final class Node {
             tick();
           }
         });
+  }
+
+  private boolean tickIsOverdue() {
+    return loop.nanos() - tickDueNanos >= PAUSE_NANOS;
   }
 
   private void wake() {
@@ -283,6 +298,9 @@ public final class Node {
   }
 
   private void receiveBeacon(NodeId from, byte[] bytes) {
+    if (tickIsOverdue() || loop.nanos() - resumedNanos < TICK_NANOS) {
+      return; // It may have waited out a pause, and would hide a cut that began meanwhile.
+    }
     if (leader == null) {
       passToLeader(from, Channel.BEACON, bytes);
     } else {

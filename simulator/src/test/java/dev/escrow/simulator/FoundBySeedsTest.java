@@ -114,6 +114,19 @@ class FoundBySeedsTest {
   }
 
   @Test
+  void beaconsThatWaitedOutAPauseDoNotHideACutFromAThirdSite() {
+    var story = new Story(3, "iad", "ord", "sin");
+    NodeRef sleeper = story.leader("sin");
+    story.cluster.setPaused(sleeper, true);
+    story.pass(1000);
+    story.isolate("iad");
+    story.pass(500);
+    story.cluster.setPaused(sleeper, false);
+    story.pass(500);
+    assertThat(story.ledger("ord").view().cut()).isEqualTo(1);
+  }
+
+  @Test
   void aNewLeaderDoesNotRepeatACutThatHealedDuringItsElection() {
     var story = new Story(3, "iad", "syd");
     Wires.Fault cut = story.isolate("syd");

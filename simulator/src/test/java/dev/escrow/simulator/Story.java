@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
+import dev.escrow.core.Ledger;
 import dev.escrow.core.Topology;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.node.Caller;
@@ -110,6 +111,11 @@ final class Story {
     long deadlineNanos = running.loop().nanos() + Duration.ofSeconds(2).toNanos();
     running.loop().execute(() -> node.submit(node.prepare(call), deadlineNanos, asked, 0));
     return asked;
+  }
+
+  Ledger ledger(String site) {
+    NodeRef at = leader(site);
+    return requireNonNull(cluster.site(at.site()).get(at.node()).running()).node().ledger();
   }
 
   NodeRef leader(String site) {
