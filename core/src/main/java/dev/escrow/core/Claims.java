@@ -97,9 +97,8 @@ final class Claims {
       if (claim.granted) {
         site.send(from, new Grant(ask.ticket(), from, true));
       }
-    } else if (claim.granted && grantsStand()) {
-      site.send(from, new Refuse(ask.ticket(), No.ID_REUSED));
     } else {
+      // Even a grant may yet be withdrawn, for a cut that only its asker has seen.
       claim.rivals.put(asker, ask.units());
       byAsker.put(asker, claim);
     }
@@ -124,18 +123,6 @@ final class Claims {
     for (Asker asker : claim.askers) {
       tell(claim, asker, new Grant(asker.ticket(), asker.site(), true));
     }
-    if (grantsStand()) {
-      for (Asker rival : claim.rivals.keySet()) {
-        byAsker.remove(rival);
-        site.send(rival.site(), new Refuse(rival.ticket(), No.ID_REUSED));
-      }
-      claim.rivals.clear();
-    }
-  }
-
-  /** While partitioned, an asker may have been refused by its own site before its grant arrives. */
-  private boolean grantsStand() {
-    return site.view.notUp() == 0;
   }
 
   void refuse(Claim claim, No reason) {

@@ -148,6 +148,20 @@ class LedgerTest {
   }
 
   @Test
+  void anIdIsNotCalledReusedForAGrantWhoseAskerThenGivesUp() {
+    buy(100);
+    sites.send(WEST, redeem(own("a"), 30));
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    Pending rival = sites.send(EAST, redeem(own("a"), 31));
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    sites.isolate(WEST);
+    sites.heal();
+    sites.runUntilQuiet();
+    assertThat(rival.answer).isEqualTo(new Yes(31, EAST, false));
+  }
+
+  @Test
   void aGrantCaughtByACutIsUndone() {
     buy(100);
     Pending caught = sites.send(WEST, redeem(own("a"), 30));
