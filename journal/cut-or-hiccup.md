@@ -22,7 +22,7 @@ up, so a forged one can only turn `cut_off` into `unavailable`. A connection tha
 
 The rows are from different commits, with other cures between them; the first two count every kind of wrong refusal. The last row costs 4 to 5% more
 wide-area bytes than the one before in simulated `smoke`, `racers` and `faults`, scaled down so far that heartbeats are most of the traffic.
-Its full totals, 1 failed and 1,954 late of 10,000, are explained in [simulator.md](simulator.md).
+With later cures, 1 of seeds 1 to 10,000 fails and 1,778 are late: see [simulator.md](simulator.md).
 
 **Elections.** The design had several nodes of each site send heartbeats all the time. Here followers
 speak only when their own leader has missed two beats, and only while a majority of them is there

@@ -20,7 +20,7 @@ Those with a star are retold in `FoundBySeedsTest`. None overspent or lost a yes
 |---|---|---|
 | `unsettled`* | Lost frames were resent only on a link idle for 20 ms, so a busy one stalled for good | Look on every tick |
 | A charged ID told `insufficient`* | It was paid from a purchase that the steward had not heard of | An own ID waits for that news |
-| `id_reused` for an ID never charged* | The rival was refused for a grant that was then withdrawn | While partitioned, it waits for the confirmation. Waiting always made 6 of 1,500 seeds late |
+| `id_reused` for an ID never charged* | The rival was refused for a grant that was then withdrawn | It waits for the confirmation. That made 6 of 1,500 seeds late, so at first it waited only while partitioned, but a cut can end first |
 | `cut_off` while connected* | A new leader repeated its predecessor's cut; an election hid a heal; a heal counted only once both ways were proven | Each now makes the site silent, not cut |
 | `cut_off` on a lossy link* | Stalls outlasted the 690 ms that made a cut | A link that has held packets back gets 3 s. Seeds with a wrong refusal fell from 9 of 600 to 1 of 800, and late ones rose from 10% to 14% |
 | `cut_off` in a link's first stall, on a detour, or at a new leader* | No connection showed that the network still worked | [Beacons](cut-or-hiccup.md) |
@@ -40,15 +40,15 @@ Those with a star are retold in `FoundBySeedsTest`. None overspent or lost a yes
 - A link heals when its loss ends. An excuse for slow, lossy links was added too, and taken out again: beacons mended the system instead.
 
 ## What remains
-Seeds 1 to 10,000 at 2e7f1ac: **1 failed, and 1,954 had a late answer but no wrong one.** They ran as two ranges, the first
-before the commit was formatted. So `--seeds` counts late answers, and does not fail on them.
+Seeds 1 to 10,000 at 3300ba6, run as two ranges: **1 failed, and 1,778 had a late answer but no wrong one.**
+So `--seeds` counts late answers, and does not fail on them.
 
 **Seed 4874 fails, and the fault injector is the cause.** One cut ends in the same millisecond as another begins. `FaultSchedule` heals the link and
 cuts it again, which lets the held packets through, while its timeline shows one unbroken cut. Rights arrive at a site that the check takes to be
 alone, so it blames an earlier, true `cut_off`. With the links set once for each instant, as a trial, the seed passed. The injector has not been changed.
 
-**Seeds 10,001 to 15,000 had 967 late and one more failure, a true one.** In 14729 a rival with other units is told `id_reused` on the strength of
-an open grant. The steward saw no cut, but the asker had just given up during one (read from the history and the code, not traced).
+At 2e7f1ac the same seeds had the same failure and 1,954 late. Seeds 10,001 to 15,000 there had one more, the wrong `id_reused` of 14729,
+which is now cured. So more seeds may well find more.
 
 Late seeds of an earlier run of about 3,000, sorted by the faults near their first late answer, and only sampled beyond that:
 

@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 /**
  * Runs random scenarios, each from its seed and in one thread.
  *
- * <p>Any wrong answer fails a seed. A late one is only counted, and about one seed in five has one.
+ * <p>Any wrong answer fails a seed. A late one is only counted, and about one seed in six has one.
  * Some come of faults under which no service could be on time, and others of this one's choice to
  * be late rather than wrong; {@code journal/simulator.md} sorts them.
  */
