@@ -23,6 +23,14 @@ final class Elections {
 
   private static final int SETTLING_IN_PATIENCE_TICKS = 30;
   private static final int BRIEF_REIGN_TICKS = 32;
+
+  /**
+   * One that still falls this silent meanwhile is overworked, as any successor would be, so the
+   * patience lasts.
+   */
+  private static final int NEAR_MISS_TICKS = 6;
+
+  private static final int OVERWORKED_TICKS = 200;
   private static final int JITTER_TICKS = 6;
   private static final int RETRY_TICKS = 3;
   private static final int MAX_DOUBLINGS = 4;
@@ -37,6 +45,7 @@ final class Elections {
   private int jitterTicks;
   private int lastLeadersTerm;
   private long reignTicks = BRIEF_REIGN_TICKS;
+  private long heardAtReignTick;
   private int settlingInTicks;
 
   Elections(
@@ -58,9 +67,13 @@ final class Elections {
   /** There is a leader, which may be this node. */
   void heardLeader() {
     if (lastLeadersTerm != replica.term()) {
-      settlingInTicks = reignTicks < BRIEF_REIGN_TICKS ? SETTLING_IN_TICKS : 0;
+      settlingInTicks =
+          Math.max(settlingInTicks, reignTicks < BRIEF_REIGN_TICKS ? SETTLING_IN_TICKS : 0);
       reignTicks = 0;
+    } else if (settlingInTicks > 0 && reignTicks - heardAtReignTick >= NEAR_MISS_TICKS) {
+      settlingInTicks = OVERWORKED_TICKS;
     }
+    heardAtReignTick = reignTicks;
     patienceTicks =
         SILENCE_TICKS + jitterTicks + (settlingInTicks > 0 ? SETTLING_IN_PATIENCE_TICKS : 0);
     lastLeadersTerm = replica.term();
