@@ -27,7 +27,7 @@ Those with a star are retold in `FoundBySeedsTest`. None overspent or lost a yes
 | `charged_twice`: refused, and yet charged* | A new leader took a refusal that was meant for the old one, while its own copy was on its way | Answers count only for the term that they name |
 | A charged ID told `insufficient` (10 of about 6,900 seeds) | The steward discounted a late purchase that had been spent, which cancelled the units of a charge that it had not heard of | It discounts only what the buyer has kept |
 | `late`* | A minority spoke for its site for 1.5 s, and a deserted leader for 0.5 s | `Spokesman` speaks only for a majority |
-| `late`* | A brief cut or a detour pushed a request past 500 ms | `unavailable` at 480 ms if any link has just faltered |
+| `late`* | A brief cut or a detour pushed a request past 500 ms | `unavailable` at 460 ms (480 was too late on two cores) if any link has just faltered |
 | `late`* | A request waited for a purchase made after it; an offer overtook its ask and was lent back | The steward discounts the one and holds the other |
 | `late`* | A node that had been unplugged refused calls at once | It holds or forwards them |
 | `late`* | A forwarded request's refusal always came too late | It is remembered for the retry |

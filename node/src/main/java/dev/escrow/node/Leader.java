@@ -52,7 +52,7 @@ final class Leader {
   /**
    * What is left of the promised 500 ms after a tick's delay and the trips to and from a caller.
    */
-  private static final long CONNECTED_PATIENCE_NANOS = Millis.toNanos(480);
+  private static final long CONNECTED_PATIENCE_NANOS = Millis.toNanos(460);
 
   private record Proposal(Entry entry, List<Attempt> attempts) {}
 
