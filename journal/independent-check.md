@@ -40,6 +40,11 @@ Each is retold in virtual time in `FoundByTheCheckTest`, and was seen to fail th
 One run since (3 sites of 4, 80 s of killed and paused leaders, `pause_half` and rolling restarts, 31,098 calls) had no wrong answer and 10 late ones.
 Those shown were true retries that met a handover, and were told `unavailable`.
 
+## On separate machines
+The check also recorded beside [`wipe` on 26 one-core machines](one-core.md). Two runs had no wrong answer, and some late ones. **In the last two, where the site stayed
+overloaded, it reported `lost` 27 and 18 times.** Two of the 45 were traced. In both, a purchase got its first yes, with `replayed: false`, only after the closing read
+that was blamed for leaving it out, so the check was at fault. The other 43 were not traced, and the check is unchanged. `bench`'s own audit found nothing lost.
+
 ## Late answers
 Reads also say `complete: false` for about a second after one link is cut, as [the note on cuts](cut-or-hiccup.md) expects. Most other late answers were near
 misses: of 1,887 slow answers in partitions in the last runs, 1,664 took under 300 ms. The node then gave up at 170 ms, now at 150, and the recorders themselves stalled for up to 616 ms,
