@@ -40,6 +40,8 @@ Each is retold in virtual time in `FoundByTheCheckTest`, and was seen to fail th
 One run since (3 sites of 4, 80 s of killed and paused leaders, `pause_half` and rolling restarts, 31,098 calls) had no wrong answer and 10 late ones.
 Those shown were true retries that met a handover, and were told `unavailable`.
 
+At `83493e5`, after the last fix, `check/run` (3 sites of 3, 73 faults, 181,299 calls, on a busy machine) had no wrong answer and 53 late ones.
+
 ## On separate machines
 The check also recorded beside [`wipe` on 26 one-core machines](one-core.md). Two runs had no wrong answer, and some late ones. **In the last two, where the site stayed
 overloaded, it reported `lost` 27 and 18 times.** Two of the 45 were traced. In both, a purchase got its first yes, with `replayed: false`, only after the closing read
