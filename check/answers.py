@@ -4,7 +4,7 @@ import bisect
 import itertools
 from collections import defaultdict
 
-from wire import REFUSALS, minted_site
+from wire import ANSWERS, REFUSALS, minted_site
 
 NEWS_S = 1  # How long a site may take to learn of a heal.
 NOT_CHARGED = (*REFUSALS, "overloaded", "unsent")
@@ -53,12 +53,21 @@ class Account:
         self.bought_sent = Total((c["sent"], c["id"], c["units"]) for c in buys)
         self.bought = Total((c["got"], c["id"], c["reply"]["units"]) for c in buys if is_yes(c))
         self.spent = Total((c["got"], c["id"], c["reply"]["units"]) for c in self.receipts)
-        cost = {i: steps[-1][1] for i, steps in self.spent.by_key.items()}
-        self.charged_sent = Total((c["sent"], c["id"], c["units"]) for c in spends
-                                  if c["units"] <= cost.get(c["id"], 0))
+        asked_last = {(c["op"] == "buy", c["id"]): c for c in self.calls if c["phase"] in ("resolve", "drain")}
+        self.unknown = {key: c for key, c in asked_last.items() if c["code"] not in ANSWERS}
+        self.charged_sent = Total((c["sent"], c["id"], c["units"]) for c in spends if self.counted(c, self.spent))
+        # A purchase has one decider, so its fresh yes shows that no attempt had counted before that one was sent.
+        fresh = {c["id"]: c["sent"] for c in buys if is_yes(c) and not c["reply"]["replayed"]}
+        self.credited_sent = Total((fresh.get(c["id"], c["sent"]), c["id"], c["units"])
+                                   for c in buys if self.counted(c, self.bought))
         # Until the sites have reported, an own ID may be on the books once for each of them.
         self.booked_sent = Total((c["sent"], (c["id"], minted_site(c["id"]) or c["site"]), c["units"])
                                  for c in spends)
+
+    def counted(self, attempt, yeses):
+        """Whether this attempt may be among those that counted, by all that was learned up to the record's end."""
+        return ((attempt["op"] == "buy", attempt["id"]) in self.unknown
+                or any(attempt["units"] <= units for _, units in yeses.by_key.get(attempt["id"], [])))
 
     def findings(self):
         yield from self.overspent()
@@ -194,24 +203,43 @@ class Account:
                 yield "wrong_refusal", call, "cut_off with enough local rights"
 
     def settled(self):
-        audit = [c for c in self.calls if c["phase"] == "settled" and is_yes(c)]
-        drains = [c for c in self.calls if c["phase"] == "drain"]
-        views = [c for c in audit if c["op"] == "read"]
-        held = {c["site"]: c["reply"]["held"] for c in audit if c["op"] == "local"}
-        if not views or not drains or len(held) < len(self.timeline.sites):
+        """The books are read in time, when some calls may be unresolved, and again when none is."""
+        def answers(phase, op):
+            return [c for c in self.calls if c["phase"] == phase and c["op"] == op and is_yes(c)]
+
+        views = answers("settled", "read")[:1] + answers("resolved", "read")[-1:]
+        for call in views:
+            yield from self.books(call)
+        local = {c["site"]: c for c in answers("settled", "local")}
+        drains = {c["id"]: c for c in self.calls if c["phase"] == "drain"}
+        if len(views) < 2 or not drains or len(local) < len(self.timeline.sites):
             yield "unsettled", self.calls[-1], "the audit got no answer"
-            return
-        view, before_drain = views[0]["reply"], drains[0]["sent"]
-        bought, spent = self.bought.at(before_drain), self.spent.at(before_drain)
-        if view["purchased"] > bought or view["redeemed"] > spent:
-            yield "charged_twice", views[0], f"callers know of {bought} bought and {spent} spent"
-        elif view["purchased"] < bought or view["redeemed"] < spent:
-            yield "lost", views[0], f"callers know of {bought} bought and {spent} spent"
-        elif not view["complete"] or {sum(view["held"].values()), sum(held.values())} != {bought - spent}:
-            yield "unsettled", views[0], f"{bought - spent} are left, and the sites say they hold {held}"
-        for call in {c["id"]: c for c in drains}.values():
+        else:
+            yield from self.held_at_the_sites(list(local.values()), views[0])
+        for call in drains.values():
             if call["code"] != call["expect"]:
                 yield "unsettled", call, f"the audit expected {call['expect']}"
-        for call in {(c["op"], c["id"]): c for c in self.calls if c["phase"] in ("resolve", "replay")}.values():
-            if call["code"] not in ("yes", "not_found", *REFUSALS):
+        replays = {(c["op"], c["id"]): c for c in self.calls if c["phase"] == "replay"}
+        for call in (*self.unknown.values(), *replays.values()):
+            if call["code"] not in ANSWERS:
                 yield "unsettled", call, "an ID's fate is still unknown"
+
+    def books(self, call):
+        """A read owes us every yes from before it. Of calls unresolved then, it may show those that did count."""
+        view, sent, got = call["reply"], call["sent"], call["got"]
+        least = self.bought.at(sent), self.spent.at(sent)
+        most = self.credited_sent.at(got), self.charged_sent.at(got)
+        known = f"callers know of {least[0]} to {most[0]} bought and {least[1]} to {most[1]} spent"
+        if not view["complete"]:
+            yield "unsettled", call, "a site is still out of reach"
+        elif view["purchased"] < least[0] or view["redeemed"] < least[1]:
+            yield "lost", call, known
+        elif view["purchased"] > most[0] or view["redeemed"] > most[1]:
+            yield "charged_twice", call, known
+        elif sum(view["held"].values()) != view["remaining"]:
+            yield "unsettled", call, "held plus redeemed is not purchased"
+
+    def held_at_the_sites(self, reads, view):
+        held, left = {c["site"]: c["reply"]["held"] for c in reads}, view["reply"]["remaining"]
+        if sum(held.values()) != left:
+            yield "unsettled", view, f"{left} are left, and the sites say they hold {held}"

@@ -10,7 +10,7 @@ import itertools
 import random
 from collections import defaultdict
 
-from wire import REFUSALS, Wire, mint, minted_site, now
+from wire import ANSWERS, Wire, mint, minted_site, now
 
 SETTLE_S = 10
 PATIENCE_S = 40
@@ -54,7 +54,7 @@ class Recorder:
         """Retries at other nodes, and with chance `roam` at other sites, until there is an answer."""
         for retry in itertools.count():
             call = await self.once(op, site, account, request_id, units, **labels)
-            if call["code"] in ("yes", "not_found", *REFUSALS) or now() > self.give_up_at:
+            if call["code"] in ANSWERS or now() > self.give_up_at:
                 return call
             await asyncio.sleep(min(1, 0.05 * 2 ** min(retry, 5)) * self.random.uniform(0.5, 1))
             if self.random.random() < roam:
@@ -167,10 +167,10 @@ class Recorder:
 
     async def audit(self):
         """Reads first, as they must be right by now. Replays last, when a forgotten ID is refused."""
-        accounts = list(self.attempts)
-        ids = [(a, op, i) for a in accounts for op, i in self.attempts[a]]
-        steps = [("settled", self.read_back, [(a,) for a in accounts]), ("resolve", self.resolve, ids),
-                 ("drain", self.drain, [(a,) for a in accounts]), ("replay", self.replay, ids)]
+        accounts = [(a,) for a in self.attempts]
+        ids = [(a, op, i) for a in self.attempts for op, i in self.attempts[a]]
+        steps = [("settled", self.read_back, accounts), ("resolve", self.resolve, ids),
+                 ("resolved", self.read_again, accounts), ("drain", self.drain, accounts), ("replay", self.replay, ids)]
         for self.wire.phase, step, items in steps:
             self.give_up_at, queue = now() + PATIENCE_S, iter(items)
 
@@ -183,6 +183,10 @@ class Recorder:
     async def read_back(self, account):
         """A global read makes sites report, which may move rights. So the local ones go before it."""
         await asyncio.gather(*(self.insist("local", s, account, roam=0) for s in self.sites))
+        await self.insist("read", self.site(), account)
+
+    async def read_again(self, account):
+        """With every ID's fate known, this read must be exact."""
         await self.insist("read", self.site(), account)
 
     def yes_units(self, account, op, request_id):

@@ -3,11 +3,11 @@
 import unittest
 
 from timeline import Timeline
-from verdict import examine
+from verdict import TIMING, examine
 
 CLUSTER = {"sites": {site: ["0", "1", "2", "3"] for site in "abc"}}
 MINTED = "req_a_01h455vb4pex5vsknk084sn02q"
-STATUS = dict(yes=200, insufficient=402, cut_off=503, unavailable=503, id_reused=422, not_found=404)
+STATUS = dict(timeout=0, yes=200, insufficient=402, cut_off=503, unavailable=503, id_reused=422, not_found=404)
 
 
 def call(sent, op, site, request_id=None, units=None, code="yes", phase="load", expect=None, **reply):
@@ -42,12 +42,27 @@ def honest():
         hit=call(23, "lookup", "b", MINTED),
         view=call(30, "read", "a", phase="settled", **view),
         **{s: call(30, "local", s, phase="settled", held=n) for s, n in zip("abc", (4, 0, 1))},
+        last_view=call(30.8, "read", "b", phase="resolved", **view),
         drain=call(31, "redeem", "b", "rest", 5, phase="drain", expect="yes"),
         dry=call(32, "redeem", "c", "one", 1, "insufficient", "drain", "insufficient"),
         replay=call(33, "redeem", "c", "job", 2, phase="replay", replayed=True))
     calls["retry"]["reply"]["site"] = "a"
     calls["hit"]["reply"]["units"] = 3
     return calls, [dict(do="cut", a=["c"], b=["a", "b"], **span(10, 20))]
+
+
+def unresolved():
+    """A purchase of 4 and a redemption of 1 time out. Both count only after the first closing read."""
+    calls, faults = honest()
+    calls.update(
+        late_buy=call(24, "buy", "a", "q", 4, "timeout"),
+        late_spend=call(25, "redeem", "a", "slow", 1, "timeout"),
+        bought=call(30.5, "buy", "b", "q", 4, phase="resolve"),
+        found=call(30.5, "lookup", "a", "slow", phase="resolve"))
+    calls["found"]["reply"]["units"] = 1
+    calls["last_view"]["reply"].update(purchased=14, redeemed=6, remaining=8, held={"a": 7, "c": 1})
+    calls["drain"]["units"] = calls["drain"]["reply"]["units"] = 8
+    return calls, faults
 
 
 def answer(code):
@@ -62,6 +77,7 @@ LIES = [
     ("lost", "hit", answer("not_found"), {}),
     ("lost", "replay", answer("insufficient"), {}),
     ("lost", "view", {}, dict(redeemed=3, remaining=7)),
+    ("lost", "view", {}, dict(purchased=9, remaining=4)),
     ("charged_twice", "retry", dict(sent=2), dict(replayed=False)),
     ("charged_twice", "miss", answer("yes"), dict(units=8)),
     ("charged_twice", "view", {}, dict(redeemed=7, remaining=3)),
@@ -77,6 +93,8 @@ LIES = [
     ("wrong_read", "before", {}, dict(held=6)),
     ("incomplete_while_connected", "read", {}, dict(complete=False)),
     ("unsettled", "a", {}, dict(held=3)),
+    ("unsettled", "view", {}, dict(held={"a": 4})),
+    ("unsettled", "view", {}, dict(complete=False)),
     ("unsettled", "drain", answer("unavailable"), {}),
     ("unsettled", "dry", answer("yes"), {}),
     ("malformed", "retry", {}, dict(site="b")),
@@ -87,9 +105,26 @@ LIES = [
     ("late_partitioned_undecided", "cut", answer("unavailable"), {}),
 ]
 
+LIES_AMONG_UNRESOLVED_CALLS = [
+    ("lost", "view", {}, dict(purchased=6, remaining=1)),
+    ("lost", "view", {}, dict(redeemed=4, remaining=6)),
+    ("lost", "last_view", {}, dict(purchased=10, remaining=4)),
+    ("lost", "last_view", {}, dict(redeemed=5, remaining=9)),
+    ("charged_twice", "view", {}, dict(purchased=14, remaining=9)),
+    ("charged_twice", "view", {}, dict(redeemed=7, remaining=3)),
+    ("charged_twice", "last_view", {}, dict(purchased=18, remaining=12)),
+    ("charged_twice", "last_view", {}, dict(redeemed=7, remaining=7)),
+    ("unsettled", "view", answer("timeout"), {}),
+    ("unsettled", "last_view", answer("timeout"), {}),
+]
+
 
 def broken(calls, faults):
     return set(examine(list(calls.values()), Timeline(faults, CLUSTER))[0])
+
+
+def wrong(calls, faults):
+    return {promise for promise in broken(calls, faults) if not promise.startswith(TIMING)}
 
 
 class DoctoredRecords(unittest.TestCase):
@@ -97,12 +132,34 @@ class DoctoredRecords(unittest.TestCase):
         self.assertEqual(broken(*honest()), set())
 
     def test_each_lie_is_caught(self):
-        for promise, name, changes, reply_changes in LIES:
-            with self.subTest(promise=promise, call=name):
-                calls, faults = honest()
-                calls[name].update(changes)
-                calls[name]["reply"].update(reply_changes)
-                self.assertIn(promise, broken(calls, faults))
+        for record, lies in (honest, LIES), (unresolved, LIES + LIES_AMONG_UNRESOLVED_CALLS):
+            for promise, name, changes, reply_changes in lies:
+                with self.subTest(record=record.__name__, promise=promise, call=name):
+                    calls, faults = record()
+                    calls[name].update(changes)
+                    calls[name]["reply"].update(reply_changes)
+                    self.assertIn(promise, broken(calls, faults))
+
+    def test_a_call_that_counts_after_a_read_is_not_lost(self):
+        self.assertEqual(wrong(*unresolved()), set())
+
+    def test_an_unresolved_purchase_cannot_stand_in_for_a_lost_one(self):
+        calls, faults = unresolved()
+        calls["late_buy"]["units"] = calls["bought"]["units"] = 10
+        calls["bought"]["reply"].update(units=10, replayed=True)
+        calls["last_view"]["reply"].update(purchased=10, remaining=4)
+        self.assertIn("lost", wrong(calls, faults))
+
+    def test_an_audit_that_cannot_finish_fails_and_accuses_nobody(self):
+        for name in "bought", "found":
+            calls, faults = unresolved()
+            calls[name].update(answer("timeout"))
+            self.assertEqual(wrong(calls, faults), {"unsettled"})
+
+    def test_an_incomplete_read_proves_no_loss(self):
+        calls, faults = honest()
+        calls["view"]["reply"].update(redeemed=3, remaining=7, complete=False)
+        self.assertEqual(wrong(calls, faults), {"unsettled"})
 
     def test_half_of_an_even_site_is_no_majority(self):
         calls, faults = honest()

@@ -8,6 +8,7 @@ from urllib.parse import quote, urlsplit
 
 TIMEOUT_S = 3
 REFUSALS = ("insufficient", "cut_off", "id_reused", "expired", "invalid")
+ANSWERS = ("yes", "not_found", *REFUSALS)
 _MINTED = re.compile(r"req_([a-z]+)_[0-7][0-9a-hjkmnp-tv-z]{25}")
 _EPOCH_S = time.time() - time.monotonic()
 
