@@ -46,6 +46,7 @@ public final class FaultSchedule {
   private final Queue<Runnable> injections = new ArrayDeque<>();
   private final NodeFaults[][] nodes;
   private final Link[][] links;
+  private List<List<NodeRef>> islands = List.of();
   private int occurrences;
   private long nextPollNanos = Long.MAX_VALUE;
 
@@ -103,6 +104,7 @@ public final class FaultSchedule {
         case END -> end(step.occurrence, now);
       }
     }
+    rewire();
     boolean starting = false;
     Health[][] health = new Health[nodes.length][];
     for (int site = 0; site < nodes.length; site++) {
@@ -163,7 +165,6 @@ public final class FaultSchedule {
         }
       }
     }
-    rewire(occurrence.action);
     String target =
         occurrence.action instanceof Fault.OnLinks fault
             ? describe(fault.links())
@@ -174,7 +175,6 @@ public final class FaultSchedule {
 
   private void end(Occurrence occurrence, long now) {
     inForce.remove(occurrence);
-    rewire(occurrence.action);
     if (occurrence.action instanceof Fault.OnNodes fault) {
       occurrence.nodes.forEach(node -> nodes[node.site()][node.node()].end(fault, now));
     }
@@ -204,15 +204,19 @@ public final class FaultSchedule {
     return nodes.subList(0, Math.clamp(count, 0, nodes.size()));
   }
 
-  /** Brings the network in line with the faults in force, after one began or ended. */
-  private void rewire(Fault.Action changed) {
-    if (changed instanceof Fault.Unplug) {
-      List<List<NodeRef>> islands =
-          inForce.stream()
-              .filter(occurrence -> occurrence.action instanceof Fault.Unplug)
-              .map(occurrence -> List.copyOf(occurrence.nodes))
-              .toList();
-      injections.add(() -> injector.setUnplugged(islands));
+  /**
+   * Brings the network in line with the faults in force, once for each instant. A link that healed
+   * and was cut again in no time would let held packets through a cut that looks unbroken.
+   */
+  private void rewire() {
+    List<List<NodeRef>> unplugged =
+        inForce.stream()
+            .filter(occurrence -> occurrence.action instanceof Fault.Unplug)
+            .map(occurrence -> List.copyOf(occurrence.nodes))
+            .toList();
+    if (!unplugged.equals(islands)) {
+      islands = unplugged;
+      injections.add(() -> injector.setUnplugged(unplugged));
     }
     for (int from = 0; from < links.length; from++) {
       for (int to = 0; to < links.length; to++) {

@@ -110,6 +110,14 @@ class FaultScheduleTest {
   }
 
   @Test
+  void aCutThatBeginsAsAnotherEndsLeavesNoGap() {
+    var cut = new Fault.Cut(new Links(List.of(EAST), List.of(WEST), true));
+    play(once(1, 1, cut), once(2, 1, cut));
+
+    assertThat(injector.calls).containsExactly("0>1 cut", "0>1 0 ms 0.0");
+  }
+
+  @Test
   void sitesThatMeetThroughAThirdAreConnectedUntilItIsDown() {
     List<Era> eras =
         play(
