@@ -2,7 +2,6 @@ package dev.escrow.core;
 
 import static dev.escrow.core.Invariants.check;
 
-import dev.escrow.core.Table.Field;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +14,11 @@ public final class Book {
   static final int PURCHASED = 0;
   static final int CEILING = 1;
   static final int POOL = 2;
-  static final Field BUYER = new Field(3, 0, 5);
-  static final Field SETTLES_MILLIS = new Field(3, 5, 56);
-  static final Field INTRODUCED_AT = new Field(4, 0, Topology.MAX_SITES);
-  private static final Field RECALLING = new Field(4, Topology.MAX_SITES, Topology.MAX_SITES);
-  private static final int OUT = 5;
+  static final int BUYER = 3;
+  static final int SETTLES_MILLIS = 4;
+  static final int INTRODUCED_AT = 5;
+  private static final int RECALLING = 6;
+  private static final int OUT = 7;
 
   final Key account;
   final Table.Row row;
@@ -32,10 +31,6 @@ public final class Book {
     this.notes = notes;
     this.account = account;
     this.row = row;
-  }
-
-  static int words(int sites) {
-    return OUT + sites;
   }
 
   public int sites() {
@@ -146,8 +141,8 @@ public final class Book {
   }
 
   void addOut(int holder, long change) {
+    check(out(holder) + change >= 0, "a site parts with no more than it had");
     row.add(OUT + holder, change);
-    check(out(holder) >= 0, "a site parts with no more than it had");
   }
 
   /** Moves rights from a site's column to the pool. */
@@ -158,8 +153,8 @@ public final class Book {
 
   /** Books a change in what one ID costs, towards which a site has {@code paid} of its own. */
   void charge(long extraCost, long paid) {
+    check(row.get(POOL) + paid >= extraCost, "the steward pays only what it has");
     row.add(CEILING, -extraCost);
     row.add(POOL, paid - extraCost);
-    check(row.get(POOL) >= 0, "the steward pays only what it has");
   }
 }

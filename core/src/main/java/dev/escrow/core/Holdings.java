@@ -13,7 +13,6 @@ import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
-import dev.escrow.core.Table.Field;
 import dev.escrow.core.Table.Row;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -34,10 +33,12 @@ final class Holdings {
   // The next Report.
   private static final int CHANGE = 1;
   private static final int SPENT_MINTED = 2;
-  private static final Field REQUESTS = new Field(3, 1, 60);
+  private static final int REQUESTS = 3;
 
-  static final Field INTRODUCED = new Field(3, 0, 1);
-  static final int WORDS = 4;
+  /** The units bought here under minted IDs, which only bounds them. */
+  static final int MINTED_TOTAL = 4;
+
+  static final int INTRODUCED = 5;
 
   final Table table;
 
@@ -69,7 +70,7 @@ final class Holdings {
 
     row.add(HELD, -units);
     row.add(CHANGE, -units);
-    row.set(REQUESTS, row.get(REQUESTS) + 1);
+    row.add(REQUESTS, 1);
     int steward = site.topology.stewardOf(account);
     if (request.id().minted()) {
       row.add(SPENT_MINTED, units);

@@ -24,10 +24,8 @@ import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * One site's replicated state, a pure function of its log's entries.
@@ -40,8 +38,7 @@ public final class Ledger {
   /** How often a ledger that {@link #wantsTicks} should get an entry, even an empty one. */
   public static final long TICK_MILLIS = 250;
 
-  private static final int LOOKAHEAD_ITEMS = 32;
-  private static final int IMAGE_VERSION = 1;
+  private static final int IMAGE_VERSION = 2;
 
   private final Site site;
   private final RequestIds ids;
@@ -56,8 +53,8 @@ public final class Ledger {
 
   /** An empty ledger. The shelf must be empty too, unless an image is then loaded. */
   public Ledger(Topology topology, int self, Placement placement, Shelf shelf, Observer observer) {
-    Table rights = new Table(Holdings.WORDS);
-    Table books = new Table(Book.words(topology.size()));
+    Table rights = new Table();
+    Table books = new Table();
     Nicknames nicknames = new Nicknames(topology, self, rights, books);
     site = new Site(topology, self, new Streams(topology.size(), self, shelf, nicknames), observer);
     ids = new RequestIds(site, shelf);
@@ -94,7 +91,7 @@ public final class Ledger {
     site.congestion.measure();
     steward.beginEntry();
     entry.frames().forEach(this::receive);
-    lookingAhead(entry.requests(), this::expect, request -> decide(nextTicket++, request));
+    Lookahead.over(entry.requests(), this::expect, request -> decide(nextTicket++, request));
     do {
       redemptions.flush();
       receiveFromSelf();
@@ -105,35 +102,31 @@ public final class Ledger {
     site.congestion.endEntry();
   }
 
-  /**
-   * Most of a ledger's time would go on waiting for memory, one row after another. Hints for a few
-   * dozen items in a row share that wait. They change nothing.
-   */
-  private static <T> void lookingAhead(List<T> items, Consumer<T> hint, Consumer<T> action) {
-    for (int first = 0; first < items.size(); first += LOOKAHEAD_ITEMS) {
-      int end = Math.min(first + LOOKAHEAD_ITEMS, items.size());
-      for (int i = first; i < end; i++) {
-        hint.accept(items.get(i));
-      }
-      for (int i = first; i < end; i++) {
-        action.accept(items.get(i));
-      }
-    }
-  }
-
   private void expect(Request request) {
-    if (request instanceof Request.Redeem(Key account, RequestId id, long _)) {
-      ids.expect(id.key());
-      holdings.table.expect(account);
+    int prefix = Index.prefixOf(request.account());
+    if (request instanceof Request.Redeem redeem) {
+      ids.expect(redeem.id().key());
+      holdings.table.expect(prefix);
+    } else if (request instanceof Request.Purchase purchase) {
+      ids.expect(purchase.id().key());
+      (purchase.id().minted() ? holdings.table : steward.books).expect(prefix);
     }
   }
 
-  private void expect(int from, Message message) {
-    if (message instanceof Charged charged) {
-      steward.books.expect(charged.account());
-      if (from != site.self) {
-        ids.expect(charged.id());
+  private void expect(int from, Message message, int prefix) {
+    switch (message) {
+      case Charged charged -> {
+        steward.books.expect(prefix);
+        if (from != site.self) {
+          ids.expect(charged.id());
+        }
       }
+      case Ask ask -> {
+        steward.expect(prefix);
+        ids.expect(ask.id());
+      }
+      case Report _, Return _, Offer _, Bought _ -> steward.expect(prefix);
+      default -> holdings.table.expect(prefix);
     }
   }
 
@@ -167,24 +160,23 @@ public final class Ledger {
   private boolean receiveFromSelf() {
     boolean any = false;
     for (; site.streams.hasToSelf(); any = true) {
-      receive(site.self, site.streams.takeToSelf());
+      Lookahead.over(
+          site.streams.takeToSelf(),
+          message -> {
+            if (message instanceof Message.About about) {
+              expect(site.self, about, Index.prefixOf(about.account()));
+            }
+          },
+          message -> receive(site.self, message));
     }
     return any;
   }
 
   private void receive(Frame frame) {
-    if (frame.lane() == Lane.BULK) {
-      // No charge alters how the next is read, so they can all be read first.
-      List<Message> charges = new ArrayList<>();
-      site.streams.receive(frame, charges::add);
-      receive(frame.from(), charges);
-    } else {
-      site.streams.receive(frame, message -> receive(frame.from(), message));
-    }
-  }
-
-  private void receive(int from, List<Message> messages) {
-    lookingAhead(messages, message -> expect(from, message), message -> receive(from, message));
+    site.streams.receive(
+        frame,
+        (message, prefix) -> expect(frame.from(), message, prefix),
+        message -> receive(frame.from(), message));
   }
 
   private void receive(int from, Message message) {
@@ -243,12 +235,7 @@ public final class Ledger {
   }
 
   private List<Table> tables() {
-    return List.of(
-        holdings.table,
-        steward.books,
-        purchases.mintedTotals,
-        steward.notes.young,
-        steward.notes.old);
+    return List.of(holdings.table, steward.books, steward.notes.young, steward.notes.old);
   }
 
   /** Everything that is not on the shelf. Its first block is the small parts, the rest are rows. */

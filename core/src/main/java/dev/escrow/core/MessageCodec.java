@@ -27,6 +27,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +96,7 @@ final class MessageCodec {
     if (form == Form.FULL || form == Form.INTRODUCTION) {
       account.encode(out);
     } else if (form != Form.NONE) {
-      int nickname = Table.prefixOf(account);
+      int nickname = Index.prefixOf(account);
       out.tag(nickname >> 16).tag(nickname >> 8).tag(nickname);
     }
     return out;
@@ -107,6 +108,26 @@ final class MessageCodec {
         nicknames::introduced,
         (form, nickname) -> nicknames.resolve(peer, form, nickname),
         receiver);
+  }
+
+  /** Shows the messages before their turn, when an account's prefix is all that is sure of it. */
+  static void preview(byte[] record, ObjIntConsumer<Message> viewer) {
+    int[] nickname = {0};
+    Resolver noting =
+        (_, named) -> {
+          nickname[0] = named;
+          return ANYONE;
+        };
+    decode(
+        record,
+        _ -> {},
+        noting,
+        message -> {
+          if (message instanceof About about) {
+            Key account = about.account();
+            viewer.accept(message, account.equals(ANYONE) ? nickname[0] : Index.prefixOf(account));
+          }
+        });
   }
 
   /** Reads a record through without a ledger, and so without knowing whom its nicknames mean. */

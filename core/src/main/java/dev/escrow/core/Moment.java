@@ -3,49 +3,52 @@ package dev.escrow.core;
 import java.util.Arrays;
 
 /**
- * One shard of a {@link Table} as it was at some moment: its array, and the old words of the slots
- * that have been touched since. Setting a slot aside is one bit and one append, since a busy ledger
- * does it for every request while an image is taken.
+ * One {@link Chunk} as it was at some moment: its array, and the old bytes of the rows that have
+ * changed since. Setting a row aside is one bit and one append, since a busy ledger does it for
+ * every request while an image is taken.
  */
 final class Moment {
-  final int rows;
+  private static final byte[] NONE = {};
 
-  private final long[] words;
-  private final int stride;
-  private final long[] touchedSlots;
+  private final byte[] chunk;
+  private final int rows;
+  private final long[] changedRows;
 
-  /** Each is a position in the array, and then the slot that was there. */
-  private long[] setAside = {};
+  /** Each is a row's number, in two bytes, and then the row as it was. */
+  private byte[] setAside = NONE;
 
-  private int setAsideWords;
+  private int setAsideBytes;
 
-  Moment(long[] words, int stride, int rows) {
+  Moment(byte[] chunk, int rows) {
+    this.chunk = chunk;
     this.rows = rows;
-    this.words = words;
-    this.stride = stride;
-    touchedSlots = new long[Math.ceilDiv(words.length / stride, Long.SIZE)];
+    changedRows = new long[Math.ceilDiv(rows, Long.SIZE)];
   }
 
-  /** A shard that has grown since is another array, and no longer matters here. */
+  /** A chunk that has grown since is another array, and no longer matters here. */
   @SuppressWarnings("ReferenceEquality")
-  void beforeChange(long[] current, int at) {
-    int slot = at / stride;
-    if (current != words || (touchedSlots[slot / Long.SIZE] & 1L << slot) != 0) {
+  void beforeChange(byte[] current, int row) {
+    if (current != chunk || row >= rows || (changedRows[row / Long.SIZE] & 1L << row) != 0) {
       return;
     }
-    touchedSlots[slot / Long.SIZE] |= 1L << slot;
-    if (setAsideWords == setAside.length) {
-      setAside = Arrays.copyOf(setAside, 2 * setAsideWords + 8 * (1 + stride));
+    changedRows[row / Long.SIZE] |= 1L << row;
+    int rowBytes = Chunk.rowBytes(chunk);
+    if (setAsideBytes == setAside.length) {
+      setAside = Arrays.copyOf(setAside, 2 * setAsideBytes + 8 * (2 + rowBytes));
     }
-    setAside[setAsideWords] = at;
-    System.arraycopy(words, at, setAside, setAsideWords + 1, stride);
-    setAsideWords += 1 + stride;
+    setAside[setAsideBytes++] = (byte) (row >> Byte.SIZE);
+    setAside[setAsideBytes++] = (byte) row;
+    System.arraycopy(chunk, Chunk.start(chunk, row), setAside, setAsideBytes, rowBytes);
+    setAsideBytes += rowBytes;
   }
 
-  long[] wordsAsTheyWere() {
-    long[] old = setAsideWords == 0 ? words : words.clone();
-    for (int i = 0; i < setAsideWords; i += 1 + stride) {
-      System.arraycopy(setAside, i + 1, old, (int) setAside[i], stride);
+  /** It has room for just the rows that there were. */
+  byte[] chunkAsItWas() {
+    byte[] old = Arrays.copyOf(chunk, Chunk.start(chunk, rows));
+    int rowBytes = Chunk.rowBytes(chunk);
+    for (int at = 0; at < setAsideBytes; at += 2 + rowBytes) {
+      int row = setAside[at] << Byte.SIZE | Byte.toUnsignedInt(setAside[at + 1]);
+      System.arraycopy(setAside, at + 2, old, Chunk.start(old, row), rowBytes);
     }
     return old;
   }

@@ -51,7 +51,7 @@ final class Nicknames {
     if ((introducedAt >> to & 1) != 0) {
       return Form.SENDERS_NICKNAME;
     }
-    if (introducedAt == 0 && ours(Table.prefixOf(account)) != null) {
+    if (introducedAt == 0 && ours(Index.prefixOf(account)) != null) {
       return Form.FULL;
     }
     book.set(Book.INTRODUCED_AT, introducedAt | 1L << to);

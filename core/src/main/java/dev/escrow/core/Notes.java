@@ -21,14 +21,18 @@ final class Notes {
 
   private final int words;
   private final long[] sightings;
-  private long youngRows;
   private long turnedMillis;
 
   Notes(int sites, int words) {
     sightings = new long[sites];
     this.words = words;
-    young = new Table(words);
-    old = new Table(words);
+    young = new Table();
+    old = new Table();
+  }
+
+  void expect(int prefix) {
+    young.expect(prefix);
+    old.expect(prefix);
   }
 
   long @Nullable [] read(Key account) {
@@ -36,16 +40,19 @@ final class Notes {
     if (row == null) {
       row = old.find(account);
     }
-    return row == null ? null : Arrays.copyOfRange(row.words(), row.offset(), row.offset() + words);
+    if (row == null) {
+      return null;
+    }
+    long[] notes = new long[words];
+    Arrays.setAll(notes, row::get);
+    return notes;
   }
 
   void write(Key account, long[] notes) {
-    Row row = young.find(account);
-    if (row == null) {
-      row = young.findOrAdd(account);
-      youngRows++;
+    Row row = young.findOrAdd(account);
+    for (int word = 0; word < words; word++) {
+      row.set(word, notes[word]);
     }
-    System.arraycopy(notes, 0, row.words(), row.offset(), words);
   }
 
   void sighted(int site) {
@@ -59,21 +66,19 @@ final class Notes {
   }
 
   void advance(long nowMillis) {
-    if (youngRows >= GENERATION_ROWS || nowMillis - turnedMillis >= GENERATION_MILLIS) {
+    if (young.size() >= GENERATION_ROWS || nowMillis - turnedMillis >= GENERATION_MILLIS) {
       old = young;
-      young = new Table(words);
-      youngRows = 0;
+      young = new Table();
       turnedMillis = nowMillis;
     }
   }
 
   void save(Encoder out) {
-    out.count(youngRows).count(turnedMillis);
+    out.count(turnedMillis);
     Arrays.stream(sightings).forEach(out::count);
   }
 
   void load(Decoder in) {
-    youngRows = in.count();
     turnedMillis = in.count();
     Arrays.setAll(sightings, _ -> in.count());
   }

@@ -26,9 +26,6 @@ final class Purchases {
 
   private record Unheard(Key account, long units, List<Held> answers) {}
 
-  /** For each account, the units bought here under minted IDs, which only bounds them. */
-  final Table mintedTotals = new Table(1);
-
   private final Site site;
   private final RequestIds ids;
   private final Holdings holdings;
@@ -58,14 +55,17 @@ final class Purchases {
     Key account = request.account();
     long units = request.units();
     boolean minted = request.id().minted();
-    long soFar = minted ? mintedTotals.findOrAdd(account).get(0) : steward.purchased(account);
+    long soFar =
+        minted
+            ? holdings.table.findOrBlank(account).get(Holdings.MINTED_TOTAL)
+            : steward.purchased(account);
     if (soFar > Units.MAX - units) {
       return Answer.No.ACCOUNT_FULL;
     }
 
     ids.remember(request.id(), units, site.self);
     if (minted) {
-      mintedTotals.findOrAdd(account).add(0, units);
+      holdings.table.findOrAdd(account).add(Holdings.MINTED_TOTAL, units);
       holdings.credit(account, units);
       int to = site.topology.stewardOf(account);
       site.send(to, new Bought(account, request.id().key(), request.name(), units));

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -76,11 +77,7 @@ final class Steward {
 
   /** The account's book. One that was never bought gets a blank that is not kept. */
   Book read(Key account) {
-    Table.Row row = books.find(account);
-    if (row == null) {
-      row = new Table.Row(new long[Book.words(site.topology.size())], 0);
-    }
-    return new Book(site, notes, account, row);
+    return new Book(site, notes, account, books.findOrBlank(account));
   }
 
   private Book open(Key account) {
@@ -276,20 +273,31 @@ final class Steward {
         && site.nowMillis - offered.firstEntry().getValue() >= OFFER_LEAD_MILLIS) {
       changed.add(offered.pollFirstEntry().getKey());
     }
-    for (Key account : changed) {
-      Book book = read(account);
-      Line line = claims.lines.get(account);
-      if (line != null) {
-        book.reserve(serve(book, line));
-        if (line.claims.isEmpty()) {
-          claims.lines.remove(account);
-        }
-      }
-      if (!offered.containsKey(account)) {
-        placement.place(book);
+    if (!changed.isEmpty()) {
+      Lookahead.over(
+          List.copyOf(changed), account -> expect(Index.prefixOf(account)), this::review);
+      changed = new LinkedHashSet<>(); // Clearing takes as long as the set was ever large.
+    }
+  }
+
+  /** A hint that the book and the notes of an account with this prefix will soon be needed. */
+  void expect(int prefix) {
+    books.expect(prefix);
+    notes.expect(prefix);
+  }
+
+  private void review(Key account) {
+    Book book = read(account);
+    Line line = claims.lines.get(account);
+    if (line != null) {
+      book.reserve(serve(book, line));
+      if (line.claims.isEmpty()) {
+        claims.lines.remove(account);
       }
     }
-    changed = new LinkedHashSet<>(); // Clearing takes as long as the set was ever large.
+    if (!offered.containsKey(account)) {
+      placement.place(book);
+    }
   }
 
   /** Decides the claims that can be decided, and returns what the rest are gathering. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * This site's ends of the streams between sites.
@@ -122,15 +123,19 @@ public final class Streams {
     return !toSelf.isEmpty();
   }
 
-  void receive(Frame frame, Consumer<Message> receiver) {
+  void receive(Frame frame, ObjIntConsumer<Message> hint, Consumer<Message> receiver) {
     int index = index(frame.from(), frame.lane());
     if (!frame.continues(cursors[index], checksums[index])) {
       return;
     }
     checksums[index] = frame.checksum();
-    while (cursors[index] < frame.end()) {
-      codecs[index].decode(frame.records().get((int) (cursors[index]++ - frame.first())), receiver);
-    }
+    Lookahead.over(
+        frame.records().subList((int) (cursors[index] - frame.first()), frame.records().size()),
+        record -> MessageCodec.preview(record, hint),
+        record -> {
+          cursors[index]++;
+          codecs[index].decode(record, receiver);
+        });
   }
 
   void receive(Receipt receipt) {
