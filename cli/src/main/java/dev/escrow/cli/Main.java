@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       SimulateCommand.class,
       InitCommand.class,
       NodeCommand.class,
+      TrainCommand.class,
       TokenCommand.class,
       BenchCommand.class,
     })

@@ -117,7 +117,7 @@ final class NodeCommand implements Callable<Void> {
   }
 
   /** Nothing more may run on state that could be half changed, not even a graceful stop. */
-  private static void halt(Throwable failure) {
+  static void halt(Throwable failure) {
     try {
       LoggerFactory.getLogger(Server.class)
           .error(

@@ -3,6 +3,7 @@ package dev.escrow.bench.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.escrow.host.NodeId;
+import dev.escrow.server.config.ClusterFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /** The sites of a cluster, how many nodes each has, and how far apart they are. */
 public record Layout(List<String> sites, List<Integer> nodeCounts, int[][] rttMillis) {
@@ -74,6 +76,16 @@ public record Layout(List<String> sites, List<Integer> nodeCounts, int[][] rttMi
       }
     }
     return nodes;
+  }
+
+  /** The sites as a cluster file lists them. */
+  List<ClusterFile.Site> describe(Function<NodeId, ClusterFile.Member> member) {
+    List<ClusterFile.Site> described = new ArrayList<>();
+    for (String name : sites) {
+      var members = nodes().stream().filter(id -> id.site() == site(name)).map(member);
+      described.add(new ClusterFile.Site(name, members.toList()));
+    }
+    return described;
   }
 
   public String name(NodeId node) {

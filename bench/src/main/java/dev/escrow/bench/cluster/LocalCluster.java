@@ -9,22 +9,17 @@ import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.ClusterFile.Member;
 import dev.escrow.server.config.SecretFiles;
 import dev.escrow.server.config.SetupException;
-import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Authority;
-import dev.escrow.server.security.Keyring;
-import dev.escrow.server.security.Role;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 
 /**
  * A whole cluster on this machine: a JVM for each node, with the injector between the sites. A
@@ -38,7 +33,6 @@ import java.util.function.Function;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration START_LIMIT = Duration.ofMinutes(3);
-  private static final Duration TOKEN_LIFE = Duration.ofDays(365);
   private static final Duration POLL = Duration.ofMillis(50);
 
   /** What costs something, and so is there only when asked for. */
@@ -72,8 +66,7 @@ public final class LocalCluster implements AutoCloseable {
     String secret = resumeOrMakeSecret(folder.resolve("cluster.json"), layout);
     List<NodeId> ids = layout.nodes();
     var ports = new Ports(ids.size());
-    var sites = sites(layout, id -> ports.member(layout.name(id), ids.indexOf(id)));
-    var file = new ClusterFile(secret, null, null, layout.rttMillis(), sites);
+    var file = new ClusterFile(secret, null, null, layout.rttMillis(), ports.sites(layout));
     file.write(folder.resolve("cluster.json"));
     Path keys = folder.toAbsolutePath().resolve("token-keys.json");
     List<String> security = new ArrayList<>(List.of("--token-keys=" + keys));
@@ -84,7 +77,7 @@ public final class LocalCluster implements AutoCloseable {
       security.add("--tls=" + tls);
       authority = tls.resolve(Authority.CERTIFICATE_FILE);
     }
-    var credentials = new Credentials(issueToken(keys), authority);
+    var credentials = Credentials.issue(keys, authority);
     var cluster =
         new LocalCluster(folder, file, layout, credentials, Set.of(extras), List.of(ports, lock));
     try {
@@ -145,21 +138,13 @@ public final class LocalCluster implements AutoCloseable {
       var node =
           new NodeProcess(
               id, Endpoint.of(file.member(id), credentials), home, launcher, reaper, shim);
-      var sites = sites(layout, other -> asSeenFrom(id, other));
+      var sites = layout.describe(other -> asSeenFrom(id, other));
       new ClusterFile(
               file.secret(), file.retentionS(), file.stewards(), file.topology().rttMillis(), sites)
           .write(node.config());
       nodes.add(node);
     }
     nodes.forEach(NodeProcess::restart);
-  }
-
-  private static String issueToken(Path keys) {
-    if (!Files.exists(keys)) {
-      Keyring.fresh().write(keys);
-    }
-    var grant = new Access.Granted(Set.of(Role.ADMIN), null, Instant.now().plus(TOKEN_LIFE));
-    return Keyring.read(keys).issue(grant);
   }
 
   private static FileChannel lock(Path folder) throws IOException {
@@ -182,16 +167,6 @@ public final class LocalCluster implements AutoCloseable {
               .formatted(clusterFile.getParent(), sites, earlier.cluster().nodeCounts()));
     }
     return earlier.secret();
-  }
-
-  private static List<ClusterFile.Site> sites(Layout layout, Function<NodeId, Member> member) {
-    List<ClusterFile.Site> sites = new ArrayList<>();
-    for (String name : layout.sites()) {
-      int site = layout.site(name);
-      var members = layout.nodes().stream().filter(id -> id.site() == site).map(member);
-      sites.add(new ClusterFile.Site(name, members.toList()));
-    }
-    return sites;
   }
 
   private Member asSeenFrom(NodeId viewer, NodeId other) {

@@ -2,6 +2,8 @@ package dev.escrow.bench.cluster;
 
 import static dev.escrow.server.config.Address.loopback;
 
+import dev.escrow.host.NodeId;
+import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.ClusterFile.Member;
 import java.io.Closeable;
 import java.io.IOException;
@@ -32,6 +34,11 @@ final class Ports implements Closeable {
       }
       tryToClaim(base, Math.min(NODES_PER_BLOCK, nodes - claims.size() * NODES_PER_BLOCK));
     }
+  }
+
+  List<ClusterFile.Site> sites(Layout layout) {
+    List<NodeId> ids = layout.nodes();
+    return layout.describe(id -> member(layout.name(id), ids.indexOf(id)));
   }
 
   Member member(String name, int node) {

@@ -44,7 +44,9 @@ final class Generator implements AutoCloseable {
     this.timeline = timeline;
     silences = IntStream.range(0, workload.sites()).mapToObj(Silences::new).toList();
     clients =
-        workload.wan().sites().stream().map(site -> connect(cluster, site, credentials)).toList();
+        cluster.sites().stream()
+            .map(site -> credentials.clientOf(site).maxOpenCalls(MAX_OPEN_CALLS).build())
+            .toList();
     int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
     // These shards make up the machine's share however many threads the other machines have.
     threads =
@@ -52,15 +54,6 @@ final class Generator implements AutoCloseable {
             .mapToObj(i -> new Shard(share.index() + i * share.count(), count * share.count()))
             .map(shard -> new DriverThread(workload, shard, timeline, clients, silences))
             .toList();
-  }
-
-  private static EscrowClient connect(ClusterFile cluster, String site, Credentials credentials) {
-    var nodes = cluster.sites().get(cluster.topology().sites().indexOf(site)).nodes();
-    return credentials
-        .applyTo(
-            EscrowClient.builder(site, nodes.stream().map(node -> node.grpc().toString()).toList()))
-        .maxOpenCalls(MAX_OPEN_CALLS)
-        .build();
   }
 
   void awaitOpened() throws InterruptedException {

@@ -1,0 +1,31 @@
+package dev.escrow.cli;
+
+import dev.escrow.bench.cluster.Folders;
+import dev.escrow.bench.cluster.Training;
+import dev.escrow.simulator.Rehearsal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+
+/** What the JVM watches. The launcher tells it to, and where to keep what it has learnt. */
+@Command(
+    name = "train",
+    description =
+        "Make the JVM's ahead-of-time cache, with which nodes start sooner. Once after each build"
+            + " or install is enough, and node and bench see to it unless ESCROW_BUILT is set.",
+    footer = {"", "Example: ./escrow train"})
+final class TrainCommand implements Callable<Void> {
+  @Override
+  public Void call() throws IOException, InterruptedException {
+    var _ = Rehearsal.run();
+    Path folder = Files.createTempDirectory("escrow-training-");
+    try {
+      Training.run(folder, NodeCommand::halt);
+    } finally {
+      Folders.delete(folder);
+    }
+    return null;
+  }
+}
