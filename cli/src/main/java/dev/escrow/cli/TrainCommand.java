@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
     name = "train",
     description =
         "Make the JVM's ahead-of-time cache, with which nodes start sooner. Once after each build"
-            + " or install is enough, and node and bench see to it unless ESCROW_BUILT is set.",
+            + " or install is enough, and bench sees to it by itself.",
     footer = {"", "Example: ./escrow train"})
 final class TrainCommand implements Callable<Void> {
   @Override
