@@ -238,6 +238,11 @@ public final class Ledger {
     return List.of(holdings.table, steward.books, steward.notes.young, steward.notes.old);
   }
 
+  /** An estimate, from the rows alone. */
+  public long imageBytes() {
+    return tables().stream().mapToLong(Table::rowBytes).sum();
+  }
+
   /** Everything that is not on the shelf. Its first block is the small parts, the rest are rows. */
   public Image image() {
     Encoder out = new Encoder();

@@ -162,6 +162,10 @@ final class Table {
     expectedCount = 0;
   }
 
+  long rowBytes() {
+    return Arrays.stream(chunks, 0, Math.ceilDiv(size, Chunk.ROWS)).mapToLong(c -> c.length).sum();
+  }
+
   /** Fixes the moment that {@link #saveMore} describes. */
   void beginSaving() {
     check(!isSaving(), "one image is taken at a time");

@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * The state machine's checkpoints, which bound the log on disk. Each is a numbered folder, and
  * counts once the manifest beside it is durable.
  *
- * <p>We keep the latest, the log since the one before it (for peers that are a little behind), and
- * whatever a peer is still copying.
+ * <p>We keep the latest, some log from before it (for peers that are a little behind), and whatever
+ * a peer is still copying.
  */
 final class Checkpoints {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
@@ -35,6 +35,9 @@ final class Checkpoints {
 
   private static final int MAX_REST_TICKS = 1200;
 
+  /** Each checkpoint also cuts a file of request IDs short, so they come no closer than this. */
+  private static final long MIN_INTERVAL_BYTES = 8 << 20;
+
   record Checkpoint(long number, Manifest manifest) {
     long index() {
       return manifest.position().index();
@@ -47,7 +50,7 @@ final class Checkpoints {
   private final StateMachine machine;
   private final Replica replica;
   private final Segments segments;
-  private final long intervalBytes;
+  private final long maxIntervalBytes;
   private final Map<Integer, Loan> loansByPeer = new TreeMap<>();
   private @Nullable Checkpoint latest;
   private long keepLogAfterIndex;
@@ -58,12 +61,12 @@ final class Checkpoints {
   private boolean filling;
 
   Checkpoints(
-      Host host, StateMachine machine, Replica replica, Segments segments, long intervalBytes) {
+      Host host, StateMachine machine, Replica replica, Segments segments, long maxIntervalBytes) {
     this.host = host;
     this.machine = machine;
     this.replica = replica;
     this.segments = segments;
-    this.intervalBytes = intervalBytes;
+    this.maxIntervalBytes = maxIntervalBytes;
   }
 
   static String folder(long number) {
@@ -80,8 +83,13 @@ final class Checkpoints {
    * @return whether a later one was damaged
    */
   boolean restore(Members founders) {
+    boolean damaged = restoreLatest(founders);
     loansByPeer.clear();
     postpone();
+    return damaged;
+  }
+
+  private boolean restoreLatest(Members founders) {
     List<String> paths = host.disk().list(FOLDER);
     paths.forEach(path -> lastNumber = Math.max(lastNumber, Files.numberOf(FOLDER, path)));
     boolean damaged = false;
@@ -158,9 +166,13 @@ final class Checkpoints {
     endFolder();
   }
 
-  /** The interval varies, so that a site's nodes do not all save at once. */
+  /**
+   * A restart must replay the interval, so it is no longer than it takes to earn the cost of
+   * saving. It varies, so that a site's nodes do not all save at once.
+   */
   private void postpone() {
-    bytesUntilDue = intervalBytes + host.loop().random().nextLong(intervalBytes / 2 + 1);
+    long bytes = Math.min(maxIntervalBytes, Math.max(MIN_INTERVAL_BYTES, machine.imageBytes()));
+    bytesUntilDue = bytes + host.loop().random().nextLong(bytes / 2 + 1);
   }
 
   /** Whether a folder is being filled, by the machine or from a peer. Only one is at a time. */
@@ -235,7 +247,7 @@ final class Checkpoints {
       kept.add(loan.checkpoint().number());
       trimIndex = Math.min(trimIndex, loan.checkpoint().index());
     }
-    List<String> unused = segments.releaseThrough(trimIndex);
+    List<String> unused = segments.releaseThrough(trimIndex, maxIntervalBytes);
     for (String path : host.disk().list(FOLDER)) {
       if (!kept.contains(Files.numberOf(FOLDER, path))) {
         unused.add(path);

@@ -39,7 +39,8 @@ public final class RaftLog implements ReplicatedLog {
   /**
    * How the log uses its disk.
    *
-   * @param checkpointBytes a checkpoint is taken after this much log, or up to half as much again
+   * @param checkpointBytes a large state is saved after this much log, or up to half as much again,
+   *     and a small one sooner. At least this much log is kept
    * @param segmentBytes the size at which a new file of the log is begun
    * @param reserveBytes the node takes no entries while less than this is free
    * @param trustDisk an operator's word that this disk is current, so that the node votes at once.

@@ -89,11 +89,15 @@ final class Segments {
     return null;
   }
 
-  /** Gives up the files that hold nothing after the index, and returns their paths. */
-  List<String> releaseThrough(long index) {
+  /** Gives up files that hold nothing after the index, down to so much log. Returns their paths. */
+  List<String> releaseThrough(long index, long keptBytes) {
+    long spareBytes = segments.stream().mapToLong(segment -> segment.endOffset).sum() - keptBytes;
     List<String> paths = new ArrayList<>();
     // One of the last two has the latest synced ballot.
-    while (segments.size() > 2 && !segments.getFirst().holdsAnyAfter(index)) {
+    while (segments.size() > 2
+        && !segments.getFirst().holdsAnyAfter(index)
+        && segments.getFirst().endOffset <= spareBytes) {
+      spareBytes -= segments.getFirst().endOffset;
       paths.add(segments.removeFirst().path);
     }
     return paths;

@@ -14,6 +14,9 @@ public interface StateMachine {
    */
   void checkpoint(String folder, Runnable done);
 
+  /** About how much a checkpoint would have to write afresh, however little had changed. */
+  long imageBytes();
+
   /**
    * Replaces the state with a checkpoint, this node's or a copy of another's, or with the empty
    * state if there is no folder. It is called before the first entry, and never while a checkpoint

@@ -66,6 +66,11 @@ final class Tally implements StateMachine {
   }
 
   @Override
+  public long imageBytes() {
+    return stateBytes;
+  }
+
+  @Override
   public void leadershipChanged() {
     inFlight.clear();
     leading = log.leads();

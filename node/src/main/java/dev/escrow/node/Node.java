@@ -428,6 +428,11 @@ public final class Node {
     }
 
     @Override
+    public long imageBytes() {
+      return ledger.imageBytes();
+    }
+
+    @Override
     public void restore(@Nullable String folder) {
       check(leader == null, "a leader's ledger is never replaced");
       Iterator<byte[]> image = store.restore(folder);
