@@ -152,9 +152,6 @@ public final class Checker {
       lost.decided(attempt);
       wrongRefusal.refused(attempt);
     }
-    if (!purchase && (attempt.mayCount() || attempt.got(Code.CUT_OFF))) {
-      enoughBalance.unserved(attempt);
-    }
   }
 
   private void lookedUp(Attempt lookup) {

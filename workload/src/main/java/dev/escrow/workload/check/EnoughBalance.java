@@ -16,17 +16,9 @@ import java.util.List;
  * ends.
  *
  * <p>Across a cut only what the site could have heard of counts. That leaves out far purchases and
- * far charges. A request that was pending as its site was cut off may have been granted units that
- * it never took. Those explain a refusal only as the cut begins, and only one that would have been
- * late had it waited to hear from that site.
+ * far charges.
  */
 final class EnoughBalance {
-  /** A redemption that asked across a link that was then cut, and got no yes. */
-  private record Stranded(Attempt attempt, long sinceNanos) {}
-
-  /** The promised 500 ms, less the commits and packets of four hops. */
-  private static final long TRAVEL_NANOS = 350_000_000;
-
   private final int sites;
   private final Books books;
   private final Past past;
@@ -34,7 +26,6 @@ final class EnoughBalance {
   private final BitSet suspected = new BitSet();
   private final Int2ObjectMap<Suspects> suspects = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<List<Attempt>> boughtWhileCutOff = new Int2ObjectOpenHashMap<>();
-  private final List<Stranded> stranded = new ArrayList<>();
 
   /** By account and site, the charges made since the network took its present shape. */
   private Long2LongOpenHashMap chargedInCut = new Long2LongOpenHashMap();
@@ -67,28 +58,6 @@ final class EnoughBalance {
     }
   }
 
-  /** A redemption that got {@code cut_off}, or no decision. */
-  void unserved(Attempt attempt) {
-    int site = attempt.decidingSite();
-    if (attempt.request.stranded || !past.mayFeelCutOff(site, attempt)) {
-      return;
-    }
-    Attempt before = attempt.previous;
-    long sinceNanos = before == null || before.isFinal() ? attempt.sentNanos : before.sentNanos;
-    long asked = 0;
-    long lost = 0;
-    for (Stretch s = past.at(sinceNanos); s != null; s = s.nextBy(attempt.endedNanos)) {
-      lost |= s.era.outOfReach(site);
-      for (int other = 0; other < sites; other++) {
-        asked |= s.era.carries(site, other) ? 1L << other : 0;
-      }
-    }
-    if ((asked & lost) != 0) {
-      attempt.request.stranded = true;
-      stranded.add(new Stranded(attempt, sinceNanos));
-    }
-  }
-
   void refused(Attempt refusal) {
     Request request = refusal.request;
     long others = books.redeemed(request.account) - request.countedUnits - unheardCharges(refusal);
@@ -101,46 +70,15 @@ final class EnoughBalance {
 
   /** Call once, when every charge is known. */
   void judge() {
-    for (Stranded grant : stranded) {
-      Attempt attempt = grant.attempt;
-      Request request = attempt.request;
-      boolean charged =
-          request.countedUnits > 0 && request.chargeableSinceNanos() <= attempt.sentNanos;
-      if (!charged && suspected.get(request.account)) {
-        suspects
-            .get(request.account)
-            .tieUp(
-                grant.sinceNanos,
-                attempt.endedNanos + Limits.ADJUST_NANOS,
-                attempt.call().units(),
-                refusal -> couldNotWaitFor(attempt.decidingSite(), refusal));
-      }
-    }
     suspected.stream().forEach(account -> suspects.get(account).judge(this::judge));
   }
 
-  /** Whether some site that the refusal had time to ask is too far from the winner's as well. */
-  private boolean couldNotWaitFor(int winner, Attempt refusal) {
-    Attempt first = refusal.request.earliest(a -> !(a.isFinal() && a.endedBefore(refusal)));
-    long waitedNanos = refusal.endedNanos - (first == null ? refusal : first).sentNanos;
-    waitedNanos -= past.usualRoundTripNanos(refusal.site(), refusal.decidingSite());
-    for (int judge = 0; judge < sites; judge++) {
-      if (past.usualRoundTripNanos(refusal.decidingSite(), judge) <= waitedNanos
-          && waitedNanos + past.usualRoundTripNanos(judge, winner) > TRAVEL_NANOS) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void judge(Attempt refusal, long spare, long tiedUp) {
+  private void judge(Attempt refusal, long spare) {
     long heardSpare = spare - unheardPurchases(refusal);
     if (heardSpare < 0) {
       verdicts.excuse(Excuse.PURCHASE_UNHEARD, refusal);
-    } else if (heardSpare < tiedUp) {
-      verdicts.excuse(Excuse.DECLINE_UNHEARD, refusal);
     } else {
-      long left = heardSpare - tiedUp + refusal.call().units();
+      long left = heardSpare + refusal.call().units();
       verdicts.violation(Check.WRONG_REFUSAL, refusal, "insufficient with " + left + " left");
     }
   }

@@ -22,6 +22,5 @@ public enum Excuse {
 
   // These are refusals that the site could not have known to be wrong.
   HEAL_UNHEARD,
-  PURCHASE_UNHEARD,
-  DECLINE_UNHEARD
+  PURCHASE_UNHEARD
 }

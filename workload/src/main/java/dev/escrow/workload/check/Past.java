@@ -49,10 +49,6 @@ final class Past {
     return at(attempt.endedNanos).feelsCutOffUntilNanos[site] >= attempt.sentNanos;
   }
 
-  long usualRoundTripNanos(int from, int to) {
-    return from == to ? 0 : 2 * workload.wan().oneWayNanos(from, to);
-  }
-
   /**
    * Whether the site of a later attempt must be taken to know of an earlier yes. Among connected
    * sites it must at once. News from a partitioned site needs a path that stays open while it

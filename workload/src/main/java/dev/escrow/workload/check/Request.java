@@ -27,9 +27,6 @@ public class Request {
   /** The largest amount that any attempt has asked for. */
   long askedUnits;
 
-  /** Whether a cut may have caught units that were granted to it. */
-  boolean stranded;
-
   /**
    * Starts the history of an ID.
    *

@@ -2,7 +2,6 @@ package dev.escrow.workload.check;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * One account's refusals that the charges known so far do not explain, in the order that they
@@ -12,7 +11,7 @@ import java.util.function.Predicate;
 final class Suspects {
   /** Hears of each refusal that left {@code spare} units beyond those that it asked for. */
   interface Judge {
-    void judge(Attempt refusal, long spare, long tiedUp);
+    void judge(Attempt refusal, long spare);
   }
 
   private static final class Suspect {
@@ -20,7 +19,6 @@ final class Suspects {
     final long returnedNanos;
     final long spare;
     final long ownCharge;
-    long tiedUp;
 
     // Marks for the runs that end with this suspect, less those for the runs that begin after it.
     long charged;
@@ -49,14 +47,6 @@ final class Suspects {
     }
   }
 
-  /** Units that some of the refusals that returned between these times had to take for spent. */
-  void tieUp(long fromNanos, long untilNanos, long units, Predicate<Attempt> chosen) {
-    for (Suspect suspect :
-        suspects.subList(returnedBefore(fromNanos), returnedBefore(untilNanos))) {
-      suspect.tiedUp += chosen.test(suspect.refusal) ? units : 0;
-    }
-  }
-
   void judge(Judge judge) {
     for (int i = suspects.size() - 2; i >= 0; i--) {
       suspects.get(i).charged += suspects.get(i + 1).charged;
@@ -66,7 +56,7 @@ final class Suspects {
       boolean ownIsMarked = own.chargeableSinceNanos() <= suspect.returnedNanos;
       long others = suspect.charged - (ownIsMarked ? own.countedUnits - suspect.ownCharge : 0);
       if (suspect.spare >= others) {
-        judge.judge(suspect.refusal, suspect.spare - others, suspect.tiedUp);
+        judge.judge(suspect.refusal, suspect.spare - others);
       }
     }
   }

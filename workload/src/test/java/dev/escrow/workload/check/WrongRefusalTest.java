@@ -141,11 +141,11 @@ class WrongRefusalTest {
   }
 
   @Test
-  void aGrantCaughtByACutExplainsARefusalThatHadNoTimeToHearOfIt() {
+  void aGrantCaughtByACutDoesNotExplainARefusalThatHadNoTimeToHearOfIt() {
     var h = new History(isolate(FAR));
     h.redeem(60).at(FAR, 9850).gets(UNAVAILABLE, 180).at(FAR, 10_900).gets(CUT_OFF, 5);
     h.redeem(60).at(EAST, 9900).gets(INSUFFICIENT, 111);
-    h.passes(Excuse.FIRST_SECOND_OF_CUT, Excuse.DECLINE_UNHEARD);
+    h.failsOnce(Check.WRONG_REFUSAL);
   }
 
   @Test
