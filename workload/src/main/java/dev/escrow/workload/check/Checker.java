@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Checker {
   private final Books books;
+  private final Races races;
   private final Past past;
   private final Verdicts verdicts;
   private final Overspent overspent;
@@ -31,7 +32,9 @@ public final class Checker {
 
   /** A checker for one of every {@code shards} consecutive accounts. */
   public Checker(Workload workload, int shards, Timeline timeline) {
-    books = new Books(new Accounts(workload).count(), shards);
+    int accounts = new Accounts(workload).count();
+    books = new Books(accounts, shards);
+    races = new Races(accounts, shards);
     past = new Past(workload, timeline);
     verdicts = new Verdicts(workload);
     overspent = new Overspent(books, verdicts);
@@ -40,7 +43,7 @@ public final class Checker {
     enoughBalance = new EnoughBalance(workload.sites(), books, past, verdicts);
     enoughRights = new EnoughRights(workload, past, verdicts);
     wrongRefusal = new WrongRefusal(past, verdicts, enoughBalance, enoughRights);
-    late = new Late(past, verdicts);
+    late = new Late(past, races, verdicts);
     unsettled = new Unsettled(verdicts);
   }
 
@@ -53,6 +56,8 @@ public final class Checker {
     books.ask(request, attempt.call().units());
     if (request.isPurchase()) {
       enoughRights.buying(attempt, nowNanos);
+    } else if (attempt.isWrite()) {
+      races.sent(attempt);
     }
   }
 

@@ -2,9 +2,11 @@ package dev.escrow.workload.check;
 
 /** Why an attempt that would otherwise break a promise does not. Each is counted apart. */
 public enum Excuse {
-  // While partitioned, `unavailable` in time is an answer in these three cases.
+  // While partitioned, `unavailable` in time is an answer in these cases.
   FIRST_SECOND_OF_CUT,
   DECIDER_OUT_OF_REACH,
+  /** The same for a racer whose verdict the cut caught on its way. The loser may have been told. */
+  RACE_CUT_SHORT,
   FETCHING_RIGHTS,
   /** Those of {@link #FETCHING_RIGHTS} whose retry was refused after all. */
   FETCHED_IN_VAIN,

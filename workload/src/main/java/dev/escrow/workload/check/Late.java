@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Late {
   private final Past past;
+  private final Races races;
   private final Verdicts verdicts;
 
   /** Accounts with an own ID tried at two sites: only these can be waiting for a duplicate. */
   private final BitSet mayHaveDuplicates = new BitSet();
 
-  Late(Past past, Verdicts verdicts) {
+  Late(Past past, Races races, Verdicts verdicts) {
     this.past = past;
+    this.races = races;
     this.verdicts = verdicts;
   }
 
@@ -90,7 +92,7 @@ final class Late {
     return deadline;
   }
 
-  /** The three cases in which a partitioned site may answer {@code unavailable}. */
+  /** The cases in which a partitioned site may answer {@code unavailable}. */
   private @Nullable Excuse whyAnAnswer(Attempt attempt, long allowedNanos) {
     int site = attempt.site();
     Stretch end = past.at(attempt.endedNanos);
@@ -106,7 +108,22 @@ final class Late {
       return Excuse.DECIDER_OUT_OF_REACH;
     }
     boolean fetching = end.era.reachesAnother(site) && !fetchIsOverdue(attempt, end, allowedNanos);
-    return fetching ? Excuse.FETCHING_RIGHTS : null;
+    if (fetching) {
+      return Excuse.FETCHING_RIGHTS;
+    }
+    return wasRacingAsCutBegan(attempt, end) ? Excuse.RACE_CUT_SHORT : null;
+  }
+
+  /** Whether the same decider has had the ID undecided since then, with another site racing it. */
+  private boolean wasRacingAsCutBegan(Attempt attempt, Stretch now) {
+    long firstSecondEndNanos = now.cutBeganNanos[attempt.decidingSite()] + ADJUST_NANOS;
+    for (Attempt a = attempt.previous; a != null; a = a.previous) {
+      boolean undecided = a.sharesDecider(attempt) && a.mayCount() && !a.isYes();
+      if (undecided && a.sentNanos < firstSecondEndNanos && races.mayHaveRaced(a)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether an earlier attempt at this site began a fetch that has had its time, undisturbed. */
