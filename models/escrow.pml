@@ -4,7 +4,8 @@
  *
  * Each holder takes one request, for either of two IDs and any units. Placement lends and recalls
  * whatever it likes. With CUT, a holder may lose the steward at any moment: it withdraws what it
- * asked, borrows from the other holder, and tries again by itself.
+ * asked, borrows from the other holder, and tries again by itself. One that has bound its ask
+ * waits instead. It may bind at any moment of a race, since only the time taken depends on when.
  *
  * Checked: nothing is overspent; and when all is quiet every request has an answer, no refusal was
  * wrong, each ID has cost its largest yes once, and the steward's books are right. A search for
@@ -19,6 +20,8 @@
  * fails: -DNO_DUPLICATE_RETURN
  * fails: -DCUT -DNO_WITHDRAWAL
  * fails: -DCUT -DNO_GIFT_REPORT
+ * fails: -DCUT -DNO_BINDING
+ * fails: -DCUT -DNO_WAITING_RIVAL
  */
 #ifdef CUT
 #define TOTAL 2
@@ -29,7 +32,7 @@
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
-mtype = { Report, Ask, Confirm, Withdraw, Return, Offer, Lend, Recall, Release, Grant, Replay,
+mtype = { Report, Ask, Bound, Confirm, Withdraw, Return, Offer, Lend, Recall, Release, Grant, Replay,
           Refuse, Reused, Help, Borrow, Gift };
 mtype:fate = { Unsent, Asked, Borrowing, Yes, Insufficient, IdReused, CutOff };
 mtype:claim = { None, Waiting, Granted };
@@ -41,18 +44,29 @@ chan peer[2] = [3] of { mtype, byte };
 /* Holders. Each sends at most one ID, so its bulk lane is a flag. */
 byte held[2], owed[2], id[2], units[2];
 short change[2];
-bool bulk[2], withdrew[2];
+bool bulk[2], withdrew[2], bound[2];
 mtype:fate fate[2] = Unsent;
 
 /* The steward. Askers with the same ID and units share a claim; others wait as its rivals. */
 byte pool = TOTAL, ceiling = TOTAL, out[2], recalled[2], recorded[2], moves, first;
 mtype:claim claim[2] = None;
+bool sure[2];
 
 /* What callers were told: the largest yes for each ID. */
 byte yes[2];
 
 #define GRANTED(k) MAX((claim[0] == Granted && id[0] == k -> units[0] : 0), \
                        (claim[1] == Granted && id[1] == k -> units[1] : 0))
+#ifdef NO_BINDING
+#define LOOSE(c) 0
+#else
+#define LOOSE(c) (claim[c] == Granted && !sure[c] -> units[c] : 0)
+#endif
+#ifdef NO_WAITING_RIVAL
+#define SETTLED(c) true
+#else
+#define SETTLED(c) (recorded[id[c]] > 0 || sure[1 - c])
+#endif
 #define COST(k) MAX(recorded[k], GRANTED(k))
 
 inline sayYes(h) {
@@ -92,13 +106,13 @@ inline consider(c) {
       :: recorded[id[c]] == units[c] -> claim[c] = None; down[c]!Replay, 0
       :: else -> claim[c] = Granted; down[c]!Grant, 0
       fi
-    :: COST(id[c]) > 0 && COST(id[c]) != units[c] -> claim[c] = None; down[c]!Reused, 0
+    :: COST(id[c]) > 0 && COST(id[c]) != units[c] && SETTLED(c) -> claim[c] = None; down[c]!Reused, 0
     :: COST(id[c]) == 0 && units[c] + gathering <= pool ->
       before = 0; claim[c] = Granted; book(id[c], 0); down[c]!Grant, 0
 #ifdef NO_CEILING
     :: COST(id[c]) == 0 && units[c] > pool + out[0] + out[1] ->
 #else
-    :: COST(id[c]) == 0 && units[c] > ceiling ->
+    :: COST(id[c]) == 0 && units[c] > ceiling + LOOSE(1 - c) ->
 #endif
       claim[c] = None; down[c]!Refuse, 0
     :: else ->
@@ -136,7 +150,8 @@ inline holder(h) {
       if :: peer[1 - h]!Help, units[h] :: skip fi
     fi
 #ifdef CUT
-  :: fate[h] == Asked && !withdrew[1 - h] ->
+  :: fate[h] == Asked && fate[1 - h] == Asked && !bound[h] -> bound[h] = true; up[h]!Bound, 0, 0
+  :: fate[h] == Asked && !bound[h] && !withdrew[1 - h] ->
     withdrew[h] = true; fate[h] = Borrowing;
 #ifndef NO_WITHDRAWAL
     up[h]!Withdraw, 0, 0;
@@ -186,6 +201,7 @@ inline steward(h) {
     :: m == Ask ->
       claim[h] = Waiting;
       if :: first = h :: claim[1 - h] == Waiting -> first = (1 - h) fi
+    :: m == Bound -> sure[h] = true
     :: m == Confirm -> recorded[id[h]] = MAX(recorded[id[h]], units[h]); claim[h] = None
     :: m == Withdraw -> before = COST(id[h]); claim[h] = None; book(id[h], 0)
     :: m == Return || m == Offer ->
@@ -208,9 +224,8 @@ inline steward(h) {
 inline judge(h) {
   assert(fate[h] != Asked && fate[h] != Borrowing);
   assert(out[h] + change[h] == held[h]);
-  /* Across a cut, the steward may have counted a grant that was then withdrawn. */
-  assert(fate[h] != Insufficient || withdrew[1 - h]
-         || units[h] > TOTAL - yes[1 - id[h]] && yes[id[h]] != units[h])
+  assert(fate[h] != Insufficient || units[h] > TOTAL - yes[1 - id[h]] && yes[id[h]] != units[h]);
+  assert(fate[h] != IdReused || fate[1 - h] == Yes)
 }
 
 active proctype sites() {

@@ -34,8 +34,11 @@ final class Claim {
   /** What was bought after every asker had asked, too late to be fetched for them. */
   long boughtTooLate;
 
-  /** Once granted, when the confirmation would be back if it spent no time but on travel. */
-  long confirmationMillis;
+  /** Whether the sites that could beat it have been told of the race. */
+  boolean announced;
+
+  /** Whether some asker has promised not to withdraw. */
+  boolean bound;
 
   boolean granted;
   boolean closed;
@@ -65,7 +68,8 @@ final class Claim {
         .signed(dueMillis)
         .flag(granted)
         .count(boughtTooLate)
-        .count(confirmationMillis);
+        .flag(announced)
+        .flag(bound);
     out.all(askers, asker -> out.count(asker.site).count(asker.ticket));
     out.all(
         rivals.entrySet(),
@@ -76,7 +80,8 @@ final class Claim {
     Claim claim = new Claim(Key.decode(in), Key.decode(in), in.flag(), in.count(), in.signed());
     claim.granted = in.flag();
     claim.boughtTooLate = in.count();
-    claim.confirmationMillis = in.count();
+    claim.announced = in.flag();
+    claim.bound = in.flag();
     Supplier<Asker> asker = () -> new Asker(in.below(Topology.MAX_SITES), in.count());
     claim.askers.addAll(in.all(asker));
     in.repeat(() -> claim.rivals.put(asker.get(), in.count()));

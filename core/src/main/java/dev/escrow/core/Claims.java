@@ -7,6 +7,7 @@ import dev.escrow.core.Claim.Asker;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Grant;
+import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * in that cost, so whatever a site paid beyond it returns to the pool, exactly once.
  *
  * <p>A grant counts as spent from the moment it is made, though a cut can still make its asker
- * withdraw. So the loser of a race waits for the winner's confirmation, if it has the time.
+ * withdraw. So nobody is refused on the strength of it until it is bound or confirmed: see {@link
+ * Asks}.
  */
 final class Claims {
   /** The waiting claims of one account. */
@@ -49,7 +51,7 @@ final class Claims {
   private final RequestIds ids;
   private final Map<Key, Claim> byId = new LinkedHashMap<>();
   private final Map<Asker, Claim> byAsker = new HashMap<>();
-  private final Map<Key, OpenGrants> openGrants = new HashMap<>();
+  private final LooseGrants loose = new LooseGrants();
 
   Claims(Site site, RequestIds ids) {
     this.site = site;
@@ -65,15 +67,10 @@ final class Claims {
   }
 
   /**
-   * Whether a claim that lacks this many units could have them if open grants were withdrawn, and
-   * can still hear of one of those and be answered in time. A confirmation that is overdue is
-   * waited for, since a cut is the likely cause.
+   * Whether the claim, which lacks this many units, would have them if loose grants were undone.
    */
-  boolean shouldAwaitConfirmation(Claim claim, long lacking) {
-    OpenGrants open = openGrants.get(claim.account);
-    return open != null
-        && lacking <= open.units()
-        && open.firstConfirmationMillis() - claim.dueMillis <= Topology.CONFIRMATION_BUDGET_MILLIS;
+  boolean couldStillWin(Claim claim, long lacking) {
+    return lacking <= loose.couldGoTo(claim);
   }
 
   void onAsk(int from, Ask ask) {
@@ -101,6 +98,11 @@ final class Claims {
       // Even a grant may yet be withdrawn, for a cut that only its asker has seen.
       claim.rivals.put(asker, ask.units());
       byAsker.put(asker, claim);
+      int first = claim.askers.getFirst().site();
+      if (claim.waiting() && first != from) {
+        site.send(first, new Race(claim.account));
+      }
+      refuseRivalsIfSure(claim);
     }
   }
 
@@ -115,14 +117,13 @@ final class Claims {
   void grant(Book book, Claim claim) {
     book.charge(claim.units, 0);
     claim.granted = true;
-    claim.confirmationMillis =
-        site.nowMillis + site.topology.rttMillis(site.self, claim.askers.getFirst().site());
-    noteOpenGrant(claim);
+    loose.add(claim);
     site.countTransfer(claim.askers.getFirst().site(), claim.account, claim.units);
     // Each says yes in its own name, since any other may yet withdraw.
     for (Asker asker : claim.askers) {
       tell(claim, asker, new Grant(asker.ticket(), asker.site(), true));
     }
+    refuseRivalsIfSure(claim);
   }
 
   void refuse(Claim claim, No reason) {
@@ -135,8 +136,23 @@ final class Claims {
     site.rushIfFar(asker.site(), site.nowMillis - claim.dueMillis);
   }
 
-  private void noteOpenGrant(Claim claim) {
-    openGrants.computeIfAbsent(claim.account, _ -> new OpenGrants()).add(claim);
+  /** A rival's promise is of no use, as it may yet be withdrawn for being a rival. */
+  void bind(Claim claim, Asker asker) {
+    if (claim.askers.contains(asker)) {
+      loose.remove(claim);
+      claim.bound = true;
+      refuseRivalsIfSure(claim);
+    }
+  }
+
+  private void refuseRivalsIfSure(Claim claim) {
+    if (claim.granted && claim.bound) {
+      for (Asker rival : claim.rivals.keySet()) {
+        byAsker.remove(rival);
+        site.send(rival.site(), new Refuse(rival.ticket(), No.ID_REUSED));
+      }
+      claim.rivals.clear();
+    }
   }
 
   void confirm(Claim claim, int confirmer) {
@@ -149,7 +165,9 @@ final class Claims {
   void withdraw(Book book, Claim claim, Asker asker) {
     byAsker.remove(asker);
     claim.rivals.remove(asker);
+    loose.remove(claim);
     claim.askers.remove(asker);
+    loose.add(claim);
     if (claim.askers.isEmpty()) {
       if (claim.granted) {
         long recorded = unitsOf(claim.minted ? null : ids.anywhere(claim.id));
@@ -192,9 +210,7 @@ final class Claims {
 
   private void close(Claim claim) {
     claim.closed = true;
-    if (claim.granted && !requireNonNull(openGrants.get(claim.account)).remainAfter(claim)) {
-      openGrants.remove(claim.account);
-    }
+    loose.remove(claim);
     byId.remove(claim.id);
     claim.askers.forEach(byAsker::remove);
     claim.rivals.forEach(
@@ -222,9 +238,7 @@ final class Claims {
       byId.put(claim.id, claim);
       claim.askers.forEach(asker -> byAsker.put(asker, claim));
       claim.rivals.keySet().forEach(rival -> byAsker.put(rival, claim));
-      if (claim.granted) {
-        noteOpenGrant(claim);
-      }
+      loose.add(claim);
     }
     in.repeat(
         () -> {

@@ -3,6 +3,7 @@ package dev.escrow.core;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
+import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Gift;
@@ -15,6 +16,7 @@ import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
 import dev.escrow.core.Message.Pong;
+import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Message.Release;
@@ -43,6 +45,7 @@ public final class Ledger {
   private final Site site;
   private final RequestIds ids;
   private final Holdings holdings;
+  private final Asks asks;
   private final Redemptions redemptions;
   private final Purchases purchases;
   private final Claims claims;
@@ -62,7 +65,8 @@ public final class Ledger {
     claims = new Claims(site, ids);
     steward = new Steward(site, books, placement, claims, shelf.spool(Streams.SPOOLS));
     purchases = new Purchases(site, ids, holdings, steward);
-    redemptions = new Redemptions(site, holdings, purchases, ids);
+    asks = new Asks(site, holdings);
+    redemptions = new Redemptions(site, holdings, purchases, asks, ids);
     reads = new Reads(site, holdings, steward, claims, ids);
   }
 
@@ -94,6 +98,7 @@ public final class Ledger {
     Lookahead.over(entry.requests(), this::expect, request -> decide(nextTicket++, request));
     do {
       redemptions.flush();
+      asks.flush();
       receiveFromSelf();
       steward.flush();
     } while (receiveFromSelf());
@@ -185,6 +190,7 @@ public final class Ledger {
       case Report m -> steward.onReport(from, m);
       case Ask m -> steward.onAsk(from, m);
       case Confirm m -> steward.onConfirm(from, m);
+      case Bound m -> steward.onBound(from, m);
       case Withdraw m -> steward.onWithdraw(from, m);
       case Return m -> steward.onReturn(from, m);
       case Offer m -> steward.onOffer(from, m);
@@ -192,7 +198,8 @@ public final class Ledger {
       case Pong _ -> steward.onPong(from);
       case Lend m -> holdings.onLend(m);
       case Recall m -> holdings.onRecall(from, m);
-      case Help m -> holdings.onHelp(from, m);
+      case Race m -> asks.bind(m.account());
+      case Help m -> help(from, m);
       case Release m -> holdings.onRelease(m);
       case Borrow m -> holdings.onBorrow(from, m);
       case Gift m -> redemptions.onGift(from, m);
@@ -203,6 +210,13 @@ public final class Ledger {
       case Polled m -> reads.onPolled(from, m);
       case Ping _ -> site.send(from, new Pong());
     }
+  }
+
+  private void help(int asker, Help help) {
+    if (asker != site.self) {
+      asks.bind(help.account());
+    }
+    holdings.onHelp(asker, help);
   }
 
   /** The ticket that the next request will get. */
@@ -252,6 +266,7 @@ public final class Ledger {
     site.congestion.save(out);
     ids.save(out);
     holdings.save(out);
+    asks.save(out);
     redemptions.save(out);
     purchases.save(out);
     claims.save(out);
@@ -291,6 +306,7 @@ public final class Ledger {
     site.congestion.load(in);
     ids.load(in);
     holdings.load(in);
+    asks.load(in);
     redemptions.load(in);
     purchases.load(in);
     claims.load(in);

@@ -32,6 +32,9 @@ sealed interface Message {
   /** The holder has said yes on the strength of an open {@link Grant}. */
   record Confirm(long ticket) implements Message {}
 
+  /** The holder will say yes if the attempt is granted, however long that takes to arrive. */
+  record Bound(long ticket) implements Message {}
+
   /** The holder will never say yes to this attempt. */
   record Withdraw(long ticket) implements Message {}
 
@@ -58,6 +61,11 @@ sealed interface Message {
 
   record Recall(Key account, long units) implements About {}
 
+  /**
+   * Another site is after the same units, so the holder's asks for them should be {@link Bound}.
+   */
+  record Race(Key account) implements About {}
+
   /** The oldest pledge of an {@link Offer} is void from here on. */
   record Release(Key account) implements About, Leisurely {}
 
@@ -76,7 +84,7 @@ sealed interface Message {
 
   // From one holder to another.
 
-  /** Asks for an {@link Offer} to the steward, sooner than the steward's recall could. */
+  /** Does the work of a {@link Recall} and a {@link Race} sooner. It gets an {@link Offer}. */
   record Help(Key account, long units) implements About {}
 
   /** Asks for rights directly, because the steward is cut off. */

@@ -4,6 +4,7 @@ import dev.escrow.core.Message.About;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
+import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Gift;
@@ -16,6 +17,7 @@ import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
 import dev.escrow.core.Message.Pong;
+import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Message.Release;
@@ -85,6 +87,8 @@ final class MessageCodec {
       case Help m -> begin(18, m).count(m.units());
       case Borrow m -> begin(19, m).count(m.round()).count(m.units());
       case Gift m -> begin(20, m).count(m.round()).count(m.units());
+      case Race m -> begin(21, m);
+      case Bound m -> out.tag(22).count(m.ticket());
     }
   }
 
@@ -196,6 +200,8 @@ final class MessageCodec {
       case 18 -> new Help(named(account), in.count());
       case 19 -> new Borrow(named(account), in.count(), in.count());
       case 20 -> new Gift(named(account), in.count(), in.count());
+      case 21 -> new Race(named(account));
+      case 22 -> new Bound(in.count());
       default -> throw new MalformedException("unknown kind of message");
     };
   }

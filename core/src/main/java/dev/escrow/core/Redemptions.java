@@ -3,14 +3,11 @@ package dev.escrow.core;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.core.Answer.No;
-import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Grant;
-import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Refuse;
-import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.Request.Redeem;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -33,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>If the steward is cut off, it joins a round of borrowing from the sites still in reach.
  * </ul>
  *
- * An account's requests wait in only one way at a time, and an ID that has asked the steward never
- * spends local rights, so no ID is paid for twice at one site.
+ * An ID waits in only one way at a time, and one that has asked the steward never spends local
+ * rights, so no ID is paid for twice at one site.
  */
 final class Redemptions {
   private static final int MAX_PARKED = 100_000;
@@ -76,6 +73,7 @@ final class Redemptions {
   private final Site site;
   private final Holdings holdings;
   private final Purchases purchases;
+  private final Asks asks;
   private final RequestIds ids;
 
   private final Map<Long, Attempt> parked = new LinkedHashMap<>();
@@ -86,14 +84,14 @@ final class Redemptions {
   private final Map<Key, Long> refusedTooLate = new LinkedHashMap<>();
 
   // These last only until the end of an entry.
-  private final Map<Key, Long> helpWanted = new LinkedHashMap<>();
   private final Set<Key> changedRounds = new LinkedHashSet<>();
   private final List<Attempt> newlyParked = new ArrayList<>();
 
-  Redemptions(Site site, Holdings holdings, Purchases purchases, RequestIds ids) {
+  Redemptions(Site site, Holdings holdings, Purchases purchases, Asks asks, RequestIds ids) {
     this.site = site;
     this.holdings = holdings;
     this.purchases = purchases;
+    this.asks = asks;
     this.ids = ids;
   }
 
@@ -102,6 +100,8 @@ final class Redemptions {
     Answer answer = answerLocally(request, parked.isEmpty() || !parkedById.containsKey(id));
     if (answer != null) {
       site.answer(ticket, answer);
+    } else if (site.stewardReach(request.account()) == Reach.CUT && isBound(id)) {
+      site.answer(ticket, No.UNDECIDED);
     } else if (site.partitioned() && takeKeptRefusal(request.id())) {
       site.answer(ticket, No.CUT_OFF);
     } else if (parkedById.getOrDefault(id, List.of()).size() >= MAX_PARKED_PER_ID) {
@@ -117,9 +117,13 @@ final class Redemptions {
         rounds.computeIfAbsent(request.account(), _ -> new Round()).tickets.add(ticket);
         changedRounds.add(request.account());
       } else {
-        ask(ticket, request);
+        asks.ask(ticket, request);
       }
     }
+  }
+
+  private boolean isBound(Key id) {
+    return parkedById.getOrDefault(id, List.of()).stream().anyMatch(a -> asks.isBound(a.ticket));
   }
 
   /** A minted ID's stays, since this retry too may have been forwarded and hear of it too late. */
@@ -162,22 +166,14 @@ final class Redemptions {
     return ids.expired(id) ? No.EXPIRED : No.NOT_CHARGED;
   }
 
-  private void ask(long ticket, Redeem request) {
-    Key account = request.account();
-    RequestId id = request.id();
-    holdings.report(account);
-    site.send(
-        site.topology.stewardOf(account),
-        new Ask(account, ticket, id.key(), id.minted(), request.units()));
-    helpWanted.merge(account, request.units(), Units::addWants);
-  }
-
   void onGrant(int steward, Grant grant) {
     Attempt attempt = unpark(grant.ticket());
     if (attempt == null) {
-      return; // Its withdrawal is on the way, and will undo the grant.
+      asks.declineGrant(); // Its withdrawal is on the way, and will undo it.
+      return;
     }
     Redeem request = attempt.request;
+    asks.granted(attempt.ticket, request);
     Charge earlier = ids.charge(request.id());
     if (earlier == null) {
       ids.remember(request.id(), request.units(), grant.site());
@@ -200,8 +196,14 @@ final class Redemptions {
     if (attempt == null) {
       return;
     }
-    // The steward may see a cut that this site does not, or no longer does.
-    boolean unfounded = refusal.reason() == No.CUT_OFF && !site.partitioned();
+    asks.refused(attempt.ticket, attempt.request, refusal.reason());
+    boolean unfounded =
+        switch (refusal.reason()) {
+          // The steward may see a cut that this site does not, or no longer does.
+          case CUT_OFF -> !site.partitioned();
+          case INSUFFICIENT -> asks.mayRestOnDeclinedGrant(attempt.ticket);
+          default -> false;
+        };
     refuse(attempt, unfounded ? No.UNDECIDED : refusal.reason());
   }
 
@@ -211,7 +213,8 @@ final class Redemptions {
     boolean forLack = reason == No.CUT_OFF || reason == No.INSUFFICIENT;
     // A minted ID may have been forwarded, and have spent the caller's patience on the way.
     long patienceMillis = attempt.request.id().minted() ? 0 : PATIENCE_MILLIS;
-    if (forLack && site.partitioned() && site.nowMillis - attempt.sinceMillis > patienceMillis) {
+    boolean tooLate = site.partitioned() && site.nowMillis - attempt.sinceMillis > patienceMillis;
+    if (forLack && tooLate && !isBound(attempt.id())) {
       for (Attempt retry : List.copyOf(parkedById.getOrDefault(attempt.id(), List.of()))) {
         if (retry.request.units() >= attempt.request.units()) {
           abandon(retry, No.CUT_OFF);
@@ -223,9 +226,8 @@ final class Redemptions {
   }
 
   private void abandon(Attempt attempt, No reason) {
-    Key account = attempt.request.account();
     if (!borrowing(attempt)) {
-      site.send(site.topology.stewardOf(account), new Withdraw(attempt.ticket));
+      asks.withdraw(attempt.ticket, attempt.request);
     }
     unpark(attempt.ticket);
     site.answer(attempt.ticket, reason);
@@ -247,7 +249,8 @@ final class Redemptions {
 
   void viewChanged() {
     for (Attempt attempt : List.copyOf(parked.values())) {
-      if (borrowing(attempt) != (site.stewardReach(attempt.request.account()) == Reach.CUT)) {
+      boolean stewardCut = site.stewardReach(attempt.request.account()) == Reach.CUT;
+      if (borrowing(attempt) != stewardCut && !asks.isBound(attempt.ticket)) {
         abandon(attempt, No.UNDECIDED);
       }
     }
@@ -284,25 +287,10 @@ final class Redemptions {
     }
   }
 
-  /** Sends what the entry's requests have in common once, instead of once for each. */
+  /** Borrows once for each account of the entry, instead of once for each request. */
   void flush() {
     changedRounds.forEach(account -> advanceRound(account, requireNonNull(rounds.get(account))));
     changedRounds.clear();
-    helpWanted.forEach(this::callForHelp);
-    helpWanted.clear();
-  }
-
-  private void callForHelp(Key account, long units) {
-    int steward = site.topology.stewardOf(account);
-    if (!site.view.up(steward)) {
-      return; // Rights sent now could be stranded in an outbox for the whole of a cut.
-    }
-    for (int holder = 0; holder < site.topology.size(); holder++) {
-      if (site.view.up(holder) && site.topology.tooFarToRecall(site.self, steward, holder)) {
-        site.send(holder, new Help(account, units));
-        site.rushIfFar(holder, site.topology.helpMillis(site.self, steward, holder));
-      }
-    }
   }
 
   void endEntry() {

@@ -5,11 +5,13 @@ import dev.escrow.core.Claim.Asker;
 import dev.escrow.core.Claims.Line;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Bought;
+import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Offer;
 import dev.escrow.core.Message.Ping;
+import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
@@ -118,8 +120,9 @@ final class Steward {
     long fetchedMillis = site.nowMillis + site.topology.rttMillis(site.self, buyer);
     long ceiling = read(account).ceiling();
     for (Claim claim : line.claims) {
-      if (fetchedMillis - claim.dueMillis > Topology.TRAVEL_BUDGET_MILLIS
-          || awaitsConfirmation(claim, ceiling)) {
+      if (claim.waiting()
+          && (fetchedMillis - claim.dueMillis > Topology.TRAVEL_BUDGET_MILLIS
+              || awaitsConfirmation(claim, ceiling))) {
         claim.boughtTooLate += units;
         line.lateBuyers |= 1 << buyer;
       }
@@ -198,9 +201,22 @@ final class Steward {
     Claim claim = claims.of(new Asker(from, confirm.ticket()));
     if (claim != null) {
       claims.confirm(claim, from);
-      if (claims.lines.containsKey(claim.account)) {
-        changed.add(claim.account);
-      }
+      reviewLine(claim.account);
+    }
+  }
+
+  void onBound(int from, Bound bound) {
+    Asker asker = new Asker(from, bound.ticket());
+    Claim claim = claims.of(asker);
+    if (claim != null) {
+      claims.bind(claim, asker);
+      reviewLine(claim.account);
+    }
+  }
+
+  private void reviewLine(Key account) {
+    if (claims.lines.containsKey(account)) {
+      changed.add(account);
     }
   }
 
@@ -304,6 +320,7 @@ final class Steward {
   private long serve(Book book, Line line) {
     line.claims.sort(BY_DEADLINE);
     long gathering;
+    int newRacers = 0;
     boolean grantedAny;
     do {
       // A grant lowers the ceiling, which may decide a claim that was passed over.
@@ -330,11 +347,14 @@ final class Steward {
           claims.refuse(claim, refusal);
         } else if (claim.units <= reachable && !awaitsConfirmation(claim, book.ceiling())) {
           gathering = Units.addWants(gathering, claim.units);
+          newRacers |= claim.announced ? 0 : 1 << claim.askers.getFirst().site();
+          claim.announced = true;
         }
       }
       line.claims.removeIf(claim -> !claim.waiting());
     } while (grantedAny && !line.claims.isEmpty());
     recall(book, line, gathering - book.pool());
+    announce(book.account, newRacers);
     return gathering;
   }
 
@@ -350,7 +370,7 @@ final class Steward {
 
   private boolean awaitsConfirmation(Claim claim, long ceiling) {
     long lacking = claim.lacking(ceiling);
-    return lacking > 0 && claims.shouldAwaitConfirmation(claim, lacking);
+    return lacking > 0 && claims.couldStillWin(claim, lacking);
   }
 
   private boolean heardFromEverySite() {
@@ -370,6 +390,23 @@ final class Steward {
         book.recall(holder, more);
         long backMillis = site.nowMillis + site.topology.rttMillis(site.self, holder);
         site.rushIfFar(holder, backMillis - line.claims.getFirst().dueMillis);
+      }
+    }
+  }
+
+  /**
+   * Any site may beat these to the units with an ask that has yet to arrive, and by then it would
+   * be too late to have it bound. The farthest have had a call for help, which says the same.
+   */
+  private void announce(Key account, int racers) {
+    for (int other = 0; racers != 0 && other < site.topology.size(); other++) {
+      boolean untold = false;
+      for (int rest = racers & ~(1 << other); rest != 0; rest &= rest - 1) {
+        untold |=
+            !site.topology.tooFarToRecall(Integer.numberOfTrailingZeros(rest), site.self, other);
+      }
+      if (untold && other != site.self && site.view.up(other)) {
+        site.send(other, new Race(account));
       }
     }
   }

@@ -27,9 +27,6 @@ public record Topology(
   /** The travel that leaves time for a fourth hop, and for two hops to wait for a packet. */
   private static final int RECALL_BUDGET_MILLIS = 330;
 
-  /** The same for a refusal that waits for a rival's confirmation, where a wrong no is at stake. */
-  static final int CONFIRMATION_BUDGET_MILLIS = 360;
-
   /** With more travel than this, a request cannot spare the wait for a packet at every hop. */
   static final int RUSH_BEYOND_MILLIS = 300;
 

@@ -174,6 +174,30 @@ class LedgerTest {
   }
 
   @Test
+  void aRacerThatKnowsOfItsRivalKeepsItsGrantThroughACut() {
+    buy(100);
+    Pending winner = sites.send(WEST, redeem(own("a"), 40));
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    Pending loser = sites.send(EAST, redeem(own("b"), 70));
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    assertThat(loser.answer).isNull();
+
+    sites.deliver(EAST, WEST, Lane.URGENT);
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    assertThat(loser.answer).isEqualTo(No.INSUFFICIENT);
+
+    sites.isolate(WEST);
+    sites.reload(WEST);
+    assertThat(sites.settle(WEST, redeem(own("a"), 40))).isEqualTo(No.UNDECIDED);
+    sites.heal();
+    sites.runUntilQuiet();
+    assertThat(winner.isYes()).isTrue();
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(60);
+  }
+
+  @Test
   void aPurchaseMadeDuringACutIsHeardOfBeforeAnyoneIsToldInsufficient() {
     sites.isolate(WEST);
     assertThat(sites.settle(WEST, purchase(sites.minted("order", WEST), 9)))

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -54,7 +55,7 @@ class FoundByTheCheckTest {
   }
 
   @Test
-  void theLoserOfARaceHearsInTimeWhetherOrNotItCanWaitForTheWinner() {
+  void theLoserOfARaceHearsInTimeFromAnyDistance() {
     for (String loser : List.of("ord", "fra", "jnb")) {
       var story = new Story(3, "iad", "sin", loser);
       story.buy("iad", story.ownId(), 100).answer();
@@ -62,6 +63,31 @@ class FoundByTheCheckTest {
       story.pass(130);
       story.redeem(loser, story.ownId(), 100).gets("insufficient", 400);
       winner.gets("yes", 300);
+    }
+  }
+
+  @Test
+  void wheneverACutCatchesFarRacersEitherOneWinsOrNeitherIsCalledInsufficient() {
+    for (int cutMillis = 0; cutMillis <= 500; cutMillis += 20) {
+      var story = new Story(3, "iad", "sin", "jnb", "gru");
+      story.buy("iad", story.ownId(), 100).answer();
+      story.pass(3000);
+      String id = story.ownId();
+      Asked winner = story.redeem("sin", id, 100);
+      Asked loser = story.redeem("jnb", story.ownId(), 100);
+      story.pass(cutMillis);
+      Wires.Fault cut = story.isolate("sin");
+      story.pass(2000);
+      Asked retry = story.redeem("sin", id, 100);
+      story.pass(1000);
+      cut.heal();
+      story.pass(2000);
+
+      assertThat(List.of(winner.tookMillis(), loser.tookMillis())).allMatch(took -> took <= 500);
+      if (loser.answer().equals("insufficient")) {
+        assertThat(retry.answer()).isNotEqualTo("cut_off");
+        assertThat(story.redeem("sin", id, 100).replayed()).isTrue();
+      }
     }
   }
 

@@ -65,10 +65,17 @@ final class Bugs {
           new Bug(
               "no-withdrawal",
               "A site gives up on a request and does not tell the steward",
-              "core/Redemptions",
-              "site.send(site.topology.stewardOf(account), new Withdraw(attempt.ticket));",
+              "core/Asks",
+              "tellSteward(request.account(), new Withdraw(ticket));",
               "",
               LOST),
+          new Bug(
+              "hasty-loser",
+              "The loser of a race is refused while the winner may still withdraw",
+              "core/Claims",
+              "lacking <= loose.couldGoTo(claim)",
+              "false",
+              "wrong_refusal"),
           new Bug(
               "hasty-purchase",
               "A minted purchase is acknowledged before the steward has heard of it",

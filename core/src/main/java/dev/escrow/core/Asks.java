@@ -1,0 +1,168 @@
+package dev.escrow.core;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.core.Message.Ask;
+import dev.escrow.core.Message.Bound;
+import dev.escrow.core.Message.Help;
+import dev.escrow.core.Message.Withdraw;
+import dev.escrow.core.Request.Redeem;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What this site has asked stewards to pay for, until it hears their verdicts.
+ *
+ * <p>If a steward is cut off, the site withdraws its asks and decides them itself. But the loser of
+ * a race may be refused only if the winner is sure to be charged, and the winner's confirmation can
+ * come too late for it. So a site that learns of a race <em>binds</em> its asks for that account:
+ * it promises never to withdraw them. A cut then leaves those few undecided until it heals.
+ */
+final class Asks {
+  /** One account's open asks. */
+  private static final class Open {
+    final Set<Long> bindable = new LinkedHashSet<>();
+    long count;
+
+    /**
+     * The least that has been refused since the last grant. To bind an ask for as much would only
+     * strand it in a cut, and an empty account may have thousands.
+     */
+    long hopelessUnits = Long.MAX_VALUE;
+  }
+
+  private final Site site;
+  private final Holdings holdings;
+  private final Map<Key, Open> byAccount = new LinkedHashMap<>();
+  private final Set<Long> bound = new LinkedHashSet<>();
+  private long newestTicket;
+  private long doubtedTicket;
+
+  /** This lasts only until the end of an entry. */
+  private final Map<Key, Long> helpWanted = new LinkedHashMap<>();
+
+  Asks(Site site, Holdings holdings) {
+    this.site = site;
+    this.holdings = holdings;
+  }
+
+  void ask(long ticket, Redeem request) {
+    Key account = request.account();
+    Open open = byAccount.computeIfAbsent(account, _ -> new Open());
+    open.count++;
+    if (request.units() < open.hopelessUnits) {
+      open.bindable.add(ticket);
+    }
+    newestTicket = ticket;
+    holdings.report(account);
+    RequestId id = request.id();
+    tellSteward(account, new Ask(account, ticket, id.key(), id.minted(), request.units()));
+    helpWanted.merge(account, request.units(), Units::addWants);
+  }
+
+  /** Another site wants the account's units too. */
+  void bind(Key account) {
+    Open open = byAccount.get(account);
+    if (open != null && site.stewardReach(account) == Reach.UP) {
+      for (long ticket : open.bindable) {
+        bound.add(ticket);
+        tellSteward(account, new Bound(ticket));
+      }
+      open.bindable.clear();
+    }
+  }
+
+  boolean isBound(long ticket) {
+    return bound.contains(ticket);
+  }
+
+  void granted(long ticket, Redeem request) {
+    close(ticket, request).hopelessUnits = Long.MAX_VALUE;
+  }
+
+  void refused(long ticket, Redeem request, Answer.No reason) {
+    Open open = close(ticket, request);
+    if (reason == Answer.No.INSUFFICIENT) {
+      open.hopelessUnits = Math.min(open.hopelessUnits, request.units());
+    }
+  }
+
+  void withdraw(long ticket, Redeem request) {
+    close(ticket, request);
+    tellSteward(request.account(), new Withdraw(ticket));
+  }
+
+  /**
+   * A grant has crossed its withdrawal. A steward takes a site's own grants for spent when it
+   * judges that site's other asks, so it may wrongly refuse those that are open now.
+   */
+  void declineGrant() {
+    doubtedTicket = newestTicket;
+  }
+
+  boolean mayRestOnDeclinedGrant(long ticket) {
+    return ticket <= doubtedTicket;
+  }
+
+  private Open close(long ticket, Redeem request) {
+    Open open = requireNonNull(byAccount.get(request.account()));
+    open.bindable.remove(ticket);
+    bound.remove(ticket);
+    if (--open.count == 0) {
+      byAccount.remove(request.account());
+    }
+    return open;
+  }
+
+  private void tellSteward(Key account, Message message) {
+    site.send(site.topology.stewardOf(account), message);
+  }
+
+  /** Calls for help once for each account of the entry, instead of once for each ask. */
+  void flush() {
+    helpWanted.forEach(this::callForHelp);
+    helpWanted.clear();
+  }
+
+  private void callForHelp(Key account, long units) {
+    int steward = site.topology.stewardOf(account);
+    if (!site.view.up(steward)) {
+      return; // Rights sent now could be stranded in an outbox for the whole of a cut.
+    }
+    for (int holder = 0; holder < site.topology.size(); holder++) {
+      if (site.view.up(holder) && site.topology.tooFarToRecall(site.self, steward, holder)) {
+        site.send(holder, new Help(account, units));
+        site.rushIfFar(holder, site.topology.helpMillis(site.self, steward, holder));
+      }
+    }
+  }
+
+  void save(Encoder out) {
+    out.count(newestTicket).count(doubtedTicket).all(bound, out::count);
+    out.all(
+        byAccount.entrySet(),
+        entry -> {
+          Open open = entry.getValue();
+          entry.getKey().encode(out);
+          out.count(open.count).count(open.hopelessUnits).all(open.bindable, out::count);
+        });
+  }
+
+  void load(Decoder in) {
+    newestTicket = in.count();
+    doubtedTicket = in.count();
+    bound.addAll(in.all(in::count));
+    in.repeat(
+        () -> {
+          Open open = new Open();
+          byAccount.put(Key.decode(in), open);
+          open.count = in.count();
+          open.hopelessUnits = in.count();
+          open.bindable.addAll(in.all(in::count));
+        });
+  }
+}

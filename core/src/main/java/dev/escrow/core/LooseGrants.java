@@ -1,0 +1,46 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Claim.Asker;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The units of the grants that a cut could still undo, as they are neither bound nor confirmed.
+ * Each is counted under its first asker's site, so take a claim out before changing its askers.
+ */
+final class LooseGrants {
+  private final Map<Key, long[]> unitsBySite = new HashMap<>();
+
+  void add(Claim claim) {
+    count(claim, claim.units);
+  }
+
+  void remove(Claim claim) {
+    count(claim, -claim.units);
+  }
+
+  private void count(Claim claim, long change) {
+    if (claim.granted && !claim.bound && !claim.askers.isEmpty()) {
+      long[] units = unitsBySite.computeIfAbsent(claim.account, _ -> new long[Topology.MAX_SITES]);
+      units[claim.askers.getFirst().site()] += change;
+      if (change < 0 && Arrays.stream(units).allMatch(each -> each == 0)) {
+        unitsBySite.remove(claim.account);
+      }
+    }
+  }
+
+  /**
+   * What the claim could gain if they were all undone. A site sees for itself whether its own are,
+   * since they reach it before the verdict on this claim.
+   */
+  long couldGoTo(Claim claim) {
+    long[] units = unitsBySite.get(claim.account);
+    if (units == null) {
+      return 0;
+    }
+    int first = claim.askers.getFirst().site();
+    boolean oneSite = claim.askers.stream().map(Asker::site).allMatch(site -> site == first);
+    return Arrays.stream(units).sum() - (oneSite ? units[first] : 0);
+  }
+}
