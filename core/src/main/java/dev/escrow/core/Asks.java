@@ -12,6 +12,7 @@ import dev.escrow.core.bytes.Encoder;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 
 /**
@@ -23,22 +24,29 @@ import java.util.Set;
  * it promises never to withdraw them. A cut then leaves those few undecided until it heals.
  */
 final class Asks {
+  /** An account that has had only refusals for this long is taken to be empty. */
+  private static final long HOPE_MILLIS = 1_000;
+
   /** One account's open asks. */
   private static final class Open {
     final Set<Long> bindable = new LinkedHashSet<>();
     long count;
 
-    /**
-     * The least that has been refused since the last grant. To bind an ask for as much would only
-     * strand it in a cut, and an empty account may have thousands.
-     */
-    long hopelessUnits = Long.MAX_VALUE;
+    /** The least that has been refused since the last grant. */
+    long refusedUnits = Long.MAX_VALUE;
+
+    /** When that grant came, or else the first of these asks. */
+    long hopefulMillis;
   }
 
   private final Site site;
   private final Holdings holdings;
   private final Map<Key, Open> byAccount = new LinkedHashMap<>();
   private final Set<Long> bound = new LinkedHashSet<>();
+
+  /** When other sites last raced for each account, oldest first. */
+  private final SequencedMap<Key, Long> raced = new LinkedHashMap<>();
+
   private long newestTicket;
   private long doubtedTicket;
 
@@ -53,8 +61,11 @@ final class Asks {
   void ask(long ticket, Redeem request) {
     Key account = request.account();
     Open open = byAccount.computeIfAbsent(account, _ -> new Open());
-    open.count++;
-    if (request.units() < open.hopelessUnits) {
+    if (open.count++ == 0) {
+      open.hopefulMillis = site.nowMillis;
+    }
+    // To bind a hopeless ask would only strand it in a cut, and an empty account has thousands.
+    if (request.units() < open.refusedUnits || site.nowMillis - open.hopefulMillis < HOPE_MILLIS) {
       open.bindable.add(ticket);
     }
     newestTicket = ticket;
@@ -65,7 +76,8 @@ final class Asks {
   }
 
   /** Another site wants the account's units too. */
-  void bind(Key account) {
+  void onRace(Key account) {
+    raced.putLast(account, site.nowMillis);
     Open open = byAccount.get(account);
     if (open != null && site.stewardReach(account) == Reach.UP) {
       for (long ticket : open.bindable) {
@@ -76,18 +88,25 @@ final class Asks {
     }
   }
 
+  /** Whether the account's steward is likely to have a request waiting for units. */
+  boolean isWanted(Key account) {
+    return raced.containsKey(account) || byAccount.containsKey(account);
+  }
+
   boolean isBound(long ticket) {
     return bound.contains(ticket);
   }
 
   void granted(long ticket, Redeem request) {
-    close(ticket, request).hopelessUnits = Long.MAX_VALUE;
+    Open open = close(ticket, request);
+    open.refusedUnits = Long.MAX_VALUE;
+    open.hopefulMillis = site.nowMillis;
   }
 
   void refused(long ticket, Redeem request, Answer.No reason) {
     Open open = close(ticket, request);
     if (reason == Answer.No.INSUFFICIENT) {
-      open.hopelessUnits = Math.min(open.hopelessUnits, request.units());
+      open.refusedUnits = Math.min(open.refusedUnits, request.units());
     }
   }
 
@@ -122,6 +141,13 @@ final class Asks {
     site.send(site.topology.stewardOf(account), message);
   }
 
+  void beginEntry() {
+    while (!raced.isEmpty()
+        && site.nowMillis - raced.firstEntry().getValue() > Topology.TRAVEL_BUDGET_MILLIS) {
+      raced.pollFirstEntry();
+    }
+  }
+
   /** Calls for help once for each account of the entry, instead of once for each ask. */
   void flush() {
     helpWanted.forEach(this::callForHelp);
@@ -144,11 +170,18 @@ final class Asks {
   void save(Encoder out) {
     out.count(newestTicket).count(doubtedTicket).all(bound, out::count);
     out.all(
+        raced.entrySet(),
+        entry -> {
+          entry.getKey().encode(out);
+          out.count(entry.getValue());
+        });
+    out.all(
         byAccount.entrySet(),
         entry -> {
           Open open = entry.getValue();
           entry.getKey().encode(out);
-          out.count(open.count).count(open.hopelessUnits).all(open.bindable, out::count);
+          out.count(open.count).count(open.refusedUnits).count(open.hopefulMillis);
+          out.all(open.bindable, out::count);
         });
   }
 
@@ -156,12 +189,14 @@ final class Asks {
     newestTicket = in.count();
     doubtedTicket = in.count();
     bound.addAll(in.all(in::count));
+    in.repeat(() -> raced.put(Key.decode(in), in.count()));
     in.repeat(
         () -> {
           Open open = new Open();
           byAccount.put(Key.decode(in), open);
           open.count = in.count();
-          open.hopelessUnits = in.count();
+          open.refusedUnits = in.count();
+          open.hopefulMillis = in.count();
           open.bindable.addAll(in.all(in::count));
         });
   }

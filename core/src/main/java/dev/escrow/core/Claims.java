@@ -37,9 +37,6 @@ final class Claims {
     /** What each site has been asked to return for them, and has not yet answered for. */
     final long[] recalled;
 
-    /** The sites of the purchases that some claims discount. */
-    int lateBuyers;
-
     Line(int sites) {
       recalled = new long[sites];
     }
@@ -228,7 +225,6 @@ final class Claims {
         entry -> {
           entry.getKey().encode(out);
           Arrays.stream(entry.getValue().recalled).forEach(out::count);
-          out.count(entry.getValue().lateBuyers);
           out.all(entry.getValue().claims, claim -> claim.id.encode(out));
         });
   }
@@ -245,7 +241,6 @@ final class Claims {
           Line line = new Line(site.topology.size());
           lines.put(Key.decode(in), line);
           Arrays.setAll(line.recalled, _ -> in.count());
-          line.lateBuyers = (int) in.count();
           line.claims.addAll(in.all(() -> requireNonNull(byId.get(Key.decode(in)))));
         });
   }

@@ -137,6 +137,16 @@ final class Holdings {
     site.rushIfFar(steward, site.topology.helpMillis(asker, steward, site.self));
   }
 
+  /** Sends units that have just been bought after their news, to save the steward a recall. */
+  void offerBought(Key account, long wanted) {
+    int steward = site.topology.stewardOf(account);
+    long units = site.view.up(steward) ? debit(account, wanted) : 0;
+    if (units > 0) {
+      report(account);
+      site.transfer(steward, new Offer(account, units, 0), units);
+    }
+  }
+
   void onRelease(Release release) {
     List<Long> owed = requireNonNull(pledges.get(release.account()));
     owed.removeFirst();
@@ -147,7 +157,8 @@ final class Holdings {
 
   void onBorrow(int borrower, Borrow borrow) {
     Key account = borrow.account();
-    long units = debit(account, placement.gift(held(account), borrow.units()));
+    long wanted = borrow.units();
+    long units = debit(account, borrow.first() ? placement.gift(held(account), wanted) : wanted);
     if (units > 0) {
       table.findOrAdd(account).add(CHANGE, -units);
     }

@@ -64,8 +64,8 @@ public final class Ledger {
     holdings = new Holdings(site, rights, placement);
     claims = new Claims(site, ids);
     steward = new Steward(site, books, placement, claims, shelf.spool(Streams.SPOOLS));
-    purchases = new Purchases(site, ids, holdings, steward);
     asks = new Asks(site, holdings);
+    purchases = new Purchases(site, ids, holdings, asks, steward);
     redemptions = new Redemptions(site, holdings, purchases, asks, ids);
     reads = new Reads(site, holdings, steward, claims, ids);
   }
@@ -94,6 +94,7 @@ public final class Ledger {
     }
     site.congestion.measure();
     steward.beginEntry();
+    asks.beginEntry();
     entry.frames().forEach(this::receive);
     Lookahead.over(entry.requests(), this::expect, request -> decide(nextTicket++, request));
     do {
@@ -198,7 +199,7 @@ public final class Ledger {
       case Pong _ -> steward.onPong(from);
       case Lend m -> holdings.onLend(m);
       case Recall m -> holdings.onRecall(from, m);
-      case Race m -> asks.bind(m.account());
+      case Race m -> race(m.account());
       case Help m -> help(from, m);
       case Release m -> holdings.onRelease(m);
       case Borrow m -> holdings.onBorrow(from, m);
@@ -212,9 +213,14 @@ public final class Ledger {
     }
   }
 
+  private void race(Key account) {
+    asks.onRace(account);
+    holdings.offerBought(account, purchases.unheardUnits(account));
+  }
+
   private void help(int asker, Help help) {
     if (asker != site.self) {
-      asks.bind(help.account());
+      asks.onRace(help.account());
     }
     holdings.onHelp(asker, help);
   }

@@ -42,8 +42,9 @@ sealed interface Message {
   record Return(Key account, long units, long wanted) implements About {}
 
   /**
-   * The reply to a {@link Help}. If the holder had too little, it {@code pledges} the rest out of
-   * any loans still on their way to it, which the steward may take back at once.
+   * Units for the pool, mostly in reply to a {@link Help}. If the holder had too little, it {@code
+   * pledges} the rest out of any loans still on their way to it, which the steward may take back at
+   * once.
    */
   record Offer(Key account, long units, long pledges) implements About {}
 
@@ -87,8 +88,12 @@ sealed interface Message {
   /** Does the work of a {@link Recall} and a {@link Race} sooner. It gets an {@link Offer}. */
   record Help(Key account, long units) implements About {}
 
-  /** Asks for rights directly, because the steward is cut off. */
-  record Borrow(Key account, long round, long units) implements About {}
+  /**
+   * Asks for rights directly, because the steward is cut off.
+   *
+   * @param first whether no earlier round is still open, which may bring more than it asked for
+   */
+  record Borrow(Key account, long round, long units, boolean first) implements About {}
 
   record Gift(Key account, long round, long units) implements About {}
 }

@@ -29,14 +29,16 @@ final class Purchases {
   private final Site site;
   private final RequestIds ids;
   private final Holdings holdings;
+  private final Asks asks;
   private final Steward steward;
   private final Map<Key, Unheard> unheard = new LinkedHashMap<>();
   private final Map<Key, Long> unheardUnits = new HashMap<>();
 
-  Purchases(Site site, RequestIds ids, Holdings holdings, Steward steward) {
+  Purchases(Site site, RequestIds ids, Holdings holdings, Asks asks, Steward steward) {
     this.site = site;
     this.ids = ids;
     this.holdings = holdings;
+    this.asks = asks;
     this.steward = steward;
   }
 
@@ -69,6 +71,9 @@ final class Purchases {
       holdings.credit(account, units);
       int to = site.topology.stewardOf(account);
       site.send(to, new Bought(account, request.id().key(), request.name(), units));
+      if (asks.isWanted(account)) {
+        holdings.offerBought(account, units);
+      }
       if (site.view.of(to) != Reach.CUT) {
         await(request.id().key(), new Unheard(account, units, new ArrayList<>(1)));
       }

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * other is parked, and waits in one of two ways:
  *
  * <ul>
- *   <li>It asks the steward, which grants or refuses it.
- *   <li>If the steward is cut off, it joins a round of borrowing from the sites still in reach.
+ *   <li>It asks the steward, which grants or refuses it ({@link Asks}).
+ *   <li>If the steward is cut off, it borrows from the sites still in reach ({@link Borrowing}).
  * </ul>
  *
  * An ID waits in only one way at a time, and one that has asked the steward never spends local
@@ -63,13 +63,6 @@ final class Redemptions {
     }
   }
 
-  /** One round of borrowing for an account. It is made for the tickets up to its number. */
-  private static final class Round {
-    final Set<Long> tickets = new LinkedHashSet<>();
-    long number;
-    int awaitedSites;
-  }
-
   private final Site site;
   private final Holdings holdings;
   private final Purchases purchases;
@@ -78,13 +71,13 @@ final class Redemptions {
 
   private final Map<Long, Attempt> parked = new LinkedHashMap<>();
   private final Map<Key, List<Attempt>> parkedById = new HashMap<>();
-  private final Map<Key, Round> rounds = new LinkedHashMap<>();
+  private final Map<Key, Borrowing> borrowings = new LinkedHashMap<>();
 
   /** When each was refused. Without this, a far site could never say no within 200 ms. */
   private final Map<Key, Long> refusedTooLate = new LinkedHashMap<>();
 
   // These last only until the end of an entry.
-  private final Set<Key> changedRounds = new LinkedHashSet<>();
+  private final Set<Key> changedBorrowings = new LinkedHashSet<>();
   private final List<Attempt> newlyParked = new ArrayList<>();
 
   Redemptions(Site site, Holdings holdings, Purchases purchases, Asks asks, RequestIds ids) {
@@ -114,8 +107,8 @@ final class Redemptions {
       park(attempt);
       newlyParked.add(attempt);
       if (site.stewardReach(request.account()) == Reach.CUT) {
-        rounds.computeIfAbsent(request.account(), _ -> new Round()).tickets.add(ticket);
-        changedRounds.add(request.account());
+        borrowings.computeIfAbsent(request.account(), _ -> new Borrowing()).tickets.add(ticket);
+        changedBorrowings.add(request.account());
       } else {
         asks.ask(ticket, request);
       }
@@ -234,16 +227,16 @@ final class Redemptions {
   }
 
   private boolean borrowing(Attempt attempt) {
-    Round round = rounds.get(attempt.request.account());
-    return round != null && round.tickets.contains(attempt.ticket);
+    Borrowing borrowing = borrowings.get(attempt.request.account());
+    return borrowing != null && borrowing.tickets.contains(attempt.ticket);
   }
 
   void onGift(int giver, Gift gift) {
     holdings.onGift(gift);
-    Round round = rounds.get(gift.account());
-    if (round != null && round.number == gift.round()) {
-      round.awaitedSites &= ~(1 << giver);
-      changedRounds.add(gift.account());
+    Borrowing borrowing = borrowings.get(gift.account());
+    if (borrowing != null) {
+      borrowing.answered(gift.round(), giver);
+      changedBorrowings.add(gift.account());
     }
   }
 
@@ -254,14 +247,16 @@ final class Redemptions {
         abandon(attempt, No.UNDECIDED);
       }
     }
-    rounds.values().forEach(round -> round.awaitedSites &= site.upSites());
-    changedRounds.addAll(rounds.keySet());
+    borrowings.values().forEach(borrowing -> borrowing.awaitOnly(site.upSites()));
+    changedBorrowings.addAll(borrowings.keySet());
   }
 
-  /** Spends what a round has brought in. Once it is over, refuses its requests and starts anew. */
-  private void advanceRound(Key account, Round round) {
+  /** Spends what has come, refuses those for whom no more will, and borrows for the newcomers. */
+  private void advance(Key account, Borrowing borrowing) {
     int peers = site.upSites() & ~(1 << site.self);
-    for (long ticket : List.copyOf(round.tickets)) {
+    long wanted = 0;
+    long round = 0;
+    for (long ticket : List.copyOf(borrowing.tickets)) {
       Attempt attempt = parked.get(ticket);
       if (attempt == null) {
         continue;
@@ -270,27 +265,27 @@ final class Redemptions {
       if (answer != null) {
         unpark(ticket);
         site.answer(ticket, answer);
-      } else if (round.awaitedSites == 0 && (ticket <= round.number || peers == 0)) {
+      } else if (peers == 0 || borrowing.isOverFor(ticket)) {
         refuse(attempt, No.CUT_OFF);
+      } else if (!borrowing.hasAskedFor(ticket)) {
+        wanted = Units.addWants(wanted, attempt.request.units());
+        round = ticket;
       }
     }
-    if (round.tickets.isEmpty()) {
-      rounds.remove(account);
-    } else if (round.awaitedSites == 0) {
-      long wanted = 0;
-      for (long ticket : round.tickets) {
-        wanted = Units.addWants(wanted, requireNonNull(parked.get(ticket)).request.units());
-        round.number = ticket;
-      }
-      round.awaitedSites = peers;
-      site.sendToAll(peers, new Borrow(account, round.number, wanted - holdings.held(account)));
+    if (borrowing.tickets.isEmpty()) {
+      borrowings.remove(account);
+    } else if (wanted > 0) {
+      boolean first = !borrowing.hasOpenRound();
+      long lacking = wanted - (first ? holdings.held(account) : 0);
+      site.sendToAll(peers, new Borrow(account, round, lacking, first));
+      borrowing.open(round, peers);
     }
   }
 
   /** Borrows once for each account of the entry, instead of once for each request. */
   void flush() {
-    changedRounds.forEach(account -> advanceRound(account, requireNonNull(rounds.get(account))));
-    changedRounds.clear();
+    changedBorrowings.forEach(account -> advance(account, requireNonNull(borrowings.get(account))));
+    changedBorrowings.clear();
   }
 
   void endEntry() {
@@ -320,9 +315,9 @@ final class Redemptions {
       if (sameId.isEmpty()) {
         parkedById.remove(attempt.id());
       }
-      Round round = rounds.get(attempt.request.account());
-      if (round != null) {
-        round.tickets.remove(ticket);
+      Borrowing borrowing = borrowings.get(attempt.request.account());
+      if (borrowing != null) {
+        borrowing.tickets.remove(ticket);
       }
     }
     return attempt;
@@ -331,11 +326,10 @@ final class Redemptions {
   void save(Encoder out) {
     out.all(parked.values(), attempt -> attempt.save(out));
     out.all(
-        rounds.entrySet(),
+        borrowings.entrySet(),
         entry -> {
-          Round round = entry.getValue();
           entry.getKey().encode(out);
-          out.count(round.number).count(round.awaitedSites).all(round.tickets, out::count);
+          entry.getValue().save(out);
         });
     out.all(
         refusedTooLate.entrySet(),
@@ -347,14 +341,7 @@ final class Redemptions {
 
   void load(Decoder in) {
     in.repeat(() -> park(Attempt.load(in)));
-    in.repeat(
-        () -> {
-          Round round = new Round();
-          rounds.put(Key.decode(in), round);
-          round.number = in.count();
-          round.awaitedSites = (int) in.count();
-          round.tickets.addAll(in.all(in::count));
-        });
+    in.repeat(() -> borrowings.put(Key.decode(in), Borrowing.load(in)));
     in.repeat(() -> refusedTooLate.put(Key.decode(in), in.count()));
   }
 }

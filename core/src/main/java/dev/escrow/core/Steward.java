@@ -96,58 +96,32 @@ final class Steward {
   }
 
   void purchase(Request.Purchase request) {
-    discountIfTooLate(request.account(), request.units(), site.self);
+    discount(request.account(), request.units());
     Book book = enter(request.account(), request.name(), request.units(), request.madeAt());
     book.row.add(Book.POOL, request.units());
   }
 
   void onBought(int from, Bought bought) {
-    discountIfTooLate(bought.account(), bought.units(), from);
+    discount(bought.account(), bought.units());
     enter(bought.account(), bought.name(), bought.units(), from).addOut(from, bought.units());
     site.send(from, new Heard(bought.id()));
   }
 
   /**
    * The purchase is acknowledged only from now on, so the claims already waiting have no right to
-   * it. They get it if it comes in time, but do not wait for it beyond their deadline. Nor does one
-   * that awaits a confirmation, and has used up the time in which to gather the rest.
+   * it. One that the ceiling has already ruled out does not wait for it. Any other must, since its
+   * ID may have been charged at a site that has yet to say so, and only the ceiling shows that.
    */
-  private void discountIfTooLate(Key account, long units, int buyer) {
+  private void discount(Key account, long units) {
     Line line = claims.lines.get(account);
     if (line == null || !heardFromEverySite()) {
       return;
     }
-    long fetchedMillis = site.nowMillis + site.topology.rttMillis(site.self, buyer);
     long ceiling = read(account).ceiling();
     for (Claim claim : line.claims) {
-      if (claim.waiting()
-          && (fetchedMillis - claim.dueMillis > Topology.TRAVEL_BUDGET_MILLIS
-              || awaitsConfirmation(claim, ceiling))) {
+      if (claim.minted || claim.boughtTooLate > 0 || claim.lacking(ceiling) > 0) {
         claim.boughtTooLate += units;
-        line.lateBuyers |= 1 << buyer;
       }
-    }
-  }
-
-  /**
-   * An own ID may have been charged at a site that has yet to say so. It is safe from refusal only
-   * because the ceiling still counts those units, and discounting a purchase that has since been
-   * spent would take them off. So no more is discounted than its buyer is known to have kept. A
-   * purchase that went to the pool could be anywhere by now.
-   */
-  private void limitDiscounts(Key account, int holder, long kept) {
-    Line line = claims.lines.get(account);
-    if (line == null || (line.lateBuyers & (1 << holder | 1 << site.self)) == 0) {
-      return;
-    }
-    long limit = (line.lateBuyers >> site.self & 1) == 0 ? kept : 0;
-    for (Claim claim : line.claims) {
-      if (!claim.minted) {
-        claim.boughtTooLate = Math.min(claim.boughtTooLate, limit);
-      }
-    }
-    if (limit == 0) {
-      line.lateBuyers = 0;
     }
   }
 
@@ -169,7 +143,6 @@ final class Steward {
   }
 
   void onCharged(int from, Charged charged) {
-    limitDiscounts(charged.account(), from, 0);
     // It may overtake the news of the purchase that paid for it.
     boolean returned = claims.onCharged(open(charged.account()), from, charged);
     if (returned || claims.lines.containsKey(charged.account())) {
@@ -186,7 +159,6 @@ final class Steward {
     if (report.requests() > 0) {
       placement.demanded(book, from, report.requests(), Math.max(0, -report.change()));
     }
-    limitDiscounts(report.account(), from, book.out(from));
   }
 
   void onAsk(int from, Ask ask) {
@@ -234,7 +206,6 @@ final class Steward {
     if (line != null) {
       line.recalled[from] = Math.max(0, line.recalled[from] - returned.wanted());
     }
-    limitDiscounts(returned.account(), from, read(returned.account()).out(from));
   }
 
   void onOffer(int from, Offer offer) {
@@ -246,7 +217,6 @@ final class Steward {
       book.takeBack(from, Math.min(offer.pledges(), book.out(from)));
       site.send(from, new Release(offer.account()));
     }
-    limitDiscounts(offer.account(), from, book.out(from));
   }
 
   /** Finds out what these sites did while they could not be reached. */
@@ -336,7 +306,6 @@ final class Steward {
         }
         if (claim.units <= book.pool() - gathering) {
           claims.grant(book, claim);
-          limitDiscounts(claim.account, site.self, 0);
           reachable -= claim.units;
           notCut -= claim.units;
           grantedAny = true;

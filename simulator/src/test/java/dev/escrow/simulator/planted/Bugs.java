@@ -24,8 +24,8 @@ final class Bugs {
               "no-debit",
               "A site gives rights to a borrower and keeps them too",
               "core/Holdings",
-              "debit(account, placement.gift(held(account), borrow.units()))",
-              "placement.gift(held(account), borrow.units())",
+              "debit(account, borrow.first() ? placement.gift(held(account), wanted) : wanted)",
+              "Math.min(held(account), wanted)",
               MADE),
           new Bug(
               "broken-pledge",

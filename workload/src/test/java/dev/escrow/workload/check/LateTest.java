@@ -1,7 +1,6 @@
 package dev.escrow.workload.check;
 
 import static dev.escrow.api.Code.CUT_OFF;
-import static dev.escrow.api.Code.INSUFFICIENT;
 import static dev.escrow.api.Code.OVERLOADED;
 import static dev.escrow.api.Code.UNAVAILABLE;
 import static dev.escrow.workload.Examples.EAST;
@@ -112,7 +111,7 @@ class LateTest {
   @Test
   void onlyARacerThatACutCaughtMayStayUndecided() {
     var h = new History(isolate(FAR));
-    h.redeem(60).at(EAST, 9800).gets(INSUFFICIENT, 300);
+    h.redeem(10).at(EAST, 9800).yes(300);
     h.redeem(60).at(FAR, 9850).gets(UNAVAILABLE, 180).at(FAR, 15_000).gets(UNAVAILABLE, 5);
     h.redeem(60).at(FAR, 10_400).gets(UNAVAILABLE, 180).at(FAR, 16_000).gets(UNAVAILABLE, 5);
     h.isLateOnlyLast(Excuse.FIRST_SECOND_OF_CUT, Excuse.RACE_CUT_SHORT);
