@@ -66,8 +66,8 @@ public final class Ledger {
     steward = new Steward(site, books, placement, claims, shelf.spool(Streams.SPOOLS));
     asks = new Asks(site, holdings);
     purchases = new Purchases(site, ids, holdings, asks, steward);
-    redemptions = new Redemptions(site, holdings, purchases, asks, ids);
     reads = new Reads(site, holdings, steward, claims, ids);
+    redemptions = new Redemptions(site, holdings, purchases, asks, ids, reads);
   }
 
   public void apply(Entry entry) {

@@ -13,7 +13,6 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,9 +43,6 @@ final class Redemptions {
   /** While partitioned, a caller who has waited this long may have been told to retry instead. */
   private static final long PATIENCE_MILLIS = 130;
 
-  /** Longer than a client's longest pause between retries. */
-  private static final long RETRY_MILLIS = 5_000;
-
   private record Attempt(long ticket, Redeem request, long sinceMillis) {
     Key id() {
       return request.id().key();
@@ -68,60 +64,64 @@ final class Redemptions {
   private final Purchases purchases;
   private final Asks asks;
   private final RequestIds ids;
+  private final LateRefusals lateRefusals;
 
   private final Map<Long, Attempt> parked = new LinkedHashMap<>();
   private final Map<Key, List<Attempt>> parkedById = new HashMap<>();
   private final Map<Key, Borrowing> borrowings = new LinkedHashMap<>();
 
-  /** When each was refused. Without this, a far site could never say no within 200 ms. */
-  private final Map<Key, Long> refusedTooLate = new LinkedHashMap<>();
-
   // These last only until the end of an entry.
   private final Set<Key> changedBorrowings = new LinkedHashSet<>();
   private final List<Attempt> newlyParked = new ArrayList<>();
 
-  Redemptions(Site site, Holdings holdings, Purchases purchases, Asks asks, RequestIds ids) {
+  Redemptions(
+      Site site, Holdings holdings, Purchases purchases, Asks asks, RequestIds ids, Reads reads) {
     this.site = site;
     this.holdings = holdings;
     this.purchases = purchases;
     this.asks = asks;
     this.ids = ids;
+    lateRefusals = new LateRefusals(reads::heldHere);
   }
 
   void redeem(long ticket, Redeem request) {
-    Key id = request.id().key();
-    Answer answer = answerLocally(request, parked.isEmpty() || !parkedById.containsKey(id));
+    Answer answer = answerAtOnce(request);
     if (answer != null) {
       site.answer(ticket, answer);
-    } else if (site.stewardReach(request.account()) == Reach.CUT && isBound(id)) {
-      site.answer(ticket, No.UNDECIDED);
-    } else if (site.partitioned() && takeKeptRefusal(request.id())) {
-      site.answer(ticket, No.CUT_OFF);
-    } else if (parkedById.getOrDefault(id, List.of()).size() >= MAX_PARKED_PER_ID) {
-      site.answer(ticket, No.UNDECIDED);
-    } else if (parked.size() >= MAX_PARKED) {
-      site.answer(ticket, No.OVERLOADED);
-    } else {
-      refusedTooLate.remove(id); // It must not answer a retry while this attempt may be charged.
-      Attempt attempt = new Attempt(ticket, request, site.nowMillis);
-      park(attempt);
-      newlyParked.add(attempt);
-      if (site.stewardReach(request.account()) == Reach.CUT) {
-        borrowings.computeIfAbsent(request.account(), _ -> new Borrowing()).tickets.add(ticket);
-        changedBorrowings.add(request.account());
-      } else {
-        asks.ask(ticket, request);
-      }
+      return;
     }
+    lateRefusals.forget(
+        request.id().key()); // It must not answer a retry while this may be charged.
+    Attempt attempt = new Attempt(ticket, request, site.nowMillis);
+    park(attempt);
+    newlyParked.add(attempt);
+    if (site.stewardReach(request.account()) == Reach.CUT) {
+      borrowings.computeIfAbsent(request.account(), _ -> new Borrowing()).tickets.add(ticket);
+      changedBorrowings.add(request.account());
+    } else {
+      asks.ask(ticket, request);
+    }
+  }
+
+  /** Null if the request must wait for other sites. */
+  private @Nullable Answer answerAtOnce(Redeem request) {
+    Key id = request.id().key();
+    Answer answer = answerLocally(request, parked.isEmpty() || !parkedById.containsKey(id));
+    if (answer == null && site.partitioned()) {
+      boolean inDoubt = site.stewardReach(request.account()) == Reach.CUT && isBound(id);
+      answer = inDoubt ? No.UNDECIDED : lateRefusals.take(request);
+    }
+    if (answer != null) {
+      return answer;
+    }
+    if (parkedById.getOrDefault(id, List.of()).size() >= MAX_PARKED_PER_ID) {
+      return No.UNDECIDED;
+    }
+    return parked.size() >= MAX_PARKED ? No.OVERLOADED : null;
   }
 
   private boolean isBound(Key id) {
     return parkedById.getOrDefault(id, List.of()).stream().anyMatch(a -> asks.isBound(a.ticket));
-  }
-
-  /** A minted ID's stays, since this retry too may have been forwarded and hear of it too late. */
-  private boolean takeKeptRefusal(RequestId id) {
-    return (id.minted() ? refusedTooLate.get(id.key()) : refusedTooLate.remove(id.key())) != null;
   }
 
   private @Nullable Answer answerLocally(Redeem request, boolean maySpend) {
@@ -203,18 +203,21 @@ final class Redemptions {
   private void refuse(Attempt attempt, No reason) {
     unpark(attempt.ticket);
     site.answer(attempt.ticket, reason);
-    boolean forLack = reason == No.CUT_OFF || reason == No.INSUFFICIENT;
-    // A minted ID may have been forwarded, and have spent the caller's patience on the way.
-    long patienceMillis = attempt.request.id().minted() ? 0 : PATIENCE_MILLIS;
-    boolean tooLate = site.partitioned() && site.nowMillis - attempt.sinceMillis > patienceMillis;
-    if (forLack && tooLate && !isBound(attempt.id())) {
-      for (Attempt retry : List.copyOf(parkedById.getOrDefault(attempt.id(), List.of()))) {
-        if (retry.request.units() >= attempt.request.units()) {
-          abandon(retry, No.CUT_OFF);
-        }
+    Redeem request = attempt.request;
+    // One that was forwarded has spent its caller's patience on the way.
+    boolean late = request.forwarded() || site.nowMillis - attempt.sinceMillis > PATIENCE_MILLIS;
+    if (!late || !site.partitioned() || reason == No.UNDECIDED) {
+      return;
+    }
+    No lasting = reason == No.ID_REUSED ? reason : No.CUT_OFF;
+    for (Attempt retry : List.copyOf(parkedById.getOrDefault(attempt.id(), List.of()))) {
+      if (lateRefusals.holds(lasting, request.units(), retry.request)
+          && !asks.isBound(retry.ticket)) {
+        abandon(retry, lasting);
       }
-      refusedTooLate.remove(attempt.id());
-      refusedTooLate.put(attempt.id(), site.nowMillis);
+    }
+    if (lasting == No.ID_REUSED || !isBound(attempt.id())) {
+      lateRefusals.keep(request, lasting, site.nowMillis);
     }
   }
 
@@ -295,11 +298,7 @@ final class Redemptions {
       }
     }
     newlyParked.clear();
-    Iterator<Long> oldest = refusedTooLate.values().iterator();
-    while (oldest.hasNext()
-        && (site.nowMillis - oldest.next() > RETRY_MILLIS || refusedTooLate.size() > MAX_PARKED)) {
-      oldest.remove();
-    }
+    lateRefusals.expire(site.nowMillis);
   }
 
   private void park(Attempt attempt) {
@@ -331,17 +330,12 @@ final class Redemptions {
           entry.getKey().encode(out);
           entry.getValue().save(out);
         });
-    out.all(
-        refusedTooLate.entrySet(),
-        entry -> {
-          entry.getKey().encode(out);
-          out.count(entry.getValue());
-        });
+    lateRefusals.save(out);
   }
 
   void load(Decoder in) {
     in.repeat(() -> park(Attempt.load(in)));
     in.repeat(() -> borrowings.put(Key.decode(in), Borrowing.load(in)));
-    in.repeat(() -> refusedTooLate.put(Key.decode(in), in.count()));
+    lateRefusals.load(in);
   }
 }

@@ -8,7 +8,14 @@ import dev.escrow.core.bytes.MalformedException;
 public sealed interface Request {
   Key account();
 
-  record Redeem(Key account, RequestId id, long units) implements Request {}
+  /**
+   * @param forwarded whether the caller asked another site
+   */
+  record Redeem(Key account, RequestId id, long units, boolean forwarded) implements Request {
+    public Redeem(Key account, RequestId id, long units) {
+      this(account, id, units, false);
+    }
+  }
 
   /**
    * @param name travels with a purchase so that the steward can list its accounts
@@ -36,13 +43,17 @@ public sealed interface Request {
 
   /** The same request, as it arrives from the site that the caller asked. */
   default Request forwardedFrom(int site) {
-    return this instanceof Purchase p ? new Purchase(p.account, p.name, p.id, p.units, site) : this;
+    return switch (this) {
+      case Redeem r -> new Redeem(r.account, r.id, r.units, true);
+      case Purchase p -> new Purchase(p.account, p.name, p.id, p.units, site);
+      case Lookup _, Balance _, LocalBalance _ -> this;
+    };
   }
 
   default void encode(Encoder out) {
     account().encode(out);
     switch (this) {
-      case Redeem r -> r.id.encode(out.tag(0).count(r.units));
+      case Redeem r -> r.id.encode(out.tag(r.forwarded ? 5 : 0).count(r.units));
       case Purchase p -> p.id.encode(out.tag(1).count(p.units).count(p.madeAt).text(p.name));
       case Lookup l -> l.id.encode(out.tag(2));
       case Balance _ -> out.tag(3);
@@ -52,10 +63,11 @@ public sealed interface Request {
 
   static Request decode(Decoder in) {
     Key account = Key.decode(in);
-    return switch (in.tag()) {
-      case 0 -> {
+    int kind = in.tag();
+    return switch (kind) {
+      case 0, 5 -> {
         long units = Units.decodePositive(in);
-        yield new Redeem(account, RequestId.decode(in), units);
+        yield new Redeem(account, RequestId.decode(in), units, kind == 5);
       }
       case 1 -> {
         long units = Units.decodePositive(in);

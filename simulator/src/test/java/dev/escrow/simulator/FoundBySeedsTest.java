@@ -12,6 +12,20 @@ import org.junit.jupiter.api.Test;
 /** Bugs that random seeds found. A seed holds for one commit only, so each is retold here. */
 class FoundBySeedsTest {
   @Test
+  void aFarSiteCanCallAnIdReusedWhilePartitioned() {
+    var story = new Story(3, "iad", "syd", "ord");
+    story.buy("iad", story.ownId(), 2).answer();
+    story.isolate("ord");
+    story.pass(2000);
+    String id = story.ownId();
+    story.redeem("iad", id, 1).gets("yes", 200);
+
+    story.redeem("syd", id, 5).gets("unavailable", 200);
+    story.pass(100);
+    story.redeem("syd", id, 5).gets("id_reused", 200);
+  }
+
+  @Test
   void aLinkThatIsNeverIdleStillResendsWhatItLost() {
     var story = new Story(3, "iad", "fra");
     story.losePackets("fra", 15);

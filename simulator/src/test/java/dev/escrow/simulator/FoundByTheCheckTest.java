@@ -92,6 +92,24 @@ class FoundByTheCheckTest {
   }
 
   @Test
+  void anIdThatWasToldCutOffWorksAfterATopUp() {
+    for (String asker : List.of("iad", "fra")) {
+      var story = new Story(3, "iad", "fra", "sin");
+      story.buy("iad", story.ownId(), 60).answer();
+      story.pass(5000);
+      story.isolate("sin");
+      story.pass(2000);
+      story.redeem("fra", story.mintedId("fra"), 1).answer();
+      String id = story.mintedId("iad");
+      assertThat(story.redeem(asker, id, 43).answer()).isNotEqualTo("yes");
+      story.pass(300);
+      story.buy("iad", story.ownId(), 60).answer();
+
+      story.redeem(asker, id, 43).gets("yes", 200);
+    }
+  }
+
+  @Test
   void aSiteThatLosesItsMajorityRoundALiveLeaderIsSoonSilentAndThenCutOff() {
     var story = new Story(4, "iad", "sin");
     List.of(story.follower("iad", 1), story.follower("iad", 2))
