@@ -47,13 +47,17 @@ class FoundBySeedsTest {
 
   @Test
   void aPurchaseMadeDuringARequestDoesNotKeepItWaiting() {
-    var story = new Story(3, "jnb", "syd");
-    story.buy("syd", story.mintedId("syd"), 1000).answer();
-    story.redeem("jnb", story.ownId(), 1000);
-    Story.Asked loser = story.redeem("jnb", story.ownId(), 1000);
-    story.pass(120);
-    story.buy("syd", story.mintedId("syd"), 1000);
-    loser.gets("insufficient", 500);
+    for (int intoTheRequestMillis : List.of(120, 200)) {
+      var story = new Story(3, "jnb", "syd");
+      story.buy("syd", story.mintedId("syd"), 1000).answer();
+      story.redeem("jnb", story.ownId(), 1000);
+      Story.Asked loser = story.redeem("jnb", story.ownId(), 1000);
+      story.pass(intoTheRequestMillis);
+      story.buy("syd", story.mintedId("syd"), 1000);
+      // The recall reaches the buyer after 136 ms, and takes along whatever has been bought by
+      // then.
+      loser.gets(intoTheRequestMillis < 136 ? "yes" : "insufficient", 300);
+    }
   }
 
   @Test
