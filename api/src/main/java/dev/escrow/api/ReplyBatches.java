@@ -58,9 +58,9 @@ public final class ReplyBatches {
     }
 
     /** Returns what was added since the last batch, which may be nothing, and starts the next. */
-    public ReplyBatch take(int leader, boolean ready, long nowNanos) {
+    public ReplyBatch take(int leader, boolean ready, long nowNanos, long behindNanos) {
       batch.setSite(site).setNumber(number).setLeader(leader).setReady(ready);
-      ReplyBatch taken = batch.setNodeNanos(nowNanos).build();
+      ReplyBatch taken = batch.setNodeNanos(nowNanos).setBehindNanos(behindNanos).build();
       batch = ReplyBatch.newBuilder();
       return taken;
     }
@@ -72,7 +72,8 @@ public final class ReplyBatches {
         batch.getNumber(),
         batch.getLeader(),
         batch.getReady(),
-        batch.getNodeNanos());
+        batch.getNodeNanos(),
+        batch.getBehindNanos());
   }
 
   public static void read(ReplyBatch batch, Receiver receiver) {

@@ -62,12 +62,12 @@ class BatchesTest {
     var writer = new ReplyBatches.Writer("iad", 2);
     replies.forEach(writer::add);
 
-    var batch = ReplyBatch.parseFrom(writer.take(-1, true, -5).toByteArray());
+    var batch = ReplyBatch.parseFrom(writer.take(-1, true, -5, 7).toByteArray());
 
     var read = new HashMap<Long, Reply>();
     ReplyBatches.read(batch, read::put);
     assertThat(read).isEqualTo(replies);
-    assertThat(ReplyBatches.hint(batch)).isEqualTo(new NodeHint("iad", 2, -1, true, -5));
+    assertThat(ReplyBatches.hint(batch)).isEqualTo(new NodeHint("iad", 2, -1, true, -5, 7));
     assertThat(writer.size()).isZero();
   }
 

@@ -29,7 +29,7 @@ final class AgreeableNode extends EscrowGrpc.EscrowImplBase {
     @Override
     public void onNext(CallBatch batch) {
       CallBatches.read(batch, System.nanoTime(), this);
-      out.onNext(replies.take(0, true, System.nanoTime()));
+      out.onNext(replies.take(0, true, System.nanoTime(), 0));
     }
 
     @Override

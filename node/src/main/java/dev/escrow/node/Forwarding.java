@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import dev.escrow.api.Window;
 import dev.escrow.core.Answer;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -13,21 +14,29 @@ import dev.escrow.node.Forwarded.News;
 import dev.escrow.node.Forwarded.Parked;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Carries attempts from a follower to its leader in batches, and their answers back.
  *
  * <p>A batch names the term that it is for. So it either enters the log before any later leader's
  * entries or never does, and it is safe to send its attempts again when the leader changes.
+ *
+ * <p>The leader's answers set the pace, both of calls (see {@link Window}) and of batches. So it
+ * pays for no call that it will not serve, and for no more messages when more followers forward.
  */
 final class Forwarding {
   private static final int ATTEMPTS = 1;
   private static final int ANSWERS = 2;
   private static final int MAX_BATCH = 8192;
+
+  /** A message costs the leader as much as dozens of calls. All followers share this pace. */
+  private static final long GAP_NANOS_PER_SENDER = 500_000;
 
   /** Clocks drift, so an old reading of the leader's is taken again. */
   private static final long CLOCK_GOOD_NANOS = Millis.toNanos(10_000);
@@ -37,40 +46,58 @@ final class Forwarding {
   private final ReplicatedLog log;
   private final Attempts attempts;
   private final Consumer<Attempt> toLeader;
+  private final LongSupplier leaderBehindNanos;
   private final Encoder out = new Encoder();
 
   // As a follower.
   private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
   private final Map<Long, Attempt> sent = new HashMap<>();
+  private Window window;
   private boolean flushScheduled;
+  private long gapNanos;
+  private long flushedNanos;
   private long clockTerm = -1;
   private long clockReadNanos;
   private long leaderAheadNanos;
 
   // As the leader.
   private final Map<Integer, Follower> followers = new HashMap<>();
+  private final BitSet sendersThisTick = new BitSet();
+  private int senders;
 
   Forwarding(
-      Host host, int sites, ReplicatedLog log, Attempts attempts, Consumer<Attempt> toLeader) {
+      Host host,
+      int sites,
+      ReplicatedLog log,
+      Attempts attempts,
+      Consumer<Attempt> toLeader,
+      LongSupplier leaderBehindNanos) {
     this.host = host;
     this.sites = sites;
     this.log = log;
     this.attempts = attempts;
     this.toLeader = toLeader;
+    this.leaderBehindNanos = leaderBehindNanos;
+    flushedNanos = host.loop().nanos();
+    window = new Window(flushedNanos);
   }
 
   void forward(Attempt attempt) {
     unsent.add(attempt);
-    if (!flushScheduled) {
-      flushScheduled = true;
-      host.loop().execute(this::flush);
-    }
+    flushSoon();
+  }
+
+  long behindNanos() {
+    return unsent.isEmpty()
+        ? 0
+        : window.heldNanos(unsent.getFirst().arrivedNanos, host.loop().nanos());
   }
 
   void forgetAll() {
     unsent.clear();
     sent.clear();
     followers.clear();
+    window = new Window(host.loop().nanos());
   }
 
   void tick() {
@@ -78,7 +105,22 @@ final class Forwarding {
       sent.values().removeIf(attempt -> attempt.done);
     }
     unsent.removeIf(attempt -> attempt.done);
-    flush();
+    flushSoon();
+    senders = sendersThisTick.cardinality();
+    sendersThisTick.clear();
+  }
+
+  private void flushSoon() {
+    if (flushScheduled || unsent.isEmpty()) {
+      return;
+    }
+    flushScheduled = true;
+    long waitNanos = flushedNanos + gapNanos - host.loop().nanos();
+    if (waitNanos > 0) {
+      host.loop().schedule(waitNanos, this::flush);
+    } else {
+      host.loop().execute(this::flush);
+    }
   }
 
   private void flush() {
@@ -87,20 +129,29 @@ final class Forwarding {
     if (unsent.isEmpty() || leader == ReplicatedLog.NOBODY || leader == host.self().number()) {
       return;
     }
-    boolean knowsClock =
-        clockTerm == log.term() && host.loop().nanos() - clockReadNanos < CLOCK_GOOD_NANOS;
-    do {
-      // An empty batch asks for the leader's clock.
-      List<Forwarded> batch = knowsClock ? nextBatch() : List.of();
-      send(
-          leader,
-          out.tag(ATTEMPTS).count(log.term()).all(batch, forwarded -> forwarded.encode(out)));
-    } while (knowsClock && !unsent.isEmpty());
+    long now = host.loop().nanos();
+    if (clockTerm != log.term() || now - clockReadNanos >= CLOCK_GOOD_NANOS) {
+      sendBatch(leader, List.of()); // It asks for the leader's clock.
+      return;
+    }
+    flushedNanos = now;
+    for (List<Forwarded> batch = nextBatch(); !batch.isEmpty(); batch = nextBatch()) {
+      sendBatch(leader, batch);
+    }
+    window.noteHolding(!unsent.isEmpty(), now);
+    while (!unsent.isEmpty() && window.turnsAway(unsent.getFirst().arrivedNanos, now)) {
+      attempts.answer(unsent.remove(), Answer.No.OVERLOADED);
+    }
+  }
+
+  private void sendBatch(int leader, List<Forwarded> batch) {
+    send(
+        leader, out.tag(ATTEMPTS).count(log.term()).all(batch, forwarded -> forwarded.encode(out)));
   }
 
   private List<Forwarded> nextBatch() {
     List<Forwarded> batch = new ArrayList<>();
-    while (!unsent.isEmpty() && batch.size() < MAX_BATCH) {
+    while (!unsent.isEmpty() && batch.size() < MAX_BATCH && window.hasRoom(sent.size())) {
       Attempt attempt = unsent.remove();
       if (!attempt.done) {
         attempt.passedOn = true;
@@ -119,7 +170,8 @@ final class Forwarding {
     }
     switch (kind) {
       case ATTEMPTS -> receiveAttempts(from.number(), in.all(() -> Forwarded.decode(in)));
-      case ANSWERS -> receiveAnswers(in.word(), in.all(() -> News.decode(in, sites)));
+      case ANSWERS ->
+          receiveAnswers(in.word(), in.count(), in.count(), in.all(() -> News.decode(in, sites)));
       default -> throw new MalformedException("unknown kind of message about calls");
     }
   }
@@ -129,6 +181,7 @@ final class Forwarding {
       return;
     }
     Follower follower = followers.computeIfAbsent(from, number -> new Follower(number, log.term()));
+    sendersThisTick.set(from);
     if (batch.isEmpty()) {
       follower.flush();
     }
@@ -138,11 +191,14 @@ final class Forwarding {
     }
   }
 
-  private void receiveAnswers(long leaderNanos, List<News> answers) {
+  private void receiveAnswers(
+      long leaderNanos, long behindNanos, long nextGapNanos, List<News> answers) {
     // The message took time to come, so this errs towards earlier deadlines.
     clockTerm = log.term();
     clockReadNanos = host.loop().nanos();
     leaderAheadNanos = leaderNanos - clockReadNanos;
+    window.steer(behindNanos, sent.size(), clockReadNanos);
+    gapNanos = nextGapNanos;
     for (News news : answers) {
       Attempt attempt =
           news instanceof Parked ? sent.get(news.number()) : sent.remove(news.number());
@@ -154,7 +210,7 @@ final class Forwarding {
       }
     }
     attempts.flush();
-    flush();
+    flushSoon();
   }
 
   private void send(int node, Encoder message) {
@@ -184,6 +240,7 @@ final class Forwarding {
     @Override
     public void flush() {
       out.tag(ANSWERS).count(term).word(host.loop().nanos());
+      out.count(leaderBehindNanos.getAsLong()).count(GAP_NANOS_PER_SENDER * senders);
       send(number, out.all(answers, answered -> answered.encode(out)));
       answers.clear();
     }

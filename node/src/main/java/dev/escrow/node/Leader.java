@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
   private static final int MAX_REQUESTS_PER_ENTRY = 8192;
 
-  /** Every node gets a copy, and a burst of large ones would hold up the site's heartbeats. */
-  private static final int MAX_REQUEST_COPIES_PER_ENTRY = 100_000;
-
   /** Each entry costs every node a sync and some packets, so large sites make fewer. */
   private static final long GAP_NANOS_PER_NODE = 200_000;
 
@@ -65,7 +62,6 @@ final class Leader {
   private final Inbox inbox;
   private final Links links;
   private final long gapNanos;
-  private final int batchLimit;
   private final Encoder out = new Encoder();
 
   private final ArrayDeque<Attempt> queue = new ArrayDeque<>();
@@ -85,6 +81,7 @@ final class Leader {
   /** An earlier leader may have seen a cut that never reached the log. */
   private boolean wasAway = true;
 
+  private long behindNanos;
   private long holdUntilNanos;
   private long proposedNanos;
   private long ledgerClockNanos;
@@ -111,7 +108,6 @@ final class Leader {
     self = host.self().site();
     int nodes = cluster.members().get(self).size();
     gapNanos = Math.clamp(GAP_NANOS_PER_NODE * nodes, MIN_GAP_NANOS, MAX_GAP_NANOS);
-    batchLimit = Math.min(MAX_REQUESTS_PER_ENTRY, MAX_REQUEST_COPIES_PER_ENTRY / nodes);
     inbox = new Inbox(topology.size(), ledger.streams());
     firstOwnTicket = ledger.nextTicket();
     proposedView = ledger.view();
@@ -142,6 +138,14 @@ final class Leader {
 
   View view() {
     return links.reachability().view();
+  }
+
+  /**
+   * The age of the oldest request that the last entry had no room for. Waiting for the next entry
+   * does not count, or slow disks would pass for too many callers.
+   */
+  long behindNanos() {
+    return queue.isEmpty() ? 0 : behindNanos;
   }
 
   void depose() {
@@ -290,8 +294,8 @@ final class Leader {
   }
 
   private List<Attempt> nextBatch(long nowNanos) {
-    List<Attempt> batch = new ArrayList<>(Math.min(queue.size(), batchLimit));
-    while (!queue.isEmpty() && batch.size() < batchLimit) {
+    List<Attempt> batch = new ArrayList<>(Math.min(queue.size(), MAX_REQUESTS_PER_ENTRY));
+    while (!queue.isEmpty() && batch.size() < MAX_REQUESTS_PER_ENTRY) {
       Attempt attempt = queue.remove();
       if (nowNanos - attempt.deadlineNanos >= 0) {
         attempts.answer(attempt, Answer.No.UNDECIDED);
@@ -300,6 +304,7 @@ final class Leader {
         batch.add(attempt);
       }
     }
+    behindNanos = queue.isEmpty() ? 0 : nowNanos - queue.getFirst().arrivedNanos;
     return batch;
   }
 

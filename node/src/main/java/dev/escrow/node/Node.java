@@ -108,7 +108,9 @@ public final class Node {
     Set<Integer> founders = new LinkedHashSet<>(cluster.members().get(site));
     log = new RaftLog(host, founders, new Replica(), settings.log());
     attempts = new Attempts(loop);
-    forwarding = new Forwarding(host, cluster.topology().size(), log, attempts, this::admit);
+    forwarding =
+        new Forwarding(
+            host, cluster.topology().size(), log, attempts, this::admit, this::behindNanos);
     spokesman = new Spokesman(host);
     ledger = emptyLedger();
     ledNanos = loop.nanos() - SITE_DOWN_NANOS;
@@ -166,6 +168,11 @@ public final class Node {
 
   public boolean leads() {
     return leader != null;
+  }
+
+  /** How long calls now wait here for their turn, which tells their senders to hold back. */
+  public long behindNanos() {
+    return leader != null ? leader.behindNanos() : forwarding.behindNanos();
   }
 
   public void handOver(Runnable done) {
@@ -270,11 +277,11 @@ public final class Node {
     long now = loop.nanos();
     long pauseNanos = TICK_NANOS;
     hasServed |= serving();
+    forwarding.tick();
     if (leader != null) {
       leader.tick();
       ledNanos = now;
     } else {
-      forwarding.tick();
       long silenceNanos = log.leaderSilenceNanos();
       boolean elected = log.leader() == host.self().number();
       if (!elected && log.leader() != ReplicatedLog.NOBODY && silenceNanos < LEADER_DOUBTED_NANOS) {

@@ -38,6 +38,11 @@ public record NodeBackend(Node node) implements Backend {
   }
 
   @Override
+  public long behindNanos() {
+    return node.behindNanos();
+  }
+
+  @Override
   public void handOver(Runnable done) {
     node.handOver(done);
   }

@@ -102,6 +102,11 @@ public final class ScriptedNode implements Backend {
   }
 
   @Override
+  public long behindNanos() {
+    return 0;
+  }
+
+  @Override
   public void handOver(Runnable done) {
     leader = 1;
     done.run();

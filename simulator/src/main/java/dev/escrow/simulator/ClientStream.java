@@ -93,7 +93,8 @@ final class ClientStream implements Connector.Connection {
               target.machine().id().number(),
               status.leader(),
               status.ready(),
-              running.loop().nanos());
+              running.loop().nanos(),
+              running.node().behindNanos());
       List<Tagged> batch = replies;
       replies = new ArrayList<>();
       world.schedule(

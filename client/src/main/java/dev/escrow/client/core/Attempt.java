@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
   final long tag;
   final Call call;
+  final long startedNanos;
   final long deadlineNanos;
   final AttemptListener listener;
 
@@ -19,9 +20,10 @@ final class Attempt {
   boolean sent;
   boolean ended;
 
-  Attempt(long tag, Call call, long deadlineNanos, AttemptListener listener) {
+  Attempt(long tag, Call call, long startedNanos, long deadlineNanos, AttemptListener listener) {
     this.tag = tag;
     this.call = call;
+    this.startedNanos = startedNanos;
     this.deadlineNanos = deadlineNanos;
     this.listener = listener;
   }

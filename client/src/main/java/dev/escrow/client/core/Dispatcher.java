@@ -3,7 +3,9 @@ package dev.escrow.client.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.api.Window;
 import dev.escrow.client.core.AttemptListener.Silence;
 import dev.escrow.client.core.Connector.TimedCall;
 import java.util.ArrayDeque;
@@ -13,7 +15,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Makes single attempts at one site: picks the node, sends in batches, and ends each attempt once,
- * by a few milliseconds after its deadline. It never sends an attempt twice.
+ * by a few milliseconds after its deadline. It never sends an attempt twice. What the node's {@link
+ * Window} has no room for waits here, and is soon answered {@code overloaded}.
  */
 public final class Dispatcher {
   /** In place of a node: let the dispatcher pick. */
@@ -27,6 +30,9 @@ public final class Dispatcher {
 
   private static final int MAX_BATCH_CALLS = 1024;
   private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
+  private static final Reply NO_ROOM =
+      new Reply.Problem(
+          Code.OVERLOADED, "the site is behind with its calls, so this one was not sent");
 
   private final Timers timers;
   private final List<Link> links = new ArrayList<>();
@@ -125,23 +131,35 @@ public final class Dispatcher {
     long nowNanos = timers.nanos();
     nextFlushNanos = nowNanos + BATCH_GAP_NANOS;
     Link choice = router.choice();
-    if (choice != null) {
-      send(unpinned, choice, nowNanos);
-    }
     for (Link link : links) {
       send(link.pinned, link, nowNanos);
+      if (link == choice) {
+        send(unpinned, link, nowNanos);
+      }
+      link.window.noteHolding(!link.hasRoom(), nowNanos);
+      turnAway(link.pinned, link, nowNanos);
+    }
+    if (choice != null) {
+      turnAway(unpinned, choice, nowNanos);
+    }
+  }
+
+  private void turnAway(ArrayDeque<Attempt> queue, Link link, long nowNanos) {
+    while (!queue.isEmpty() && link.window.turnsAway(queue.element().startedNanos, nowNanos)) {
+      answer(queue.remove(), link, NO_ROOM);
     }
   }
 
   private static void send(ArrayDeque<Attempt> queue, Link link, long nowNanos) {
-    while (!queue.isEmpty() && link.takesBatches()) {
+    while (!queue.isEmpty() && link.takesBatches() && link.hasRoom()) {
       var batch = new ArrayList<TimedCall>(Math.min(queue.size(), MAX_BATCH_CALLS));
-      while (!queue.isEmpty() && batch.size() < MAX_BATCH_CALLS) {
+      while (!queue.isEmpty() && batch.size() < MAX_BATCH_CALLS && link.hasRoom()) {
         Attempt attempt = queue.remove();
         long timeoutNanos = attempt.deadlineNanos - nowNanos;
         if (!attempt.ended && timeoutNanos > 0) {
           assign(attempt, link);
           attempt.sent = true;
+          link.sent++;
           batch.add(new TimedCall(attempt.tag, attempt.call, timeoutNanos));
         }
       }
@@ -189,6 +207,7 @@ public final class Dispatcher {
     open.end(attempt);
     if (attempt.link != null) {
       attempt.link.attempts--;
+      attempt.link.sent -= attempt.sent ? 1 : 0;
     }
     return true;
   }
@@ -205,6 +224,9 @@ public final class Dispatcher {
       Attempt attempt = open.find(tag);
       if (attempt != null && attempt.link == link) {
         answer(attempt, link, reply);
+      }
+      if (link.window.isHolding()) {
+        scheduleFlush();
       }
     }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.escrow.api.Code;
 import dev.escrow.api.NodeHint;
 import dev.escrow.api.Reply;
+import dev.escrow.api.Window;
 import dev.escrow.client.core.Connector.Connection;
 import dev.escrow.client.core.Connector.TimedCall;
 import java.util.ArrayDeque;
@@ -41,6 +42,11 @@ final class Link {
   /** How many open attempts are pinned to this node or were sent to it. */
   int attempts;
 
+  /** How many of those were sent. */
+  int sent;
+
+  final Window window;
+
   private final String site;
   private final Connector connector;
   private final Timers timers;
@@ -62,6 +68,7 @@ final class Link {
     this.timers = timers;
     this.events = events;
     this.number = node;
+    this.window = new Window(timers.nanos());
     this.reopenAtNanos = timers.nanos();
     this.failedNanos = reopenAtNanos - MIN_REOPEN_NANOS;
   }
@@ -83,6 +90,10 @@ final class Link {
   /** Whether a batch can be written, though the node may be stalled. */
   boolean takesBatches() {
     return stream != null && stream.hint != null && !stream.connection.congested();
+  }
+
+  boolean hasRoom() {
+    return window.hasRoom(sent);
   }
 
   boolean lostWithin(long nanos) {
@@ -177,6 +188,7 @@ final class Link {
         clock = new NodeClock(next.nanos(), heardNanos);
       }
       clock.read(next.nanos(), heardNanos);
+      window.steer(next.behindNanos(), sent, heardNanos);
       boolean changed =
           hint == null || stalled || hint.leader() != next.leader() || hint.ready() != next.ready();
       hint = next;

@@ -35,7 +35,7 @@ final class OpenAttempts {
   }
 
   Attempt open(Call call, long deadlineNanos, AttemptListener listener) {
-    var attempt = new Attempt(nextTag++, call, deadlineNanos, listener);
+    var attempt = new Attempt(nextTag++, call, timers.nanos(), deadlineNanos, listener);
     Attempt straggler = ring[slot(attempt.tag)];
     if (straggler != null) {
       lapped.put(straggler.tag, straggler);

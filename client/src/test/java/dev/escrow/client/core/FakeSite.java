@@ -161,7 +161,7 @@ final class FakeSite implements Connector, Timers {
       if (!streams.contains(stream)) {
         return;
       }
-      var hint = new NodeHint(site, number, leader, ready, nowNanos + clockOffsetNanos);
+      var hint = new NodeHint(site, number, leader, ready, nowNanos + clockOffsetNanos, 0);
       schedule(MS, () -> stream.hint(hint));
       for (TimedCall timed : calls) {
         long deadlineNanos = sentNodeNanos + timed.timeoutNanos() - clockOffsetNanos;

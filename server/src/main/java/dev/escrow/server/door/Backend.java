@@ -19,5 +19,8 @@ public interface Backend {
 
   boolean leads();
 
+  /** How long calls now wait here for their turn. */
+  long behindNanos();
+
   void handOver(Runnable done);
 }

@@ -116,6 +116,10 @@ public final class Lobby {
     private long nextSerial;
     private long waitedNanos;
 
+    // Written on the loop.
+    private volatile long crossingNanos;
+    private volatile long nodeBehindNanos;
+
     private Session(ScheduledExecutorService thread, Listener listener) {
       this.thread = thread;
       this.listener = listener;
@@ -161,13 +165,28 @@ public final class Lobby {
         List<Runnable> batch = submissions;
         submissions = new ArrayList<>();
         openCalls.addAndGet(batch.size());
-        loop.execute(() -> batch.forEach(Runnable::run));
+        cross(() -> batch.forEach(Runnable::run));
       }
     }
 
     /** Runs the task here once the loop has had a turn, which shows that it is not stuck. */
     public void afterLoop(Runnable task) {
-      loop.execute(() -> thread.execute(task));
+      cross(() -> thread.execute(task));
+    }
+
+    private void cross(Runnable task) {
+      long leftNanos = loop.nanos();
+      loop.execute(
+          () -> {
+            crossingNanos = loop.nanos() - leftNanos;
+            nodeBehindNanos = backend.behindNanos();
+            task.run();
+          });
+    }
+
+    /** How long calls now wait to be read, then for the loop, and then for their turn. */
+    public long behindNanos() {
+      return waitedNanos + crossingNanos + nodeBehindNanos;
     }
 
     public int openCalls() {
@@ -203,6 +222,7 @@ public final class Lobby {
         if (!answers.isEmpty()) {
           List<Answer> batch = answers;
           answers = new ArrayList<>();
+          nodeBehindNanos = backend.behindNanos();
           thread.execute(() -> deliver(batch));
         }
       }

@@ -6,6 +6,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Messages;
 import dev.escrow.api.Reply;
 import dev.escrow.api.ReplyBatches;
+import dev.escrow.api.Window;
 import dev.escrow.api.v1.CallBatch;
 import dev.escrow.api.v1.ReplyBatch;
 import dev.escrow.server.door.Lobby;
@@ -21,8 +22,7 @@ import java.util.function.Supplier;
  * calls are open and the caller is reading its replies; otherwise HTTP/2 holds the caller back.
  */
 final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
-  /** A third of a second of a site's peak, so that calls that wait on the WAN hold nobody up. */
-  private static final int MAX_OPEN_CALLS = 32_768;
+  private static final int MAX_OPEN_CALLS = Window.WIDEST;
 
   /** Keeps a message far below the 4 MiB that gRPC clients accept by default. */
   private static final int MAX_BATCH_REPLIES = 2_048;
@@ -172,7 +172,8 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
 
   private void send() {
     View view = lobby.view();
-    ReplyBatch batch = replies.take(view.status().leader(), view.ready(), lobby.nanos());
+    ReplyBatch batch =
+        replies.take(view.status().leader(), view.ready(), lobby.nanos(), session.behindNanos());
     if (!ended) {
       out.onNext(batch);
     }

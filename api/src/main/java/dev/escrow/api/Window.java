@@ -1,0 +1,74 @@
+package dev.escrow.api;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * How many calls a sender may have open at a node: a client at its door, or a follower at its
+ * leader. The rest wait at the sender and are turned away there, since a node that has to read a
+ * call in order to refuse it can be kept full by retries alone.
+ *
+ * <p>With its answers the node says how far behind it is, and the window is steered so as to keep
+ * that near a target (after FAST TCP, Wei et al., 2006). The sender's own timings would not do,
+ * because a call that waits for another site is slow without being in anybody's way.
+ */
+public final class Window {
+  /** A third of a second of a site's peak, so that calls that wait on the WAN hold nobody up. */
+  public static final int WIDEST = 32_768;
+
+  private static final int NARROWEST = 256;
+
+  /** Enough that the node never runs out of work, and little enough that a yes is in time. */
+  private static final long TARGET_NANOS = MILLISECONDS.toNanos(50);
+
+  /** The window changes by at most a factor of e in this time. */
+  private static final double AGILITY_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(150);
+
+  private double size = WIDEST;
+  private long steeredNanos;
+  private boolean holding;
+  private long holdingSinceNanos;
+
+  public Window(long nowNanos) {
+    steeredNanos = nowNanos;
+  }
+
+  /** Takes the node's word, before the answers that came with it are taken off the open calls. */
+  public void steer(long behindNanos, int openCalls, long nowNanos) {
+    double slack = Math.max(-1, 1 - (double) behindNanos / TARGET_NANOS);
+    double steps = (nowNanos - steeredNanos) / AGILITY_NANOS;
+    steeredNanos = nowNanos;
+    // One stall is one piece of news, however long it lasted.
+    double next =
+        slack < 0
+            ? Math.min(size, openCalls) * Math.exp(slack * Math.min(steps, 0.5))
+            : size * Math.exp(slack * steps);
+    size = Math.max(NARROWEST, Math.min(next, WIDEST));
+  }
+
+  public boolean hasRoom(int openCalls) {
+    return openCalls < size;
+  }
+
+  /** Follows each round of sending: whether any call was left behind for want of room. */
+  public void noteHolding(boolean callsAreHeld, long nowNanos) {
+    if (!holding) {
+      holdingSinceNanos = nowNanos;
+    }
+    holding = callsAreHeld;
+  }
+
+  public boolean isHolding() {
+    return holding;
+  }
+
+  /** How much of a waiting call's delay is this window's doing, and not an election's, say. */
+  public long heldNanos(long arrivedNanos, long nowNanos) {
+    return holding ? Math.min(nowNanos - arrivedNanos, nowNanos - holdingSinceNanos) : 0;
+  }
+
+  public boolean turnsAway(long arrivedNanos, long nowNanos) {
+    return heldNanos(arrivedNanos, nowNanos) > PATIENCE_NANOS;
+  }
+}
