@@ -130,12 +130,17 @@ public final class Dispatcher {
     flushScheduled = false;
     long nowNanos = timers.nanos();
     nextFlushNanos = nowNanos + BATCH_GAP_NANOS;
-    Link choice = router.choice();
     for (Link link : links) {
-      send(link.pinned, link, nowNanos);
-      if (link == choice) {
-        send(unpinned, link, nowNanos);
+      while (!link.pinned.isEmpty() && link.takesCalls()) {
+        sendBatch(link.pinned, link, nowNanos);
       }
+    }
+    Link choice = router.choice();
+    while (!unpinned.isEmpty() && choice != null && choice.takesCalls()) {
+      sendBatch(unpinned, choice, nowNanos);
+      choice = router.choice();
+    }
+    for (Link link : links) {
       link.window.noteHolding(!link.hasRoom(), nowNanos);
       turnAway(link.pinned, link, nowNanos);
     }
@@ -150,22 +155,20 @@ public final class Dispatcher {
     }
   }
 
-  private static void send(ArrayDeque<Attempt> queue, Link link, long nowNanos) {
-    while (!queue.isEmpty() && link.takesBatches() && link.hasRoom()) {
-      var batch = new ArrayList<TimedCall>(Math.min(queue.size(), MAX_BATCH_CALLS));
-      while (!queue.isEmpty() && batch.size() < MAX_BATCH_CALLS && link.hasRoom()) {
-        Attempt attempt = queue.remove();
-        long timeoutNanos = attempt.deadlineNanos - nowNanos;
-        if (!attempt.ended && timeoutNanos > 0) {
-          assign(attempt, link);
-          attempt.sent = true;
-          link.sent++;
-          batch.add(new TimedCall(attempt.tag, attempt.call, timeoutNanos));
-        }
+  private static void sendBatch(ArrayDeque<Attempt> queue, Link link, long nowNanos) {
+    var batch = new ArrayList<TimedCall>(Math.min(queue.size(), MAX_BATCH_CALLS));
+    while (!queue.isEmpty() && batch.size() < MAX_BATCH_CALLS && link.hasRoom()) {
+      Attempt attempt = queue.remove();
+      long timeoutNanos = attempt.deadlineNanos - nowNanos;
+      if (!attempt.ended && timeoutNanos > 0) {
+        assign(attempt, link);
+        attempt.sent = true;
+        link.sent++;
+        batch.add(new TimedCall(attempt.tag, attempt.call, timeoutNanos));
       }
-      if (!batch.isEmpty()) {
-        link.send(nowNanos, batch);
-      }
+    }
+    if (!batch.isEmpty()) {
+      link.send(nowNanos, batch);
     }
   }
 

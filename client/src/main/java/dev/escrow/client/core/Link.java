@@ -88,8 +88,8 @@ final class Link {
   }
 
   /** Whether a batch can be written, though the node may be stalled. */
-  boolean takesBatches() {
-    return stream != null && stream.hint != null && !stream.connection.congested();
+  boolean takesCalls() {
+    return stream != null && stream.hint != null && hasRoom() && !stream.connection.congested();
   }
 
   boolean hasRoom() {

@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the node for attempts that are not pinned, and which links to keep open.
  *
- * <p>The leader is best, then a node that can forward to it. During an election the choice is no
+ * <p>In a small site the leader is best, which saves a hop. The leader of a large one has enough to
+ * do, and reading a call costs more than deciding it. So there every client uses the same few
+ * followers, the <i>fronts</i>, which pass on many clients' calls in few messages.
+ *
+ * <p>Failing those, any node will do that leads or can forward. During an election the choice is no
  * node: an attempt held here leaves the moment that there is a leader, while one forwarded to the
  * old leader could not be retried until its deadline.
  */
@@ -21,17 +25,23 @@ final class Router {
   private static final long IDLE_QUIET_NANOS = MILLISECONDS.toNanos(1000);
   private static final long UNUSED_NANOS = MILLISECONDS.toNanos(30_000);
 
+  private static final int LARGE_SITE_NODES = 8;
+  private static final int FRONTS = 4;
+
   /** How good a node is to send to, from worst to best. */
   private enum Fitness {
     SILENT,
     NOT_READY,
     LEADERLESS,
-    FORWARDS,
-    LEADS
+    SERVES,
+    PREFERRED
   }
 
   private final List<Link> links;
   private final Timers timers;
+
+  /** The last of the list, since a leader takes its relays from the first. None in a small site. */
+  private final List<Link> fronts;
 
   private Link best;
   private Fitness bestFitness = Fitness.SILENT;
@@ -42,19 +52,36 @@ final class Router {
   Router(List<Link> links, Timers timers, int firstNode) {
     this.links = links;
     this.timers = timers;
+    int nodes = links.size();
+    this.fronts = nodes < LARGE_SITE_NODES ? List.of() : links.subList(nodes - FRONTS, nodes);
     this.best = links.get(firstNode);
     this.lastScouted = firstNode;
     this.lastServedNanos = timers.nanos();
     best.maybeOpen();
+    fronts.forEach(Link::maybeOpen);
   }
 
   /** Where attempts go now, or null if they should wait. */
   @Nullable Link choice() {
     return switch (bestFitness) {
-      case LEADS, FORWARDS -> best;
+      case PREFERRED -> leastBusy();
+      case SERVES -> best;
       case LEADERLESS, NOT_READY -> timers.nanos() - lastServedNanos > PATIENCE_NANOS ? best : null;
       case SILENT -> null;
     };
+  }
+
+  /** A front that stalls thus gets no more calls, long before it is known to have failed. */
+  private Link leastBusy() {
+    Link choice = best;
+    for (Link front : fronts) {
+      if (front.takesCalls()
+          && (front.sent < choice.sent || !choice.takesCalls())
+          && fitness(front) == Fitness.PREFERRED) {
+        choice = front;
+      }
+    }
+    return choice;
   }
 
   int lastTried() {
@@ -66,7 +93,7 @@ final class Router {
   }
 
   void reconsider() {
-    if (bestFitness.compareTo(Fitness.FORWARDS) >= 0) {
+    if (bestFitness.compareTo(Fitness.SERVES) >= 0) {
       lastServedNanos = timers.nanos();
     }
     bestFitness = fitness(best);
@@ -77,26 +104,28 @@ final class Router {
         bestFitness = fitness;
       }
     }
-    if (bestFitness != Fitness.LEADS) {
+    if (bestFitness != Fitness.PREFERRED) {
       links.forEach(this::followHint);
     }
   }
 
   /** Runs on each tick. */
   void maintain(boolean attemptsWait) {
-    boolean searching = bestFitness != Fitness.LEADS;
+    boolean searching = bestFitness != Fitness.PREFERRED;
     boolean urgent = searching && (attemptsWait || best.attempts > 0);
     int open = 0;
     for (Link link : links) {
       link.watch(urgent ? 0 : link.attempts > 0 ? BUSY_QUIET_NANOS : IDLE_QUIET_NANOS);
       open += link.isOpen() ? 1 : 0;
     }
+    fronts.forEach(Link::maybeOpen);
     // One link besides the leader's stays open, to hear at once who follows it.
     if (searching || open < 2) {
       scout();
     } else if (open > 2) {
       links.stream()
-          .filter(link -> link != best && link.isOpen() && link.unusedFor(UNUSED_NANOS))
+          .filter(link -> link != best && !fronts.contains(link))
+          .filter(link -> link.isOpen() && link.unusedFor(UNUSED_NANOS))
           .findFirst()
           .ifPresent(Link::close);
     }
@@ -129,9 +158,12 @@ final class Router {
       return Fitness.NOT_READY;
     }
     if (hint.leader() == hint.number()) {
-      return Fitness.LEADS;
+      return fronts.isEmpty() ? Fitness.PREFERRED : Fitness.SERVES;
     }
-    return hint.leader() < 0 || justLost(hint.leader()) ? Fitness.LEADERLESS : Fitness.FORWARDS;
+    if (hint.leader() < 0 || justLost(hint.leader())) {
+      return Fitness.LEADERLESS;
+    }
+    return fronts.contains(link) ? Fitness.PREFERRED : Fitness.SERVES;
   }
 
   /** We may notice a leader's death before its followers do. */
