@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import ssl
 import time
 from urllib.parse import quote, urlsplit
 
@@ -38,6 +39,7 @@ class Wire:
         self.token = cluster.get("token", "")
         self.nodes = {s: [urlsplit(url) for url in urls] for s, urls in cluster["sites"].items()}
         self.record = record
+        self.tls = ssl.create_default_context()  # SSL_CERT_FILE names a cluster's own authority.
         self.idle = {}
         self.phase = "opening"
 
@@ -87,7 +89,8 @@ class Wire:
         idle = self.idle.setdefault(url.netloc, [])
         while idle and (idle[-1][0].at_eof() or idle[-1][1].is_closing()):
             idle.pop()[1].close()
-        reader, writer = idle.pop() if idle else await asyncio.open_connection(url.hostname, url.port)
+        secure = self.tls if url.scheme == "https" else None
+        reader, writer = idle.pop() if idle else await asyncio.open_connection(url.hostname, url.port, ssl=secure)
         try:
             writer.write(request.encode())
             head = (await reader.readuntil(b"\r\n\r\n")).lower()
