@@ -13,29 +13,29 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class DispatcherTest {
-  private final FakeSite site = new FakeSite(20);
+  private final FakeSite site = new FakeSite(7);
   private final Dispatcher dispatcher =
-      new Dispatcher("iad", 20, site, site, new SplittableRandom(1));
+      new Dispatcher("iad", 7, site, site, new SplittableRandom(1));
   private final List<String> outcomes = new ArrayList<>();
 
   @Test
   void goesStraightToTheLeaderOverFewStreams() {
-    site.elect(13);
+    site.elect(3);
     site.runMillis(10);
     attempt(ANY_NODE, 100);
     site.runMillis(2);
-    assertThat(outcomes).containsExactly("yes at 13");
+    assertThat(outcomes).containsExactly("yes at 3");
     assertThat(site.openStreams()).isEqualTo(2);
   }
 
   @Test
   void findsTheLeaderInAShuffledListAndThenClosesSpareStreams() {
-    site.nodes.forEach(node -> node.number = 19 - node.number);
+    site.nodes.forEach(node -> node.number = 6 - node.number);
     site.elect(2);
     site.runMillis(40_000);
     attempt(ANY_NODE, 100);
     site.runMillis(2);
-    assertThat(outcomes).containsExactly("yes at 17");
+    assertThat(outcomes).containsExactly("yes at 4");
     assertThat(site.openStreams()).isEqualTo(2);
   }
 
@@ -49,7 +49,7 @@ class DispatcherTest {
 
   @Test
   void findsTheOneNodeThatIsUp() {
-    site.nodes.subList(1, 20).forEach(FakeSite.FakeNode::kill);
+    site.nodes.subList(1, 7).forEach(FakeSite.FakeNode::kill);
     attempt(ANY_NODE, 100);
     site.runMillis(50);
     assertThat(outcomes).containsExactly("yes at 0");
@@ -91,9 +91,9 @@ class DispatcherTest {
     site.runMillis(300);
     assertThat(site.batchSizes).isEmpty();
 
-    site.elect(7);
+    site.elect(6);
     site.runMillis(30);
-    assertThat(outcomes).containsExactly("yes at 7");
+    assertThat(outcomes).containsExactly("yes at 6");
   }
 
   @Test

@@ -17,6 +17,8 @@ final class FakeSite implements Connector, Timers {
   static final long MS = 1_000_000;
   static final Reply YES = new Reply.Yes(1, "iad", false);
 
+  private static final long SHED_NANOS = 150 * MS;
+
   private record Event(long atNanos, long order, Runnable task) {}
 
   /** A call that reached a node before its deadline. Both times are on the client's clock. */
@@ -27,6 +29,9 @@ final class FakeSite implements Connector, Timers {
   final List<Integer> batchSizes = new ArrayList<>();
   Function<Call, Reply> decide = call -> YES;
   long decisionMillis;
+
+  /** Each call that a node reads takes this much of its one core, whatever the answer. */
+  long callNanos;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
@@ -107,6 +112,7 @@ final class FakeSite implements Connector, Timers {
     private final List<Listener> streams = new ArrayList<>();
     private final List<Runnable> unread = new ArrayList<>();
     private boolean paused;
+    private long busyUntilNanos;
 
     FakeNode(int index) {
       this.index = index;
@@ -161,18 +167,28 @@ final class FakeSite implements Connector, Timers {
       if (!streams.contains(stream)) {
         return;
       }
-      var hint = new NodeHint(site, number, leader, ready, nowNanos + clockOffsetNanos, 0);
-      schedule(MS, () -> stream.hint(hint));
+      long behindNanos = Math.max(0, busyUntilNanos - nowNanos);
+      long busyNanos = behindNanos + calls.size() * callNanos;
+      busyUntilNanos = nowNanos + busyNanos;
+      long clockNanos = nowNanos + busyNanos + clockOffsetNanos;
+      var hint = new NodeHint(site, number, leader, ready, clockNanos, behindNanos);
+      schedule(busyNanos + MS, () -> stream.hint(hint));
       for (TimedCall timed : calls) {
         long deadlineNanos = sentNodeNanos + timed.timeoutNanos() - clockOffsetNanos;
-        boolean admits = ready && leader >= 0 && nowNanos <= deadlineNanos;
-        if (admits) {
-          admitted.add(new Admitted(index, timed.call(), nowNanos, deadlineNanos));
-        }
         Reply reply =
-            admits ? decide.apply(timed.call()) : new Reply.Problem(Code.UNAVAILABLE, "not now");
-        schedule((1 + decisionMillis) * MS, () -> stream.reply(timed.tag(), reply));
+            behindNanos > SHED_NANOS
+                ? new Reply.Problem(Code.OVERLOADED, "behind")
+                : answer(timed.call(), deadlineNanos);
+        schedule(busyNanos + (1 + decisionMillis) * MS, () -> stream.reply(timed.tag(), reply));
       }
+    }
+
+    private Reply answer(Call call, long deadlineNanos) {
+      if (!ready || leader < 0 || nowNanos > deadlineNanos) {
+        return new Reply.Problem(Code.UNAVAILABLE, "not now");
+      }
+      admitted.add(new Admitted(index, call, nowNanos, deadlineNanos));
+      return decide.apply(call);
     }
   }
 }

@@ -1,0 +1,72 @@
+package dev.escrow.client.core;
+
+import static dev.escrow.client.core.Dispatcher.ANY_NODE;
+import static dev.escrow.client.core.FakeSite.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class LargeSiteTest {
+  private final FakeSite site = new FakeSite(20);
+  private final Dispatcher dispatcher =
+      new Dispatcher("iad", 20, site, site, new SplittableRandom(1));
+  private final List<Integer> answeredBy = new ArrayList<>();
+
+  LargeSiteTest() {
+    site.decisionMillis = 8;
+    site.runMillis(100);
+  }
+
+  @Test
+  void callsGoThroughTheFrontsAndSpareTheLeader() {
+    site.elect(18);
+    site.runMillis(1100);
+    callEachMilli(100);
+    assertThat(answeredBy).hasSize(100).containsOnly(16, 17, 19);
+  }
+
+  @Test
+  void aFrontThatFreezesIsGivenOnlyAFewCalls() {
+    site.node(17).pause();
+    callEachMilli(1000);
+    assertThat(answeredBy).hasSizeGreaterThan(990);
+  }
+
+  @Test
+  void anyNodeServesWhileTheFrontsAreDown() {
+    site.nodes.subList(16, 20).forEach(FakeSite.FakeNode::kill);
+    site.runMillis(5);
+    callEachMilli(100);
+    assertThat(answeredBy).hasSize(100);
+
+    site.node(19).restart();
+    site.runMillis(500);
+    answeredBy.clear();
+    callEachMilli(100);
+    assertThat(answeredBy).containsOnly(19);
+  }
+
+  private void callEachMilli(int millis) {
+    var listener =
+        new AttemptListener() {
+          @Override
+          public void answered(int node, Reply reply) {
+            answeredBy.add(node);
+          }
+
+          @Override
+          public void unanswered(int node, Silence why) {}
+        };
+    for (int i = 0; i < millis; i++) {
+      dispatcher.attempt(
+          Call.redeem("acme", "job", 1), ANY_NODE, site.nanos() + 100 * MS, listener);
+      site.runMillis(1);
+    }
+    site.runMillis(20);
+  }
+}

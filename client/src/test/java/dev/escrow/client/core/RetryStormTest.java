@@ -1,0 +1,100 @@
+package dev.escrow.client.core;
+
+import static dev.escrow.client.core.Dispatcher.ANY_NODE;
+import static dev.escrow.client.core.FakeSite.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Reply;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Two clients that retry as the workloads do, at a node for which a refusal costs what a yes does.
+ */
+class RetryStormTest {
+  private static final int CAPACITY_PER_MILLI = 10;
+
+  private final FakeSite site = new FakeSite(3);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<Dispatcher> clients =
+      Stream.generate(() -> new Dispatcher("iad", 3, site, site, random)).limit(2).toList();
+  private int started;
+  private int served;
+
+  RetryStormTest() {
+    site.callNanos = MS / CAPACITY_PER_MILLI;
+    site.runMillis(100);
+  }
+
+  @Test
+  void aSiteWorksOffTheRetriesOfALongOutage() {
+    site.nodes.forEach(FakeSite.FakeNode::kill);
+    offer(CAPACITY_PER_MILLI / 2, 15_000);
+    site.nodes.forEach(FakeSite.FakeNode::restart);
+
+    offer(CAPACITY_PER_MILLI / 2, 25_000);
+    assertThat(started - served).isLessThan(100);
+  }
+
+  @Test
+  void everySecondAtTwiceTheCapacityIsWellUsed() {
+    offer(2 * CAPACITY_PER_MILLI, 2000);
+    for (int second = 0; second < 8; second++) {
+      int before = served;
+      offer(2 * CAPACITY_PER_MILLI, 1000);
+      assertThat(served - before).isGreaterThan(900 * CAPACITY_PER_MILLI);
+    }
+  }
+
+  @Test
+  void callsThatAreSlowButInNobodysWayAreNotHeldBack() {
+    site.decisionMillis = 400;
+    offer(CAPACITY_PER_MILLI / 2, 2000);
+    site.runMillis(410);
+    assertThat(served).isEqualTo(started);
+  }
+
+  private void offer(int perMilli, int millis) {
+    for (int milli = 0; milli < millis; milli++) {
+      for (int i = 0; i < perMilli; i++) {
+        new Job(clients.get(started++ % clients.size())).attempt();
+      }
+      site.runMillis(1);
+    }
+  }
+
+  private final class Job implements AttemptListener {
+    private final Dispatcher client;
+    private long backoffNanos = 100 * MS;
+
+    Job(Dispatcher client) {
+      this.client = client;
+    }
+
+    void attempt() {
+      client.attempt(Call.redeem("acme", "job", 1), ANY_NODE, site.nanos() + 1000 * MS, this);
+    }
+
+    @Override
+    public void answered(int node, Reply reply) {
+      if (reply instanceof Reply.Yes) {
+        served++;
+      } else {
+        retry();
+      }
+    }
+
+    @Override
+    public void unanswered(int node, Silence why) {
+      retry();
+    }
+
+    private void retry() {
+      site.schedule(random.nextLong(backoffNanos / 2, backoffNanos), this::attempt);
+      backoffNanos = Math.min(2 * backoffNanos, 4000 * MS);
+    }
+  }
+}
