@@ -23,6 +23,8 @@ public final class Window {
   /** The window changes by at most a factor of e in this time. */
   private static final double AGILITY_NANOS = MILLISECONDS.toNanos(100);
 
+  private static final double MAX_STEP = 0.3;
+
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(150);
 
   private double size = WIDEST;
@@ -39,11 +41,11 @@ public final class Window {
     double slack = Math.max(-1, 1 - (double) behindNanos / TARGET_NANOS);
     double steps = (nowNanos - steeredNanos) / AGILITY_NANOS;
     steeredNanos = nowNanos;
-    // One stall is one piece of news, however long it lasted.
-    double next =
-        slack < 0
-            ? Math.min(size, openCalls) * Math.exp(slack * Math.min(steps, 0.5))
-            : size * Math.exp(slack * steps);
+    if (slack < 0 || holding) {
+      // Under pressure a long silence is one piece of news. Otherwise it means that all is well.
+      steps = Math.min(steps, MAX_STEP);
+    }
+    double next = (slack < 0 ? Math.min(size, openCalls) : size) * Math.exp(slack * steps);
     size = Math.max(NARROWEST, Math.min(next, WIDEST));
   }
 
