@@ -5,12 +5,14 @@ import dev.escrow.simulator.Policies;
 import dev.escrow.simulator.Scenario;
 import dev.escrow.simulator.Seeds;
 import dev.escrow.simulator.Simulation;
+import dev.escrow.workload.check.Cause;
 import dev.escrow.workload.model.Workload;
 import dev.escrow.workload.model.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -27,7 +29,8 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true,
     footer = {"", "Example: ./escrow simulate --seeds 20"})
 final class SimulateCommand implements Callable<Integer> {
-  private static final int LATE_SEEDS_SHOWN = 8;
+  private static final int LATE_SEEDS_SHOWN = 6;
+  private static final String CAUSE_ROW = "%-14s %6s %9s  %s%n";
 
   @Parameters(arity = "0..1", paramLabel = "WORKLOAD", description = "A file of workloads/.")
   @Nullable Path workloadFile;
@@ -101,20 +104,29 @@ final class SimulateCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     List<Seeds.Result> results =
         randomScenarios().run(firstSeed, count, threads, System.out::println);
-    List<Long> late = seedsWith(Seeds.Verdict.LATE, results);
-    int failed = seedsWith(Seeds.Verdict.FAILED, results).size();
+    printCauses(results);
+    long failed = count(Seeds.Verdict.FAILED, results);
     System.out.printf(
-        "%d seeds in %.0f s: %d failed, %d had a late answer but no wrong one%s%n",
-        count,
-        (System.nanoTime() - startNanos) / 1e9,
-        failed,
-        late.size(),
-        late.isEmpty() ? "" : ", such as " + late.stream().limit(LATE_SEEDS_SHOWN).toList());
+        "%d seeds in %.0f s: %d failed, %d more had a late answer%n",
+        count, (System.nanoTime() - startNanos) / 1e9, failed, count(Seeds.Verdict.LATE, results));
     return failed == 0;
   }
 
-  private static List<Long> seedsWith(Seeds.Verdict verdict, List<Seeds.Result> results) {
-    return results.stream().filter(r -> r.verdict() == verdict).map(Seeds.Result::seed).toList();
+  private static void printCauses(List<Seeds.Result> results) {
+    System.out.printf(CAUSE_ROW, "late because", "seeds", "attempts", "such as");
+    for (Cause cause : Cause.values()) {
+      List<Seeds.Result> late = results.stream().filter(r -> r.late().containsKey(cause)).toList();
+      System.out.printf(
+          CAUSE_ROW,
+          cause.name().toLowerCase(Locale.ROOT),
+          late.size(),
+          late.stream().mapToLong(r -> Objects.requireNonNull(r.late().get(cause)).count()).sum(),
+          late.stream().map(Seeds.Result::seed).limit(LATE_SEEDS_SHOWN).toList());
+    }
+  }
+
+  private static long count(Seeds.Verdict verdict, List<Seeds.Result> results) {
+    return results.stream().filter(result -> result.verdict() == verdict).count();
   }
 
   private Seeds randomScenarios() throws IOException {

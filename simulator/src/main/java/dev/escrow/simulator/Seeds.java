@@ -1,7 +1,10 @@
 package dev.escrow.simulator;
 
+import dev.escrow.workload.check.Cause;
+import dev.escrow.workload.check.Findings;
 import dev.escrow.workload.model.Wan;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
@@ -25,7 +28,12 @@ public record Seeds(Wan network, String policy) {
   }
 
   /** What came of one seed, and why in a line. */
-  public record Result(long seed, Verdict verdict, String reason, String replayCommand) {
+  public record Result(
+      long seed,
+      Verdict verdict,
+      String reason,
+      Map<Cause, Findings.Cases> late,
+      String replayCommand) {
     @Override
     public String toString() {
       return "seed %d: %s%n  replay it: %s".formatted(seed, reason, replayCommand);
@@ -63,7 +71,9 @@ public record Seeds(Wan network, String policy) {
       verdict = Verdict.FAILED;
       reason = "a second run took another course";
     }
-    var result = new Result(seed, verdict, reason, replayCommand(seed));
+    Map<Cause, Findings.Cases> late =
+        outcome instanceof Outcome.Finished finished ? finished.report().lateByCause() : Map.of();
+    var result = new Result(seed, verdict, reason, late, replayCommand(seed));
     if (verdict == Verdict.FAILED) onFailure.accept(result);
     return result;
   }

@@ -10,12 +10,20 @@ import java.util.stream.Stream;
  * What the checks found in one group of accounts, with the first few examples of each violation.
  */
 public record Findings(
-    Map<Check, Long> violations, Map<Check, List<String>> examples, Map<Excuse, Waits> excused) {
+    Map<Check, Long> violations,
+    Map<Check, List<String>> examples,
+    Map<Excuse, Waits> excused,
+    Map<Cause, Cases> late) {
   static final int EXAMPLES = 5;
+
+  public record Cases(long count, String example) {}
 
   public static Findings none() {
     return new Findings(
-        new EnumMap<>(Check.class), new EnumMap<>(Check.class), new EnumMap<>(Excuse.class));
+        new EnumMap<>(Check.class),
+        new EnumMap<>(Check.class),
+        new EnumMap<>(Excuse.class),
+        new EnumMap<>(Cause.class));
   }
 
   public long count(Check check) {
@@ -31,6 +39,7 @@ public record Findings(
     for (Findings part : List.of(this, other)) {
       addAll(sum.violations, part.violations, Long::sum);
       addAll(sum.excused, part.excused, Waits::plus);
+      addAll(sum.late, part.late, (a, b) -> new Cases(a.count + b.count, a.example));
       addAll(
           sum.examples,
           part.examples,

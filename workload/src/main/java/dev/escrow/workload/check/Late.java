@@ -17,6 +17,7 @@ final class Late {
   private final Past past;
   private final Races races;
   private final Verdicts verdicts;
+  private final Causes causes;
 
   /** Accounts with an own ID tried at two sites: only these can be waiting for a duplicate. */
   private final BitSet mayHaveDuplicates = new BitSet();
@@ -25,6 +26,7 @@ final class Late {
     this.past = past;
     this.races = races;
     this.verdicts = verdicts;
+    causes = new Causes(past);
   }
 
   void judge(Attempt attempt) {
@@ -52,7 +54,7 @@ final class Late {
     }
     if (excuse == null) {
       long limitMs = (deadlineNanos - attempt.sentNanos) / 1_000_000;
-      verdicts.violation(Check.LATE, attempt, "no answer within " + limitMs + " ms");
+      verdicts.late(causes.of(attempt), attempt, "no answer within " + limitMs + " ms");
     } else {
       attempt.fetching = excuse == Excuse.FETCHING_RIGHTS;
       verdicts.excuse(excuse, attempt);

@@ -2,6 +2,7 @@ package dev.escrow.workload.check;
 
 import dev.escrow.workload.faults.Era;
 import dev.escrow.workload.faults.Timeline;
+import dev.escrow.workload.model.Wan;
 import dev.escrow.workload.model.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,10 @@ final class Past {
     this.workload = workload;
     this.timeline = timeline;
     stretches.add(new Stretch(timeline.eras().getFirst(), workload.sites()));
+  }
+
+  Wan wan() {
+    return workload.wan();
   }
 
   Stretch at(long nanos) {

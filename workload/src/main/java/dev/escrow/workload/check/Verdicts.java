@@ -33,6 +33,19 @@ final class Verdicts {
     }
   }
 
+  void late(Cause cause, Attempt attempt, String why) {
+    violation(Check.LATE, attempt, why);
+    groups
+        .get(attempt.request.group)
+        .late()
+        .compute(
+            cause,
+            (_, soFar) ->
+                soFar == null
+                    ? new Findings.Cases(1, story(attempt, why))
+                    : new Findings.Cases(soFar.count() + 1, soFar.example()));
+  }
+
   void excuse(Excuse excuse, Attempt attempt) {
     groups
         .get(attempt.request.group)

@@ -118,6 +118,10 @@ public final class Era {
     return links[from][to];
   }
 
+  public boolean isLossy(int from, int to) {
+    return isLossy(links[from][to]);
+  }
+
   /** Whether some link came back, or some pair of sites had to take a detour, since then. */
   public boolean reroutedSince(Era earlier) {
     return where(a -> where(b -> reroutedSince(earlier, a, b)) != 0) != 0;

@@ -3,6 +3,7 @@ package dev.escrow.workload.report;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.escrow.workload.check.Cause;
 import dev.escrow.workload.check.Check;
 import dev.escrow.workload.check.Excuse;
 import dev.escrow.workload.check.Findings;
@@ -11,6 +12,7 @@ import dev.escrow.workload.faults.Timeline;
 import dev.escrow.workload.model.Workload;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,12 +59,24 @@ public final class Report {
         stories.forEach(examples.putArray(name(check))::add);
       }
     }
+    ObjectNode causes = root.putObject("late_by_cause");
+    lateByCause()
+        .forEach(
+            (cause, cases) ->
+                causes
+                    .putObject(name(cause))
+                    .put("count", cases.count())
+                    .put("example", cases.example()));
     timeline.events().forEach(root.putArray("timeline")::add);
   }
 
   /** Whether every check's counter is zero. */
   public boolean passed() {
     return overall.findings().total() == 0;
+  }
+
+  public Map<Cause, Findings.Cases> lateByCause() {
+    return overall.findings().late();
   }
 
   /** The report itself, to which a runner may add members of its own before it is written. */

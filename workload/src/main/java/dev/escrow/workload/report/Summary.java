@@ -51,12 +51,22 @@ final class Summary {
       out.format("excused: %s%n", counts(report.path("excused"), excuse -> excuse.path("count")));
     }
     for (Map.Entry<String, JsonNode> check : report.path("examples").properties()) {
+      if (check.getKey().equals("late")) {
+        continue; // Those are shown by cause.
+      }
       check
           .getValue()
           .valueStream()
           .limit(EXAMPLES_SHOWN)
           .forEach(story -> out.format("%s: %s%n", check.getKey(), story.asText()));
     }
+    report
+        .path("late_by_cause")
+        .forEachEntry(
+            (cause, cases) ->
+                out.format(
+                    "late, %s: %s, such as %s%n",
+                    cause, cases.path("count"), cases.path("example").asText()));
     String verdict = report.path("passed").asBoolean() ? "PASSED" : "FAILED";
     out.format("%s: %s%n", verdict, counts(report.path("violations"), count -> count));
     return out.toString();
