@@ -73,6 +73,15 @@ final class Leadership {
     return followers.majorityHeardWithin(BACKED_TICKS);
   }
 
+  int majorityOverdueTicks() {
+    int ticks = 0;
+    // The answers to the latest heartbeat may still be on their way.
+    while (ticks < BACKED_TICKS && !followers.majorityHeardWithin(ticks + 2)) {
+      ticks++;
+    }
+    return ticks;
+  }
+
   boolean paused() {
     return handOverTicksLeft > 0
         || syncer.congested()

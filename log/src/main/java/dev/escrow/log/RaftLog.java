@@ -164,6 +164,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long majorityOverdueNanos() {
+    return leadership == null ? 0 : leadership.majorityOverdueTicks() * TICK_NANOS;
+  }
+
+  @Override
   public boolean ready() {
     return caughtUp && !loading && !catchUp.active() && replica.members().contains(peers.self());
   }

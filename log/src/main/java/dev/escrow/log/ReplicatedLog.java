@@ -30,6 +30,9 @@ public interface ReplicatedLog {
   /** Whether this node leads, and a majority has answered its last few heartbeats. */
   boolean backed();
 
+  /** For how long a leader that is {@link #backed} has waited in vain for a majority's answers. */
+  long majorityOverdueNanos();
+
   /** Whether this node has caught up since it started, and so may vote and answer. */
   boolean ready();
 

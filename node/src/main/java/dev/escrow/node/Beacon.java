@@ -2,40 +2,46 @@ package dev.escrow.node;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * A datagram that shows that the network still carries packets, whatever has become of the
- * connections. Any node that gets one passes it on to its leader.
+ * connections. It tells ages, so any one beacon makes up for all that were lost before it.
  *
  * @param from the site that sent it
- * @param sight none from a site that is between leaders, for which its last one stands
+ * @param doubtMillis for how long the sender has not been sure of its site's majority
+ * @param sightings of the receiver, and of any site that either of the two misses. The sender has
+ *     just seen the rest.
  */
-record Beacon(int from, @Nullable Sight sight) {
+record Beacon(int from, int doubtMillis, List<Sighting> sightings) {
+  static final int OLDEST_MILLIS = 10_000;
+
   /**
-   * What the sender knows from beacons, as sets of sites.
+   * How long ago the sender last had news of a site.
    *
-   * @param direct those whose beacons reach it
-   * @param anyhow those that it sees directly or through a third
-   * @param seeingYou those of {@code direct} that see the receiver anyhow
+   * @param directMillis in a beacon of the site's own
+   * @param anyhowMillis in that, or in a third site's
+   * @param sawYouMillis that the site had news of the receiver
    */
-  record Sight(int direct, int anyhow, int seeingYou) {
-    static final Sight NONE = new Sight(0, 0, 0);
-  }
+  record Sighting(int site, int directMillis, int anyhowMillis, int sawYouMillis) {}
 
   byte[] encode() {
-    Encoder out = new Encoder().count(from).flag(sight != null);
-    if (sight != null) {
-      out.count(sight.direct).count(sight.anyhow).count(sight.seeingYou);
-    }
-    return out.take();
+    Encoder out = new Encoder().count(from).count(doubtMillis);
+    return out.all(
+            sightings,
+            s -> out.count(s.site).count(s.directMillis).count(s.anyhowMillis).count(s.sawYouMillis))
+        .take();
   }
 
   static Beacon decode(byte[] bytes, int sites) {
     Decoder in = new Decoder(bytes);
-    int sets = 1 << sites;
     return new Beacon(
         in.below(sites),
-        in.flag() ? new Sight(in.below(sets), in.below(sets), in.below(sets)) : null);
+        age(in),
+        in.all(() -> new Sighting(in.below(sites), age(in), age(in), age(in))));
+  }
+
+  private static int age(Decoder in) {
+    return in.below(OLDEST_MILLIS + 1);
   }
 }

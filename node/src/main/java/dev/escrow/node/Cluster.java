@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
 public record Cluster(Topology topology, String secret, List<List<Integer>> members) {
   public static final int MAX_NODES_PER_SITE = 64;
 
+  private static final int SPOKESMEN = 5;
+
   /** A cluster from which no node has been retired. */
   public static Cluster of(Topology topology, String secret, List<Integer> nodeCounts) {
     return new Cluster(
@@ -28,7 +30,16 @@ public record Cluster(Topology topology, String secret, List<List<Integer>> memb
 
   /** The nodes through which a site is reached while its leader is unknown. */
   public List<Integer> gateways(int site) {
+    return first(Network.GATEWAYS, site);
+  }
+
+  /** The nodes that speak for a site while it has no leader. */
+  List<Integer> spokesmen(int site) {
+    return first(SPOKESMEN, site);
+  }
+
+  private List<Integer> first(int count, int site) {
     List<Integer> nodes = members.get(site);
-    return nodes.subList(0, Math.min(nodes.size(), Network.GATEWAYS));
+    return nodes.subList(0, Math.min(nodes.size(), count));
   }
 }

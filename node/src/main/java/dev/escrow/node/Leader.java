@@ -99,6 +99,7 @@ final class Leader {
       ReplicatedLog log,
       Ledger ledger,
       Attempts attempts,
+      Lookout lookout,
       boolean afterAbsence) {
     this.log = log;
     this.ledger = ledger;
@@ -118,6 +119,7 @@ final class Leader {
             log.term(),
             ledger.streams(),
             inbox,
+            lookout,
             afterAbsence ? allSilent() : proposedView,
             attempts,
             this::enqueue);
@@ -200,7 +202,7 @@ final class Leader {
   void tick() {
     long now = noticeStall();
     if (!ledger.streams().wentBack()) {
-      links.tick(now, log.backed());
+      links.tick(now, log.backed(), log.majorityOverdueNanos());
     }
     seenNotUp |= view().notUp();
     if (!parked.isEmpty()) {

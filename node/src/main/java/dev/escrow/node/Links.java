@@ -31,8 +31,6 @@ import java.util.stream.IntStream;
 final class Links {
   private static final long HEARTBEAT_NANOS = Millis.toNanos(20);
 
-  private static final long BEACON_NANOS = Millis.toNanos(50);
-
   /** A packet's headers outweigh its messages, so a busy link gathers them for this long. */
   private static final long HURRY_GAP_NANOS = Millis.toNanos(15);
 
@@ -42,7 +40,6 @@ final class Links {
   /** Long enough to open a connection to a new leader on the far side of the world. */
   private static final long INTRODUCTION_NANOS = Millis.toNanos(1_500);
 
-  private static final long HELD_BACK_NANOS = Millis.toNanos(100);
   private static final long MAX_CLOCK_ERROR_MINUTES = 61;
 
   private final Host host;
@@ -52,6 +49,7 @@ final class Links {
   private final Attempts attempts;
   private final Consumer<Attempt> toLedger;
   private final Inbox inbox;
+  private final Lookout lookout;
   private final List<Link> links;
   private final Encoder out = new Encoder();
   private Cluster cluster;
@@ -69,6 +67,7 @@ final class Links {
       long term,
       Streams streams,
       Inbox inbox,
+      Lookout lookout,
       View inherited,
       Attempts attempts,
       Consumer<Attempt> toLedger) {
@@ -76,6 +75,7 @@ final class Links {
     this.cluster = cluster;
     this.term = term;
     this.inbox = inbox;
+    this.lookout = lookout;
     this.attempts = attempts;
     this.toLedger = toLedger;
     self = host.self().site();
@@ -83,7 +83,7 @@ final class Links {
         IntStream.range(0, cluster.topology().size())
             .mapToObj(site -> new Link(site, streams))
             .toList();
-    reachability = new Reachability(cluster.topology(), self, inherited, host.loop().nanos());
+    reachability = new Reachability(cluster.topology(), self, lookout, inherited, host.loop().nanos());
   }
 
   void reconfigure(Cluster changed) {
@@ -106,14 +106,14 @@ final class Links {
 
   /** After a long stall nothing that was known of the links can be trusted. */
   void startOver(View view, long nowNanos) {
-    reachability = new Reachability(cluster.topology(), self, view, nowNanos);
-    reachability.excuse(0, nowNanos);
+    reachability = new Reachability(cluster.topology(), self, lookout, view, nowNanos);
   }
 
   /**
-   * A leader that is not {@code backed} by a majority can act on nothing, so it owns to no hearing.
+   * A leader that is not {@code backed} by a majority can act on nothing, so it owns to no hearing
+   * and sends no beacons.
    */
-  void tick(long nowNanos, boolean backed) {
+  void tick(long nowNanos, boolean backed, long doubtNanos) {
     Packet.Hearing before = hearing();
     this.backed = backed;
     reachability.update(nowNanos);
@@ -121,6 +121,9 @@ final class Links {
     for (Link link : links) {
       if (link.site != self) {
         link.tick(nowNanos, news);
+        if (backed) {
+          link.signal(nowNanos, doubtNanos);
+        }
       }
     }
   }
@@ -162,11 +165,6 @@ final class Links {
     Link link = links.get(envelope.from());
     if (envelope.kind() == Envelope.Kind.ALIVE || envelope.kind() == Envelope.Kind.LEADERLESS) {
       reachability.heard(link.site, true, now);
-      if (envelope.kind() == Envelope.Kind.ALIVE) {
-        reachability.awaitNewLeader(link.site, now);
-      } else {
-        reachability.lostItsLeader(link.site, now);
-      }
       return;
     }
     Packet packet = Packet.decode(in, links.size());
@@ -174,9 +172,6 @@ final class Links {
       // A node of this site that wakes from a pause passes on old copies, which prove nothing.
       if (from.site() != self || link.isNewest(packet)) {
         reachability.heard(link.site, envelope.kind() == Envelope.Kind.DIRECT, now);
-        if (envelope.kind() == Envelope.Kind.DIRECT) {
-          link.timeTransit(packet, now);
-        }
       }
       link.receive(packet, now);
       if (link.reach != Reach.UP) {
@@ -204,7 +199,6 @@ final class Links {
     int theirLeader;
     long theirClockNanos;
     long clockAheadNanos;
-    long lastTransitNanos;
     long wallAheadMinutes;
     long introducedNanos;
     long sentNanos;
@@ -212,7 +206,6 @@ final class Links {
     long beaconNanos;
     long probes;
     long beacons;
-    Beacon lastBeacon = new Beacon(self, null);
     boolean sendScheduled;
     boolean rushScheduled;
 
@@ -226,24 +219,17 @@ final class Links {
       beaconNanos = sentNanos;
     }
 
+    /** An attempt sits out a silence. After a cut, a read gets what this site can say alone. */
     void forward(Attempt attempt) {
-      if (!reachability.view().up(site)) {
-        fail(attempt);
-      } else if (theirTerm < 0) {
-        early.add(attempt);
-      } else {
+      Reach now = reachability.view().of(site);
+      if (now == Reach.UP && theirTerm >= 0) {
         calls.send(attempt, host.loop().nanos());
-      }
-    }
-
-    /** A read sits out a silence, and after a cut gets what this site can say alone. */
-    private void fail(Attempt attempt) {
-      if (!attempt.isRead()) {
-        attempts.answer(attempt, Answer.No.UNDECIDED);
-      } else if (reachability.view().of(site) == Reach.CUT) {
+      } else if (now != Reach.CUT) {
+        early.add(attempt);
+      } else if (attempt.isRead()) {
         toLedger.accept(attempt);
       } else {
-        early.add(attempt);
+        attempts.answer(attempt, Answer.No.UNDECIDED);
       }
     }
 
@@ -261,32 +247,31 @@ final class Links {
       }
       reach = newReach;
       relay = newRelay;
-      if (reach != Reach.UP) {
-        calls.giveUp().forEach(this::fail);
-        takeEarly().forEach(this::fail);
-      } else if (theirTerm >= 0 && !early.isEmpty()) {
-        takeEarly().forEach(attempt -> calls.send(attempt, nowNanos));
+      if (reach == Reach.CUT) {
+        early.addAll(calls.giveUp());
+      }
+      if (!early.isEmpty()) {
+        takeEarly().forEach(this::forward);
       }
       long rttNanos = Millis.toNanos(reachability.rttMillis(relay, site));
       lanes.forEach(lane -> lane.rewindIfStuck(nowNanos, rttNanos));
       calls.resendOverdue(nowNanos, rttNanos);
       calls.forgetOld(nowNanos);
-      if (backed) {
-        signal(nowNanos);
-      }
       if (news || nowNanos - sentNanos >= HEARTBEAT_NANOS) {
         send(nowNanos);
       }
     }
 
-    /** Every other beacon goes by way of some other node, so that a new leader misses few. */
-    private void signal(long nowNanos) {
-      Beacon beacon = reachability.beaconFor(site);
-      if (nowNanos - beaconNanos >= BEACON_NANOS || !beacon.equals(lastBeacon)) {
+    /**
+     * Every other beacon goes by way of some other node, so that a new leader misses few. A heal
+     * must show soon, even on a link that loses packets, so they go more often until it has.
+     */
+    void signal(long nowNanos, long doubtNanos) {
+      if (nowNanos - beaconNanos >= (reach == Reach.UP ? Lookout.BEACON_NANOS : HEARTBEAT_NANOS)) {
         beaconNanos = nowNanos;
-        lastBeacon = beacon;
         int node = ++beacons % 2 == 0 && theirTerm >= 0 ? theirLeader : nodeInTurn(beacons / 2);
-        host.network().send(new NodeId(site, node), Channel.BEACON, beacon.encode());
+        byte[] beacon = lookout.beaconFor(site, doubtNanos, nowNanos).encode();
+        host.network().send(new NodeId(site, node), Channel.BEACON, beacon);
       }
     }
 
@@ -397,15 +382,6 @@ final class Links {
       return packet.term() > theirTerm || packet.clockNanos() - theirClockNanos > 0;
     }
 
-    /** The two clocks differ by a constant, so only a change in the time of transit means much. */
-    void timeTransit(Packet packet, long nowNanos) {
-      long transitNanos = nowNanos - packet.clockNanos();
-      if (packet.term() == theirTerm && transitNanos - lastTransitNanos >= HELD_BACK_NANOS) {
-        reachability.heldBack(site, packet.clockNanos() + lastTransitNanos, nowNanos);
-      }
-      lastTransitNanos = transitNanos;
-    }
-
     void receive(Packet packet, long nowNanos) {
       boolean newLeader = packet.term() > theirTerm;
       if (newLeader || packet.clockNanos() - theirClockNanos >= 0) {
@@ -454,7 +430,6 @@ final class Links {
       if (theirTerm >= 0) {
         lanes.forEach(LaneSender::rewind);
       }
-      reachability.awaitNewLeader(site, nowNanos);
       theirTerm = packet.term();
       theirLeader = packet.leader();
       introducedNanos = nowNanos;

@@ -1,81 +1,171 @@
 package dev.escrow.node;
 
-import static dev.escrow.node.Reachability.SILENT_AFTER_NANOS;
 import static dev.escrow.node.Reachability.has;
+import static dev.escrow.node.Reachability.later;
 
 import dev.escrow.core.Topology;
-import dev.escrow.node.Beacon.Sight;
+import dev.escrow.node.Beacon.Sighting;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * Works out from beacons which sites the network connects with this one: both ways, directly or
- * through a third. A lost packet stalls a connection, sometimes for seconds, but no later beacon.
+ * Knows from beacons when the network last connected each site with this one: each way, and
+ * directly or through a third. A lost packet stalls a connection, sometimes for seconds, and what
+ * then arrives is old. A beacon is never held back, and never holds back another.
+ *
+ * <p>Every node keeps one, so that a site between leaders still tells the truth of what it sees.
  */
 final class Lookout {
-  /** For ticks, and for round trips that are a little longer than the topology says. */
-  private static final long SLACK_NANOS = Millis.toNanos(80);
+  static final long BEACON_NANOS = Millis.toNanos(50);
+
+  /** The second within which a cut must be declared, less slack for a busy machine. */
+  private static final long DECLARE_WITHIN_NANOS = Millis.toNanos(900);
+
+  /** However long the route, a shorter gap is put down to a step in its delay, or to loss. */
+  private static final long LONGEST_GAP_NANOS = Millis.toNanos(690);
+
+  /** A site is missed once its next beacon is clearly overdue. */
+  private static final int MISSED_MILLIS = 80;
+
+  /** By this much, news that comes the long way round may seem newer than it is. */
+  private static final long ECHO_NANOS = Millis.toNanos(100);
+
+  /** By then beacons have come to each node in turn, even in the largest site. */
+  private static final long ROUND_NANOS = 5 * Cluster.MAX_NODES_PER_SITE * BEACON_NANOS;
+
+  /** The latest proof that packets get through one way: when it came, and how far. */
+  private static final class Proof {
+    long arrivedNanos;
+    long travelNanos;
+
+    /** After a cut, the same last news keeps coming in over ever longer routes. */
+    void renew(long arrivedNanos, long travelNanos) {
+      long newerNanos = arrivedNanos - this.arrivedNanos - (travelNanos - this.travelNanos);
+      if (newerNanos > (travelNanos > this.travelNanos ? ECHO_NANOS : 0)) {
+        this.arrivedNanos = arrivedNanos;
+        this.travelNanos = travelNanos;
+      }
+    }
+
+    boolean holds(long nowNanos) {
+      return nowNanos - arrivedNanos
+          < Math.max(LONGEST_GAP_NANOS, DECLARE_WITHIN_NANOS - travelNanos);
+    }
+  }
+
+  private final class Peer {
+    final Proof wayIn = new Proof();
+    final Proof wayOut = new Proof();
+    long directNanos;
+
+    /** When it last had news of each site, as far as its own beacons have told. */
+    final long[] sawNanos = new long[topology.size()];
+
+    int misses;
+
+    Peer(long neverNanos) {
+      wayIn.arrivedNanos = neverNanos;
+      wayOut.arrivedNanos = neverNanos;
+      directNanos = neverNanos;
+      Arrays.fill(sawNanos, neverNanos);
+    }
+  }
 
   private final Topology topology;
   private final int self;
-  private final long[] seenNanos;
-  private final Sight[] sights;
-  private int direct;
-  private int anyhow;
-  private int connected;
+  private final List<Peer> peers;
+  private final long startedNanos;
 
-  Lookout(Topology topology, int self, long longAgoNanos) {
+  Lookout(Topology topology, int self, long nowNanos) {
     this.topology = topology;
     this.self = self;
-    seenNanos = new long[topology.size()];
-    sights = new Sight[topology.size()];
-    Arrays.fill(seenNanos, longAgoNanos);
-    Arrays.fill(sights, Sight.NONE);
+    startedNanos = nowNanos;
+    long neverNanos = nowNanos - Millis.toNanos(Beacon.OLDEST_MILLIS);
+    peers = Stream.generate(() -> new Peer(neverNanos)).limit(topology.size()).toList();
   }
 
   void saw(Beacon beacon, long nowNanos) {
-    seenNanos[beacon.from()] = nowNanos;
-    if (beacon.sight() != null) {
-      sights[beacon.from()] = beacon.sight();
-    }
-  }
-
-  void update(long nowNanos) {
-    direct = where(site -> nowNanos - seenNanos[site] < SILENT_AFTER_NANOS);
-    anyhow = direct;
-    connected = direct & where(site -> has(sights[site].anyhow(), self));
-    for (int site = 0; site < sights.length; site++) {
-      for (int third = 0; site != self && !has(direct, site) && third < sights.length; third++) {
-        if (has(direct, third) && nowNanos - seenNanos[site] > echoNanos(third, site)) {
-          anyhow |= sights[third].direct() & 1 << site;
-          connected |= sights[third].seeingYou() & 1 << site;
-        }
+    int from = beacon.from();
+    Peer sender = peers.get(from);
+    long lastLegNanos = oneWayNanos(from, self);
+    long vouchedNanos = nowNanos - Millis.toNanos(beacon.doubtMillis());
+    sender.directNanos = later(sender.directNanos, vouchedNanos);
+    sender.wayIn.renew(vouchedNanos, lastLegNanos);
+    sender.misses = 0;
+    Arrays.fill(sender.sawNanos, nowNanos - BEACON_NANOS / 2);
+    for (Sighting sighting : beacon.sightings()) {
+      int site = sighting.site();
+      sender.sawNanos[site] = nowNanos - Millis.toNanos(sighting.anyhowMillis());
+      sender.misses |= sighting.directMillis() >= MISSED_MILLIS ? 1 << site : 0;
+      if (site != self) {
+        Peer third = peers.get(site);
+        long detourNanos = oneWayNanos(site, from) + lastLegNanos;
+        third.wayIn.renew(nowNanos - Millis.toNanos(sighting.directMillis()), detourNanos);
+        third.wayOut.renew(
+            nowNanos - Millis.toNanos(sighting.sawYouMillis()),
+            oneWayNanos(self, site) + detourNanos);
       }
     }
+    sender.wayOut.renew(sender.sawNanos[self], 2 * lastLegNanos);
   }
 
-  boolean connects(int site) {
-    return has(connected, site);
+  /** Whether the site's beacons have come lately enough that the way from there is not cut. */
+  boolean seesIn(int site, long nowNanos) {
+    return peers.get(site).wayIn.holds(nowNanos);
   }
 
-  Sight sightFor(int receiver) {
-    return new Sight(direct, anyhow, direct & where(site -> has(sights[site].anyhow(), receiver)));
+  boolean seesOut(int site, long nowNanos) {
+    return peers.get(site).wayOut.holds(nowNanos);
   }
 
-  /** After a site is cut off from all, a third goes on speaking of it for this much longer. */
-  private long echoNanos(int third, int site) {
-    int detourMillis =
-        topology.rttMillis(site, third)
-            + topology.rttMillis(third, self)
-            - topology.rttMillis(site, self);
-    return SILENT_AFTER_NANOS + Millis.toNanos(detourMillis / 2) + SLACK_NANOS;
+  /** How long it is since both ways were proven. */
+  long unprovenNanos(int site, long nowNanos) {
+    Peer peer = peers.get(site);
+    return Math.max(nowNanos - peer.wayIn.arrivedNanos, nowNanos - peer.wayOut.arrivedNanos);
   }
 
-  private int where(IntPredicate test) {
+  /** Whether no news of the site has come in this node's life, though some should have. */
+  boolean hasWaitedInVain(int site, long nowNanos) {
+    return peers.get(site).wayIn.arrivedNanos - startedNanos < 0
+        && nowNanos - startedNanos >= ROUND_NANOS;
+  }
+
+  /** The sites whose beacons are overdue here. */
+  private int misses(long nowNanos) {
     int sites = 0;
-    for (int site = 0; site < sights.length; site++) {
-      sites |= test.test(site) ? 1 << site : 0;
+    for (int site = 0; site < peers.size(); site++) {
+      boolean missed = age(peers.get(site).directNanos, nowNanos) >= MISSED_MILLIS;
+      sites |= site != self && missed ? 1 << site : 0;
     }
     return sites;
+  }
+
+  Beacon beaconFor(int receiver, long doubtNanos, long nowNanos) {
+    int misses = misses(nowNanos);
+    // A receiver that is missed here could not say what it misses itself.
+    int wanted = has(misses, receiver) ? ~0 : misses | peers.get(receiver).misses | 1 << receiver;
+    List<Sighting> sightings = new ArrayList<>();
+    for (int site = 0; site < peers.size(); site++) {
+      if (site != self && has(wanted, site)) {
+        Peer peer = peers.get(site);
+        sightings.add(
+            new Sighting(
+                site,
+                age(peer.directNanos, nowNanos),
+                age(peer.wayIn.arrivedNanos, nowNanos),
+                age(peer.sawNanos[receiver], nowNanos)));
+      }
+    }
+    return new Beacon(self, age(nowNanos - doubtNanos, nowNanos), sightings);
+  }
+
+  private static int age(long nanos, long nowNanos) {
+    return Math.clamp((nowNanos - nanos) / Millis.toNanos(1), 0, Beacon.OLDEST_MILLIS);
+  }
+
+  private long oneWayNanos(int from, int to) {
+    return Millis.toNanos(topology.rttMillis(from, to)) / 2;
   }
 }

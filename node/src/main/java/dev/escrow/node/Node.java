@@ -66,6 +66,7 @@ public final class Node {
   private final RaftLog log;
   private final Attempts attempts;
   private final Forwarding forwarding;
+  private final Lookout lookout;
   private final Spokesman spokesman;
   private final Counters counters = new Counters();
 
@@ -111,7 +112,8 @@ public final class Node {
     forwarding =
         new Forwarding(
             host, cluster.topology().size(), log, attempts, this::admit, this::behindNanos);
-    spokesman = new Spokesman(host);
+    lookout = new Lookout(cluster.topology(), site, loop.nanos());
+    spokesman = new Spokesman(host, lookout);
     ledger = emptyLedger();
     ledNanos = loop.nanos() - SITE_DOWN_NANOS;
     tickDueNanos = loop.nanos();
@@ -291,7 +293,7 @@ public final class Node {
         }
         ledNanos = now + pauseNanos - TICK_NANOS;
       } else if (log.backed() && !ledger.streams().wentBack()) {
-        spokesman.sayAlive(cluster);
+        spokesman.sayAlive(cluster, log.majorityOverdueNanos());
       } else if (serving()) {
         spokesman.keepVigil(cluster, now - ledNanos);
       }
@@ -300,21 +302,35 @@ public final class Node {
     setTick(pauseNanos);
     attempts.expire(
         now,
-        view().notUp() != 0 || log.leaderSilenceNanos() >= SITE_DOWN_NANOS,
+        mayBePartitioned(),
         attempt -> leader != null && leader.isHeldUp(attempt, now));
+  }
+
+  /** While a site is only silent, the leader knows best, and times its followers' attempts too. */
+  private boolean mayBePartitioned() {
+    if (leader != null) {
+      return leader.links().reachability().mayBePartitioned();
+    }
+    long silenceNanos = log.leaderSilenceNanos();
+    return view().cut() != 0
+        || silenceNanos >= (view().notUp() != 0 ? LEADER_DOUBTED_NANOS : SITE_DOWN_NANOS);
   }
 
   private void receiveBeacon(NodeId from, byte[] bytes) {
     if (tickIsOverdue() || loop.nanos() - resumedNanos < TICK_NANOS) {
       return; // It may have waited out a pause, and would hide a cut that began meanwhile.
     }
-    if (leader == null) {
-      passToLeader(from, Channel.BEACON, bytes);
-    } else {
-      leader
-          .links()
-          .reachability()
-          .saw(Beacon.decode(bytes, cluster.topology().size()), loop.nanos());
+    lookout.saw(Beacon.decode(bytes, cluster.topology().size()), loop.nanos());
+    if (leader != null || from.site() == site) {
+      return;
+    }
+    passToLeader(from, Channel.BEACON, bytes);
+    if (log.leaderSilenceNanos() >= LEADER_DOUBTED_NANOS) {
+      for (int node : cluster.spokesmen(site)) {
+        if (node != host.self().number()) {
+          host.network().send(new NodeId(site, node), Channel.BEACON, bytes);
+        }
+      }
     }
   }
 
@@ -468,6 +484,7 @@ public final class Node {
                 log,
                 ledger,
                 attempts,
+                lookout,
                 loop.nanos() - ledNanos >= Reachability.AWAY_NANOS);
       }
       reroute();

@@ -35,10 +35,9 @@ record Packet(
    * @param anyhow those that it hears directly or through a third
    * @param heardBy those that say that they hear it directly
    * @param faltering those that it hears directly, but whose next heartbeat is overdue
-   * @param shaky those whose packets the network has lately held back
    */
-  record Hearing(int direct, int anyhow, int heardBy, int faltering, int shaky) {
-    static final Hearing NONE = new Hearing(0, 0, 0, 0, 0);
+  record Hearing(int direct, int anyhow, int heardBy, int faltering) {
+    static final Hearing NONE = new Hearing(0, 0, 0, 0);
 
     /** Whether a link itself has changed, as opposed to what follows from that. */
     boolean differsInSignal(Hearing other) {
@@ -87,8 +86,7 @@ record Packet(
     out.count(hearing.direct)
         .count(hearing.anyhow)
         .count(hearing.heardBy)
-        .count(hearing.faltering)
-        .count(hearing.shaky);
+        .count(hearing.faltering);
     lanes.forEach(
         lane ->
             out.count(lane.received)
@@ -109,7 +107,6 @@ record Packet(
         in.word(),
         in.signed(),
         new Hearing(
-            in.below(1 << sites),
             in.below(1 << sites),
             in.below(1 << sites),
             in.below(1 << sites),

@@ -16,7 +16,6 @@ import java.util.Map;
  * the nodes that have lost their leader report to the first few, which speak only for a majority.
  */
 final class Spokesman {
-  private static final int SPOKESMEN = 5;
   private static final long REPORT_EVERY_NANOS = Millis.toNanos(30);
 
   /** A report counts for this long. So does the old leader's word, while the first ones come. */
@@ -27,10 +26,12 @@ final class Spokesman {
 
   private final Host host;
   private final int site;
+  private final Lookout lookout;
   private final Map<Integer, Long> reportedNanos = new HashMap<>();
 
-  Spokesman(Host host) {
+  Spokesman(Host host, Lookout lookout) {
     this.host = host;
+    this.lookout = lookout;
     site = host.self().site();
   }
 
@@ -42,26 +43,27 @@ final class Spokesman {
   void keepVigil(Cluster cluster, long leaderlessNanos) {
     int self = host.self().number();
     List<Integer> members = cluster.members().get(site);
-    List<Integer> spokesmen = members.subList(0, Math.min(SPOKESMEN, members.size()));
-    if (!reportedWithin(self, REPORT_EVERY_NANOS)) {
+    List<Integer> spokesmen = cluster.spokesmen(site);
+    if (reportAgeNanos(self) >= REPORT_EVERY_NANOS) {
       heardReport(self);
       tell(site, spokesmen, Envelope.Kind.LEADERLESS);
     }
     if (!spokesmen.contains(self) || leaderlessNanos >= LONGEST_ELECTION_NANOS) {
       return;
     }
-    if (mostHaveReported(members)) {
-      sayAlive(cluster);
+    long majorityAgeNanos = majorityAgeNanos(members);
+    if (majorityAgeNanos < GOOD_FOR_NANOS) {
+      sayAlive(cluster, Math.max(0, majorityAgeNanos - REPORT_EVERY_NANOS));
     } else if (leaderlessNanos < GOOD_FOR_NANOS) {
       tellOtherSites(cluster, Envelope.Kind.LEADERLESS);
     }
   }
 
-  void sayAlive(Cluster cluster) {
+  void sayAlive(Cluster cluster, long doubtNanos) {
     tellOtherSites(cluster, Envelope.Kind.ALIVE);
-    byte[] beacon = new Beacon(site, null).encode();
     for (int other = 0; other < cluster.topology().size(); other++) {
       if (other != site) {
+        byte[] beacon = lookout.beaconFor(other, doubtNanos, host.loop().nanos()).encode();
         for (int node : cluster.gateways(other)) {
           host.network().send(new NodeId(other, node), Channel.BEACON, beacon);
         }
@@ -77,14 +79,14 @@ final class Spokesman {
     }
   }
 
-  private boolean mostHaveReported(List<Integer> members) {
-    long present = members.stream().filter(node -> reportedWithin(node, GOOD_FOR_NANOS)).count();
-    return 2 * present > members.size();
+  /** How long it is since more than half had reported. */
+  private long majorityAgeNanos(List<Integer> members) {
+    return members.stream().mapToLong(this::reportAgeNanos).sorted().toArray()[members.size() / 2];
   }
 
-  private boolean reportedWithin(int node, long nanos) {
+  private long reportAgeNanos(int node) {
     Long atNanos = reportedNanos.get(node);
-    return atNanos != null && host.loop().nanos() - atNanos < nanos;
+    return atNanos == null ? Long.MAX_VALUE : host.loop().nanos() - atNanos;
   }
 
   private void tell(int toSite, List<Integer> nodes, Envelope.Kind kind) {
