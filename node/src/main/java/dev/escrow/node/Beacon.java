@@ -29,7 +29,8 @@ record Beacon(int from, int doubtMillis, List<Sighting> sightings) {
     Encoder out = new Encoder().count(from).count(doubtMillis);
     return out.all(
             sightings,
-            s -> out.count(s.site).count(s.directMillis).count(s.anyhowMillis).count(s.sawYouMillis))
+            s ->
+                out.count(s.site).count(s.directMillis).count(s.anyhowMillis).count(s.sawYouMillis))
         .take();
   }
 

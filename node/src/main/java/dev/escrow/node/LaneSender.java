@@ -5,7 +5,7 @@ import dev.escrow.core.Lane;
 import dev.escrow.core.Outbox;
 import java.util.ArrayDeque;
 
-/** Sends one outbox in order, and goes back to the first missing record when progress stops. */
+/** Sends one outbox in order, and goes back to the first missing record when one is lost. */
 final class LaneSender {
   private static final int MIN_FRAME_BYTES = 2 << 10;
   private static final int MAX_FRAME_BYTES = 64 << 10;
@@ -15,9 +15,6 @@ final class LaneSender {
 
   /** Both lanes share a connection, so on a full link IDs keep only this much queue in it. */
   private static final long BULK_QUEUE_NANOS = Millis.toNanos(100);
-
-  private static final long SLACK_NANOS = Millis.toNanos(150);
-  private static final int MAX_DOUBLINGS = 4;
 
   private record Sent(long end, int bytes, boolean alone, long nanos) {}
 
@@ -32,9 +29,6 @@ final class LaneSender {
   private int unappliedBytes;
   private long next;
   private long taken;
-  private long progressNanos;
-  private long usualRttNanos;
-  private int doublings;
 
   LaneSender(Lane lane, Outbox outbox) {
     this.lane = lane;
@@ -58,9 +52,6 @@ final class LaneSender {
 
   Frame nextFrame(long nowNanos) {
     next = Math.max(next, outbox.start());
-    if (next <= taken) {
-      progressNanos = nowNanos;
-    }
     int frameBytes = Math.clamp(throughput.bytesIn(FRAME_NANOS), MIN_FRAME_BYTES, MAX_FRAME_BYTES);
     Frame frame = outbox.frame(next, frameBytes);
     next = frame.end();
@@ -69,13 +60,8 @@ final class LaneSender {
     return frame;
   }
 
-  void heard(Packet.Position position, long nowNanos) {
-    long nowTaken = position.received() + position.queued();
-    if (nowTaken > taken) {
-      progressNanos = nowNanos;
-      doublings = 0;
-    }
-    taken = nowTaken;
+  void heard(Packet.Position position, long usualRttNanos, long nowNanos) {
+    taken = position.received() + position.queued();
     next = Math.max(next, taken);
     while (!unapplied.isEmpty() && unapplied.getFirst().end <= position.received()) {
       Sent sent = unapplied.removeFirst();
@@ -89,18 +75,23 @@ final class LaneSender {
     }
   }
 
-  void rewindIfStuck(long nowNanos, long rttNanos) {
-    usualRttNanos = rttNanos;
-    if (next > taken && nowNanos - progressNanos > (rttNanos + SLACK_NANOS) << doublings) {
-      int soFar = doublings;
-      rewind();
-      doublings = Math.min(MAX_DOUBLINGS, soFar + 1);
+  /**
+   * Packets arrive in order, so a frame that a later packet has overtaken is lost (as in TCP's
+   * RACK, RFC 8985). No timeout has to guess, and a slow link is never sent the same frame twice.
+   */
+  void rewindIfOvertaken(long arrivedSentNanos) {
+    for (Sent sent : unapplied) {
+      if (sent.end > taken) {
+        if (arrivedSentNanos - sent.nanos > 0) {
+          rewind();
+        }
+        return;
+      }
     }
   }
 
   void rewind() {
     next = taken;
-    doublings = 0;
     while (!unapplied.isEmpty() && unapplied.getLast().end > taken) {
       unappliedBytes -= unapplied.removeLast().bytes;
     }

@@ -83,7 +83,8 @@ final class Links {
         IntStream.range(0, cluster.topology().size())
             .mapToObj(site -> new Link(site, streams))
             .toList();
-    reachability = new Reachability(cluster.topology(), self, lookout, inherited, host.loop().nanos());
+    reachability =
+        new Reachability(cluster.topology(), self, lookout, inherited, host.loop().nanos());
   }
 
   void reconfigure(Cluster changed) {
@@ -253,9 +254,7 @@ final class Links {
       if (!early.isEmpty()) {
         takeEarly().forEach(this::forward);
       }
-      long rttNanos = Millis.toNanos(reachability.rttMillis(relay, site));
-      lanes.forEach(lane -> lane.rewindIfStuck(nowNanos, rttNanos));
-      calls.resendOverdue(nowNanos, rttNanos);
+      calls.resendOverdue(nowNanos, rttNanos());
       calls.forgetOld(nowNanos);
       if (news || nowNanos - sentNanos >= HEARTBEAT_NANOS) {
         send(nowNanos);
@@ -273,6 +272,10 @@ final class Links {
         byte[] beacon = lookout.beaconFor(site, doubtNanos, nowNanos).encode();
         host.network().send(new NodeId(site, node), Channel.BEACON, beacon);
       }
+    }
+
+    private long rttNanos() {
+      return Millis.toNanos(reachability.rttMillis(relay, site));
     }
 
     private int nodeInTurn(long turn) {
@@ -346,6 +349,7 @@ final class Links {
           term,
           host.self().number(),
           nowNanos,
+          Packet.echoOf(theirClockNanos),
           host.loop().wallMillis() / 60_000,
           hearing(),
           List.of(inbox.position(site, Lane.BULK), inbox.position(site, Lane.URGENT)),
@@ -418,7 +422,11 @@ final class Links {
       reachability.says(site, packet.hearing(), nowNanos);
       for (Lane lane : Lane.ALL) {
         Packet.Position position = packet.lanes().get(lane.ordinal());
-        lanes.get(lane.ordinal()).heard(position, nowNanos);
+        LaneSender sender = lanes.get(lane.ordinal());
+        sender.heard(position, rttNanos(), nowNanos);
+        if (packet.callsTerm() == term) {
+          sender.rewindIfOvertaken(packet.echoedNanos(nowNanos));
+        }
         inbox.offer(
             new Receipt(
                 site, lane, position.received(), position.checksum(), position.confirmed()));

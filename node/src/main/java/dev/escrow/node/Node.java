@@ -301,9 +301,7 @@ public final class Node {
     dozing = pauseNanos > TICK_NANOS;
     setTick(pauseNanos);
     attempts.expire(
-        now,
-        mayBePartitioned(),
-        attempt -> leader != null && leader.isHeldUp(attempt, now));
+        now, mayBePartitioned(), attempt -> leader != null && leader.isHeldUp(attempt, now));
   }
 
   /** While a site is only silent, the leader knows best, and times its followers' attempts too. */

@@ -12,6 +12,7 @@ import java.util.List;
  *
  * @param leader the number of the node that sent it
  * @param clockNanos its monotonic clock
+ * @param echo the clock in the latest packet that it has from the receiver, as by {@link #echoOf}
  * @param wallMinutes its wall clock, only for raising an alarm
  * @param lanes how far it has got with each {@link Lane}
  * @param calls attempts and answers that cross sites, for the receiver's term {@code callsTerm}
@@ -20,6 +21,7 @@ record Packet(
     long term,
     int leader,
     long clockNanos,
+    int echo,
     long wallMinutes,
     Hearing hearing,
     List<Position> lanes,
@@ -27,6 +29,19 @@ record Packet(
     long callsTerm,
     List<Forwarded> calls,
     List<News> answers) {
+
+  /** Two bytes of milliseconds tell apart all the packets that can be on their way. */
+  private static final int ECHO_MILLIS = 1 << 14;
+
+  static int echoOf(long clockNanos) {
+    return Math.floorMod(Math.floorDiv(clockNanos, Millis.toNanos(1)), ECHO_MILLIS);
+  }
+
+  /** A time at or just before which the receiver sent the packet that this one echoes. */
+  long echoedNanos(long nowNanos) {
+    long agoMillis = Math.floorMod(echoOf(nowNanos) - echo, ECHO_MILLIS);
+    return nowNanos - Math.floorMod(nowNanos, Millis.toNanos(1)) - Millis.toNanos(agoMillis);
+  }
 
   /**
    * The sender's links, as sets of sites.
@@ -55,7 +70,7 @@ record Packet(
 
   /** The first bytes of anything sent between sites, which is all that a relay reads. */
   record Envelope(Kind kind, int from, int to) {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final Kind[] KINDS = Kind.values();
 
     enum Kind {
@@ -82,11 +97,8 @@ record Packet(
   }
 
   byte[] encode(Envelope envelope, Encoder out) {
-    envelope.encode(out).count(term).count(leader).word(clockNanos).signed(wallMinutes);
-    out.count(hearing.direct)
-        .count(hearing.anyhow)
-        .count(hearing.heardBy)
-        .count(hearing.faltering);
+    envelope.encode(out).count(term).count(leader).word(clockNanos).count(echo).signed(wallMinutes);
+    out.count(hearing.direct).count(hearing.anyhow).count(hearing.heardBy).count(hearing.faltering);
     lanes.forEach(
         lane ->
             out.count(lane.received)
@@ -105,12 +117,10 @@ record Packet(
         in.count(),
         in.below(Cluster.MAX_NODES_PER_SITE),
         in.word(),
+        in.below(ECHO_MILLIS),
         in.signed(),
         new Hearing(
-            in.below(1 << sites),
-            in.below(1 << sites),
-            in.below(1 << sites),
-            in.below(1 << sites)),
+            in.below(1 << sites), in.below(1 << sites), in.below(1 << sites), in.below(1 << sites)),
         List.of(decodePosition(in), decodePosition(in)),
         in.all(() -> Frame.decode(in)),
         in.count(),

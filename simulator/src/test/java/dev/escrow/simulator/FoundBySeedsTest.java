@@ -271,4 +271,84 @@ class FoundBySeedsTest {
     story.pass(2000);
     story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
   }
+
+  @Test
+  void aCutSoonAfterABriefOneIsDeclaredInItsFirstSecond() {
+    var story = new Story(3, "iad", "syd");
+    story.stall(300);
+    story.pass(700);
+    story.isolate("syd");
+    story.pass(1000);
+    story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  @Test
+  void aOneWayCutIsDeclaredInItsFirstSecondThoughEitherEndChangesLeader() {
+    for (String electing : List.of("iad", "syd")) {
+      var story = new Story(3, "iad", "syd");
+      NodeRef asker = story.follower("syd", 1);
+      story.cutOneWay("syd", "iad");
+      story.cutPower(story.leader(electing));
+      story.pass(1000);
+      story.ask(asker, Call.redeem(ACCOUNT, story.ownId(), 1)).gets("cut_off", 200);
+    }
+  }
+
+  @Test
+  void aLongStepInDelayIsNoCut() {
+    var story = new Story(3, "jnb", "gru");
+    story.delayOneWay("gru", "jnb", 600);
+    for (int i = 0; i < 300; i++) {
+      story.pass(10);
+      assertThat(story.ledger("gru").view().cut() | story.ledger("jnb").view().cut()).isZero();
+    }
+  }
+
+  @Test
+  void whereUdpIsBlockedALongStallIsNoCutEvenForANewLeader() {
+    var story = new Story(3, "iad", "syd");
+    story.blockUdp();
+    story.pass(20_000);
+    story.cutPower(story.leader("syd"));
+    story.pass(1000);
+    story.stall(1500);
+    story.pass(1200);
+    story.redeem("syd", story.ownId(), 1).gets("unavailable", 200);
+    story.pass(2000);
+    story.isolate("syd");
+    story.pass(3500);
+    story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  @Test
+  void aStalledConnectionDoesNotTurnAwayCallersWhoDoNotNeedIt() {
+    var story = new Story(3, "iad", "syd", "sin");
+    story.buy("iad", story.ownId(), 1).answer();
+    story.stallConnections("sin", "syd");
+    story.pass(200);
+    story.ask(story.follower("syd", 1), Call.purchase(ACCOUNT, story.ownId(), 1)).gets("yes", 300);
+  }
+
+  @Test
+  void aForwardedCallSitsOutAStepInDelay() {
+    var story = new Story(3, "iad", "ord");
+    story.delayOneWay("iad", "ord", 200);
+    story.pass(180);
+    story.buy("ord", story.ownId(), 1).gets("yes", 500);
+  }
+
+  @Test
+  void aFrameThatWasLostManyTimesIsSentAgainWithinARoundTrip() {
+    var story = new Story(1, "iad", "fra");
+    int heartbeatBytes = 60;
+    Wires.Fault loss =
+        story
+            .world
+            .wires()
+            .filter((from, _, _, bytes) -> from.site() == 1 && bytes.length > heartbeatBytes);
+    story.redeem("fra", story.ownId(), 1);
+    story.pass(2000);
+    loss.heal();
+    story.redeem("fra", story.ownId(), 1).gets("insufficient", 250);
+  }
 }

@@ -9,6 +9,7 @@ import dev.escrow.api.Reply;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Topology;
 import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
 import dev.escrow.node.Caller;
 import dev.escrow.node.Cluster;
 import dev.escrow.node.Node;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A running cluster for a scripted test. The first site is every account's steward. */
@@ -143,6 +145,22 @@ final class Story {
   Wires.Fault isolate(String site) {
     int alone = wan.site(site);
     return world.wires().unplug(node -> node.site() == alone);
+  }
+
+  Wires.Fault cutOneWay(String fromSite, String toSite) {
+    return world.wires().cut(direction(fromSite, toSite));
+  }
+
+  Wires.Fault delayOneWay(String fromSite, String toSite, long millis) {
+    return world.wires().degrade(direction(fromSite, toSite), millis * 1_000_000, 0);
+  }
+
+  private BiPredicate<NodeId, NodeId> direction(String fromSite, String toSite) {
+    return (from, to) -> from.site() == wan.site(fromSite) && to.site() == wan.site(toSite);
+  }
+
+  void blockUdp() {
+    world.wires().filter((_, _, channel, _) -> channel == Channel.BEACON);
   }
 
   /** Holds back what the sites send each other from now on, as TCP does after a lost packet. */
