@@ -228,7 +228,7 @@ final class Leader {
     boolean ownPurchase = attempt.request instanceof Request.Purchase p && !p.id().minted();
     long forwardingNanos = ownPurchase ? 0 : Millis.toNanos(topology.rttMillis(self, decider));
     return nowNanos - attempt.arrivedNanos >= CONNECTED_PATIENCE_NANOS + forwardingNanos
-        && links.reachability().disturbedAround(attempt.arrivedNanos);
+        && links.hiccups().anyAround(attempt.arrivedNanos, nowNanos);
   }
 
   private long noticeStall() {

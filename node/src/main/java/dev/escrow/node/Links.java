@@ -50,6 +50,7 @@ final class Links {
   private final Consumer<Attempt> toLedger;
   private final Inbox inbox;
   private final Lookout lookout;
+  private final Hiccups hiccups;
   private final List<Link> links;
   private final Encoder out = new Encoder();
   private Cluster cluster;
@@ -79,6 +80,7 @@ final class Links {
     this.attempts = attempts;
     this.toLedger = toLedger;
     self = host.self().site();
+    hiccups = new Hiccups(cluster.topology(), self, host.loop().nanos());
     links =
         IntStream.range(0, cluster.topology().size())
             .mapToObj(site -> new Link(site, streams))
@@ -93,6 +95,10 @@ final class Links {
 
   Reachability reachability() {
     return reachability;
+  }
+
+  Hiccups hiccups() {
+    return hiccups;
   }
 
   /** The answers that are ready still leave, since the next leader could not give them. */
@@ -173,6 +179,9 @@ final class Links {
       // A node of this site that wakes from a pause passes on old copies, which prove nothing.
       if (from.site() != self || link.isNewest(packet)) {
         reachability.heard(link.site, envelope.kind() == Envelope.Kind.DIRECT, now);
+        if (envelope.kind() == Envelope.Kind.DIRECT && link.isNewest(packet)) {
+          hiccups.heardDirectly(link.site, packet.clockNanos(), now);
+        }
       }
       link.receive(packet, now);
       if (link.reach != Reach.UP) {
@@ -352,6 +361,7 @@ final class Links {
           Packet.echoOf(theirClockNanos),
           host.loop().wallMillis() / 60_000,
           hearing(),
+          hiccups.calm(nowNanos),
           List.of(inbox.position(site, Lane.BULK), inbox.position(site, Lane.URGENT)),
           frames,
           Math.max(0, theirTerm),
@@ -419,7 +429,8 @@ final class Links {
       theirClockNanos = packet.clockNanos();
       clockAheadNanos = packet.clockNanos() - nowNanos;
       wallAheadMinutes = packet.wallMinutes() - host.loop().wallMillis() / 60_000;
-      reachability.says(site, packet.hearing(), nowNanos);
+      reachability.says(site, packet.hearing());
+      hiccups.told(site, packet.calm(), nowNanos);
       for (Lane lane : Lane.ALL) {
         Packet.Position position = packet.lanes().get(lane.ordinal());
         LaneSender sender = lanes.get(lane.ordinal());

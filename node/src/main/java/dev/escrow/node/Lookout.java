@@ -126,10 +126,9 @@ final class Lookout {
     return Math.max(nowNanos - peer.wayIn.arrivedNanos, nowNanos - peer.wayOut.arrivedNanos);
   }
 
-  /** Whether no news of the site has come in this node's life, though some should have. */
+  /** Whether this node has had no news of the site for so long that some should have come. */
   boolean hasWaitedInVain(int site, long nowNanos) {
-    return peers.get(site).wayIn.arrivedNanos - startedNanos < 0
-        && nowNanos - startedNanos >= ROUND_NANOS;
+    return nowNanos - later(peers.get(site).wayIn.arrivedNanos, startedNanos) >= ROUND_NANOS;
   }
 
   /** The sites whose beacons are overdue here. */

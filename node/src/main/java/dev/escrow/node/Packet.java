@@ -14,6 +14,7 @@ import java.util.List;
  * @param clockNanos its monotonic clock
  * @param echo the clock in the latest packet that it has from the receiver, as by {@link #echoOf}
  * @param wallMinutes its wall clock, only for raising an alarm
+ * @param calm see {@link Hiccups#calm}
  * @param lanes how far it has got with each {@link Lane}
  * @param calls attempts and answers that cross sites, for the receiver's term {@code callsTerm}
  */
@@ -24,6 +25,7 @@ record Packet(
     int echo,
     long wallMinutes,
     Hearing hearing,
+    int calm,
     List<Position> lanes,
     List<Frame> frames,
     long callsTerm,
@@ -49,15 +51,9 @@ record Packet(
    * @param direct those that it hears directly
    * @param anyhow those that it hears directly or through a third
    * @param heardBy those that say that they hear it directly
-   * @param faltering those that it hears directly, but whose next heartbeat is overdue
    */
-  record Hearing(int direct, int anyhow, int heardBy, int faltering) {
-    static final Hearing NONE = new Hearing(0, 0, 0, 0);
-
-    /** Whether a link itself has changed, as opposed to what follows from that. */
-    boolean differsInSignal(Hearing other) {
-      return direct != other.direct || faltering != other.faltering;
-    }
+  record Hearing(int direct, int anyhow, int heardBy) {
+    static final Hearing NONE = new Hearing(0, 0, 0);
   }
 
   /**
@@ -98,7 +94,7 @@ record Packet(
 
   byte[] encode(Envelope envelope, Encoder out) {
     envelope.encode(out).count(term).count(leader).word(clockNanos).count(echo).signed(wallMinutes);
-    out.count(hearing.direct).count(hearing.anyhow).count(hearing.heardBy).count(hearing.faltering);
+    out.count(hearing.direct).count(hearing.anyhow).count(hearing.heardBy).count(calm);
     lanes.forEach(
         lane ->
             out.count(lane.received)
@@ -119,8 +115,8 @@ record Packet(
         in.word(),
         in.below(ECHO_MILLIS),
         in.signed(),
-        new Hearing(
-            in.below(1 << sites), in.below(1 << sites), in.below(1 << sites), in.below(1 << sites)),
+        new Hearing(in.below(1 << sites), in.below(1 << sites), in.below(1 << sites)),
+        in.below(Hiccups.MAX_CALM + 1),
         List.of(decodePosition(in), decodePosition(in)),
         in.all(() -> Frame.decode(in)),
         in.count(),

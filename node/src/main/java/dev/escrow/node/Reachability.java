@@ -19,17 +19,16 @@ final class Reachability {
   /** A gap in this node's own running after which others may have taken its site for cut off. */
   static final long AWAY_NANOS = Millis.toNanos(600);
 
-  private static final long FALTERS_AFTER_NANOS = Millis.toNanos(50);
   static final long SILENT_AFTER_NANOS = Millis.toNanos(140);
+
+  /** A new leader may hear nothing for a round trip and this long, until the others know of it. */
+  static final long FINDING_NANOS = Millis.toNanos(100);
 
   /** How long a node that has only begun to look gives beacons to get there and back. */
   private static final long FIRST_LOOK_NANOS = Millis.toNanos(550);
 
   /** What a proof may take beyond its round trip, when a few of its beacons are lost. */
   private static final long PROOF_SLACK_NANOS = Millis.toNanos(200);
-
-  /** The second that the contract gives a link to recover, less the time that news takes. */
-  private static final long RECOVERY_NANOS = Millis.toNanos(550);
 
   /** A stall that has lasted this long has made those who wait for it late already. */
   private static final long HOPELESS_STALL_NANOS = Millis.toNanos(500);
@@ -69,7 +68,6 @@ final class Reachability {
   private Hearing hearing = Hearing.NONE;
   private View view;
   private boolean mayBePartitioned;
-  private long disturbedNanos;
 
   Reachability(Topology topology, int self, Lookout lookout, View inherited, long nowNanos) {
     this.topology = topology;
@@ -78,20 +76,20 @@ final class Reachability {
     view = inherited;
     peers = new Peer[topology.size()];
     for (int site = 0; site < peers.length; site++) {
-      // Nothing can be heard until the others have learnt where this site's leader is.
-      long foundNanos = nowNanos + Millis.toNanos(topology.rttMillis(self, site) + 100L);
+      long foundNanos = nowNanos + Millis.toNanos(topology.rttMillis(self, site)) + FINDING_NANOS;
       Peer peer = new Peer();
       peers[site] = peer;
       peer.heardNanos = inherited.up(site) ? foundNanos : nowNanos - LONG_AGO_NANOS;
       peer.heardDirectNanos = peer.heardNanos;
-      peer.says = inherited.up(site) ? new Hearing(1 << self, 1 << self, 0, 0) : Hearing.NONE;
+      peer.says = inherited.up(site) ? new Hearing(1 << self, 1 << self, 0) : Hearing.NONE;
       peer.notUpNanos = nowNanos;
       peer.settledNanos = nowNanos;
       // Even a cut may have healed during the election.
       peer.graceEndNanos =
           inherited.of(site) == Reach.CUT ? foundNanos : nowNanos + FIRST_LOOK_NANOS;
       peer.hadWayIn = true;
-      peer.blocksBeacons = inherited.up(site) && lookout.hasWaitedInVain(site, nowNanos);
+      peer.blocksBeacons =
+          inherited.of(site) != Reach.CUT && lookout.hasWaitedInVain(site, nowNanos);
     }
     update(nowNanos);
   }
@@ -104,10 +102,7 @@ final class Reachability {
     }
   }
 
-  void says(int site, Hearing says, long nowNanos) {
-    if (says.differsInSignal(peers[site].says)) {
-      disturbedNanos = nowNanos;
-    }
+  void says(int site, Hearing says) {
     peers[site].says = says;
   }
 
@@ -144,21 +139,15 @@ final class Reachability {
     int direct = 0;
     int anyhow = 0;
     int heardBy = 0;
-    int faltering = 0;
     for (int site = 0; site < peers.length; site++) {
       Peer peer = peers[site];
       if (site != self && nowNanos - peer.heardNanos < SILENT_AFTER_NANOS) {
         anyhow |= 1 << site;
         direct |= nowNanos - peer.heardDirectNanos < SILENT_AFTER_NANOS ? 1 << site : 0;
-        faltering |= nowNanos - peer.heardDirectNanos >= FALTERS_AFTER_NANOS ? 1 << site : 0;
         heardBy |= has(peer.says.direct(), self) ? 1 << site : 0;
       }
     }
-    Hearing before = hearing;
-    hearing = new Hearing(direct, anyhow, heardBy, faltering & direct);
-    if (hearing.differsInSignal(before)) {
-      disturbedNanos = nowNanos;
-    }
+    hearing = new Hearing(direct, anyhow, heardBy);
   }
 
   private Reach judge(int site, long nowNanos) {
@@ -208,11 +197,6 @@ final class Reachability {
 
   View view() {
     return view;
-  }
-
-  /** Whether any link, here or elsewhere, has changed since shortly before that time. */
-  boolean disturbedAround(long nanos) {
-    return nanos - disturbedNanos < RECOVERY_NANOS;
   }
 
   Hearing hearing() {

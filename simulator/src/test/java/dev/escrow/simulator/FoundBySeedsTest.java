@@ -311,7 +311,7 @@ class FoundBySeedsTest {
     story.pass(20_000);
     story.cutPower(story.leader("syd"));
     story.pass(1000);
-    story.stall(1500);
+    story.losePackets("iad", 1500);
     story.pass(1200);
     story.redeem("syd", story.ownId(), 1).gets("unavailable", 200);
     story.pass(2000);
@@ -350,5 +350,14 @@ class FoundBySeedsTest {
     story.pass(2000);
     loss.heal();
     story.redeem("fra", story.ownId(), 1).gets("insufficient", 250);
+  }
+
+  @Test
+  void aRequestThatOnlyAddedDelayHoldsUpIsLeftToWait() {
+    var story = new Story(3, "jnb", "gru");
+    story.delayOneWay("gru", "jnb", 90);
+    story.delayOneWay("jnb", "gru", 90);
+    story.pass(200);
+    story.redeem("gru", story.ownId(), 1).gets("insufficient", 680);
   }
 }
