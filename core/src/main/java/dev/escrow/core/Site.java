@@ -52,11 +52,12 @@ final class Site {
     streams.send(to, message);
   }
 
-  /** Has what was just sent leave at once, if the request that waits for it has this far to go. */
+  /**
+   * What was just sent is one of three hops for a request that has this far to go in all. So it may
+   * wait for a packet for a third of the time that is to spare.
+   */
   void rushIfFar(int to, long travelMillis) {
-    if (to != self && travelMillis > Topology.RUSH_BEYOND_MILLIS) {
-      streams.rush(to);
-    }
+    streams.rush(to, (Topology.JOURNEY_BUDGET_MILLIS - travelMillis) / 3);
   }
 
   void sendToAll(int sites, Message message) {

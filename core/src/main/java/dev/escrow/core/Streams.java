@@ -29,9 +29,9 @@ public final class Streams {
   private final long[] cursors;
   private final int[] checksums;
   private final List<Message> toSelf = new ArrayList<>();
+  private final long[] spareMillis = new long[Topology.MAX_SITES];
   private boolean wentBack;
   private int hurriedSites;
-  private int rushedSites;
 
   Streams(int sites, int self, Shelf shelf, Nicknames nicknames) {
     this.self = self;
@@ -79,18 +79,18 @@ public final class Streams {
     return hurriedSites;
   }
 
-  /** Those of the {@link #hurriedSites} where that caller is close to its limit. */
-  public int rushedSites() {
-    return rushedSites;
+  /** How long the most pressing of that could wait for a packet, and leave its caller on time. */
+  public long spareMillis(int to) {
+    return spareMillis[to];
   }
 
-  void rush(int to) {
-    rushedSites |= 1 << to;
+  void rush(int to, long millis) {
+    spareMillis[to] = Math.min(spareMillis[to], millis);
   }
 
   void beginEntry() {
     hurriedSites = 0;
-    rushedSites = 0;
+    Arrays.fill(spareMillis, Topology.JOURNEY_BUDGET_MILLIS);
   }
 
   void send(int to, Message message) {

@@ -27,8 +27,9 @@ public record Topology(
   /** The travel that leaves time for a fourth hop, and for two hops to wait for a packet. */
   private static final int RECALL_BUDGET_MILLIS = 330;
 
-  /** With more travel than this, a request cannot spare the wait for a packet at every hop. */
-  static final int RUSH_BEYOND_MILLIS = 300;
+
+  /** What a request may spend on travel and on waiting for packets, with slack for slow commits. */
+  static final int JOURNEY_BUDGET_MILLIS = 390;
 
   private static final int MAX_CENTRAL_SITES = 5;
 

@@ -325,7 +325,7 @@ final class Leader {
     }
     applying = List.of();
     attempts.flush();
-    links.hurry(ledger.streams().hurriedSites(), ledger.streams().rushedSites());
+    links.hurry(ledger.streams().hurriedSites(), ledger.streams()::spareMillis);
     if (pressing()) {
       proposeSoon();
     }

@@ -18,6 +18,7 @@ import dev.escrow.node.Packet.Envelope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -34,7 +35,7 @@ final class Links {
   /** A packet's headers outweigh its messages, so a busy link gathers them for this long. */
   private static final long HURRY_GAP_NANOS = Millis.toNanos(15);
 
-  /** It gathers them for only this long when a request is close to its limit. */
+  /** It gathers them for as little as this when a request is close to its limit. */
   private static final long RUSH_GAP_NANOS = Millis.toNanos(3);
 
   /** Long enough to open a connection to a new leader on the far side of the world. */
@@ -139,14 +140,11 @@ final class Links {
     return backed ? reachability.hearing() : Packet.Hearing.NONE;
   }
 
-  void hurry(int sites, int rushedSites) {
+  void hurry(int sites, IntToLongFunction spareMillis) {
     for (int rest = sites; rest != 0; rest &= rest - 1) {
       int site = Integer.numberOfTrailingZeros(rest);
-      if ((rushedSites >> site & 1) != 0) {
-        links.get(site).rush();
-      } else {
-        links.get(site).sendSoon();
-      }
+      long spareNanos = Millis.toNanos(spareMillis.applyAsLong(site));
+      links.get(site).sendAfterGap(Math.clamp(spareNanos, RUSH_GAP_NANOS, HURRY_GAP_NANOS));
     }
   }
 
@@ -217,7 +215,7 @@ final class Links {
     long probes;
     long beacons;
     boolean sendScheduled;
-    boolean rushScheduled;
+    long sendDueNanos;
 
     Link(int site, Streams streams) {
       this.site = site;
@@ -293,44 +291,38 @@ final class Links {
     }
 
     private void sendSoon() {
-      if (!sendScheduled) {
-        sendScheduled = true;
-        long waitNanos = hurriedNanos + HURRY_GAP_NANOS - host.loop().nanos();
-        if (waitNanos > 0) {
-          host.loop().schedule(waitNanos, this::sendInAHurry);
-        } else {
-          host.loop().execute(this::sendInAHurry);
-        }
-      }
+      sendAfterGap(HURRY_GAP_NANOS);
     }
 
-    private void sendInAHurry() {
-      sendScheduled = false;
+    /** Any packet that leaves sooner takes the place of this one. */
+    private void sendAfterGap(long gapNanos) {
       long now = host.loop().nanos();
-      // A quiet link has a packet in hand, so that two in a row need not wait.
-      hurriedNanos = now - Math.min(HURRY_GAP_NANOS, now - hurriedNanos - HURRY_GAP_NANOS);
-      if (!closed) {
+      long waitNanos = Math.max(0, hurriedNanos + gapNanos - now);
+      if (sendScheduled && sendDueNanos - now <= waitNanos) {
+        return;
+      }
+      sendScheduled = true;
+      sendDueNanos = now + waitNanos;
+      Runnable send = () -> sendIfStillDue(now + waitNanos);
+      if (waitNanos > 0) {
+        host.loop().schedule(waitNanos, send);
+      } else {
+        host.loop().execute(send);
+      }
+    }
+
+    private void sendIfStillDue(long dueNanos) {
+      if (sendScheduled && sendDueNanos == dueNanos && !closed) {
+        long now = host.loop().nanos();
+        // A quiet link has a packet in hand, so that two in a row need not wait.
+        hurriedNanos = now - Math.clamp(now - hurriedNanos - HURRY_GAP_NANOS, 0, HURRY_GAP_NANOS);
         send(now);
-      }
-    }
-
-    private void rush() {
-      if (!rushScheduled) {
-        rushScheduled = true;
-        long waitNanos = sentNanos + RUSH_GAP_NANOS - host.loop().nanos();
-        host.loop().schedule(Math.max(0, waitNanos), this::sendInARush);
-      }
-    }
-
-    private void sendInARush() {
-      rushScheduled = false;
-      if (!closed) {
-        send(host.loop().nanos());
       }
     }
 
     void send(long nowNanos) {
       sentNanos = nowNanos;
+      sendScheduled = false;
       boolean loaded = reach != Reach.CUT;
       if (relay != Reachability.NO_RELAY) {
         // The direct route is still tried, to find out when it is back.
