@@ -1,5 +1,7 @@
 package dev.escrow.core;
 
+import static dev.escrow.core.Invariants.check;
+
 import dev.escrow.core.Message.About;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Borrow;
@@ -28,27 +30,50 @@ import dev.escrow.core.Nicknames.Form;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Packs messages into the records of one lane to and from a peer. Accounts go by their {@link
- * Nicknames}, and a message about the same account as the one before leaves even that out.
+ * Nicknames}, and a message about the same account as the one before leaves even that out. So does
+ * a {@link Return}, since recalls are answered at once and in order.
  */
 final class MessageCodec {
   private static final int KIND_BITS = 5;
+  private static final int NONE_MINTED = 0;
+  private static final int ALL_MINTED = 1;
+  private static final int SOME_MINTED = 2;
   private static final Form[] FORMS = Form.values();
   private static final Key ANYONE = new Key(0, 1);
 
-  private interface Resolver {
-    Key resolve(Form form, int nickname);
+  /** What a record leaves to the two ends' memory. */
+  private interface Memory {
+    default void introduced(Key account) {}
+
+    default Key resolve(Form form, int nickname) {
+      return ANYONE;
+    }
+
+    default Recall nextToBeAnswered() {
+      return new Recall(ANYONE, 0);
+    }
   }
 
   private final Nicknames nicknames;
   private final int peer;
   private final Encoder out = new Encoder();
+  private final Reader reader = new Reader();
   private @Nullable Key lastAccount;
+
+  /** The recalls that the peer has yet to answer, oldest first. */
+  private final ArrayDeque<Recall> unanswered = new ArrayDeque<>();
+
+  /** The peer's recall that is being answered. */
+  private @Nullable Recall answering;
 
   MessageCodec(Nicknames nicknames, int peer) {
     this.nicknames = nicknames;
@@ -66,18 +91,22 @@ final class MessageCodec {
 
   void encode(Message message) {
     switch (message) {
+      case Charged m when m.units() == 1 -> m.id().encode(begin(23, m));
       case Charged m -> m.id().encode(begin(0, m).count(m.units()));
-      case Report m -> begin(1, m).signed(m.change()).count(m.spentMinted()).count(m.requests());
+      case Report m -> encodeReport(m);
       case Ask m -> m.id().encode(begin(2, m).count(m.ticket()).flag(m.minted()).count(m.units()));
       case Confirm m -> out.tag(3).count(m.ticket());
       case Withdraw m -> out.tag(4).count(m.ticket());
-      case Return m -> begin(5, m).count(m.units()).count(m.wanted());
+      case Return m -> encodeReturn(m);
       case Offer m -> begin(6, m).count(m.units()).count(m.pledges());
       case Bought m -> m.id().encode(begin(7, m).text(m.name()).count(m.units()));
       case Polled m -> out.tag(8).count(m.ticket()).count(m.bulkEnd());
       case Pong _ -> out.tag(9);
       case Lend m -> begin(10, m).count(m.units());
-      case Recall m -> begin(11, m).count(m.units());
+      case Recall m -> {
+        unanswered.add(m);
+        begin(11, m).count(m.units());
+      }
       case Release m -> begin(12, m);
       case Grant m -> out.tag(13).count(m.ticket()).count(m.site()).flag(m.open());
       case Refuse m -> out.tag(14).count(m.ticket()).count(m.reason().ordinal());
@@ -89,6 +118,38 @@ final class MessageCodec {
       case Gift m -> begin(20, m).count(m.round()).count(m.units());
       case Race m -> begin(21, m);
       case Bound m -> out.tag(22).count(m.ticket());
+    }
+  }
+
+  /** Mostly nothing but spending has happened, and all of it on one sort of ID. */
+  private void encodeReport(Report report) {
+    int minted = report.spentMinted() == 0 ? NONE_MINTED : SOME_MINTED;
+    minted = report.spentMinted() == -report.change() ? ALL_MINTED : minted;
+    begin(1, report).signed(report.change()).count(report.requests() << 2 | minted);
+    if (minted == SOME_MINTED) {
+      out.count(report.spentMinted());
+    }
+  }
+
+  private static Report decodeReport(Key account, Decoder in) {
+    long change = in.signed();
+    long requests = in.count();
+    long spentMinted =
+        switch ((int) requests & 3) {
+          case NONE_MINTED -> 0;
+          case ALL_MINTED -> -change;
+          default -> in.count();
+        };
+    return new Report(account, change, spentMinted, requests >> 2);
+  }
+
+  private void encodeReturn(Return returned) {
+    check(new Recall(returned.account(), returned.wanted()).equals(answering), "it is a reply");
+    answering = null;
+    if (returned.units() == returned.wanted()) {
+      out.tag(24);
+    } else {
+      out.tag(5).count(returned.units());
     }
   }
 
@@ -109,38 +170,29 @@ final class MessageCodec {
   void decode(byte[] record, Consumer<Message> receiver) {
     decode(
         record,
-        nicknames::introduced,
-        (form, nickname) -> nicknames.resolve(peer, form, nickname),
-        receiver);
+        reader,
+        message -> {
+          answering = message instanceof Recall recall ? recall : null;
+          receiver.accept(message);
+          check(answering == null, "a recall is answered at once");
+        });
   }
 
-  /** Shows the messages before their turn, when an account's prefix is all that is sure of it. */
-  static void preview(byte[] record, ObjIntConsumer<Message> viewer) {
-    int[] nickname = {0};
-    Resolver noting =
-        (_, named) -> {
-          nickname[0] = named;
-          return ANYONE;
-        };
-    decode(
-        record,
-        _ -> {},
-        noting,
-        message -> {
-          if (message instanceof About about) {
-            Key account = about.account();
-            viewer.accept(message, account.equals(ANYONE) ? nickname[0] : Index.prefixOf(account));
-          }
-        });
+  /**
+   * Shows the next records' messages before their turn, with their accounts' prefixes, since a
+   * nickname may mean nothing yet. Nothing else may be done until it has shown the last.
+   */
+  void preview(List<byte[]> records, ObjIntConsumer<Message> viewer) {
+    Preview preview = new Preview(unanswered.iterator(), viewer);
+    records.forEach(record -> decode(record, preview, preview));
   }
 
   /** Reads a record through without a ledger, and so without knowing whom its nicknames mean. */
   static void validate(byte[] record) {
-    decode(record, _ -> {}, (_, _) -> ANYONE, _ -> {});
+    decode(record, new Memory() {}, _ -> {});
   }
 
-  private static void decode(
-      byte[] record, Consumer<Key> introduced, Resolver resolver, Consumer<Message> receiver) {
+  private static void decode(byte[] record, Memory memory, Consumer<Message> receiver) {
     Decoder in = new Decoder(record);
     Key account = null;
     while (in.hasMore()) {
@@ -155,23 +207,23 @@ final class MessageCodec {
             case FULL -> Key.decode(in);
             case INTRODUCTION -> {
               Key full = Key.decode(in);
-              introduced.accept(full);
+              memory.introduced(full);
               yield full;
             }
             case SENDERS_NICKNAME, RECEIVERS_NICKNAME ->
-                resolver.resolve(form, in.tag() << 16 | in.tag() << 8 | in.tag());
+                memory.resolve(form, in.tag() << 16 | in.tag() << 8 | in.tag());
           };
-      receiver.accept(decode(tag & ((1 << KIND_BITS) - 1), account, in));
+      receiver.accept(decode(tag & ((1 << KIND_BITS) - 1), account, in, memory));
     }
   }
 
-  private static Message decode(int kind, @Nullable Key account, Decoder in) {
+  private static Message decode(int kind, @Nullable Key account, Decoder in, Memory memory) {
     return switch (kind) {
       case 0 -> {
         long units = Units.decodePositive(in);
         yield new Charged(named(account), Key.decode(in), units);
       }
-      case 1 -> new Report(named(account), in.signed(), in.count(), in.count());
+      case 1 -> decodeReport(named(account), in);
       case 2 -> {
         long ticket = in.count();
         boolean minted = in.flag();
@@ -180,7 +232,10 @@ final class MessageCodec {
       }
       case 3 -> new Confirm(in.count());
       case 4 -> new Withdraw(in.count());
-      case 5 -> new Return(named(account), in.count(), in.count());
+      case 5, 24 -> {
+        Recall recall = memory.nextToBeAnswered();
+        yield new Return(recall.account(), kind == 5 ? in.count() : recall.units(), recall.units());
+      }
       case 6 -> new Offer(named(account), in.count(), in.count());
       case 7 -> {
         String name = in.text();
@@ -202,6 +257,7 @@ final class MessageCodec {
       case 20 -> new Gift(named(account), in.count(), in.count());
       case 21 -> new Race(named(account));
       case 22 -> new Bound(in.count());
+      case 23 -> new Charged(named(account), Key.decode(in), 1);
       default -> throw new MalformedException("unknown kind of message");
     };
   }
@@ -211,5 +267,64 @@ final class MessageCodec {
       throw new MalformedException("a message lacks its account");
     }
     return account;
+  }
+
+  void save(Encoder out) {
+    out.all(unanswered, recall -> recall.account().encode(out.count(recall.units())));
+  }
+
+  void load(Decoder in) {
+    in.repeat(
+        () -> {
+          long units = in.count();
+          unanswered.add(new Recall(Key.decode(in), units));
+        });
+  }
+
+  private final class Reader implements Memory {
+    @Override
+    public void introduced(Key account) {
+      nicknames.introduced(account);
+    }
+
+    @Override
+    public Key resolve(Form form, int nickname) {
+      return nicknames.resolve(peer, form, nickname);
+    }
+
+    @Override
+    public Recall nextToBeAnswered() {
+      return unanswered.remove();
+    }
+  }
+
+  private static final class Preview implements Memory, Consumer<Message> {
+    private final Iterator<Recall> recalls;
+    private final ObjIntConsumer<Message> viewer;
+    private int lastNickname;
+
+    Preview(Iterator<Recall> recalls, ObjIntConsumer<Message> viewer) {
+      this.recalls = recalls;
+      this.viewer = viewer;
+    }
+
+    @Override
+    public Key resolve(Form form, int nickname) {
+      lastNickname = nickname;
+      return ANYONE;
+    }
+
+    @Override
+    public Recall nextToBeAnswered() {
+      return recalls.next();
+    }
+
+    @Override
+    public void accept(Message message) {
+      if (message instanceof About about) {
+        Key account = about.account();
+        viewer.accept(message, account.equals(ANYONE) ? lastNickname : Index.prefixOf(account));
+      }
+    }
   }
 }

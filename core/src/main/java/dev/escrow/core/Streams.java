@@ -23,6 +23,9 @@ public final class Streams {
   /** A record is never split, so it must be small enough for the slowest link. */
   private static final int RECORD_BYTES = 1 << 10;
 
+  /** See {@link Lookahead}. Most records hold a message or two. */
+  private static final int RECORDS_AHEAD = 16;
+
   private final int self;
   private final Outbox[] outboxes;
   private final MessageCodec[] codecs;
@@ -129,13 +132,16 @@ public final class Streams {
       return;
     }
     checksums[index] = frame.checksum();
-    Lookahead.over(
-        frame.records().subList((int) (cursors[index] - frame.first()), frame.records().size()),
-        record -> MessageCodec.preview(record, hint),
-        record -> {
-          cursors[index]++;
-          codecs[index].decode(record, receiver);
-        });
+    List<byte[]> records = frame.records();
+    while (cursors[index] < frame.end()) {
+      int first = (int) (cursors[index] - frame.first());
+      List<byte[]> next = records.subList(first, Math.min(first + RECORDS_AHEAD, records.size()));
+      codecs[index].preview(next, hint);
+      for (byte[] record : next) {
+        cursors[index]++;
+        codecs[index].decode(record, receiver);
+      }
+    }
   }
 
   void receive(Receipt receipt) {
@@ -167,6 +173,7 @@ public final class Streams {
     Arrays.stream(cursors).forEach(out::count);
     Arrays.stream(checksums).forEach(out::checksum);
     Arrays.stream(outboxes).forEach(outbox -> outbox.save(out));
+    Arrays.stream(codecs).forEach(codec -> codec.save(out));
   }
 
   void load(Decoder in) {
@@ -174,5 +181,6 @@ public final class Streams {
     Arrays.setAll(cursors, _ -> in.count());
     Arrays.setAll(checksums, _ -> in.checksum());
     Arrays.stream(outboxes).forEach(outbox -> outbox.load(in));
+    Arrays.stream(codecs).forEach(codec -> codec.load(in));
   }
 }

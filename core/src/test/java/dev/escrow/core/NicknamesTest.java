@@ -18,12 +18,12 @@ class NicknamesTest {
   }
 
   @Test
-  void aChargeCostsTheLinkItsIdAndFiveBytes() {
+  void aChargeCostsTheLinkItsIdAndFourBytes() {
     Key acme = Sites.key("acme");
     buy(acme, 100);
     sites.send(EAST, new Request.Redeem(acme, Sites.own("a"), 1));
     assertThat(sites.ledger(EAST).streams().outbox(STEWARD, Lane.BULK).frame(0, 1).bytes())
-        .isEqualTo(16 + 5);
+        .isEqualTo(16 + 4);
   }
 
   @Test
