@@ -15,6 +15,8 @@ import dev.escrow.workload.report.Progress;
 import dev.escrow.workload.report.Report;
 import dev.escrow.world.World;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjDoubleConsumer;
@@ -43,6 +45,7 @@ public final class Simulation {
   private final Timeline timeline;
   private final Driver driver;
   private final Alarm driverAlarm;
+  private final Set<String> toldExamples = new HashSet<>();
   private long loadStartNanos;
 
   public Simulation(Scenario scenario) {
@@ -75,7 +78,7 @@ public final class Simulation {
     return run(line -> {});
   }
 
-  /** Tells how far it has got every so often. */
+  /** Tells how far it has got every so often, and what went wrong: a run may take an hour. */
   public Outcome run(Consumer<String> progress) {
     tell(progress, Progress.START);
     try {
@@ -98,6 +101,7 @@ public final class Simulation {
         () -> {
           Progress now = driver.progress();
           progress.accept(now.line(earlier));
+          driver.examplesOfViolations().stream().filter(toldExamples::add).forEach(progress);
           tell(progress, now);
         });
   }

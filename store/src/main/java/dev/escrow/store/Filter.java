@@ -49,9 +49,11 @@ final class Filter {
     }
   }
 
-  /** Loads the key's cache line, and returns some of it. */
+  /** Loads the key's block and returns some of it. Not every collector keeps it to one line. */
   long touch(long high) {
-    return chunkOf(high)[blockOf(high)];
+    long[] chunk = chunkOf(high);
+    int at = blockOf(high);
+    return chunk[at] + chunk[at + BLOCK_WORDS - 1];
   }
 
   /** Half a block is tested with one branch, which nearly always goes the same way. */

@@ -136,6 +136,14 @@ public final class Checker {
     return verdicts.byGroup().stream().mapToLong(Findings::total).sum();
   }
 
+  /** The first few stories of each kind of violation so far. */
+  public List<String> examples() {
+    return verdicts.byGroup().stream()
+        .flatMap(findings -> findings.examples().values().stream())
+        .flatMap(List::stream)
+        .toList();
+  }
+
   /** Call once, after the audit. Returns the findings for each group. */
   public List<Findings> finish() {
     enoughBalance.judge();

@@ -131,6 +131,10 @@ public final class Driver {
         run.checker().violations());
   }
 
+  public List<String> examplesOfViolations() {
+    return run.checker().examples();
+  }
+
   /** What this shard measured and found. Only once it {@link #isDone}. */
   public Results results() {
     if (audit == null || !audit.isDone()) {
