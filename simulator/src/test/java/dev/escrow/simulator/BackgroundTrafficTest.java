@@ -44,6 +44,7 @@ class BackgroundTrafficTest implements Caller {
           Node.Settings.DEFAULT,
           histories);
   private final Map<Long, Reply> replies = new HashMap<>();
+  private int accounts;
   private long nextTag;
   private long entries;
 
@@ -55,11 +56,15 @@ class BackgroundTrafficTest implements Caller {
   }
 
   @Test
-  void idleAccountsCostNoEntriesAndOnlyHeartbeats() {
+  void twoMillionIdleAccountsCostNoEntriesAndOnlyHeartbeats() {
     long heartbeatBytes = bytesInAMinute();
-    openAccounts();
+    while (accounts < 2_000_000) {
+      openAccounts();
+      world.runFor(Duration.ofMillis(200));
+      replies.clear();
+    }
     world.runFor(Duration.ofSeconds(10));
-    assertThat(accountsSpread()).isEqualTo(ACCOUNTS);
+    assertThat(accountsSpread()).isEqualTo(2_000_000);
 
     entries = 0;
     assertThat(bytesInAMinute()).isLessThan(heartbeatBytes * 21 / 20);
@@ -107,14 +112,14 @@ class BackgroundTrafficTest implements Caller {
   }
 
   private void openAccounts() {
-    for (int account = 0; account < ACCOUNTS; account++) {
-      submit(STEWARD, Call.purchase("a" + account, "order", 1_000));
+    for (int i = 0; i < ACCOUNTS; i++) {
+      submit(STEWARD, Call.purchase("a" + accounts++, "order", 1_000));
     }
   }
 
   private long accountsSpread() {
     Translator translator = new Translator(layout);
-    return IntStream.range(0, ACCOUNTS)
+    return IntStream.range(0, accounts)
         .filter(account -> histories.held(translator.account("a" + account), 1 << FAR) > 0)
         .count();
   }
