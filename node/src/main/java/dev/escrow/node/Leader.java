@@ -81,6 +81,9 @@ final class Leader {
   /** An earlier leader may have seen a cut that never reached the log. */
   private boolean wasAway = true;
 
+  /** After a long stall, only a commit shows that its majority is still there. */
+  private boolean mayBeDeserted;
+
   private long behindNanos;
   private long holdUntilNanos;
   private long proposedNanos;
@@ -202,7 +205,7 @@ final class Leader {
   void tick() {
     long now = noticeStall();
     if (!ledger.streams().wentBack()) {
-      links.tick(now, log.backed(), log.majorityOverdueNanos());
+      links.tick(now, log.backed() && !mayBeDeserted, log.majorityOverdueNanos());
     }
     seenNotUp |= view().notUp();
     if (!parked.isEmpty()) {
@@ -238,6 +241,7 @@ final class Leader {
     if (stalledNanos >= Reachability.AWAY_NANOS) {
       links.startOver(allSilent(), now);
       wasAway = true;
+      mayBeDeserted = true;
     } else if (stalledNanos >= STALL_NANOS) {
       links.reachability().excuse(stalledNanos, now);
     }
@@ -314,6 +318,7 @@ final class Leader {
   void applyCommitted() {
     Proposal proposal = requireNonNull(inFlight);
     inFlight = null;
+    mayBeDeserted = false;
     applying = proposal.attempts;
     firstTicket = ledger.nextTicket();
     ledger.apply(proposal.entry);

@@ -17,6 +17,7 @@ import dev.escrow.host.NodeId;
 import dev.escrow.node.Packet.Envelope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -421,15 +422,14 @@ final class Links {
       theirClockNanos = packet.clockNanos();
       clockAheadNanos = packet.clockNanos() - nowNanos;
       wallAheadMinutes = packet.wallMinutes() - host.loop().wallMillis() / 60_000;
-      reachability.says(site, packet.hearing());
+      OptionalLong echoedNanos = packet.echoedNanos(term, nowNanos);
+      reachability.says(site, packet.hearing(), echoedNanos);
       hiccups.told(site, packet.calm(), nowNanos);
       for (Lane lane : Lane.ALL) {
         Packet.Position position = packet.lanes().get(lane.ordinal());
         LaneSender sender = lanes.get(lane.ordinal());
         sender.heard(position, rttNanos(), nowNanos);
-        if (packet.callsTerm() == term) {
-          sender.rewindIfOvertaken(packet.echoedNanos(nowNanos));
-        }
+        echoedNanos.ifPresent(sender::rewindIfOvertaken);
         inbox.offer(
             new Receipt(
                 site, lane, position.received(), position.checksum(), position.confirmed()));

@@ -6,6 +6,7 @@ import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.node.Forwarded.News;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * All that one site's leader has for another's at the moment. An empty one is a heartbeat.
@@ -39,10 +40,14 @@ record Packet(
     return Math.floorMod(Math.floorDiv(clockNanos, Millis.toNanos(1)), ECHO_MILLIS);
   }
 
-  /** A time at or just before which the receiver sent the packet that this one echoes. */
-  long echoedNanos(long nowNanos) {
+  /** When, or just before, that term's leader sent the packet that this one echoes, if it did. */
+  OptionalLong echoedNanos(long receiversTerm, long nowNanos) {
+    if (callsTerm != receiversTerm) {
+      return OptionalLong.empty();
+    }
     long agoMillis = Math.floorMod(echoOf(nowNanos) - echo, ECHO_MILLIS);
-    return nowNanos - Math.floorMod(nowNanos, Millis.toNanos(1)) - Millis.toNanos(agoMillis);
+    return OptionalLong.of(
+        nowNanos - Math.floorMod(nowNanos, Millis.toNanos(1)) - Millis.toNanos(agoMillis));
   }
 
   /**

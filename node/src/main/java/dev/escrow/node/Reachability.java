@@ -4,6 +4,7 @@ import dev.escrow.core.Reach;
 import dev.escrow.core.Topology;
 import dev.escrow.core.View;
 import dev.escrow.node.Packet.Hearing;
+import java.util.OptionalLong;
 
 /**
  * Works out which sites can be reached, and by which route.
@@ -57,6 +58,9 @@ final class Reachability {
     /** Until then a proof that it is connected may be on its way, so it is not cut. */
     long graceEndNanos;
 
+    /** When it was first cut since it was last up, if it was. */
+    OptionalLong cutNanos = OptionalLong.empty();
+
     boolean hadWayIn;
     boolean blocksBeacons;
   }
@@ -102,8 +106,16 @@ final class Reachability {
     }
   }
 
-  void says(int site, Hearing says) {
-    peers[site].says = says;
+  /**
+   * Packets from before a cut can turn up in the middle of it. So a site that was cut is believed
+   * again only once it echoes something that was sent since.
+   */
+  void says(int site, Hearing says, OptionalLong echoedNanos) {
+    Peer peer = peers[site];
+    if (peer.cutNanos.isEmpty()
+        || (echoedNanos.isPresent() && echoedNanos.getAsLong() - peer.cutNanos.getAsLong() >= 0)) {
+      peer.says = says;
+    }
   }
 
   /** This node was not running for a while, so that much silence says nothing of the others. */
@@ -131,6 +143,10 @@ final class Reachability {
         cut |= reach == Reach.CUT ? 1 << site : 0;
         mayBePartitioned |= reach == Reach.CUT || !isBrieflyStalled(site, nowNanos);
       }
+      if (reach == Reach.CUT && peers[site].cutNanos.isEmpty()) {
+        peers[site].cutNanos = OptionalLong.of(nowNanos);
+        peers[site].says = Hearing.NONE;
+      }
     }
     view = new View(notUp, cut);
   }
@@ -152,13 +168,15 @@ final class Reachability {
 
   private Reach judge(int site, long nowNanos) {
     Peer peer = peers[site];
-    boolean wayIn = lookout.seesIn(site, nowNanos) || has(hearing.anyhow(), site);
+    boolean wayIn =
+        peer.blocksBeacons ? has(hearing.anyhow(), site) : lookout.seesIn(site, nowNanos);
     if (wayIn && !peer.hadWayIn) {
       awaitProof(site, nowNanos); // The way out may have healed too.
     }
     peer.hadWayIn = wayIn;
     if (has(hearing.anyhow(), site) && has(peer.says.anyhow(), self)) {
       peer.settledNanos = nowNanos;
+      peer.cutNanos = OptionalLong.empty();
       peer.blocksBeacons =
           lookout.unprovenNanos(site, nowNanos) >= BLOCKED_AFTER_NANOS
               && (peer.blocksBeacons || nowNanos - peer.notUpNanos >= BLOCKED_AFTER_NANOS);

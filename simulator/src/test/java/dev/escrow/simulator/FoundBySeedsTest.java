@@ -360,4 +360,28 @@ class FoundBySeedsTest {
     story.pass(200);
     story.redeem("gru", story.ownId(), 1).gets("insufficient", 680);
   }
+
+  @Test
+  void packetsFromBeforeACutThatTurnUpInItDoNotEndIt() {
+    var story = new Story(1, "iad", "syd");
+    story.blockUdp();
+    story.stall(2000);
+    story.pass(30);
+    story.isolate("syd");
+    story.pass(2100);
+    story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  @Test
+  void aLeaderThatWakesWithoutAMajorityDoesNotPassItsSiteOffAsBack() {
+    var story = new Story(3, "iad", "syd");
+    NodeRef sleeper = story.leader("iad");
+    List<NodeRef> others = List.of(story.follower("iad", 1), story.follower("iad", 2));
+    story.cluster.setPaused(sleeper, true);
+    others.forEach(story::cutPower);
+    story.pass(2000);
+    story.cluster.setPaused(sleeper, false);
+    story.pass(200);
+    story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+  }
 }
