@@ -36,7 +36,7 @@ changes came from profiles and were not timed: clearing a once large set in each
 - The rest between checkpoints lengthens the log that a restart replays, by up to 30 s of traffic,
   and only where checkpoints take over a fifth of the time.
 - The single record changed timings, and seed 265 then found an older bug: a steward that discounted
-  a late purchase could call a retry of a charged ID `insufficient`. See `Steward.limitDiscounts`.
+  a late purchase could call a retry of a charged ID `insufficient`. The discount has since been [redone](racers.md#a-request-that-chases-purchases).
 
 ## Where the time is now
 

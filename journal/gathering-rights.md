@@ -25,14 +25,7 @@ half of that rule, Spin finds copied rights in 84 states.
 recall: 137 + 275 + 137 ms at worst. Letting small claims pass starves large ones. Earliest deadline
 first does neither, because a claim that goes ahead has had its own shortfall recalled too.
 
-**When a grant counts.** It counts at once, and a cut that makes the winner give up undoes it. The
-alternative, never to give up, would leave that job `unavailable` for the whole of a cut. At first the
-loser was refused at once too, and [the independent check](independent-check.md) saw a race that nobody won.
-Now an `insufficient` that rests on open grants waits for their confirmations, as long as one is due
-within 360 ms of the claim's own travel. An overdue one is waited for, and silence then gives `cut_off`.
-
-What is left: a loser that is far from the steward, racing a winner that is far too, cannot wait and be
-on time. It is refused at once, and that is wrong if a cut stops the winner within that round trip.
+**When a grant counts** has [an entry of its own](racers.md).
 
 **What proves `insufficient`.** The design compared the request with the pool plus what is out. That
 is wrong once balances may overtake ID reports, since a duplicate may yet come back; the model finds
@@ -56,7 +49,6 @@ Each site on the path costs an entry, up to 4 ms of gap and 10 ms of commit, and
 | Help, now | 381 | 56 | 9 | 446 |
 | Recall, before | 360 | 70 | 60 | 490 |
 | Recall, now | 330 | 70 | 36 | 436 |
-| Waiting for a confirmation | 360 | 70 | 48 | 478 |
 
 Help, offers, recalls and verdicts now wait only 3 ms if their request has over 300 ms of travel, and help is
 called from 330 ms on. An entry that has to wait for the one before it adds up to 10 ms more at each site.

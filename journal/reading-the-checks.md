@@ -26,13 +26,10 @@ measured. Most have a test with a legal history and a wrong one a millisecond or
 
 ## `wrong_refusal`
 - `insufficient`: a charge dates from its first attempt that was not refused. A duplicate charge explains nothing.
-- "Only what the site could have heard of" cuts three ways:
+- "Only what the site could have heard of" cuts two ways:
   - A purchase acknowledged by a site that felt cut off counts elsewhere once a path has been open for its travel time
     plus 200 ms (`purchase_unheard` until then).
   - A charge beyond a cut proves nothing, so an `insufficient` that is true only by luck is wrong.
-  - A far refusal is unheard too. A request that could ask across a link which was cut before its answer may have been granted
-    units. They count as charged only in the second after its first unserved attempt, and only for a refusal whose wait, with a round trip
-    to the winner from some site that it had time to ask, exceeds 350 ms (`decline_unheard`). A request sent by a site already alone gets no such credit.
 - "`cut_off` with enough local rights" can be seen only at a site that hears no other, since that one gains no rights except by a
   purchase made there. If it later spends as much, or its local balance shows as much, it had enough. Each shard
   reads up to 10 local balances a second to find out. For sites that still have neighbours, see `needless_cut_off_share`.
@@ -47,6 +44,8 @@ measured. Most have a test with a legal history and a wrong one a millisecond or
   for an own-ID purchase, whose deciding site a client cannot know; and at a site with a reachable neighbour, until 500 ms
   after the request's first such answer there was asked for. No site can promise that a fetch will succeed and still share its rights,
   so a retry that is then refused is not late; it is counted as `fetched_in_vain`.
+- It is also an answer for an ID that was undecided when the cut began, if another site was then redeeming on that account (`race_cut_short`).
+  Its steward may have [refused the other on its behalf](racers.md), so the site that must decide it is out of reach.
 - A client cannot see which other sites its attempt needed. So a failover or a lossy link excuses attempts at all sites that can hear
   of it, but those are counted apart, as `failover_elsewhere` and `packet_loss_elsewhere`. **This is the loosest point.**
 - `backlog` excuses `unavailable` only after a cut of over 10 minutes at over 100,000 a second, and only on an account with an own ID

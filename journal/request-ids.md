@@ -37,6 +37,6 @@ could expire everyone's IDs. Sites keep IDs for that eighth longer than the stew
 clock deadline does not survive a wrong clock. Each hop states the deadline on the *receiver's*
 monotonic clock, from the last reading that it sent. The reading is stale, so the deadline errs early.
 
-**Limits.** A retry with *larger* units at another site can be told `insufficient` rather than
-`id_reused`, if the first charge has not yet reached the steward. A duplicate that arrives after a cut
+**Limits.** An ID [sent again for more units](racers.md#an-id-sent-again-for-more-units) can be told `insufficient` rather than `id_reused`.
+A duplicate that arrives after a cut
 longer than the retention period is charged twice.

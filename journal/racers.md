@@ -1,0 +1,49 @@
+# Refusing the loser of a race
+
+**The problem.** The steward grants the last units to one racer and refuses the other. If a cut then stops the grant, the winner withdraws,
+and the loser was told `insufficient` with the balance untouched. [The independent check](independent-check.md) saw such a race that nobody won.
+
+**No design has it all.** On `wan-12.json` the winner's rights reach it up to 381 ms after it asked, and word of that needs up to 169 ms more to
+reach the loser. So the loser must be answered before it can know whether the winner got them. If a cut falls just then, either the loser's
+answer is wrong, or the winner must be charged anyway, which it cannot be told until the heal. We choose the second: it costs time, and no answer.
+
+| Option | Wrong | Late | Undecided through a cut |
+|---|---|---|---|
+| Refuse at once (the design's) | Any race, as a cut begins | No | None |
+| Wait for the winner's confirmation if there is time (`3270255`) | Far racers, as a cut begins | No | None |
+| Always wait for it (argued) | No | Far racers, with no fault: up to 656 ms of travel | None |
+| Never withdraw an ask (argued) | No | No | Every ask in flight |
+| The winner vouches straight to the loser (argued) | No | No | Fewest, but 22 more messages for each loser on a hot account |
+| **A site binds its asks when it hears of a race** | No | One corner, below | The racers': 123 attempts in `racers`, of 216,000 requests and 10 cuts |
+
+**How it works** (`Asks`, `LooseGrants`). Whatever gathers rights for one site also tells the others of the race: a call for help does for far
+sites, and the steward's `Race` for the rest. Each replies that its asks on that account are *bound*, and will not be withdrawn. That word travels
+with the rights, so it costs no hop. The steward refuses nobody on the strength of a grant that is neither bound nor confirmed.
+Spin finds the wrong refusal without the rule (`-DNO_BINDING`), and so does the simulator (`hasty-loser`), whose check no longer excuses it.
+
+**The corner.** An empty account hammered from many sites would have thousands of asks bound at every cut. So a site that has had nothing but
+refusals for a second stops binding. If such an account is topped up and is empty again within about 100 ms, a far loser waits for a far winner's
+confirmation, and can be up to about 100 ms late. Our first rule stopped binding at the first refusal, and left seeds 96, 113 and 426 late with no fault.
+
+## A request that chases purchases
+Of seeds 1 to 520, 13 had late answers with no fault at all. In the traces, a request waited for a recall of a minted purchase, lost those units to an
+earlier request, and then waited for the next purchase, and so on.
+
+| Option | Of those 13 seeds, late |
+|---|---|
+| The steward discounts late purchases, as far as their buyers are known to have kept them (`3270255`) | 13; 9 once asks were bound |
+| **A site that knows of a race sends what it sells straight to the pool** | 3; none with the rule above |
+
+That also removed the steward's most delicate code. Sending *every* minted purchase to the pool would be simpler still, but one made just before a
+cut is noticed could then not be spent where it was bought.
+
+## Saying no within 200 ms
+A refusal that comes after its caller was told to retry is kept for the retry (`LateRefusals`). The independent check found that a kept `cut_off`
+outlived a top-up, with enough rights in the steward's pool. It is now given only while local rights are too few, and a minted ID's is kept only if it
+was slow or forwarded. A retry can still hear it once when the top-up went to another site. `racers` had 11 late answers: 2 from a request that
+waited for two rounds of borrowing, which now overlap, and 9 from an `id_reused` that was not kept, and so came too late for every retry.
+
+## An ID sent again for more units
+If the first charge has yet to reach the steward, and the balance *with that charge left out* is too small for the new amount, the answer is `insufficient`
+and not `id_reused`. It is true, and `wrong_refusal` does not count it: we read a retry as the same ID for no more units. To rule it out, the steward would
+have to hear from every site before each refusal, by way of the call for help so as to be in time. We put that at 2 to 3 bytes a request in `churn`, and did not build it.
