@@ -28,8 +28,7 @@ Each has a test in `LedgerTest` or `ServerTest`. The first, second and fourth we
 Each is retold in virtual time in `FoundByTheCheckTest`, and was seen to fail there before the change.
 
 5. **`replayed: true` on an ID's only attempt**, when a leader changed while it was parked or committing. See [sending an attempt twice](sending-twice.md).
-6. **`insufficient` with the whole balance left**, when a cut made the winner of a race withdraw. The loser now waits for the winner's confirmation if it has
-   the time. **If it has not, the answer can still be wrong**: see [gathering rights](gathering-rights.md).
+6. **`insufficient` with the whole balance left**, when a cut made the winner of a race withdraw. The loser now waits until the winner [can no longer withdraw](racers.md).
 7. **A site that lost its majority stalled callers at the others for up to 2 s.** A leader without a majority now says that it hears nobody, and only
    a majority's spokesmen put off a cut.
 8. **A forwarded call could hang for 2 s after a heal.** Such calls are now sent again.
@@ -69,12 +68,12 @@ never says yes at a cut-off site, so it shows less about false alarms; the simul
 
 | Excuse | The contract | The check |
 |---|---|---|
-| `decline_unheard` | Only charged requests explain `insufficient` | Uncharged ones do too, but now only as a cut begins and for a refusal that had no time to wait |
+| `race_cut_short` | `unavailable` when the site that must decide is out of reach | Takes a racer's steward for that site, if another site redeemed on the account about then or since |
 | `failover_elsewhere`, `packet_loss_elsewhere` | Attempts that *need* the site or link | Any attempt in earshot, for any length of time. `failover` has no upper bound either, as in the contract |
 | `fetching_rights`, `fetched_in_vain` | Only if a retry will succeed | Also when the retry is refused |
 | `decider_out_of_reach` | When it is | Every own-ID purchase in any partition |
 | `heal_unheard` | `cut_off` while connected is wrong | Allowed for a round trip and 200 ms, which physics needs; and throughout an added delay of 1 s, though "slowness is not a partition" |
 | `link_healing` | Attempts that need the link | Attempts at any site |
 
-`check/` shares the last five in some form, since a caller cannot see what its attempt needed or when a site heard of a heal; they belong in the contract. It does not share the first. `workload` also judges
+`check/` shares the last five in some form, since a caller cannot see what its attempt needed or when a site heard of a heal; they belong in the contract. `workload` also judges
 no global read or lookup during load, so it could not have seen finding 1, and since `redeemed` is derived from what is held, only the callers' own books test promise 3.
