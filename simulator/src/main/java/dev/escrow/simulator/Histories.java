@@ -156,7 +156,7 @@ final class Histories {
       for (int index = 0; index < outboxEnds.length; index++) {
         Outbox outbox = outbox(index);
         digest(outbox.end());
-        if (outboxEnds[index] < outbox.end()) {
+        if (Math.max(outboxEnds[index], outbox.start()) < outbox.end()) {
           digest(outbox.frame(outbox.end() - 1, 1).checksum());
         }
       }
