@@ -131,6 +131,89 @@ paths:
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/sites/{site}/holdings:
+    get:
+      operationId: holdings
+      summary: What a fence of that site would write off, as far as this one has heard.
+      description: >-
+        Takes the role `read`, for all accounts. It covers the accounts that this node's site
+        stewards, so ask every site. Those that the site in question stewards are counted only by
+        the fence.
+      parameters:
+        - $ref: "#/components/parameters/Site"
+        - $ref: "#/components/parameters/From"
+      responses:
+        "200": {$ref: "#/components/responses/Losses"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
+  /v1/sites/{site}/fence:
+    put:
+      operationId: fence
+      summary: Give up on a site for ever. It must be cut off from this one.
+      description: >-
+        Takes the role `admin`, for all accounts. The other sites hear of it by themselves, and
+        `counting` in their status is true until their books are settled.
+      parameters:
+        - $ref: "#/components/parameters/Site"
+      responses:
+        "200":
+          description: The fence is durable at this site.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [replayed]
+                additionalProperties: false
+                properties:
+                  replayed: {type: boolean, description: It was fenced already.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/losses:
+    get:
+      operationId: losses
+      summary: What was written off with fenced sites, and how much of it has been credited.
+      description: >-
+        Takes the role `read`, for all accounts. It covers the accounts that this node's site
+        stewards, so ask every site, once its status no longer says `counting`.
+      parameters:
+        - $ref: "#/components/parameters/From"
+      responses:
+        "200": {$ref: "#/components/responses/Losses"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
+  /v1/accounts/{account}/credit:
+    put:
+      operationId: credit
+      summary: Give back units that were written off. They count as a purchase.
+      description: >-
+        Takes the role `admin`, for all accounts. The units are the total that is to have been
+        credited, so a repeat adds nothing. They may not exceed what was written off.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+      requestBody: {$ref: "#/components/requestBodies/Units"}
+      responses:
+        "200":
+          description: The credit counts, and is durable.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [units, replayed]
+                additionalProperties: false
+                properties:
+                  units: {type: integer, description: The total so far.}
+                  replayed: {type: boolean, description: This call added nothing.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/status:
     get:
       operationId: status
@@ -163,11 +246,12 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [name, steward, rtt_ms, nodes]
+                      required: [name, steward, fenced, rtt_ms, nodes]
                       additionalProperties: false
                       properties:
                         name: {type: string}
                         steward: {type: boolean}
+                        fenced: {type: boolean}
                         rtt_ms:
                           type: array
                           description: To each site, as configured; 0 if it is not.
@@ -272,6 +356,12 @@ components:
       in: path
       required: true
       schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$"}
+    Site: {name: site, in: path, required: true, schema: {type: string}}
+    From:
+      name: from
+      in: query
+      description: The `next` of the page before.
+      schema: {type: integer}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -296,7 +386,7 @@ components:
     Status:
       type: object
       required: [site, name, number, ready, leads, leader, term, applied_index, members,
-                 lag, reach, alarms, counters]
+                 lag, reach, fenced, counting, alarms, counters]
       additionalProperties: false
       properties:
         site: {type: string}
@@ -315,6 +405,8 @@ components:
         reach:
           type: object
           additionalProperties: {type: string, enum: [up, silent, cut]}
+        fenced: {type: array, items: {type: string}, description: These are not in `reach`.}
+        counting: {type: boolean, description: A fence or a new site is still being settled.}
         alarms: {type: array, items: {type: string}}
         counters: {type: object, additionalProperties: {type: integer}}
     Problem:
@@ -345,6 +437,27 @@ components:
               units: {type: integer}
               site: {type: string, description: The site that decided it.}
               replayed: {type: boolean, description: An earlier attempt had already counted.}
+    Losses:
+      description: One page, which may be empty and yet not the last. An account may come twice.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [accounts]
+            additionalProperties: false
+            properties:
+              accounts:
+                type: array
+                items:
+                  type: object
+                  required: [account, units, credited]
+                  additionalProperties: false
+                  properties:
+                    account: {type: string}
+                    units: {type: integer}
+                    credited: {type: integer}
+              next: {type: integer, description: Absent from the last page.}
+              heir: {type: string, description: The site that would take over as steward.}
     Text:
       description: Plain text.
       content: {text/plain: {schema: {type: string}}}
@@ -364,7 +477,7 @@ components:
       description: "`not_found`: it was not charged."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Expired:
-      description: "`expired`: the minted ID is older than the retention period."
+      description: "`expired`: the minted ID is older than the retention period, or names a fenced site."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     TooLarge:
       description: "`too_large`: over 4 KiB of body or request line, or 8 KiB of headers."

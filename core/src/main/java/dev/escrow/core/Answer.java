@@ -19,6 +19,11 @@ public sealed interface Answer {
     ACCOUNT_FULL,
     NOT_CHARGED,
     OVERLOADED,
+    /** The ID was minted for a site that is fenced, so its fate will never be known. */
+    MINTED_FOR_FENCED,
+    /** Only a site that is cut off can be fenced. */
+    NOT_CUT_OFF,
+    NOT_WRITTEN_OFF,
     /** Nothing is known yet, and the caller should ask again. */
     UNDECIDED;
 
@@ -45,9 +50,9 @@ public sealed interface Answer {
     }
   }
 
-  static Answer decode(Decoder in, int sites) {
+  static Answer decode(Decoder in) {
     return switch (in.tag()) {
-      case 0 -> new Yes(in.count(), in.below(sites), in.flag());
+      case 0 -> new Yes(in.count(), in.below(Topology.MAX_SITES), in.flag());
       case 1 -> in.oneOf(No.ALL);
       case 2 -> new Balance(in.count(), in.all(in::count), in.flag());
       case 3 -> new Held(in.count());

@@ -87,7 +87,7 @@ public final class Book {
   }
 
   public boolean reachable(int holder) {
-    return site.view.up(holder);
+    return (site.upSites() >> holder & 1) != 0;
   }
 
   /** The rights that may be lent: those in the pool that no waiting request needs. */
@@ -103,7 +103,7 @@ public final class Book {
   /** Lends up to this many units from the pool. */
   public void lend(int holder, long units) {
     long lent = Math.min(units, pool());
-    if (lent > 0) {
+    if (lent > 0 && site.topology.roster().has(holder)) {
       row.add(POOL, -lent);
       addOut(holder, lent);
       site.transfer(holder, new Message.Lend(account, lent), lent);
@@ -149,6 +149,29 @@ public final class Book {
   void takeBack(int holder, long units) {
     addOut(holder, -units);
     row.add(POOL, units);
+  }
+
+  /** Takes in part of the figures of a lost steward's book. */
+  void inherit(long purchased, long unspent) {
+    row.add(PURCHASED, purchased);
+    row.add(CEILING, unspent);
+  }
+
+  /**
+   * Brings the ceiling to what the members hold, and returns by how much it fell. They may hold
+   * more, out of a purchase that only a lost site knew of.
+   */
+  long writeOff() {
+    Roster roster = site.topology.roster();
+    for (int holder = 0; holder < sites(); holder++) {
+      if (roster.isFenced(holder)) {
+        addOut(holder, -out(holder));
+      }
+    }
+    long lost = ceiling() - within(roster.members());
+    row.add(CEILING, -lost);
+    row.add(PURCHASED, Math.max(0, -lost));
+    return Math.max(0, lost);
   }
 
   /** Books a change in what one ID costs, towards which a site has {@code paid} of its own. */

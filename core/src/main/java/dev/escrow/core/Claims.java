@@ -35,11 +35,7 @@ final class Claims {
     final List<Claim> claims = new ArrayList<>();
 
     /** What each site has been asked to return for them, and has not yet answered for. */
-    final long[] recalled;
-
-    Line(int sites) {
-      recalled = new long[sites];
-    }
+    final long[] recalled = new long[Topology.MAX_SITES];
   }
 
   final Map<Key, Line> lines = new LinkedHashMap<>();
@@ -70,6 +66,19 @@ final class Claims {
     return lacking <= loose.couldGoTo(claim);
   }
 
+  /** The units of each account's open grants. */
+  Map<Key, Long> grantedUnits() {
+    Map<Key, Long> units = new HashMap<>();
+    byId.values().stream()
+        .filter(claim -> claim.granted)
+        .forEach(claim -> units.merge(claim.account, claim.units, Math::addExact));
+    return units;
+  }
+
+  List<Claim> all() {
+    return List.copyOf(byId.values());
+  }
+
   void onAsk(int from, Ask ask) {
     Asker asker = new Asker(from, ask.ticket());
     Charge charge = ask.minted() ? null : ids.anywhere(ask.id());
@@ -82,7 +91,7 @@ final class Claims {
       long dueMillis = site.nowMillis - site.topology.rttMillis(from, site.self);
       claim = new Claim(ask.account(), ask.id(), ask.minted(), ask.units(), dueMillis);
       byId.put(claim.id, claim);
-      lines.computeIfAbsent(claim.account, _ -> new Line(site.topology.size())).claims.add(claim);
+      lines.computeIfAbsent(claim.account, _ -> new Line()).claims.add(claim);
     }
     if (claim.units == ask.units()) {
       claim.askers.add(asker);
@@ -238,7 +247,7 @@ final class Claims {
     }
     in.repeat(
         () -> {
-          Line line = new Line(site.topology.size());
+          Line line = new Line();
           lines.put(Key.decode(in), line);
           Arrays.setAll(line.recalled, _ -> in.count());
           line.claims.addAll(in.all(() -> requireNonNull(byId.get(Key.decode(in)))));

@@ -28,7 +28,7 @@ final class Congestion {
 
   Congestion(Site site) {
     this.site = site;
-    awaitedEnds = new long[site.topology.size()];
+    awaitedEnds = new long[Topology.MAX_SITES];
     fastestMillis = new long[awaitedEnds.length];
     Arrays.fill(fastestMillis, UNKNOWN_MILLIS);
   }
@@ -37,7 +37,7 @@ final class Congestion {
   void measure() {
     long tookMillis = site.nowMillis - lapStartMillis;
     lapIsOver = site.view.notUp() == site.view.cut();
-    for (int to = 0; to < awaitedEnds.length; to++) {
+    for (int to = 0; to < site.topology.size(); to++) {
       if (awaitedEnds[to] == 0 || !site.view.up(to)) {
         continue;
       }
@@ -69,7 +69,7 @@ final class Congestion {
   void endEntry() {
     if (lapIsOver) {
       lapStartMillis = site.nowMillis;
-      for (int to = 0; to < awaitedEnds.length; to++) {
+      for (int to = 0; to < site.topology.size(); to++) {
         Outbox outbox = site.streams.outbox(to, Lane.URGENT);
         awaitedEnds[to] = outbox.end() > outbox.start() && site.view.up(to) ? outbox.end() : 0;
       }

@@ -2,7 +2,6 @@ package dev.escrow.core;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
-import dev.escrow.core.bytes.MalformedException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param elapsedMillis monotonic time since the previous entry; too little is harmless
  * @param wallMillis the leader's wall clock, used only to judge the age of minted IDs
  * @param wasAway whether this site may have been down long enough for others to act without it
+ * @param fenced whether another site has said that this one is fenced
  * @param timing in each leader's first entry, so that replicas agree even if their files do not
  */
 public record Entry(
@@ -19,15 +19,14 @@ public record Entry(
     long wallMillis,
     View view,
     boolean wasAway,
+    boolean fenced,
     Topology.@Nullable Timing timing,
     List<Receipt> receipts,
     List<Frame> frames,
     List<Request> requests) {
-  private static final int VERSION = 1;
-
   public byte[] encode(Encoder out) {
-    view.encode(out.tag(VERSION).count(elapsedMillis).signed(wallMillis));
-    out.flag(wasAway).flag(timing != null);
+    view.encode(Rules.stamp(out).count(elapsedMillis).signed(wallMillis));
+    out.flag(wasAway).flag(fenced).flag(timing != null);
     if (timing != null) {
       timing.encode(out);
     }
@@ -39,13 +38,12 @@ public record Entry(
 
   public static Entry decode(byte[] bytes) {
     Decoder in = new Decoder(bytes);
-    if (in.tag() != VERSION) {
-      throw new MalformedException("a log entry of an unknown version");
-    }
+    Rules.check(in, "an entry of this site's log");
     return new Entry(
         in.count(),
         in.signed(),
         View.decode(in),
+        in.flag(),
         in.flag(),
         in.flag() ? Topology.Timing.decode(in) : null,
         in.all(() -> Receipt.decode(in)),

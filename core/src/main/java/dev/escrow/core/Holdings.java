@@ -4,15 +4,18 @@ import static dev.escrow.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.core.Message.Borrow;
+import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Help;
+import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Offer;
 import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Table.Row;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -20,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rights that this site holds, for every account. All safety rests here: a site spends only
@@ -35,12 +39,24 @@ final class Holdings {
   private static final int SPENT_MINTED = 2;
   private static final int REQUESTS = 3;
 
-  /** The units bought here under minted IDs, which only bounds them. */
-  static final int MINTED_TOTAL = 4;
+  /** For the next Tally. An heir learns it only in a census, so until then it costs no message. */
+  private static final int SPENT = 4;
 
-  static final int INTRODUCED = 5;
+  /** The units bought here under minted IDs. */
+  private static final int MINTED_TOTAL = 5;
 
-  final Table table;
+  private static final int INTRODUCED = 6;
+
+  /** How much of the minted total has been in a Tally. */
+  private static final int MINTED_TALLIED = 7;
+
+  /** One more than the heir that the holding has moved to, if its first steward is fenced. */
+  private static final int HEIR = 8;
+
+  /** A steward tells its heir of its own spending only in lots of this many requests. */
+  private static final long TALLY_REQUESTS = 16;
+
+  final Table table = new Table();
 
   private final Site site;
   private final Placement placement;
@@ -48,8 +64,7 @@ final class Holdings {
   /** What is still owed on each pledge that the steward has not released, oldest first. */
   private final Map<Key, List<Long>> pledges = new LinkedHashMap<>();
 
-  Holdings(Site site, Table table, Placement placement) {
-    this.table = table;
+  Holdings(Site site, Placement placement) {
     this.site = site;
     this.placement = placement;
   }
@@ -59,11 +74,55 @@ final class Holdings {
     return row == null ? 0 : row.get(HELD);
   }
 
+  /** The account's row, if it has one, ready to be changed. */
+  private @Nullable Row find(Key account) {
+    Row row = table.find(account);
+    return row == null ? null : movedIfDue(account, row);
+  }
+
+  Row open(Key account) {
+    return movedIfDue(account, table.findOrAdd(account));
+  }
+
+  long mintedTotal(Key account) {
+    return table.findOrBlank(account).get(MINTED_TOTAL);
+  }
+
+  void introduce(Key account) {
+    open(account).set(INTRODUCED, 1);
+  }
+
+  /** A nickname dies with the steward that awarded it. */
+  boolean isIntroduced(Key account, Row row) {
+    return row.get(INTRODUCED) != 0 && !answersToFencedSteward(account, row);
+  }
+
+  private boolean answersToFencedSteward(Key account, Row row) {
+    return site.topology.isInherited(account)
+        && row.get(HEIR) != site.topology.stewardOf(account) + 1;
+  }
+
+  /** An heir knows nothing of what the lost steward was told, so it gets whole figures first. */
+  private Row movedIfDue(Key account, Row row) {
+    if (answersToFencedSteward(account, row)) {
+      row.set(HEIR, site.topology.stewardOf(account) + 1L);
+      row.set(INTRODUCED, 0);
+      var _ = takeReport(account, row);
+      Tally tally = tally(account, row);
+      if (row.get(HELD) > 0 || !tally.isEmpty()) {
+        site.send(
+            site.topology.stewardOf(account),
+            new Holding(account, row.get(HELD), tally.bought(), tally.spent()));
+      }
+    }
+    return row;
+  }
+
   /** Spends the units if they are all here. */
   boolean spend(Request.Redeem request) {
     Key account = request.account();
     long units = request.units();
-    Row row = table.find(account);
+    Row row = find(account);
     if (row == null || row.get(HELD) < units) {
       return false;
     }
@@ -71,9 +130,13 @@ final class Holdings {
     row.add(HELD, -units);
     row.add(CHANGE, -units);
     row.add(REQUESTS, 1);
+    row.add(SPENT, units);
     int steward = site.topology.stewardOf(account);
     if (request.id().minted()) {
       row.add(SPENT_MINTED, units);
+      handInIfCounting(account);
+    } else if (site.counting) {
+      handIn(account, new Charged(account, request.id().key(), units));
     } else {
       site.send(steward, new Charged(account, request.id().key(), units));
     }
@@ -86,19 +149,95 @@ final class Holdings {
 
   /** Brings the steward's books up to date with everything that this site has done. */
   void report(Key account) {
-    Row row = table.find(account);
-    if (row != null && (row.get(CHANGE) != 0 || row.get(REQUESTS) != 0)) {
-      site.send(
-          site.topology.stewardOf(account),
-          new Report(account, row.get(CHANGE), row.get(SPENT_MINTED), row.get(REQUESTS)));
-      row.set(CHANGE, 0);
-      row.set(SPENT_MINTED, 0);
-      row.set(REQUESTS, 0);
+    Row row = find(account);
+    Report report = row == null ? null : takeReport(account, row);
+    if (report != null) {
+      int steward = site.topology.stewardOf(account);
+      site.send(steward, report);
+      if (steward == site.self && report.requests() >= TALLY_REQUESTS) {
+        handIn(account);
+      }
     }
   }
 
-  void credit(Key account, long units) {
-    table.findOrAdd(account).add(HELD, units);
+  private static @Nullable Report takeReport(Key account, Row row) {
+    if (row.get(CHANGE) == 0 && row.get(REQUESTS) == 0) {
+      return null;
+    }
+    var report = new Report(account, row.get(CHANGE), row.get(SPENT_MINTED), row.get(REQUESTS));
+    row.set(CHANGE, 0);
+    row.set(SPENT_MINTED, 0);
+    row.set(REQUESTS, 0);
+    return report;
+  }
+
+  private static Tally tally(Key account, Row row) {
+    return new Tally(account, row.get(MINTED_TOTAL) - row.get(MINTED_TALLIED), row.get(SPENT));
+  }
+
+  private static Tally takeTally(Key account, Row row) {
+    Tally tally = tally(account, row);
+    if (tally.bought() > 0) {
+      row.add(MINTED_TALLIED, tally.bought());
+    }
+    row.set(SPENT, 0);
+    return tally;
+  }
+
+  /** Sends the steward the news, the account's report and its tally, all in one piece. */
+  void handIn(Key account, Message... news) {
+    Row row = find(account);
+    if (row == null) {
+      return;
+    }
+    List<Message> messages = new ArrayList<>(List.of(news));
+    Report report = takeReport(account, row);
+    if (report != null) {
+      messages.add(report);
+    }
+    int steward = site.topology.stewardOf(account);
+    // A steward that has not joined the census may be lost too, and would take the tally with it.
+    if (steward == site.self || site.allCounting) {
+      Tally tally = takeTally(account, row);
+      if (!tally.isEmpty()) {
+        messages.add(tally);
+      }
+    }
+    site.streams.sendTogether(steward, messages);
+  }
+
+  private void handInIfCounting(Key account) {
+    if (site.counting) {
+      handIn(account);
+    }
+  }
+
+  /** Counts a request that the steward has paid for as spent here. */
+  void onGranted(Key account, long units) {
+    open(account).add(SPENT, units);
+    handInIfCounting(account);
+  }
+
+  /** Takes the rights of a minted purchase, and tells the steward. */
+  void onBought(Bought bought) {
+    Key account = bought.account();
+    credit(account, bought.units());
+    open(account).add(MINTED_TOTAL, bought.units());
+    int steward = site.topology.stewardOf(account);
+    if (site.counting || steward == site.self) {
+      handIn(account, bought);
+    } else {
+      site.send(steward, bought);
+    }
+  }
+
+  private void credit(Key account, long units) {
+    open(account).add(HELD, units);
+  }
+
+  /** No more loans will come from these stewards, and no release. */
+  void forgetPledgesTo(int stewards) {
+    pledges.keySet().removeIf(account -> (stewards >> site.topology.stewardOf(account) & 1) != 0);
   }
 
   void onLend(Lend loan) {
@@ -158,7 +297,10 @@ final class Holdings {
   void onBorrow(int borrower, Borrow borrow) {
     Key account = borrow.account();
     long wanted = borrow.units();
-    long units = debit(account, borrow.first() ? placement.gift(held(account), wanted) : wanted);
+    long units =
+        site.counting
+            ? 0
+            : debit(account, borrow.first() ? placement.gift(held(account), wanted) : wanted);
     if (units > 0) {
       table.findOrAdd(account).add(CHANGE, -units);
     }
@@ -177,7 +319,7 @@ final class Holdings {
   /** Gives up as much of what is wanted as is here. */
   private long debit(Key account, long wanted) {
     check(wanted >= 0, "a debit never makes rights");
-    Row row = table.find(account);
+    Row row = find(account);
     if (row == null) {
       return 0;
     }

@@ -1,6 +1,9 @@
 package dev.escrow.core;
 
+import static dev.escrow.core.Invariants.check;
+
 import dev.escrow.core.Message.Ask;
+import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Bound;
@@ -10,6 +13,7 @@ import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
+import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Offer;
 import dev.escrow.core.Message.Ping;
@@ -22,10 +26,11 @@ import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Step;
+import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
-import dev.escrow.core.bytes.MalformedException;
 import java.util.Iterator;
 import java.util.List;
 
@@ -40,8 +45,6 @@ public final class Ledger {
   /** How often a ledger that {@link #wantsTicks} should get an entry, even an empty one. */
   public static final long TICK_MILLIS = 250;
 
-  private static final int IMAGE_VERSION = 2;
-
   private final Site site;
   private final RequestIds ids;
   private final Holdings holdings;
@@ -51,23 +54,35 @@ public final class Ledger {
   private final Claims claims;
   private final Steward steward;
   private final Reads reads;
+  private final Estates estates;
+  private final Losses losses;
+  private final Census census;
+  private boolean fenced;
   private long entries;
   private long nextTicket = 1;
 
   /** An empty ledger. The shelf must be empty too, unless an image is then loaded. */
   public Ledger(Topology topology, int self, Placement placement, Shelf shelf, Observer observer) {
-    Table rights = new Table();
     Table books = new Table();
-    Nicknames nicknames = new Nicknames(topology, self, rights, books);
-    site = new Site(topology, self, new Streams(topology.size(), self, shelf, nicknames), observer);
+    Nicknames nicknames = new Nicknames(this::topology, self, this::holdings, books);
+    site =
+        new Site(topology, self, new Streams(topology.roster(), self, shelf, nicknames), observer);
     ids = new RequestIds(site, shelf);
-    holdings = new Holdings(site, rights, placement);
+    holdings = new Holdings(site, placement);
+    Names names = new Names(shelf.spool(Streams.SPOOLS));
+    estates = new Estates(site, ids, names, new Bequests(site, shelf.spool(Streams.SPOOLS + 1)));
     claims = new Claims(site, ids);
-    steward = new Steward(site, books, placement, claims, shelf.spool(Streams.SPOOLS));
+    steward = new Steward(site, books, placement, claims, estates, names);
     asks = new Asks(site, holdings);
-    purchases = new Purchases(site, ids, holdings, asks, steward);
+    purchases = new Purchases(site, ids, holdings, asks, steward, estates);
     reads = new Reads(site, holdings, steward, claims, ids);
     redemptions = new Redemptions(site, holdings, purchases, asks, ids, reads);
+    losses = new Losses(site, steward, claims, estates, names);
+    census = new Census(site, holdings, steward, estates, losses, names);
+  }
+
+  private Holdings holdings() {
+    return holdings;
   }
 
   public void apply(Entry entry) {
@@ -79,20 +94,27 @@ public final class Ledger {
   private void take(Entry entry) {
     site.streams.beginEntry();
     entry.receipts().forEach(site.streams::receive);
-    if (site.streams.wentBack()) {
-      // Rights that it seems to hold may be spent already, so it stops for good.
+    fenced |= entry.fenced();
+    if (stopped()) {
       entry.requests().forEach(_ -> site.answer(nextTicket++, Answer.No.UNDECIDED));
       return;
     }
     if (entry.timing() != null) {
       site.topology = site.topology.with(entry.timing());
+      if (entries == 1) {
+        // This node's cluster file may name sites that joined later.
+        setRoster(new Roster(entry.timing().rttMillis().length, 0));
+      }
     }
     site.nowMillis += entry.elapsedMillis();
     ids.advance(entry.wallMillis());
-    if (entry.wasAway() || !entry.view().equals(site.view)) {
-      changeView(entry.view(), entry.wasAway());
+    View view = viewOf(entry.view());
+    if (entry.wasAway() || !view.equals(site.view)) {
+      changeView(view, entry.wasAway() ? ~(1 << site.self) : site.view.notUp());
     }
     site.congestion.measure();
+    estates.bequests.beginEntry();
+    census.advance();
     steward.beginEntry();
     asks.beginEntry();
     entry.frames().forEach(this::receive);
@@ -136,8 +158,14 @@ public final class Ledger {
     }
   }
 
-  private void changeView(View view, boolean wasAway) {
-    int absent = wasAway ? ~(1 << site.self) : site.view.notUp();
+  /** What the ledger makes of a leader's view, which knows of links and not of members. */
+  public View viewOf(View links) {
+    Topology topology = site.topology;
+    return links.among(
+        topology.roster().members(), census.missedSites() | topology.unlistedSites());
+  }
+
+  private void changeView(View view, int absent) {
     site.view = view;
     steward.catchUpWith(absent & site.upSites());
     redemptions.viewChanged();
@@ -145,13 +173,63 @@ public final class Ledger {
     reads.viewChanged();
   }
 
+  private Answer fence(int other) {
+    Roster roster = site.topology.roster();
+    if (roster.isFenced(other)) {
+      return new Answer.Yes(0, site.self, true);
+    }
+    if (site.view.of(other) != Reach.CUT) {
+      return Answer.No.NOT_CUT_OFF;
+    }
+    hearOf(roster.fencing(other));
+    return new Answer.Yes(0, site.self, false);
+  }
+
+  /** Takes in news of sites that have joined or are fenced. The census spreads it. */
+  private void hearOf(Roster news) {
+    Roster before = site.topology.roster();
+    Roster roster = before.merge(news);
+    if (census.hasBegunFor(roster)) {
+      return;
+    }
+    check(roster.has(site.self), "nothing is sent to a fenced site");
+    // Whatever waits for a fenced site first gives up on it, as in a cut.
+    int lost = roster.fenced() & ~before.fenced();
+    changeView(site.view.among(~0, lost), 0);
+    redemptions.giveUpOn(lost);
+    holdings.forgetPledgesTo(lost);
+    setRoster(roster);
+    census.begin();
+    for (int other = 0; other < roster.size(); other++) {
+      if ((lost >> other & 1) != 0) {
+        site.fencedMillis = site.nowMillis;
+        steward.giveUpOn(other);
+      }
+    }
+    changeView(viewOf(site.view), ~before.members());
+  }
+
+  private void setRoster(Roster roster) {
+    site.topology = site.topology.with(roster);
+    site.streams.follow(roster);
+    steward.fitNotesToRoster();
+  }
+
   /** A read that another site should decide gets the best that this site can do without it. */
   private void decide(long ticket, Request request) {
+    RequestId id = request.id();
+    if (id != null && id.minted() && site.topology.roster().isFenced(id.mintedFor())) {
+      site.answer(ticket, Answer.No.MINTED_FOR_FENCED);
+      return;
+    }
     boolean ours = request.decidedBy(site.topology, site.self) == site.self;
     switch (request) {
       case Request.Redeem redeem when ours -> redemptions.redeem(ticket, redeem);
       case Request.Purchase purchase when ours -> purchases.purchase(ticket, purchase);
-      case Request.Redeem _, Request.Purchase _ -> site.answer(ticket, Answer.No.UNDECIDED);
+      case Request.Credit credit when ours -> site.answer(ticket, losses.credit(credit));
+      case Request.Fence fence -> site.answer(ticket, fence(fence.site()));
+      case Request.Redeem _, Request.Purchase _, Request.Credit _ ->
+          site.answer(ticket, Answer.No.UNDECIDED);
       case Request.Lookup lookup when ours && !lookup.id().minted() -> reads.poll(ticket, lookup);
       case Request.Lookup lookup when !ours && lookup.id().minted() ->
           site.answer(ticket, Answer.No.UNDECIDED);
@@ -179,6 +257,12 @@ public final class Ledger {
   }
 
   private void receive(Frame frame) {
+    if (site.topology.roster().isFenced(frame.from())) {
+      return;
+    }
+    if (frame.from() >= site.topology.size()) {
+      hearOf(new Roster(frame.from() + 1, 0)); // A site joins by speaking.
+    }
     site.streams.receive(
         frame,
         (message, prefix) -> expect(frame.from(), message, prefix),
@@ -210,6 +294,13 @@ public final class Ledger {
       case Poll m -> reads.onPoll(from, m);
       case Polled m -> reads.onPolled(from, m);
       case Ping _ -> site.send(from, new Pong());
+      case Tally m -> estates.onTally(m);
+      case Holding m -> steward.onHolding(from, m);
+      case Bequest m -> estates.onBequest(from, m);
+      case Step m -> {
+        hearOf(m.roster());
+        census.onStep(from, m);
+      }
     }
   }
 
@@ -238,7 +329,36 @@ public final class Ledger {
   }
 
   public boolean wantsTicks() {
-    return steward.wantsTicks() && !site.streams.wentBack();
+    return (steward.wantsTicks() || site.counting || estates.bequests.areDue()) && !stopped();
+  }
+
+  /** Whether it has stopped for good, since the rights that it seems to hold are not its own. */
+  public boolean stopped() {
+    return fenced || site.streams.wentBack();
+  }
+
+  /** Whether it has heard that the other sites have fenced this one. */
+  public boolean isFenced() {
+    return fenced;
+  }
+
+  /** Whether a change of the roster is still being settled, so that losses are not final. */
+  public boolean isCounting() {
+    return site.counting;
+  }
+
+  public Topology topology() {
+    return site.topology;
+  }
+
+  /** What has been written off the accounts that this site stewards, from that position on. */
+  public Loss.Page writtenOff(long from) {
+    return losses.writtenOff(from);
+  }
+
+  /** What those accounts last held at a site, as far as this one has heard. */
+  public Loss.Page lastHeldAt(int holder, long from) {
+    return losses.lastHeldAt(holder, from);
   }
 
   public View view() {
@@ -255,7 +375,13 @@ public final class Ledger {
   }
 
   private List<Table> tables() {
-    return List.of(holdings.table, steward.books, steward.notes.young, steward.notes.old);
+    return List.of(
+        holdings.table,
+        steward.books,
+        steward.notes.young,
+        steward.notes.old,
+        estates.table,
+        losses.table);
   }
 
   /** An estimate, from the rows alone. */
@@ -266,8 +392,11 @@ public final class Ledger {
   /** Everything that is not on the shelf. Its first block is the small parts, the rest are rows. */
   public Image image() {
     Encoder out = new Encoder();
-    site.view.encode(out.tag(IMAGE_VERSION).count(entries).count(nextTicket).count(site.nowMillis));
+    site.view.encode(Rules.stamp(out).count(entries).count(nextTicket).count(site.nowMillis));
     site.topology.timing().encode(out);
+    site.topology.roster().encode(out).flag(fenced).count(site.fencedMillis);
+    census.save(out);
+    estates.bequests.save(out);
     site.streams.save(out);
     site.congestion.save(out);
     ids.save(out);
@@ -300,14 +429,17 @@ public final class Ledger {
       return;
     }
     Decoder in = new Decoder(blocks.next());
-    if (in.tag() != IMAGE_VERSION) {
-      throw new MalformedException("a checkpoint of an unknown version");
-    }
+    Rules.check(in, "a checkpoint");
     entries = in.count();
     nextTicket = in.count();
     site.nowMillis = in.count();
     site.view = View.decode(in);
     site.topology = site.topology.with(Topology.Timing.decode(in));
+    setRoster(Roster.decode(in));
+    fenced = in.flag();
+    site.fencedMillis = in.count();
+    census.load(in);
+    estates.bequests.load(in);
     site.streams.load(in);
     site.congestion.load(in);
     ids.load(in);

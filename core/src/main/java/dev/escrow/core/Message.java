@@ -1,5 +1,9 @@
 package dev.escrow.core;
 
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What one site's ledger tells another's. Each is delivered exactly once, in its lane's order. A
  * ticket is the number that the asking site gave to an attempt.
@@ -15,7 +19,10 @@ sealed interface Message {
 
   // From a holder to the account's steward.
 
-  /** A caller's own ID was charged against local rights. The only message of the bulk lane. */
+  /**
+   * A caller's own ID was charged against local rights. The only message of the bulk lane, which it
+   * leaves in a census.
+   */
   record Charged(Key account, Key id, long units) implements About, Leisurely {}
 
   /**
@@ -56,6 +63,53 @@ sealed interface Message {
 
   record Pong() implements Message {}
 
+  /** What a holder has sold under minted IDs, and spent, for the steward to pass on to its heir. */
+  record Tally(Key account, long bought, long spent) implements About, Leisurely {
+    boolean isEmpty() {
+      return bought == 0 && spent == 0;
+    }
+  }
+
+  /** The first that a lost steward's heir hears of a holding, with its tally so far. */
+  record Holding(Key account, long held, long bought, long spent) implements About, Leisurely {}
+
+  // From a steward to its heir.
+
+  /**
+   * Adds to an account's {@linkplain Estates estate}.
+   *
+   * @param afresh whether its sums replace the estate's instead
+   * @param id of a purchase of that many units under a caller's own ID
+   * @param name the account's, or empty; in a census any site that knows it tells a new steward
+   */
+  record Bequest(
+      Key account, boolean afresh, long purchased, long unspent, @Nullable Key id, String name)
+      implements About, Leisurely {
+    private static final int AFRESH = 1;
+    private static final int HAS_ID = 2;
+
+    static Bequest ofName(Key account, String name) {
+      return new Bequest(account, false, 0, 0, null, name);
+    }
+
+    void encode(Encoder out) {
+      out.tag((afresh ? AFRESH : 0) | (id != null ? HAS_ID : 0));
+      out.count(purchased).signed(purchased - unspent).text(name);
+      if (id != null) {
+        id.encode(out);
+      }
+    }
+
+    static Bequest decode(Key account, Decoder in) {
+      int flags = in.tag();
+      long purchased = in.count();
+      long unspent = purchased - in.signed();
+      String name = in.text();
+      Key id = (flags & HAS_ID) != 0 ? Key.decode(in) : null;
+      return new Bequest(account, (flags & AFRESH) != 0, purchased, unspent, id, name);
+    }
+  }
+
   // From a steward to a holder.
 
   record Lend(Key account, long units) implements About, Leisurely {}
@@ -84,6 +138,17 @@ sealed interface Message {
   record Ping() implements Message {}
 
   // From one holder to another.
+
+  /** A marker of a {@link Census}, with how long the sender's bulk lane then was. */
+  record Step(Roster roster, Census.Stage stage, long bulkEnd) implements Message {
+    void encode(Encoder out) {
+      roster.encode(out).count(stage.ordinal()).count(bulkEnd);
+    }
+
+    static Step decode(Decoder in) {
+      return new Step(Roster.decode(in), in.oneOf(Census.Stage.ALL), in.count());
+    }
+  }
 
   /** Does the work of a {@link Recall} and a {@link Race} sooner. It gets an {@link Offer}. */
   record Help(Key account, long units) implements About {}

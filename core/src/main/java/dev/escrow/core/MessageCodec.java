@@ -4,6 +4,7 @@ import static dev.escrow.core.Invariants.check;
 
 import dev.escrow.core.Message.About;
 import dev.escrow.core.Message.Ask;
+import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Bound;
@@ -13,6 +14,7 @@ import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
+import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Offer;
 import dev.escrow.core.Message.Ping;
@@ -25,6 +27,8 @@ import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Step;
+import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.Nicknames.Form;
 import dev.escrow.core.bytes.Decoder;
@@ -118,6 +122,10 @@ final class MessageCodec {
       case Gift m -> begin(20, m).count(m.round()).count(m.units());
       case Race m -> begin(21, m);
       case Bound m -> out.tag(22).count(m.ticket());
+      case Tally m -> begin(25, m).count(m.bought()).count(m.spent());
+      case Holding m -> begin(26, m).count(m.held()).count(m.bought()).count(m.spent());
+      case Bequest m -> m.encode(begin(27, m));
+      case Step m -> m.encode(out.tag(28));
     }
   }
 
@@ -258,6 +266,10 @@ final class MessageCodec {
       case 21 -> new Race(named(account));
       case 22 -> new Bound(in.count());
       case 23 -> new Charged(named(account), Key.decode(in), 1);
+      case 25 -> new Tally(named(account), in.count(), in.count());
+      case 26 -> new Holding(named(account), in.count(), in.count(), in.count());
+      case 27 -> Bequest.decode(named(account), in);
+      case 28 -> Step.decode(in);
       default -> throw new MalformedException("unknown kind of message");
     };
   }

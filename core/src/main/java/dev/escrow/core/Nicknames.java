@@ -3,6 +3,7 @@ package dev.escrow.core;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.core.Table.Row;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +26,13 @@ final class Nicknames {
     RECEIVERS_NICKNAME
   }
 
-  private final Topology topology;
+  private final Supplier<Topology> topology;
   private final int self;
-  private final Table holdings;
+  private final Supplier<Holdings> holdings;
   private final Table books;
 
-  Nicknames(Topology topology, int self, Table holdings, Table books) {
+  /** It is made before the parts that it serves, so it is told how to find them later. */
+  Nicknames(Supplier<Topology> topology, int self, Supplier<Holdings> holdings, Table books) {
     this.topology = topology;
     this.self = self;
     this.holdings = holdings;
@@ -39,9 +41,11 @@ final class Nicknames {
 
   /** The form for a message that is about to be sent, which may introduce the nickname. */
   Form choose(int to, Key account) {
-    int steward = topology.stewardOf(account);
+    int steward = topology.get().stewardOf(account);
     if (steward == to) {
-      return isIntroduced(holdings.find(account)) ? Form.RECEIVERS_NICKNAME : Form.FULL;
+      return holdings.get().isIntroduced(account, holdings.get().table.findOrBlank(account))
+          ? Form.RECEIVERS_NICKNAME
+          : Form.FULL;
     }
     Row book = steward == self ? books.find(account) : null;
     if (book == null) {
@@ -59,7 +63,7 @@ final class Nicknames {
   }
 
   void introduced(Key account) {
-    holdings.findOrAdd(account).set(Holdings.INTRODUCED, 1);
+    holdings.get().introduce(account);
   }
 
   Key resolve(int from, Form form, int nickname) {
@@ -72,11 +76,13 @@ final class Nicknames {
   }
 
   private @Nullable Key theirs(int steward, int nickname) {
-    return holdings.withPrefix(
-        nickname, (account, row) -> isIntroduced(row) && topology.stewardOf(account) == steward);
-  }
-
-  private static boolean isIntroduced(@Nullable Row holding) {
-    return holding != null && holding.get(Holdings.INTRODUCED) != 0;
+    return holdings
+        .get()
+        .table
+        .withPrefix(
+            nickname,
+            (account, row) ->
+                holdings.get().isIntroduced(account, row)
+                    && topology.get().stewardOf(account) == steward);
   }
 }

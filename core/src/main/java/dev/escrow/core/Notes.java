@@ -19,15 +19,18 @@ final class Notes {
   Table young;
   Table old;
 
-  private final int words;
-  private final long[] sightings;
+  private final long[] sightings = new long[Topology.MAX_SITES];
+  private int words;
   private long turnedMillis;
 
-  Notes(int sites, int words) {
-    sightings = new long[sites];
+  Notes(int words) {
     this.words = words;
     young = new Table();
     old = new Table();
+  }
+
+  void setWords(int words) {
+    this.words = words;
   }
 
   void expect(int prefix) {

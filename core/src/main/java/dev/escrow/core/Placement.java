@@ -6,7 +6,10 @@ package dev.escrow.core;
  * of its arguments.
  */
 public interface Placement {
-  /** How many words of {@linkplain Book#notes notes} it keeps on an active account. */
+  /**
+   * How many words of {@linkplain Book#notes notes} it keeps on an active account. When a site
+   * joins, the new words come last, as zeros.
+   */
   int notes(int sites);
 
   /**

@@ -31,15 +31,18 @@ final class Purchases {
   private final Holdings holdings;
   private final Asks asks;
   private final Steward steward;
+  private final Estates estates;
   private final Map<Key, Unheard> unheard = new LinkedHashMap<>();
   private final Map<Key, Long> unheardUnits = new HashMap<>();
 
-  Purchases(Site site, RequestIds ids, Holdings holdings, Asks asks, Steward steward) {
+  Purchases(
+      Site site, RequestIds ids, Holdings holdings, Asks asks, Steward steward, Estates estates) {
     this.site = site;
     this.ids = ids;
     this.holdings = holdings;
     this.asks = asks;
     this.steward = steward;
+    this.estates = estates;
   }
 
   void purchase(long ticket, Purchase request) {
@@ -57,29 +60,25 @@ final class Purchases {
     Key account = request.account();
     long units = request.units();
     boolean minted = request.id().minted();
-    long soFar =
-        minted
-            ? holdings.table.findOrBlank(account).get(Holdings.MINTED_TOTAL)
-            : steward.purchased(account);
+    long soFar = minted ? holdings.mintedTotal(account) : steward.purchased(account);
     if (soFar > Units.MAX - units) {
       return Answer.No.ACCOUNT_FULL;
     }
 
     ids.remember(request.id(), units, site.self);
     if (minted) {
-      holdings.table.findOrAdd(account).add(Holdings.MINTED_TOTAL, units);
-      holdings.credit(account, units);
-      int to = site.topology.stewardOf(account);
-      site.send(to, new Bought(account, request.id().key(), request.name(), units));
+      holdings.onBought(new Bought(account, request.id().key(), request.name(), units));
       if (asks.isWanted(account)) {
         holdings.offerBought(account, units);
       }
-      if (site.view.of(to) != Reach.CUT) {
+      if (site.stewardReach(account) != Reach.CUT) {
         await(request.id().key(), new Unheard(account, units, new ArrayList<>(1)));
       }
     } else {
-      steward.purchase(request);
+      steward.purchase(account, request.name(), units, request.madeAt());
+      holdings.handIn(account);
     }
+    estates.onSale(request, soFar == 0);
     return new Answer.Yes(units, site.self, false);
   }
 
@@ -127,8 +126,7 @@ final class Purchases {
   }
 
   void load(Decoder in) {
-    int sites = site.topology.size();
-    Supplier<Held> held = () -> new Held(in.count(), Answer.decode(in, sites));
+    Supplier<Held> held = () -> new Held(in.count(), Answer.decode(in));
     in.repeat(() -> await(Key.decode(in), new Unheard(Key.decode(in), in.count(), in.all(held))));
   }
 }

@@ -97,7 +97,7 @@ final class Reads {
       site.answer(
           ticket,
           read.request instanceof Request.Lookup lookup
-              ? lookUp(lookup.id().key(), read.complete)
+              ? lookUp(lookup.id().key(), read.complete && !site.inheritedLately(lookup.account()))
               : balance(read.request.account(), read.complete));
     }
   }

@@ -170,6 +170,9 @@ final class Redemptions {
     Charge earlier = ids.charge(request.id());
     if (earlier == null) {
       ids.remember(request.id(), request.units(), grant.site());
+      if (grant.open()) {
+        holdings.onGranted(request.account(), request.units());
+      }
     }
     // The steward must hear that these are withdrawn before the confirmation sets them free.
     for (Attempt rival : List.copyOf(parkedById.getOrDefault(attempt.id(), List.of()))) {
@@ -240,6 +243,15 @@ final class Redemptions {
     if (borrowing != null) {
       borrowing.answered(gift.round(), giver);
       changedBorrowings.add(gift.account());
+    }
+  }
+
+  /** Even a bound ask ends when its steward is fenced, since no grant can come any more. */
+  void giveUpOn(int stewards) {
+    for (Attempt attempt : List.copyOf(parked.values())) {
+      if ((stewards >> site.topology.stewardOf(attempt.request.account()) & 1) != 0) {
+        abandon(attempt, No.UNDECIDED);
+      }
     }
   }
 

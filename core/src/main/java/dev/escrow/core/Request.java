@@ -3,6 +3,7 @@ package dev.escrow.core;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /** A caller's question, as the ledger sees it. */
 public sealed interface Request {
@@ -30,14 +31,31 @@ public sealed interface Request {
 
   record LocalBalance(Key account) implements Request {}
 
+  /** An operator's order to give up on a site for ever. It concerns no one account. */
+  record Fence(int site) implements Request {
+    @Override
+    public Key account() {
+      return new Key(0, 1);
+    }
+  }
+
+  /** An operator's order to give back written-off units, until so many have been in all. */
+  record Credit(Key account, long totalUnits) implements Request {}
+
+  /** The ID that the request is made under or asks about, if any. */
+  default @Nullable RequestId id() {
+    return null;
+  }
+
   /** The site whose log must decide this request, when it arrives at {@code here}. */
   default int decidedBy(Topology topology, int here) {
+    RequestId id = id();
+    if (id != null && id.minted()) {
+      return topology.roster().isFenced(id.mintedFor()) ? here : id.mintedFor();
+    }
     return switch (this) {
-      case Redeem r -> r.id.minted() ? r.id.mintedFor() : here;
-      case Purchase p -> p.id.minted() ? p.id.mintedFor() : topology.stewardOf(p.account);
-      case Lookup l -> l.id.minted() ? l.id.mintedFor() : topology.stewardOf(l.account);
-      case Balance b -> topology.stewardOf(b.account);
-      case LocalBalance _ -> here;
+      case Redeem _, LocalBalance _, Fence _ -> here;
+      case Purchase _, Lookup _, Balance _, Credit _ -> topology.stewardOf(account());
     };
   }
 
@@ -46,7 +64,7 @@ public sealed interface Request {
     return switch (this) {
       case Redeem r -> new Redeem(r.account, r.id, r.units, true);
       case Purchase p -> new Purchase(p.account, p.name, p.id, p.units, site);
-      case Lookup _, Balance _, LocalBalance _ -> this;
+      case Lookup _, Balance _, LocalBalance _, Fence _, Credit _ -> this;
     };
   }
 
@@ -58,6 +76,8 @@ public sealed interface Request {
       case Lookup l -> l.id.encode(out.tag(2));
       case Balance _ -> out.tag(3);
       case LocalBalance _ -> out.tag(4);
+      case Fence f -> out.tag(6).count(f.site);
+      case Credit c -> out.tag(7).count(c.totalUnits);
     }
   }
 
@@ -77,6 +97,8 @@ public sealed interface Request {
       case 2 -> new Lookup(account, RequestId.decode(in));
       case 3 -> new Balance(account);
       case 4 -> new LocalBalance(account);
+      case 6 -> new Fence(in.below(Topology.MAX_SITES));
+      case 7 -> new Credit(account, Units.decodePositive(in));
       default -> throw new MalformedException("unknown kind of request");
     };
   }

@@ -14,6 +14,15 @@ final class Site {
 
   View view = View.CONNECTED;
 
+  /** Whether a {@link Census} is under way. */
+  boolean counting;
+
+  /** Whether every member has been heard to take part in it. */
+  boolean allCounting;
+
+  /** When this site last heard of a fence. */
+  long fencedMillis;
+
   Site(Topology topology, int self, Streams streams, Observer observer) {
     this.topology = topology;
     this.self = self;
@@ -28,12 +37,12 @@ final class Site {
 
   /** The sites that are up, this one included. */
   int upSites() {
-    return ((1 << topology.size()) - 1) & ~view.notUp();
+    return topology.roster().members() & ~view.notUp();
   }
 
   /** Those and the silent ones. */
   int uncutSites() {
-    return ((1 << topology.size()) - 1) & ~view.cut();
+    return topology.roster().members() & ~view.cut();
   }
 
   boolean partitioned() {
@@ -42,6 +51,12 @@ final class Site {
 
   Reach stewardReach(Key account) {
     return view.of(topology.stewardOf(account));
+  }
+
+  /** Whether charges to the account may be known only to a steward that is lost. */
+  boolean inheritedLately(Key account) {
+    return topology.isInherited(account)
+        && (nowMillis - fencedMillis) / 1000 <= topology.retentionSeconds();
   }
 
   void answer(long ticket, Answer answer) {

@@ -9,6 +9,7 @@ import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Heard;
+import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Offer;
 import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Race;
@@ -18,7 +19,6 @@ import dev.escrow.core.Message.Return;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -51,7 +51,8 @@ final class Steward {
   private final Site site;
   private final Placement placement;
   private final Claims claims;
-  private final Shelf.Spool names;
+  private final Estates estates;
+  private final Names names;
   private final Settling settling = new Settling();
   private Set<Key> changed = new LinkedHashSet<>();
 
@@ -67,14 +68,16 @@ final class Steward {
 
   private long lastReviewMillis;
 
-  Steward(Site site, Table books, Placement placement, Claims claims, Shelf.Spool names) {
+  Steward(
+      Site site, Table books, Placement placement, Claims claims, Estates estates, Names names) {
     this.site = site;
     this.placement = placement;
     this.claims = claims;
+    this.estates = estates;
     this.names = names;
     this.books = books;
-    notes = new Notes(site.topology.size(), placement.notes(site.topology.size()));
-    unansweredPings = new long[site.topology.size()];
+    notes = new Notes(placement.notes(site.topology.size()));
+    unansweredPings = new long[Topology.MAX_SITES];
   }
 
   /** The account's book. One that was never bought gets a blank that is not kept. */
@@ -82,7 +85,7 @@ final class Steward {
     return new Book(site, notes, account, books.findOrBlank(account));
   }
 
-  private Book open(Key account) {
+  Book open(Key account) {
     return new Book(site, notes, account, books.findOrAdd(account));
   }
 
@@ -95,10 +98,11 @@ final class Steward {
     return read(account).row.get(Book.PURCHASED);
   }
 
-  void purchase(Request.Purchase request) {
-    discount(request.account(), request.units());
-    Book book = enter(request.account(), request.name(), request.units(), request.madeAt());
-    book.row.add(Book.POOL, request.units());
+  void purchase(Key account, String name, long units, int madeAt) {
+    discount(account, units);
+    // A new site may forward a purchase before this one has heard that it joined.
+    int buyer = site.topology.roster().has(madeAt) ? madeAt : site.self;
+    enter(account, name, units, buyer).row.add(Book.POOL, units);
   }
 
   void onBought(int from, Bought bought) {
@@ -128,7 +132,7 @@ final class Steward {
   private Book enter(Key account, String name, long units, int buyer) {
     Book book = open(account);
     if (book.row.get(Book.PURCHASED) == 0) {
-      names.append(name.getBytes(StandardCharsets.US_ASCII));
+      names.add(account, name);
     }
     book.row.add(Book.PURCHASED, units);
     book.row.add(Book.CEILING, units);
@@ -144,7 +148,10 @@ final class Steward {
 
   void onCharged(int from, Charged charged) {
     // It may overtake the news of the purchase that paid for it.
-    boolean returned = claims.onCharged(open(charged.account()), from, charged);
+    Book book = open(charged.account());
+    long pool = book.pool();
+    boolean returned = claims.onCharged(book, from, charged);
+    estates.amend(book.account, 0, book.pool() - pool);
     if (returned || claims.lines.containsKey(charged.account())) {
       changed.add(charged.account());
     }
@@ -161,6 +168,12 @@ final class Steward {
     }
   }
 
+  void onHolding(int from, Holding holding) {
+    Book book = open(holding.account());
+    book.addOut(from, holding.held());
+    book.inherit(holding.bought(), holding.bought() - holding.spent());
+  }
+
   void onAsk(int from, Ask ask) {
     Book book = change(ask.account());
     if (book.row.get(Book.PURCHASED) > 0) {
@@ -172,6 +185,11 @@ final class Steward {
   void onConfirm(int from, Confirm confirm) {
     Claim claim = claims.of(new Asker(from, confirm.ticket()));
     if (claim != null) {
+      if (claim.askers.size() > 1) {
+        // Each site that was granted it may put it in its tally.
+        long sites = claim.askers.stream().mapToInt(Asker::site).distinct().count();
+        estates.amend(claim.account, 0, (sites - 1) * claim.units);
+      }
       claims.confirm(claim, from);
       reviewLine(claim.account);
     }
@@ -228,6 +246,34 @@ final class Steward {
       }
     }
     reviewAll();
+  }
+
+  /** Waits no longer for a fenced site. */
+  void giveUpOn(int fenced) {
+    unansweredPings[fenced] = 0;
+    claims.all().forEach(claim -> giveUpOn(fenced, claim));
+  }
+
+  /** The site may have said yes to a grant, so those units must never return to the pool. */
+  private void giveUpOn(int fenced, Claim claim) {
+    Book book = change(claim.account);
+    claim.rivals.keySet().stream()
+        .filter(rival -> rival.site() == fenced)
+        .toList()
+        .forEach(rival -> claims.withdraw(book, claim, rival));
+    List<Asker> lost = claim.askers.stream().filter(asker -> asker.site() == fenced).toList();
+    if (claim.granted && !lost.isEmpty() && lost.size() < claim.askers.size()) {
+      claims.confirm(claim, fenced);
+    } else {
+      claim.bound &= claim.granted || lost.isEmpty();
+      long pool = book.pool();
+      lost.forEach(asker -> claims.withdraw(book, claim, asker));
+      book.row.set(Book.POOL, pool); // The census will write them off.
+    }
+  }
+
+  void fitNotesToRoster() {
+    notes.setWords(placement.notes(site.topology.size()));
   }
 
   void onPong(int from) {

@@ -33,17 +33,34 @@ public final class Streams {
   private final int[] checksums;
   private final List<Message> toSelf = new ArrayList<>();
   private final long[] spareMillis = new long[Topology.MAX_SITES];
+  private Roster roster;
   private boolean wentBack;
   private int hurriedSites;
 
-  Streams(int sites, int self, Shelf shelf, Nicknames nicknames) {
+  Streams(Roster roster, int self, Shelf shelf, Nicknames nicknames) {
     this.self = self;
-    outboxes = new Outbox[2 * sites];
+    this.roster = roster;
+    outboxes = new Outbox[SPOOLS];
     Arrays.setAll(outboxes, index -> new Outbox(self, Lane.ALL.get(index % 2), shelf.spool(index)));
     codecs = new MessageCodec[outboxes.length];
     Arrays.setAll(codecs, index -> new MessageCodec(nicknames, index / 2));
     cursors = new long[outboxes.length];
     checksums = new int[outboxes.length];
+  }
+
+  /** Nothing more goes to a fenced site, and what waited for it is dropped. */
+  void follow(Roster changed) {
+    roster = changed;
+    for (int index = 0; index < outboxes.length; index++) {
+      if (roster.isFenced(index / 2)) {
+        seal(index);
+        outboxes[index].confirm(outboxes[index].end());
+      }
+    }
+  }
+
+  public boolean isFenced(int site) {
+    return roster.isFenced(site);
   }
 
   public Outbox outbox(int to, Lane lane) {
@@ -97,13 +114,29 @@ public final class Streams {
   }
 
   void send(int to, Message message) {
+    int index = index(to, message instanceof Message.Charged ? Lane.BULK : Lane.URGENT);
+    write(index, message);
+    sealIfFull(index);
+  }
+
+  /** Puts the messages in one record of the urgent lane, so that they take effect together. */
+  void sendTogether(int to, List<Message> messages) {
+    int index = index(to, Lane.URGENT);
+    messages.forEach(message -> write(index, message));
+    sealIfFull(index);
+  }
+
+  private void write(int index, Message message) {
+    int to = index / 2;
     if (to == self) {
       toSelf.add(message);
-      return;
+    } else if (roster.has(to)) {
+      codecs[index].encode(message);
+      hurriedSites |= message instanceof Message.Leisurely ? 0 : 1 << to;
     }
-    int index = index(to, message instanceof Message.Charged ? Lane.BULK : Lane.URGENT);
-    codecs[index].encode(message);
-    hurriedSites |= message instanceof Message.Leisurely ? 0 : 1 << to;
+  }
+
+  private void sealIfFull(int index) {
     if (codecs[index].size() >= RECORD_BYTES) {
       seal(index);
     }
@@ -145,6 +178,9 @@ public final class Streams {
   }
 
   void receive(Receipt receipt) {
+    if (roster.isFenced(receipt.from())) {
+      return;
+    }
     if (belies(receipt)) {
       wentBack = true;
     } else {
@@ -153,7 +189,7 @@ public final class Streams {
   }
 
   void sealAll() {
-    for (int index = 0; index < outboxes.length; index++) {
+    for (int index = 0; index < 2 * roster.size(); index++) {
       seal(index);
     }
   }
@@ -170,17 +206,19 @@ public final class Streams {
 
   void save(Encoder out) {
     out.flag(wentBack);
-    Arrays.stream(cursors).forEach(out::count);
-    Arrays.stream(checksums).forEach(out::checksum);
-    Arrays.stream(outboxes).forEach(outbox -> outbox.save(out));
-    Arrays.stream(codecs).forEach(codec -> codec.save(out));
+    for (int index = 0; index < 2 * roster.size(); index++) {
+      outboxes[index].save(out.count(cursors[index]).checksum(checksums[index]));
+      codecs[index].save(out);
+    }
   }
 
   void load(Decoder in) {
     wentBack = in.flag();
-    Arrays.setAll(cursors, _ -> in.count());
-    Arrays.setAll(checksums, _ -> in.checksum());
-    Arrays.stream(outboxes).forEach(outbox -> outbox.load(in));
-    Arrays.stream(codecs).forEach(codec -> codec.load(in));
+    for (int index = 0; index < 2 * roster.size(); index++) {
+      cursors[index] = in.count();
+      checksums[index] = in.checksum();
+      outboxes[index].load(in);
+      codecs[index].load(in);
+    }
   }
 }

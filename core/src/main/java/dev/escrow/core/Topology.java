@@ -12,12 +12,18 @@ import java.util.stream.IntStream;
 /**
  * What all sites must agree on. Sites are known by their position, and sets of them are bit masks.
  *
- * @param stewards the sites that share out the accounts between them
+ * @param stewards the sites that shared out the accounts between them at the start
  * @param rttMillis the usual round trip between each two sites; wrong figures cost only time
  * @param retentionSeconds how long request IDs are remembered, at least
+ * @param roster in a ledger, what its log says, whatever sites this node's cluster file names
  */
 public record Topology(
-    List<String> sites, List<Integer> stewards, int[][] rttMillis, long retentionSeconds) {
+    List<String> sites,
+    List<Integer> stewards,
+    int[][] rttMillis,
+    long retentionSeconds,
+    Roster roster) {
+  public static final int NOBODY = -1;
   public static final int MAX_SITES = 30;
   public static final long DEFAULT_RETENTION_SECONDS = 24 * 60 * 60;
 
@@ -27,7 +33,6 @@ public record Topology(
   /** The travel that leaves time for a fourth hop, and for two hops to wait for a packet. */
   private static final int RECALL_BUDGET_MILLIS = 330;
 
-
   /** What a request may spend on travel and on waiting for packets, with slack for slow commits. */
   static final int JOURNEY_BUDGET_MILLIS = 390;
 
@@ -36,6 +41,11 @@ public record Topology(
   public Topology {
     check(!sites.isEmpty() && sites.size() <= MAX_SITES, "there are 1 to 30 sites");
     check(!stewards.isEmpty(), "some site is a steward");
+  }
+
+  public Topology(
+      List<String> sites, List<Integer> stewards, int[][] rttMillis, long retentionSeconds) {
+    this(sites, stewards, rttMillis, retentionSeconds, new Roster(sites.size(), 0));
   }
 
   /** Makes stewards of the few sites that can gather a scattered balance fastest. */
@@ -69,15 +79,49 @@ public record Topology(
   }
 
   public int size() {
-    return sites.size();
+    return roster.size();
   }
 
   public int stewardOf(Key account) {
+    return successorOf(firstStewardOf(account));
+  }
+
+  /** Whether the account's first steward is fenced. */
+  boolean isInherited(Key account) {
+    return roster.fenced() != 0 && roster.isFenced(firstStewardOf(account));
+  }
+
+  private int firstStewardOf(Key account) {
     return stewards.get((int) ((account.low() >>> 33) % stewards.size()));
   }
 
+  private int successorOf(int steward) {
+    return roster.isFenced(steward) ? heirOf(steward) : steward;
+  }
+
+  /**
+   * The site that takes over from this one, or {@link #NOBODY}: the next steward that is left, and
+   * after the last of those, the oldest site. It depends on the roster alone, so all agree on it.
+   */
+  public int heirOf(int steward) {
+    int candidates = roster.members() & ~(1 << steward);
+    int position = stewards.indexOf(steward);
+    for (int step = 1; step <= stewards.size(); step++) {
+      int next = stewards.get((position + step) % stewards.size());
+      if ((candidates >> next & 1) != 0) {
+        return next;
+      }
+    }
+    return candidates == 0 ? NOBODY : Integer.numberOfTrailingZeros(candidates);
+  }
+
+  /** Whether the site is the steward of any accounts. */
+  public boolean isSteward(int site) {
+    return stewards.stream().anyMatch(first -> site == successorOf(first));
+  }
+
   public int rttMillis(int from, int to) {
-    return from == to ? 0 : rttMillis[from][to];
+    return from == to || Math.max(from, to) >= rttMillis.length ? 0 : rttMillis[from][to];
   }
 
   /** The part that an operator may change, and that the log therefore has to carry. */
@@ -102,7 +146,25 @@ public record Topology(
   }
 
   Topology with(Timing timing) {
-    return new Topology(sites, stewards, timing.rttMillis, timing.retentionSeconds);
+    return new Topology(sites, stewards, timing.rttMillis, timing.retentionSeconds, roster);
+  }
+
+  /** The same with these sites fenced. */
+  public Topology without(List<String> fenced) {
+    Roster left = roster;
+    for (int site = 0; site < size(); site++) {
+      left = fenced.contains(sites.get(site)) ? left.fencing(site) : left;
+    }
+    return with(left);
+  }
+
+  Topology with(Roster changed) {
+    return new Topology(sites, stewards, rttMillis, retentionSeconds, changed);
+  }
+
+  /** The members that the leader cannot reach, since its cluster file does not name them yet. */
+  int unlistedSites() {
+    return roster.members() & -(1 << rttMillis.length);
   }
 
   /** Whether a recall that goes by way of the steward would take too long for this asker. */

@@ -22,6 +22,11 @@ public record View(int notUp, int cut) {
     return (notUp >> site & 1) == 0;
   }
 
+  /** The same for these sites alone, and with those others cut off. */
+  View among(int sites, int cutOff) {
+    return new View((notUp & sites) | cutOff, (cut & sites) | cutOff);
+  }
+
   void encode(Encoder out) {
     out.count(notUp).count(cut);
   }

@@ -25,29 +25,67 @@ final class Sites {
     }
   }
 
-  final Topology topology;
+  Topology topology;
   long wallMillis = EPOCH_MILLIS;
 
   private final Placement placement;
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<Shelf> shelves = new ArrayList<>();
   private final List<Map<Long, Pending>> pending = new ArrayList<>();
-  private final View[] views;
+  private final List<View> views = new ArrayList<>();
+  private final int rttMillis;
 
   /** Site 0 is the steward, and every round trip takes the same time. */
   Sites(int count, int rttMillis, Placement placement) {
+    this(count, List.of(0), rttMillis, placement);
+  }
+
+  Sites(int count, List<Integer> stewards, int rttMillis, Placement placement) {
+    this.rttMillis = rttMillis;
+    this.placement = placement;
+    topology = topologyOf(count, stewards);
+    IntStream.range(0, count).forEach(this::start);
+  }
+
+  private Topology topologyOf(int count, List<Integer> stewards) {
     int[][] rtt = new int[count][count];
     Arrays.stream(rtt).forEach(row -> Arrays.fill(row, rttMillis));
     List<String> names = IntStream.range(0, count).mapToObj(site -> "s" + site).toList();
-    topology = new Topology(names, List.of(0), rtt, Topology.DEFAULT_RETENTION_SECONDS);
-    this.placement = placement;
-    views = new View[count];
-    Arrays.fill(views, View.CONNECTED);
-    for (int site = 0; site < count; site++) {
-      shelves.add(new MemoryShelf());
-      pending.add(new HashMap<>());
-      ledgers.add(ledgerFor(site));
+    return new Topology(names, stewards, rtt, Topology.DEFAULT_RETENTION_SECONDS);
+  }
+
+  private void start(int site) {
+    views.add(View.CONNECTED);
+    shelves.add(new MemoryShelf());
+    pending.add(new HashMap<>());
+    ledgers.add(ledgerFor(site));
+  }
+
+  /** Gives every site a new leader whose cluster file names one more, and starts that one. */
+  int join() {
+    elapse(0);
+    int newcomer = count();
+    topology = topologyOf(newcomer + 1, topology.stewards());
+    start(newcomer);
+    for (int site = 0; site < count(); site++) {
+      ledger(site)
+          .apply(
+              new Entry(
+                  0,
+                  wallMillis,
+                  views.get(site),
+                  true,
+                  false,
+                  topology.timing(),
+                  List.of(),
+                  List.of(),
+                  List.of()));
     }
+    return newcomer;
+  }
+
+  int count() {
+    return ledgers.size();
   }
 
   private Ledger ledgerFor(int site) {
@@ -96,34 +134,38 @@ final class Sites {
 
   void elapse(long millis) {
     wallMillis += millis;
-    for (int site = 0; site < views.length; site++) {
+    for (int site = 0; site < count(); site++) {
       apply(site, millis, List.of(), List.of(), List.of());
     }
   }
 
   void isolate(int lonely) {
-    for (int site = 0; site < views.length; site++) {
-      int lost = site == lonely ? ((1 << views.length) - 1) & ~(1 << site) : 1 << lonely;
-      views[site] = new View(lost, lost);
+    cutOff(1 << lonely);
+  }
+
+  /** Each of these sites is alone, and the rest reach each other. */
+  void cutOff(int lonely) {
+    for (int site = 0; site < count(); site++) {
+      int lost = (lonely >> site & 1) != 0 ? ((1 << count()) - 1) & ~(1 << site) : lonely;
+      views.set(site, new View(lost, lost));
     }
     elapse(0);
   }
 
   void heal() {
-    Arrays.fill(views, View.CONNECTED);
-    elapse(0);
+    cutOff(0);
   }
 
-  /** Delivers all that waits on one lane, and tells whether there was anything. */
+  /** Delivers all that waits on one lane, and tells whether any of it was taken. */
   boolean deliver(int from, int to, Lane lane) {
     Outbox outbox = ledger(from).streams().outbox(to, lane);
     long first = ledger(to).streams().cursor(from, lane);
-    if (first == outbox.end() || !views[from].up(to)) {
+    if (first < outbox.start() || first == outbox.end() || !views.get(from).up(to)) {
       return false;
     }
     Frame frame = outbox.frame(first, Integer.MAX_VALUE);
     apply(to, 0, List.of(), List.of(frame, frame), List.of());
-    return true;
+    return ledger(to).streams().cursor(from, lane) > first;
   }
 
   /** Tells the sender how much of one lane has been applied. */
@@ -140,12 +182,33 @@ final class Sites {
   void runUntilQuiet(List<Lane> lanes) {
     for (boolean busy = true; busy; ) {
       busy = false;
-      for (int link = 0; link < views.length * views.length; link++) {
+      for (int link = 0; link < count() * count(); link++) {
         for (Lane lane : lanes) {
-          busy |= deliver(link / views.length, link % views.length, lane);
+          busy |= deliver(link / count(), link % count(), lane);
         }
       }
     }
+  }
+
+  /** Runs the work that is paced by receipts too, such as a census, until it has none left. */
+  void runUntilSettled() {
+    for (int idleRounds = 0; idleRounds < 3; ) {
+      long before = recordsSent();
+      runUntilQuiet();
+      for (int link = 0; link < count() * count(); link++) {
+        if (views.get(link / count()).up(link % count())) {
+          confirm(link / count(), link % count(), Lane.URGENT);
+        }
+      }
+      idleRounds = recordsSent() == before ? idleRounds + 1 : 0;
+    }
+  }
+
+  private long recordsSent() {
+    return IntStream.range(0, count() * count())
+        .mapToLong(
+            link -> ledger(link / count()).streams().outbox(link % count(), Lane.URGENT).end())
+        .sum();
   }
 
   long heldEverywhere(Key account) {
@@ -176,7 +239,16 @@ final class Sites {
       List<Frame> frames,
       List<Request> requests) {
     Entry entry =
-        new Entry(elapsedMillis, wallMillis, views[site], false, null, receipts, frames, requests);
+        new Entry(
+            elapsedMillis,
+            wallMillis,
+            views.get(site),
+            false,
+            false,
+            null,
+            receipts,
+            frames,
+            requests);
     ledger(site).apply(Entry.decode(entry.encode(new Encoder())));
   }
 }

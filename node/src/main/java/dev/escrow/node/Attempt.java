@@ -87,6 +87,7 @@ final class Attempt {
     return replay || answer == Answer.No.OVERLOADED ? Answer.No.UNDECIDED : answer;
   }
 
+  /** An operator's order counts as one too: it is in no hurry, and can be repeated freely. */
   boolean isRead() {
     return !(request instanceof Request.Redeem || request instanceof Request.Purchase);
   }

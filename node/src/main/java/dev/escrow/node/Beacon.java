@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import dev.escrow.core.Topology;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.List;
@@ -39,7 +40,10 @@ record Beacon(int from, int doubtMillis, List<Sighting> sightings) {
     return new Beacon(
         in.below(sites),
         age(in),
-        in.all(() -> new Sighting(in.below(sites), age(in), age(in), age(in))));
+        // The sender may know of a new site that this node's cluster file does not name yet.
+        in.all(() -> new Sighting(in.below(Topology.MAX_SITES), age(in), age(in), age(in))).stream()
+            .filter(sighting -> sighting.site() < sites)
+            .toList());
   }
 
   private static int age(Decoder in) {

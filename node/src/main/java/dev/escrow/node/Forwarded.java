@@ -24,11 +24,11 @@ record Forwarded(long number, long deadlineNanos, long ticket, Request request) 
       }
     }
 
-    static News decode(Decoder in, int sites) {
+    static News decode(Decoder in) {
       long number = in.count();
       long ticket = in.count();
       return ticket == Attempt.NO_TICKET
-          ? new Answered(number, Answer.decode(in, sites))
+          ? new Answered(number, Answer.decode(in))
           : new Parked(number, ticket);
     }
   }

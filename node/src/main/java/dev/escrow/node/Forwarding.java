@@ -42,7 +42,6 @@ final class Forwarding {
   private static final long CLOCK_GOOD_NANOS = Millis.toNanos(10_000);
 
   private final Host host;
-  private final int sites;
   private final ReplicatedLog log;
   private final Attempts attempts;
   private final Consumer<Attempt> toLeader;
@@ -67,13 +66,11 @@ final class Forwarding {
 
   Forwarding(
       Host host,
-      int sites,
       ReplicatedLog log,
       Attempts attempts,
       Consumer<Attempt> toLeader,
       LongSupplier leaderBehindNanos) {
     this.host = host;
-    this.sites = sites;
     this.log = log;
     this.attempts = attempts;
     this.toLeader = toLeader;
@@ -171,7 +168,7 @@ final class Forwarding {
     switch (kind) {
       case ATTEMPTS -> receiveAttempts(from.number(), in.all(() -> Forwarded.decode(in)));
       case ANSWERS ->
-          receiveAnswers(in.word(), in.count(), in.count(), in.all(() -> News.decode(in, sites)));
+          receiveAnswers(in.word(), in.count(), in.count(), in.all(() -> News.decode(in)));
       default -> throw new MalformedException("unknown kind of message about calls");
     }
   }

@@ -54,7 +54,7 @@ final class Leader {
   private record Proposal(Entry entry, List<Attempt> attempts) {}
 
   private final Loop loop;
-  private final Topology topology;
+  private final Topology.Timing timing;
   private final int self;
   private final ReplicatedLog log;
   private final Ledger ledger;
@@ -91,6 +91,7 @@ final class Leader {
   private long runningNanos;
   private boolean proposalScheduled;
   private boolean opened;
+  private boolean fenced;
   private boolean deposed;
 
   /**
@@ -108,13 +109,14 @@ final class Leader {
     this.ledger = ledger;
     this.attempts = attempts;
     loop = host.loop();
-    topology = cluster.topology();
+    timing = cluster.topology().timing();
     self = host.self().site();
     int nodes = cluster.members().get(self).size();
     gapNanos = Math.clamp(GAP_NANOS_PER_NODE * nodes, MIN_GAP_NANOS, MAX_GAP_NANOS);
-    inbox = new Inbox(topology.size(), ledger.streams());
+    inbox = new Inbox(cluster.topology().size(), ledger.streams());
     firstOwnTicket = ledger.nextTicket();
     proposedView = ledger.view();
+    fenced = ledger.isFenced();
     links =
         new Links(
             host,
@@ -134,7 +136,7 @@ final class Leader {
   }
 
   private View allSilent() {
-    return new View(((1 << topology.size()) - 1) & ~(1 << self), proposedView.cut());
+    return new View(~(1 << self), proposedView.cut());
   }
 
   Links links() {
@@ -142,7 +144,7 @@ final class Leader {
   }
 
   View view() {
-    return links.reachability().view();
+    return ledger.viewOf(links.reachability().view());
   }
 
   /**
@@ -153,13 +155,18 @@ final class Leader {
     return queue.isEmpty() ? 0 : behindNanos;
   }
 
+  boolean mayBePartitioned() {
+    return view().cut() != 0
+        || links.reachability().mayBePartitioned(ledger.topology().roster().members());
+  }
+
   void depose() {
     deposed = true;
     links.close();
   }
 
   void accept(Attempt attempt) {
-    int decider = attempt.request.decidedBy(topology, self);
+    int decider = attempt.request.decidedBy(ledger.topology(), self);
     if (decider == self) {
       enqueue(attempt);
     } else {
@@ -202,9 +209,15 @@ final class Leader {
     }
   }
 
+  /** Another site says that this one is fenced. No request enters the log ahead of that news. */
+  void stopForGood() {
+    fenced = true;
+    proposeSoon();
+  }
+
   void tick() {
     long now = noticeStall();
-    if (!ledger.streams().wentBack()) {
+    if (!ledger.stopped()) {
       links.tick(now, log.backed() && !mayBeDeserted, log.majorityOverdueNanos());
     }
     seenNotUp |= view().notUp();
@@ -227,6 +240,7 @@ final class Leader {
    * since then only added travel can be the cause, which the promise allows for.
    */
   boolean isHeldUp(Attempt attempt, long nowNanos) {
+    Topology topology = ledger.topology();
     int decider = attempt.request.decidedBy(topology, self);
     boolean ownPurchase = attempt.request instanceof Request.Purchase p && !p.id().minted();
     long forwardingNanos = ownPurchase ? 0 : Millis.toNanos(topology.rttMillis(self, decider));
@@ -249,7 +263,11 @@ final class Leader {
   }
 
   private boolean pressing() {
-    return !queue.isEmpty() || inbox.pressing() || wasAway || !view().equals(proposedView);
+    return fenced != ledger.isFenced()
+        || !queue.isEmpty()
+        || inbox.pressing()
+        || wasAway
+        || !view().equals(proposedView);
   }
 
   private void proposeSoon() {
@@ -285,7 +303,8 @@ final class Leader {
             loop.wallMillis(),
             view(),
             wasAway,
-            opened ? null : topology.timing(),
+            fenced,
+            opened ? null : timing,
             inbox.takeReceipts(),
             inbox.takeFrames(),
             requests);

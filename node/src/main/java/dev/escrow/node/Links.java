@@ -50,6 +50,7 @@ final class Links {
   private final long term;
   private final Attempts attempts;
   private final Consumer<Attempt> toLedger;
+  private final Streams streams;
   private final Inbox inbox;
   private final Lookout lookout;
   private final Hiccups hiccups;
@@ -77,6 +78,7 @@ final class Links {
     this.host = host;
     this.cluster = cluster;
     this.term = term;
+    this.streams = streams;
     this.inbox = inbox;
     this.lookout = lookout;
     this.attempts = attempts;
@@ -128,7 +130,9 @@ final class Links {
     reachability.update(nowNanos);
     boolean news = !before.equals(hearing());
     for (Link link : links) {
-      if (link.site != self) {
+      if (streams.isFenced(link.site)) {
+        link.abandon();
+      } else if (link.site != self) {
         link.tick(nowNanos, news);
         if (backed) {
           link.signal(nowNanos, doubtNanos);
@@ -142,7 +146,8 @@ final class Links {
   }
 
   void hurry(int sites, IntToLongFunction spareMillis) {
-    for (int rest = sites; rest != 0; rest &= rest - 1) {
+    // The ledger may know of a new site that this node's cluster file does not name yet.
+    for (int rest = sites & ~(-1 << links.size()); rest != 0; rest &= rest - 1) {
       int site = Integer.numberOfTrailingZeros(rest);
       long spareNanos = Millis.toNanos(spareMillis.applyAsLong(site));
       links.get(site).sendAfterGap(Math.clamp(spareNanos, RUSH_GAP_NANOS, HURRY_GAP_NANOS));
@@ -150,7 +155,11 @@ final class Links {
   }
 
   void forward(int site, Attempt attempt) {
-    links.get(site).forward(attempt);
+    if (site < links.size()) {
+      links.get(site).forward(attempt);
+    } else {
+      attempts.answer(attempt, Answer.No.UNDECIDED);
+    }
   }
 
   /** Whether every site that is not known to be cut off has said what it remembers of this one. */
@@ -173,7 +182,7 @@ final class Links {
       reachability.heard(link.site, true, now);
       return;
     }
-    Packet packet = Packet.decode(in, links.size());
+    Packet packet = Packet.decode(in);
     if (packet.term() >= link.theirTerm) {
       // A node of this site that wakes from a pause passes on old copies, which prove nothing.
       if (from.site() != self || link.isNewest(packet)) {
@@ -240,6 +249,12 @@ final class Links {
       } else {
         attempts.answer(attempt, Answer.No.UNDECIDED);
       }
+    }
+
+    void abandon() {
+      reach = Reach.CUT;
+      calls.giveUp().forEach(attempt -> attempts.answer(attempt, Answer.No.UNDECIDED));
+      takeEarly().forEach(attempt -> attempts.answer(attempt, Answer.No.UNDECIDED));
     }
 
     private List<Attempt> takeEarly() {
@@ -322,6 +337,9 @@ final class Links {
     }
 
     void send(long nowNanos) {
+      if (streams.isFenced(site)) {
+        return; // It would take the dropped outbox for a sign that it had gone back in time.
+      }
       sentNanos = nowNanos;
       sendScheduled = false;
       boolean loaded = reach != Reach.CUT;

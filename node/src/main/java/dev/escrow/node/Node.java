@@ -13,6 +13,8 @@ import dev.escrow.core.Observer;
 import dev.escrow.core.Placement;
 import dev.escrow.core.Reach;
 import dev.escrow.core.Request;
+import dev.escrow.core.Roster;
+import dev.escrow.core.Rules;
 import dev.escrow.core.View;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.MalformedException;
@@ -56,6 +58,9 @@ public final class Node {
   /** A tick that is this late shows that the node was not running. */
   private static final long PAUSE_NANOS = Millis.toNanos(200);
 
+  /** An alarm about other rules clears this long after the last such packet. */
+  private static final long RULES_ALARM_NANOS = Millis.toNanos(10_000);
+
   private final Host host;
   private final Loop loop;
   private final int site;
@@ -81,6 +86,8 @@ public final class Node {
   private boolean dozing;
   private Runnable onNewLeader = () -> {};
   private boolean hasServed;
+  private @Nullable String rulesAlarm;
+  private long rulesAlarmNanos;
 
   /** Every node of a site must be given the same placement. The rest is each node's own affair. */
   public record Settings(Placement placement, RaftLog.Settings log, Store.Settings store) {
@@ -109,9 +116,7 @@ public final class Node {
     Set<Integer> founders = new LinkedHashSet<>(cluster.members().get(site));
     log = new RaftLog(host, founders, new Replica(), settings.log());
     attempts = new Attempts(loop);
-    forwarding =
-        new Forwarding(
-            host, cluster.topology().size(), log, attempts, this::admit, this::behindNanos);
+    forwarding = new Forwarding(host, log, attempts, this::admit, this::behindNanos);
     lookout = new Lookout(cluster.topology(), site, loop.nanos());
     spokesman = new Spokesman(host, lookout);
     ledger = emptyLedger();
@@ -148,6 +153,11 @@ public final class Node {
     return translator.prepare(call);
   }
 
+  /** What only an operator may ask. */
+  public Orders orders() {
+    return new NodeOrders(this, loop, translator);
+  }
+
   /** The call gets exactly one reply, and does not enter the log after its deadline. */
   public void submit(Submission submission, long deadlineNanos, Caller caller, long tag) {
     switch (submission) {
@@ -163,7 +173,7 @@ public final class Node {
                   loop.nanos(),
                   deadlineNanos,
                   Attempt.Source.CALLER,
-                  new Replying(caller, translator, site),
+                  new Replying(caller, this),
                   tag));
     }
   }
@@ -188,10 +198,27 @@ public final class Node {
 
   public NodeStatus status() {
     Map<String, Reach> reach = new LinkedHashMap<>();
-    for (int other = 0; other < cluster.topology().size(); other++) {
-      reach.put(cluster.topology().sites().get(other), view().of(other));
+    List<String> fenced = new ArrayList<>();
+    Roster roster = ledger.topology().roster();
+    for (int other = 0; other < roster.size(); other++) {
+      if (roster.isFenced(other)) {
+        fenced.add(translator.name(other));
+      } else {
+        reach.put(translator.name(other), view().of(other));
+      }
     }
     List<String> alarms = new ArrayList<>();
+    if (ledger.isFenced()) {
+      fenced.add(translator.name(site));
+      alarms.add("this site has been fenced, so it has stopped for good; switch its nodes off");
+    }
+    if (roster.size() > cluster.topology().size()) {
+      alarms.add(
+          "a site has joined that this node's cluster file lacks; restart it with the new file");
+    }
+    if (rulesAlarm != null && loop.nanos() - rulesAlarmNanos < RULES_ALARM_NANOS) {
+      alarms.add(rulesAlarm);
+    }
     if (ledger.streams().wentBack()) {
       alarms.add(
           "this site's data is older than another site remembers, so it has stopped serving; put its newest disks back");
@@ -202,11 +229,19 @@ public final class Node {
       }
     }
     return new NodeStatus(
-        serving(), log.leader(), log.term(), log.progress(), reach, alarms, counters.byName());
+        serving(),
+        log.leader(),
+        log.term(),
+        log.progress(),
+        reach,
+        fenced,
+        ledger.isCounting(),
+        alarms,
+        counters.byName());
   }
 
   private boolean serving() {
-    return log.ready() && !ledger.streams().wentBack();
+    return log.ready() && !ledger.stopped();
   }
 
   private View view() {
@@ -223,7 +258,7 @@ public final class Node {
   private void route(Attempt attempt) {
     if (leader != null) {
       leader.accept(attempt);
-    } else if (serving() || (hasServed && !ledger.streams().wentBack())) {
+    } else if (serving() || (hasServed && !ledger.stopped())) {
       // One that has only fallen behind need not catch up to pass on the leader's answers.
       forwarding.forward(attempt);
     } else {
@@ -292,7 +327,7 @@ public final class Node {
           pauseNanos = Math.max(TICK_NANOS, LEADER_DOUBTED_NANOS - silenceNanos);
         }
         ledNanos = now + pauseNanos - TICK_NANOS;
-      } else if (log.backed() && !ledger.streams().wentBack()) {
+      } else if (log.backed() && !ledger.stopped()) {
         spokesman.sayAlive(cluster, log.majorityOverdueNanos());
       } else if (serving()) {
         spokesman.keepVigil(cluster, now - ledNanos);
@@ -307,7 +342,7 @@ public final class Node {
   /** While a site is only silent, the leader knows best, and times its followers' attempts too. */
   private boolean mayBePartitioned() {
     if (leader != null) {
-      return leader.links().reachability().mayBePartitioned();
+      return leader.mayBePartitioned();
     }
     long silenceNanos = log.leaderSilenceNanos();
     return view().cut() != 0
@@ -353,8 +388,15 @@ public final class Node {
     if (envelope.from() == site || (!passedOn && envelope.from() != from.site())) {
       throw new MalformedException("a packet that is not from the site that it names");
     }
-    if (leader == null) {
+    if (ledger.topology().roster().isFenced(envelope.from())) {
+      // Two sites that have fenced each other just go their own ways.
+      if (!passedOn && envelope.kind() != Envelope.Kind.FENCED) {
+        spokesman.sayFenced(from);
+      }
+    } else if (leader == null) {
       passToLeader(from, Channel.SITES, packet);
+    } else if (envelope.kind() == Envelope.Kind.FENCED) {
+      leader.stopForGood();
     } else if (envelope.to() == site) {
       leader.receive(from, envelope, in);
     } else if (envelope.kind() == Envelope.Kind.RELAYED) {
@@ -369,6 +411,10 @@ public final class Node {
             (from, message) -> {
               try {
                 receiver.receive(from, message);
+              } catch (Rules.UnknownException e) {
+                rulesAlarm =
+                    "ignoring site " + translator.name(from.site()) + ": " + e.getMessage();
+                rulesAlarmNanos = loop.nanos();
               } catch (MalformedException e) {
                 if (counters.malformedMessages++ == 0) {
                   LOGGER.warn(
@@ -382,11 +428,10 @@ public final class Node {
     return new Ledger(cluster.topology(), site, placement, store.shelf(), new Listener());
   }
 
-  private record Replying(Caller caller, Translator translator, int site)
-      implements Attempt.Origin {
+  private record Replying(Caller caller, Node node) implements Attempt.Origin {
     @Override
     public void answer(long tag, Answer answer) {
-      caller.reply(tag, translator.reply(answer, site));
+      caller.reply(tag, node.translator.reply(answer, node.site, node.ledger.topology().roster()));
     }
 
     @Override

@@ -9,7 +9,9 @@ import java.util.Map;
  * What a node knows of itself and its site.
  *
  * @param leader the number of the node believed to lead, or -1
- * @param reach how this site sees each site, by name
+ * @param reach how this site sees each member of the cluster, by name
+ * @param fenced the sites that are fenced
+ * @param counting whether a fence or a new site is still being settled
  * @param alarms what needs an operator, each saying what to do
  * @param counters running totals since this process started, by metric name
  */
@@ -19,5 +21,7 @@ public record NodeStatus(
     long term,
     ReplicatedLog.Progress progress,
     Map<String, Reach> reach,
+    List<String> fenced,
+    boolean counting,
     List<String> alarms,
     Map<String, Long> counters) {}

@@ -1,9 +1,10 @@
 package dev.escrow.node;
 
 import dev.escrow.core.Frame;
+import dev.escrow.core.Rules;
+import dev.escrow.core.Topology;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
-import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.node.Forwarded.News;
 import java.util.List;
 import java.util.OptionalLong;
@@ -71,7 +72,6 @@ record Packet(
 
   /** The first bytes of anything sent between sites, which is all that a relay reads. */
   record Envelope(Kind kind, int from, int to) {
-    private static final int VERSION = 2;
     private static final Kind[] KINDS = Kind.values();
 
     enum Kind {
@@ -82,17 +82,17 @@ record Packet(
       /**
        * From such a follower to its site's spokesmen, and from them while a majority is in doubt.
        */
-      LEADERLESS
+      LEADERLESS,
+      /** The only reply that a fenced site gets. */
+      FENCED
     }
 
     Encoder encode(Encoder out) {
-      return out.tag(VERSION).count(kind.ordinal()).count(from).count(to);
+      return Rules.stamp(out).count(kind.ordinal()).count(from).count(to);
     }
 
     static Envelope decode(Decoder in, int sites) {
-      if (in.tag() != VERSION) {
-        throw new MalformedException("a packet of an unknown version");
-      }
+      Rules.check(in, "a packet");
       return new Envelope(in.oneOf(KINDS), in.below(sites), in.below(sites));
     }
   }
@@ -113,20 +113,21 @@ record Packet(
         .take();
   }
 
-  static Packet decode(Decoder in, int sites) {
+  static Packet decode(Decoder in) {
+    int sets = 1 << Topology.MAX_SITES;
     return new Packet(
         in.count(),
         in.below(Cluster.MAX_NODES_PER_SITE),
         in.word(),
         in.below(ECHO_MILLIS),
         in.signed(),
-        new Hearing(in.below(1 << sites), in.below(1 << sites), in.below(1 << sites)),
+        new Hearing(in.below(sets), in.below(sets), in.below(sets)),
         in.below(Hiccups.MAX_CALM + 1),
         List.of(decodePosition(in), decodePosition(in)),
         in.all(() -> Frame.decode(in)),
         in.count(),
         in.all(() -> Forwarded.decode(in)),
-        in.all(() -> News.decode(in, sites)));
+        in.all(() -> News.decode(in)));
   }
 
   private static Position decodePosition(Decoder in) {

@@ -71,7 +71,7 @@ final class Reachability {
   private final Lookout lookout;
   private Hearing hearing = Hearing.NONE;
   private View view;
-  private boolean mayBePartitioned;
+  private int doubted;
 
   Reachability(Topology topology, int self, Lookout lookout, View inherited, long nowNanos) {
     this.topology = topology;
@@ -135,13 +135,13 @@ final class Reachability {
     listen(nowNanos);
     int notUp = 0;
     int cut = 0;
-    mayBePartitioned = false;
+    doubted = 0;
     for (int site = 0; site < peers.length; site++) {
       Reach reach = site == self ? Reach.UP : judge(site, nowNanos);
       if (reach != Reach.UP) {
         notUp |= 1 << site;
         cut |= reach == Reach.CUT ? 1 << site : 0;
-        mayBePartitioned |= reach == Reach.CUT || !isBrieflyStalled(site, nowNanos);
+        doubted |= reach == Reach.CUT || !isBrieflyStalled(site, nowNanos) ? 1 << site : 0;
       }
       if (reach == Reach.CUT && peers[site].cutNanos.isEmpty()) {
         peers[site].cutNanos = OptionalLong.of(nowNanos);
@@ -208,9 +208,9 @@ final class Reachability {
         && nowNanos - peers[site].settledNanos < HOPELESS_STALL_NANOS;
   }
 
-  /** Whether callers may be owed an answer in 200 ms. */
-  boolean mayBePartitioned() {
-    return mayBePartitioned;
+  /** Whether callers may be owed an answer in 200 ms, on account of one of these sites. */
+  boolean mayBePartitioned(int sites) {
+    return (doubted & sites) != 0;
   }
 
   View view() {

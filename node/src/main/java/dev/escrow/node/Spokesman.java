@@ -59,6 +59,11 @@ final class Spokesman {
     }
   }
 
+  /** A site that hears this stops, so it is said only by a node whose log holds the fence. */
+  void sayFenced(NodeId to) {
+    tell(to.site(), List.of(to.number()), Envelope.Kind.FENCED);
+  }
+
   void sayAlive(Cluster cluster, long doubtNanos) {
     tellOtherSites(cluster, Envelope.Kind.ALIVE);
     for (int other = 0; other < cluster.topology().size(); other++) {

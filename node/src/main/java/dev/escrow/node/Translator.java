@@ -9,6 +9,7 @@ import dev.escrow.core.Answer.No;
 import dev.escrow.core.Key;
 import dev.escrow.core.Request;
 import dev.escrow.core.RequestId;
+import dev.escrow.core.Roster;
 import dev.escrow.core.Topology;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -55,6 +56,16 @@ public final class Translator {
         });
   }
 
+  /** The position of a site, or -1. */
+  int site(String name) {
+    return sites.indexOf(name);
+  }
+
+  /** The ledger may know of a new site that this node's cluster file does not name yet. */
+  String name(int site) {
+    return site < sites.size() ? sites.get(site) : "site-" + site;
+  }
+
   /** It counts as made at the site that decides it, unless it is forwarded there. */
   private Request purchase(Key account, Call call, RequestId id) {
     int decider = id.minted() ? id.mintedFor() : topology.stewardOf(account);
@@ -71,17 +82,20 @@ public final class Translator {
         : new RequestId(key, sites.indexOf(minted.site()), minted.millis());
   }
 
-  Reply reply(Answer answer, int here) {
+  Reply reply(Answer answer, int here, Roster roster) {
     return switch (answer) {
-      case Answer.Yes yes -> new Reply.Yes(yes.units(), sites.get(yes.site()), yes.replayed());
+      case Answer.Yes yes -> new Reply.Yes(yes.units(), name(yes.site()), yes.replayed());
       case No no -> problems[no.ordinal()];
       case Answer.Held held -> new Reply.LocalBalance(sites.get(here), held.units());
       case Answer.Balance balance -> {
         Map<String, Long> held = new LinkedHashMap<>();
         long redeemed = balance.purchased();
-        for (int site = 0; site < sites.size(); site++) {
-          held.put(sites.get(site), balance.heldBySite().get(site));
-          redeemed -= balance.heldBySite().get(site);
+        for (int site = 0; site < balance.heldBySite().size(); site++) {
+          long units = balance.heldBySite().get(site);
+          if (units > 0 || !roster.isFenced(site)) {
+            held.put(name(site), units);
+          }
+          redeemed -= units;
         }
         yield new Reply.Balance(
             balance.purchased(), Math.max(0, redeemed), held, balance.complete());
@@ -103,6 +117,15 @@ public final class Translator {
           new Reply.Problem(Code.INVALID, "an account may buy " + Call.MAX_UNITS + " units in all");
       case NOT_CHARGED -> new Reply.Problem(Code.NOT_FOUND, "this ID was not charged");
       case OVERLOADED -> new Reply.Problem(Code.OVERLOADED, "the site is over its capacity");
+      case MINTED_FOR_FENCED ->
+          new Reply.Problem(
+              Code.EXPIRED,
+              "this ID was minted for a site that is lost; it may have counted there, and will count nowhere else");
+      case NOT_CUT_OFF ->
+          new Reply.Problem(
+              Code.INVALID, "only a site that is cut off can be fenced; stop its nodes first");
+      case NOT_WRITTEN_OFF ->
+          new Reply.Problem(Code.INVALID, "fewer units than that were written off this account");
       case UNDECIDED ->
           new Reply.Problem(Code.UNAVAILABLE, "no decision yet; retry with the same ID");
     };

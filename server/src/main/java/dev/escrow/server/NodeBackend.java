@@ -5,6 +5,7 @@ import dev.escrow.node.Caller;
 import dev.escrow.node.Cluster;
 import dev.escrow.node.Node;
 import dev.escrow.node.NodeStatus;
+import dev.escrow.node.Orders;
 import dev.escrow.node.Submission;
 import dev.escrow.server.door.Backend;
 
@@ -20,6 +21,11 @@ public record NodeBackend(Node node) implements Backend {
   public Runnable prepare(Call call, long deadlineNanos, Caller caller, long tag) {
     Submission submission = node.prepare(call);
     return () -> node.submit(submission, deadlineNanos, caller, tag);
+  }
+
+  @Override
+  public Orders orders() {
+    return node.orders();
   }
 
   @Override

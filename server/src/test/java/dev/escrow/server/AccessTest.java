@@ -58,6 +58,33 @@ class AccessTest {
   }
 
   @Test
+  void onlyAnAdminOfAllAccountsMayFenceOrCredit() {
+    String narrow =
+        server.keyring.issue(new Access.Granted(Set.of(Role.ADMIN), Set.of("acme"), tomorrow));
+    for (Role role : List.of(Role.PURCHASE, Role.REDEEM, Role.READ)) {
+      assertThat(orders(server.token(role))).containsOnly(403);
+    }
+    assertThat(orders(narrow)).containsOnly(403);
+    assertThat(http.get("/v1/losses").status()).isEqualTo(403);
+    assertThat(http.get("/v1/sites/fra/holdings").status()).isEqualTo(403);
+    assertThat(orders("")).containsOnly(401);
+    http.token = server.admin;
+    assertThat(http.get("/v1/sites/fra/fence").status()).isEqualTo(405);
+    assertThat(http.put("/v1/sites/fra/fence?dry_run", "").status()).isEqualTo(400);
+    assertThat(server.node.ordered).isEmpty();
+
+    assertThat(orders(server.admin)).containsOnly(200);
+    assertThat(server.node.ordered).containsExactly("fence fra", "credit acme");
+  }
+
+  private List<Integer> orders(String token) {
+    http.token = token;
+    return List.of(
+        http.put("/v1/sites/fra/fence", "").status(),
+        http.put(ACME + "/credit", "{\"units\": 3}").status());
+  }
+
+  @Test
   void aTokenForOneAccountIsNoGoodForAnother() throws Exception {
     String token =
         server.keyring.issue(new Access.Granted(Set.of(Role.ADMIN), Set.of("globex"), tomorrow));

@@ -67,6 +67,11 @@ final class RawHttp implements AutoCloseable {
     return ask(posting(target, id, body));
   }
 
+  Response put(String target, String body) {
+    return ask(
+        start("PUT", target) + "Content-Length: %d\r\n\r\n%s".formatted(body.length(), body));
+  }
+
   Response ask(String request) {
     send(request);
     return read();

@@ -3,12 +3,14 @@ package dev.escrow.server;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.core.Loss;
 import dev.escrow.core.Reach;
 import dev.escrow.host.Loop;
 import dev.escrow.log.ReplicatedLog;
 import dev.escrow.node.Caller;
 import dev.escrow.node.Cluster;
 import dev.escrow.node.NodeStatus;
+import dev.escrow.node.Orders;
 import dev.escrow.server.door.Backend;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,15 +18,18 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says yes to every valid call, except that an account named after a code gets that problem, and
  * the account {@code held} gets nothing until it is released.
  */
-public final class ScriptedNode implements Backend {
+public final class ScriptedNode implements Backend, Orders {
   record Seen(Call call, long timeLeftNanos) {}
 
   final Queue<Seen> seen = new ConcurrentLinkedQueue<>();
+  final Queue<String> ordered = new ConcurrentLinkedQueue<>();
   volatile boolean ready = true;
   volatile int leader = 0;
 
@@ -84,6 +89,33 @@ public final class ScriptedNode implements Backend {
   }
 
   @Override
+  public Orders orders() {
+    return this;
+  }
+
+  @Override
+  public void fence(String site, Consumer<Reply> done) {
+    ordered.add("fence " + site);
+    done.accept(reply(Call.purchase(site, "fence", 1)));
+  }
+
+  @Override
+  public void credit(String account, long totalUnits, Consumer<Reply> done) {
+    ordered.add("credit " + account);
+    done.accept(reply(Call.purchase(account, "credit", totalUnits)));
+  }
+
+  @Override
+  public Survey writtenOff(long from) {
+    return new Survey(new Loss.Page(List.of(new Loss("acme", 30, 10)), from + 1), null);
+  }
+
+  @Override
+  public @Nullable Survey lastHeldAt(String site, long from) {
+    return site.equals("invalid") ? null : new Survey(writtenOff(from).page(), "iad");
+  }
+
+  @Override
   public void start(Runnable onNewLeader) {}
 
   @Override
@@ -93,7 +125,8 @@ public final class ScriptedNode implements Backend {
   public NodeStatus status() {
     var progress = new ReplicatedLog.Progress(42, Set.of(0, 1), Map.of(1, 5L));
     Map<String, Long> counters = Map.of("escrow_transfers_total", 7L);
-    return new NodeStatus(ready, leader, 3, progress, Map.of("fra", Reach.UP), List.of(), counters);
+    return new NodeStatus(
+        ready, leader, 3, progress, Map.of("fra", Reach.UP), List.of(), false, List.of(), counters);
   }
 
   @Override

@@ -112,7 +112,7 @@ public record Scenario(
   }
 
   /** So little room that a few seconds see the checkpoints, spills and merges of a long life. */
-  private static Node.Settings crampedSettings(Dice dice, Placement placement) {
+  static Node.Settings crampedSettings(Dice dice, Placement placement) {
     var log = RaftLog.Settings.DEFAULT.checkpointingEvery(1L << dice.between(14, 20));
     var store =
         new Store.Settings(

@@ -20,10 +20,10 @@ final class SimulatedNode {
   record Running(Node node, Loop loop) {}
 
   private final Machine machine;
-  private final Cluster cluster;
   private final Node.Settings settings;
   private final Histories histories;
   private final Set<ClientStream> streams = new LinkedHashSet<>();
+  private Cluster cluster;
   private @Nullable Running running;
   private boolean powered = true;
   private boolean lostADisk;
@@ -69,6 +69,11 @@ final class SimulatedNode {
       machine.kill();
     }
     if (powered) resetStreams();
+  }
+
+  /** Takes effect at its next start. */
+  void setClusterFile(Cluster changed) {
+    cluster = changed;
   }
 
   void noteDiskLost() {

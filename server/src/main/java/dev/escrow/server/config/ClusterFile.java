@@ -169,6 +169,9 @@ public record ClusterFile(
 
   /** Makes sure that a running node can take up the other file in place of this one. */
   public void checkSuccessor(ClusterFile next, NodeId self) {
+    require(
+        next.sites.size() <= sites.size(),
+        "a new site is taken up only by a restart, as in an upgrade");
     require(next.identity().equals(identity()), "the secret, sites and stewards cannot change");
     require(
         next.nodeIds().containsAll(nodeIds()),
@@ -178,10 +181,19 @@ public record ClusterFile(
         "a node's own name and addresses change only with a restart");
   }
 
-  /** A digest of what nodes must agree on before they may talk: secret, sites and stewards. */
+  /** A digest of the secret, sites and stewards. */
   public String identity() {
+    return identityUpTo(sites.size() - 1);
+  }
+
+  /**
+   * What two nodes must agree on before they may talk. It ends with the later of their sites, since
+   * a new site is added to one node's file at a time.
+   */
+  public String identityUpTo(int lastSite) {
     Topology topology = topology();
-    String text = topology.sites() + "\n" + topology.stewards() + "\n" + secret;
+    String text =
+        topology.sites().subList(0, lastSite + 1) + "\n" + topology.stewards() + "\n" + secret;
     try {
       byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
       return HexFormat.of().formatHex(digest, 0, 16);

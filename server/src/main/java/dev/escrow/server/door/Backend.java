@@ -4,6 +4,7 @@ import dev.escrow.api.Call;
 import dev.escrow.node.Caller;
 import dev.escrow.node.Cluster;
 import dev.escrow.node.NodeStatus;
+import dev.escrow.node.Orders;
 
 /** What a server needs of the node inside it. All but {@link #prepare} runs on the node's loop. */
 public interface Backend {
@@ -12,6 +13,8 @@ public interface Backend {
 
   /** Does what can be done for a call on any thread, and returns the rest, for the loop to run. */
   Runnable prepare(Call call, long deadlineNanos, Caller caller, long tag);
+
+  Orders orders();
 
   void reconfigure(Cluster cluster);
 

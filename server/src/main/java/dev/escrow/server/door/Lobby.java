@@ -7,6 +7,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.host.Loop;
 import dev.escrow.node.Caller;
+import dev.escrow.node.Orders;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Guard;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,11 @@ public final class Lobby {
 
   public Session open(ScheduledExecutorService thread, Listener listener) {
     return new Session(thread, listener);
+  }
+
+  /** Runs an operator's errand on the loop. Its right to has been checked. */
+  public void order(Consumer<Orders> errand) {
+    loop.execute(() -> errand.accept(backend.orders()));
   }
 
   public long nanos() {

@@ -154,6 +154,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     nextTag = (nextTag + 1) % MAX_PIPELINED;
     switch (router.route(head, body.toByteArray(), access)) {
       case Router.Page page -> turn.response = page.response();
+      case Router.Errand errand ->
+          lobby.order(orders -> errand.run(orders, response -> respondLater(turn, response)));
       case Router.ToNode(Call call) -> {
         turn.purchase = call.kind() == Call.Kind.PURCHASE;
         turnByTag[tag] = turn;
@@ -161,6 +163,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         session.offer(tag, call, access, now, now + CallBatches.DEFAULT_TIMEOUT_NANOS);
       }
     }
+  }
+
+  private void respondLater(Turn turn, Supplier<FullHttpResponse> response) {
+    socket
+        .eventLoop()
+        .execute(
+            () -> {
+              turn.response = response;
+              flush();
+            });
   }
 
   /** There is no telling where the next request starts, so this answer is the last. */

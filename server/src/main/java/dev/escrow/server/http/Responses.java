@@ -6,7 +6,9 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.core.Loss;
 import dev.escrow.core.Topology;
+import dev.escrow.node.Orders;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.door.HotAccounts;
 import dev.escrow.server.door.Lobby;
@@ -67,6 +69,23 @@ final class Responses {
     };
   }
 
+  static FullHttpResponse fenced(Reply.Yes yes) {
+    return json(out -> out.writeBooleanField("replayed", yes.replayed()));
+  }
+
+  static FullHttpResponse survey(Orders.Survey survey) {
+    return json(
+        out -> {
+          out.writeObjectField("accounts", survey.page().losses());
+          if (survey.page().next() != Loss.Page.END) {
+            out.writeNumberField("next", survey.page().next());
+          }
+          if (survey.heir() != null) {
+            out.writeStringField("heir", survey.heir());
+          }
+        });
+  }
+
   static FullHttpResponse status(View view) {
     return json(out -> writeStatus(view, out));
   }
@@ -88,13 +107,16 @@ final class Responses {
       out.writeStringField(site.getKey(), site.getValue().name().toLowerCase(Locale.ROOT));
     }
     out.writeEndObject();
+    out.writeObjectField("fenced", view.status().fenced());
+    out.writeBooleanField("counting", view.status().counting());
     out.writeObjectField("alarms", view.alarms());
     out.writeObjectField("counters", view.counters());
   }
 
   /** The cluster file, less its secret and the addresses that callers do not use. */
-  static FullHttpResponse cluster(ClusterFile file) {
-    Topology topology = file.topology();
+  static FullHttpResponse cluster(View view) {
+    ClusterFile file = view.file();
+    Topology topology = file.topology().without(view.status().fenced());
     return json(
         out -> {
           out.writeArrayFieldStart("sites");
@@ -102,7 +124,8 @@ final class Responses {
             ClusterFile.Site site = file.sites().get(number);
             out.writeStartObject();
             out.writeStringField("name", site.name());
-            out.writeBooleanField("steward", topology.stewards().contains(number));
+            out.writeBooleanField("steward", topology.isSteward(number));
+            out.writeBooleanField("fenced", topology.roster().isFenced(number));
             out.writeObjectField("rtt_ms", topology.rttMillis()[number]);
             out.writeArrayFieldStart("nodes");
             for (int member : site.members()) {

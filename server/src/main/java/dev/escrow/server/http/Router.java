@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.node.Orders;
 import dev.escrow.server.door.Lobby;
 import dev.escrow.server.door.Metrics;
 import dev.escrow.server.security.Access;
@@ -20,11 +21,14 @@ import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What each request means. docs/openapi.yaml says the same for callers. */
 final class Router {
   private static final String ACCOUNTS = "/v1/accounts/";
+  private static final String SITES = "/v1/sites/";
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final JsonFactory JSON = new JsonFactory();
 
@@ -35,6 +39,11 @@ final class Router {
 
   /** The door itself, which makes the response only once there is room to send it. */
   record Page(Supplier<FullHttpResponse> response) implements Route {}
+
+  /** The node's {@link Orders}, on its loop. */
+  non-sealed interface Errand extends Route {
+    void run(Orders orders, Consumer<Supplier<FullHttpResponse>> respond);
+  }
 
   private final Lobby lobby;
 
@@ -49,22 +58,45 @@ final class Router {
     String target = request.uri();
     int mark = target.indexOf('?');
     String path = mark < 0 ? target : target.substring(0, mark);
+    String query = mark < 0 ? "" : target.substring(mark + 1);
     if (path.startsWith(ACCOUNTS)) {
-      String query = mark < 0 ? "" : target.substring(mark + 1);
       return account(request, path.substring(ACCOUNTS.length()).split("/", 3), query, body, access);
     }
+    if (path.startsWith(SITES)) {
+      return site(request, path.substring(SITES.length()).split("/", 2), query, access);
+    }
     return switch (path) {
+      case "/v1/losses" ->
+          get(request, unless(access.objectionToWatching(), Errands.survey(null, query)));
       case "/livez" -> get(request, new Page(Responses::ok));
       case "/readyz" -> get(request, new Page(this::readiness));
       case "/metrics" -> get(request, new Page(this::metrics));
       case "/v1/status" -> get(request, status(access));
-      case "/v1/cluster" ->
-          get(request, watch(access, () -> Responses.cluster(lobby.view().file())));
+      case "/v1/cluster" -> get(request, watch(access, () -> Responses.cluster(lobby.view())));
       case "/v1/activity" -> get(request, watch(access, () -> Responses.activity(lobby)));
       case "/console" -> get(request, new Page(Console::redirect));
       default ->
           Console.has(path) ? get(request, new Page(() -> Console.file(path))) : noSuchPath();
     };
+  }
+
+  private static Route site(HttpRequest request, String[] steps, String query, Access access) {
+    String site = decoded(steps[0]);
+    return switch (steps.length == 2 ? steps[1] : "") {
+      case "holdings" ->
+          get(request, unless(access.objectionToWatching(), Errands.survey(site, query)));
+      case "fence" -> order(request, query, access, Errands.fence(site));
+      default -> noSuchPath();
+    };
+  }
+
+  /** A browser sends no PUT to another origin unasked. A query might have meant a dry run. */
+  private static Route order(HttpRequest request, String query, Access access, Errand errand) {
+    if (!request.method().equals(HttpMethod.PUT)) {
+      return wrongMethod("PUT");
+    }
+    var queried = new Reply.Problem(Code.INVALID, "an order takes no query");
+    return unless(access.objectionToOrders(), query.isEmpty() ? errand : problem(queried));
   }
 
   private Route account(
@@ -78,6 +110,9 @@ final class Router {
             case "view=local" -> new ToNode(Call.localBalance(account));
             default -> invalid(Call.Kind.BALANCE, access, "the only query is view=local");
           });
+    }
+    if (steps.length == 2 && steps[1].equals("credit")) {
+      return order(request, query, access, Errands.credit(account, units(body)));
     }
     boolean redemptions = steps[1].equals("redemptions");
     if (steps.length == 3 && redemptions) {
@@ -146,8 +181,11 @@ final class Router {
   }
 
   private static Route watch(Access access, Supplier<FullHttpResponse> response) {
-    Reply.Problem objection = access.objectionToWatching();
-    return objection == null ? new Page(response) : problem(objection);
+    return unless(access.objectionToWatching(), new Page(response));
+  }
+
+  private static Route unless(Reply.@Nullable Problem objection, Route route) {
+    return objection == null ? route : problem(objection);
   }
 
   private FullHttpResponse readiness() {

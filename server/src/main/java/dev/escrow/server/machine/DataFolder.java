@@ -15,6 +15,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A node's folder, held by one process at a time and bound for life to one node of one cluster. A
@@ -35,7 +36,13 @@ public final class DataFolder implements AutoCloseable {
     static Owner of(ClusterFile file, NodeId self) {
       List<String> sites = file.topology().sites();
       List<String> stewards = file.topology().stewards().stream().map(sites::get).toList();
-      return new Owner(file.member(self).name(), self, sites, stewards, file.identity());
+      return new Owner(file.member(self).name(), self, sites, stewards, file.identityUpTo(0));
+    }
+
+    /** Sites may have been added since. */
+    boolean succeeds(Owner saved) {
+      List<String> older = sites.subList(0, Math.min(sites.size(), saved.sites.size()));
+      return saved.equals(new Owner(node, position, older, stewards, digest));
     }
 
     String differenceFrom(Owner saved) {
@@ -105,8 +112,8 @@ public final class DataFolder implements AutoCloseable {
   private void bindTo(Owner owner) {
     Path label = folder.resolve("owner.json");
     List<Path> copies = List.of(label, folder.resolve("owner.copy.json"));
-    List<Path> unsound = copies.stream().filter(copy -> !names(copy, owner)).toList();
-    if (unsound.equals(copies)) {
+    List<Path> unsound = copies.stream().filter(copy -> !names(copy, owner::equals)).toList();
+    if (copies.stream().noneMatch(copy -> names(copy, owner::succeeds))) {
       if (Files.exists(label)) {
         Owner saved = JsonFiles.read(label, Owner.class);
         throw new SetupException(
@@ -124,9 +131,9 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  private static boolean names(Path label, Owner owner) {
+  private static boolean names(Path label, Predicate<Owner> owner) {
     try {
-      return owner.equals(JsonFiles.read(label, Owner.class));
+      return owner.test(JsonFiles.read(label, Owner.class));
     } catch (SetupException unreadable) {
       return false;
     }

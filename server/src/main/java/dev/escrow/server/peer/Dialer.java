@@ -33,7 +33,6 @@ final class Dialer {
   /** A node that is catching up may stop reading for a while. */
   private static final int BULK_SILENCE_MILLIS = 3_000;
 
-  private final String cluster;
   private final NodeId self;
   private final @Nullable Tls tls;
   private final NettyLoop loop;
@@ -45,7 +44,6 @@ final class Dialer {
 
   Dialer(ClusterFile file, NodeId self, @Nullable Tls tls, NettyLoop loop, Complaints complaints) {
     this.file = file;
-    this.cluster = file.identity();
     this.self = self;
     this.tls = tls;
     this.loop = loop;
@@ -95,6 +93,7 @@ final class Dialer {
     }
     int silenceMillis = to.site() == self.site() ? SITE_SILENCE_MILLIS : SILENCE_MILLIS;
     Sockets.giveUpAfter(socket, roundTripMillis + (bulk ? BULK_SILENCE_MILLIS : silenceMillis));
+    String cluster = file.identityUpTo(Math.max(self.site(), to.site()));
     Runnable greet =
         () -> {
           ByteBuf hello = socket.alloc().ioBuffer();

@@ -8,7 +8,7 @@ import java.util.HexFormat;
 /**
  * The first frame of a connection. It gets no answer: messages follow it at once.
  *
- * @param cluster the sender's {@code ClusterFile.identity()}
+ * @param cluster the sender's {@code ClusterFile.identityUpTo}
  * @param bulk whether this is the sender's second connection, for catching up
  * @param run tells one process of the sender from the next
  * @param serial counts the connections that this process has made

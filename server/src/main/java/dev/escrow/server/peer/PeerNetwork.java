@@ -34,8 +34,6 @@ public final class PeerNetwork implements Network {
   /** Bulk copies have a connection of their own, so that nothing waits behind them. */
   private record Lane(NodeId peer, boolean bulk) {}
 
-  private final String cluster;
-
   private final NodeId self;
   private final @Nullable Tls tls;
   private final NettyLoop loop;
@@ -52,13 +50,12 @@ public final class PeerNetwork implements Network {
 
   public PeerNetwork(ClusterFile file, NodeId self, @Nullable Tls tls, NettyLoop loop) {
     this.file = file;
-    this.cluster = file.identity();
     this.members = Set.copyOf(file.nodeIds());
     this.self = self;
     this.tls = tls;
     this.loop = loop;
     this.dialer = new Dialer(file, self, tls, loop, complaints);
-    this.beacons = new Beacons(cluster, self, loop, this::deliverBeacon);
+    this.beacons = new Beacons(file.identityUpTo(0), self, loop, this::deliverBeacon);
   }
 
   /** Opens the port and dials the usual peers. Not for the loop. It all closes with the loop. */
@@ -174,8 +171,9 @@ public final class PeerNetwork implements Network {
 
     private void welcome(Hello claim) {
       NodeId from = claim.from();
-      require(claim.cluster().equals(cluster), "its secret, sites or stewards differ from ours");
       require(members.contains(from) && !from.equals(self), "it is not one of our peers");
+      String cluster = file.identityUpTo(Math.max(from.site(), self.site()));
+      require(claim.cluster().equals(cluster), "its secret, sites or stewards differ from ours");
       require(claim.to().equals(self), "it was meant for another node");
       require(
           tls == null || Tls.proves(socket.pipeline().get(SslHandler.class), file, from),

@@ -17,6 +17,9 @@ public sealed interface Access {
   /** Why the bearer may not watch the whole cluster, which names accounts, or null if it may. */
   Reply.@Nullable Problem objectionToWatching();
 
+  /** Why the bearer may not fence a site or credit its losses, or null if it may. */
+  Reply.@Nullable Problem objectionToOrders();
+
   /** No valid token. */
   record Denied(Reply.Problem problem) implements Access {
     Denied(String detail) {
@@ -30,6 +33,11 @@ public sealed interface Access {
 
     @Override
     public Reply.Problem objectionToWatching() {
+      return problem;
+    }
+
+    @Override
+    public Reply.Problem objectionToOrders() {
       return problem;
     }
   }
@@ -62,6 +70,13 @@ public sealed interface Access {
       return accounts == null && (roles.contains(Role.READ) || roles.contains(Role.ADMIN))
           ? null
           : new Reply.Problem(Code.FORBIDDEN, "this takes the role read, for all accounts");
+    }
+
+    @Override
+    public Reply.@Nullable Problem objectionToOrders() {
+      return accounts == null && roles.contains(Role.ADMIN)
+          ? null
+          : new Reply.Problem(Code.FORBIDDEN, "this takes the role admin, for all accounts");
     }
   }
 }

@@ -1,0 +1,222 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Message.Bequest;
+import dev.escrow.core.Message.Step;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes every book exact after the {@link Roster} has changed, while callers go on spending.
+ *
+ * <p>A book's ceiling and its columns disagree by what a fenced site took with it, but also by
+ * whatever is in flight: charges and reports travel apart, and so do the two ends of a gift. So
+ * during a census a site gives no gifts, and sends each charge together with its report. Three
+ * markers, from every member to every other, then flush out the rest (Chandy and Lamport, 1985).
+ * What a book still cannot account for is lost.
+ *
+ * <p>Markers name their roster, and a further change starts the census again. Until it ends, a
+ * newly fenced site still counts as cut off, so no half-built book calls a balance insufficient.
+ */
+final class Census {
+  /** What a site has done. */
+  enum Stage {
+    /** It takes nothing more from fenced sites, and its last gift is ahead of this marker. */
+    BEGUN,
+    /** It has had every gift, and has reported every holding. */
+    COUNTED,
+    /** It has had every report and charge, and has closed its books. */
+    CLOSED;
+
+    static final Stage[] ALL = values();
+  }
+
+  /** One visit to each item of a list that may grow meanwhile. */
+  private record Pass(LongSupplier size, LongConsumer visit) {}
+
+  // The accounts that are visited in one lap of the links, and in one that found a queue.
+  private static final int BATCH = 8_000;
+  private static final int QUEUED_BATCH = 500;
+
+  private final Site site;
+  private final Holdings holdings;
+  private final Steward steward;
+  private final Estates estates;
+  private final Losses losses;
+  private final Names names;
+  private final List<Pass> counting;
+  private final List<Pass> closing;
+
+  /** Each site's latest marker, this one's included. */
+  private final @Nullable Step[] steps = new Step[Topology.MAX_SITES];
+
+  /** The sites that were fenced when a census last ended. */
+  private int writtenOff;
+
+  // How far this stage's sweep has come.
+  private int pass;
+  private long position;
+
+  Census(
+      Site site, Holdings holdings, Steward steward, Estates estates, Losses losses, Names names) {
+    this.site = site;
+    this.holdings = holdings;
+    this.steward = steward;
+    this.estates = estates;
+    this.losses = losses;
+    this.names = names;
+    counting =
+        List.of(
+            over(holdings.table, holdings::handIn),
+            over(estates.table, this::inheritIfDue),
+            overNames(this::nameToSteward));
+    closing = List.of(over(steward.books, losses::close), overNames(this::nameToHeir));
+  }
+
+  /** The fenced sites that must still count as cut off. */
+  int missedSites() {
+    return site.topology.roster().fenced() & ~writtenOff;
+  }
+
+  /** A site that has just joined has the right roster, but has yet to take part. */
+  boolean hasBegunFor(Roster roster) {
+    return reached(site.self, roster, Stage.BEGUN);
+  }
+
+  void begin() {
+    site.counting = true;
+    site.allCounting = false;
+    announce(Stage.BEGUN);
+    // At once, so that a new site's few sales reach their stewards ahead of its first pong.
+    for (int row = 0; row < Math.min(holdings.table.size(), BATCH); row++) {
+      holdings.open(holdings.table.key(row));
+    }
+  }
+
+  void onStep(int from, Step step) {
+    steps[from] = step;
+  }
+
+  /** Runs before an entry's messages, when this site has none in flight to itself. */
+  void advance() {
+    if (!site.counting) {
+      return;
+    }
+    boolean mayWork = site.congestion.lapIsOver();
+    Roster roster = site.topology.roster();
+    if (!reached(site.self, roster, Stage.COUNTED)) {
+      site.allCounting |= allReached(Stage.BEGUN);
+      if (mayWork && site.allCounting && sweep(counting)) {
+        announce(Stage.COUNTED);
+      }
+    } else if (!reached(site.self, roster, Stage.CLOSED)) {
+      if (mayWork && allReached(Stage.COUNTED)) {
+        losses.beginClosing();
+        if (sweep(closing)) {
+          announce(Stage.CLOSED);
+        }
+      }
+    } else if (allReached(Stage.CLOSED)) {
+      site.counting = false;
+      site.allCounting = false;
+      writtenOff = roster.fenced();
+    }
+  }
+
+  private void announce(Stage stage) {
+    pass = 0;
+    position = 0;
+    Roster roster = site.topology.roster();
+    steps[site.self] = new Step(roster, stage, 0);
+    for (int other = 0; other < roster.size(); other++) {
+      if (other != site.self) {
+        site.send(other, new Step(roster, stage, site.streams.bulkEnd(other)));
+      }
+    }
+  }
+
+  private boolean allReached(Stage stage) {
+    Roster roster = site.topology.roster();
+    for (int member = 0; member < roster.size(); member++) {
+      if (roster.has(member) && !reached(member, roster, stage)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A marker counts only once the charges that were sent before it have arrived too. */
+  private boolean reached(int member, Roster roster, Stage stage) {
+    Step step = steps[member];
+    return step != null
+        && step.roster().equals(roster)
+        && step.stage().compareTo(stage) >= 0
+        && site.streams.cursor(member, Lane.BULK) >= step.bulkEnd();
+  }
+
+  /** Visits one batch, and tells whether the sweep is over. */
+  private boolean sweep(List<Pass> passes) {
+    for (int left = site.congestion.queued() ? QUEUED_BATCH : BATCH;
+        left > 0 && pass < passes.size();
+        left--) {
+      if (position < passes.get(pass).size.getAsLong()) {
+        passes.get(pass).visit.accept(position++);
+      } else {
+        pass++;
+        position = 0;
+      }
+    }
+    return pass == passes.size();
+  }
+
+  private static Pass over(Table table, Consumer<Key> visit) {
+    return new Pass(table::size, row -> visit.accept(table.key((int) row)));
+  }
+
+  private Pass overNames(Consumer<Names.Name> visit) {
+    return new Pass(names::size, position -> visit.accept(names.get(position)));
+  }
+
+  private void inheritIfDue(Key account) {
+    if (site.topology.stewardOf(account) == site.self) {
+      estates.inherit(steward.open(account));
+    }
+  }
+
+  private void nameToSteward(Names.Name name) {
+    int to = site.topology.stewardOf(name.account());
+    if (to != site.self && site.topology.isInherited(name.account())) {
+      site.send(to, Bequest.ofName(name.account(), name.text()));
+    }
+  }
+
+  private void nameToHeir(Names.Name name) {
+    if (site.topology.stewardOf(name.account()) == site.self) {
+      estates.bequests.add(Bequest.ofName(name.account(), name.text()));
+    }
+  }
+
+  void save(Encoder out) {
+    out.flag(site.counting).flag(site.allCounting).count(writtenOff).count(pass).count(position);
+    for (Step step : steps) {
+      out.flag(step != null);
+      if (step != null) {
+        step.encode(out);
+      }
+    }
+  }
+
+  void load(Decoder in) {
+    site.counting = in.flag();
+    site.allCounting = in.flag();
+    writtenOff = (int) in.count();
+    pass = (int) in.count();
+    position = in.count();
+    Arrays.setAll(steps, _ -> in.flag() ? Step.decode(in) : null);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Message.Bequest;
+import dev.escrow.core.Message.Tally;
+import dev.escrow.core.Table.Row;
+
+/**
+ * What a steward leaves with its heir, so that its books can be rebuilt if it is lost.
+ *
+ * <p>An account's estate is two sums, purchased and unspent. Adding every holder's {@link Tally} to
+ * them gives the book's purchases and its ceiling. So the heir is sent only what no other site
+ * would remember: the steward's own sales and spending, and its refunds. Where a figure is in
+ * doubt, unspent errs upwards, in the customer's favour. It never makes a right.
+ */
+final class Estates {
+  private static final int PURCHASED = 0;
+  private static final int UNSPENT = 1;
+  private static final int NAMED = 2;
+
+  /** Those that other stewards have left with this site. */
+  final Table table = new Table();
+
+  final Bequests bequests;
+
+  private final Site site;
+  private final RequestIds ids;
+  private final Names names;
+
+  Estates(Site site, RequestIds ids, Names names, Bequests bequests) {
+    this.site = site;
+    this.ids = ids;
+    this.names = names;
+    this.bequests = bequests;
+  }
+
+  // As a steward.
+
+  /**
+   * @param first whether this site has sold nothing to the account before
+   */
+  void onSale(Request.Purchase sale, boolean first) {
+    Key account = sale.account();
+    if (!sale.id().minted()) {
+      String name = first ? sale.name() : "";
+      bequests.add(new Bequest(account, false, sale.units(), sale.units(), sale.id().key(), name));
+    } else if (first && site.topology.stewardOf(account) == site.self) {
+      bequests.add(Bequest.ofName(account, sale.name()));
+    } else if (first) {
+      names.add(account, sale.name());
+    }
+  }
+
+  void onTally(Tally tally) {
+    amend(tally.account(), tally.bought(), tally.bought() - tally.spent());
+  }
+
+  void amend(Key account, long purchased, long unspent) {
+    if (purchased != 0 || unspent != 0) {
+      bequests.add(new Bequest(account, false, purchased, unspent, null, ""));
+    }
+  }
+
+  void restate(Key account, long purchased, long unspent) {
+    bequests.add(new Bequest(account, true, purchased, unspent, null, ""));
+  }
+
+  // As an heir.
+
+  void onBequest(int from, Bequest bequest) {
+    Row estate = table.findOrAdd(bequest.account());
+    if (bequest.afresh()) {
+      clear(estate);
+    }
+    estate.add(PURCHASED, bequest.purchased());
+    estate.add(UNSPENT, bequest.unspent());
+    if (bequest.id() != null) {
+      ids.remember(RequestId.own(bequest.id()), bequest.purchased(), from);
+    }
+    if (!bequest.name().isEmpty() && estate.get(NAMED) == 0) {
+      estate.set(NAMED, 1);
+      names.add(bequest.account(), bequest.name());
+    }
+  }
+
+  /** Moves the estate of an account that this site now stewards into its book. */
+  void inherit(Book book) {
+    Row estate = table.findOrAdd(book.account);
+    book.inherit(estate.get(PURCHASED), estate.get(UNSPENT));
+    clear(estate);
+  }
+
+  private static void clear(Row estate) {
+    estate.set(PURCHASED, 0);
+    estate.set(UNSPENT, 0);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.escrow.core;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+
+/**
+ * Which sites belong to the cluster. Sites only join and are only fenced, so those that hear of the
+ * same changes end with the same roster, in whatever order they heard.
+ *
+ * @param size how many have ever joined; a fenced site keeps its position
+ */
+public record Roster(int size, int fenced) {
+  /** Those that have joined and are not fenced. */
+  public int members() {
+    return ((1 << size) - 1) & ~fenced;
+  }
+
+  public boolean has(int site) {
+    return (members() >> site & 1) != 0;
+  }
+
+  public boolean isFenced(int site) {
+    return (fenced >> site & 1) != 0;
+  }
+
+  public Roster fencing(int site) {
+    return new Roster(size, fenced | 1 << site);
+  }
+
+  Roster merge(Roster other) {
+    return new Roster(Math.max(size, other.size), fenced | other.fenced);
+  }
+
+  Encoder encode(Encoder out) {
+    return out.count(size).count(fenced);
+  }
+
+  static Roster decode(Decoder in) {
+    int size = in.below(Topology.MAX_SITES + 1);
+    return new Roster(size, in.below(1 << size));
+  }
+}

@@ -1,0 +1,66 @@
+package dev.escrow.node;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Reply;
+import dev.escrow.core.Request;
+import dev.escrow.core.Topology;
+import dev.escrow.host.Loop;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Puts an operator's orders through the log, and answers questions from this node's replica. */
+record NodeOrders(Node node, Loop loop, Translator translator) implements Orders {
+  private static final long PATIENCE_NANOS = Millis.toNanos(2_000);
+
+  @Override
+  public void fence(String site, Consumer<Reply> done) {
+    int position = translator.site(site);
+    submit(
+        position < 0
+            ? new Submission.Invalid("the cluster file has no such site")
+            : new Submission.Valid(new Request.Fence(position)),
+        done);
+  }
+
+  @Override
+  public void credit(String account, long totalUnits, Consumer<Reply> done) {
+    String problem = Call.purchase(account, "credit", totalUnits).problem();
+    submit(
+        problem != null
+            ? new Submission.Invalid(problem)
+            : new Submission.Valid(new Request.Credit(translator.account(account), totalUnits)),
+        done);
+  }
+
+  private void submit(Submission submission, Consumer<Reply> done) {
+    Caller operator =
+        new Caller() {
+          @Override
+          public void reply(long tag, Reply reply) {
+            done.accept(reply);
+          }
+
+          @Override
+          public void flush() {}
+        };
+    node.submit(submission, loop.nanos() + PATIENCE_NANOS, operator, 0);
+  }
+
+  @Override
+  public Survey writtenOff(long from) {
+    return new Survey(node.ledger().writtenOff(from), null);
+  }
+
+  @Override
+  public @Nullable Survey lastHeldAt(String site, long from) {
+    Topology topology = node.ledger().topology();
+    int holder = translator.site(site);
+    if (holder < 0 || !topology.roster().has(holder)) {
+      return null;
+    }
+    int heir = topology.isSteward(holder) ? topology.heirOf(holder) : Topology.NOBODY;
+    return new Survey(
+        node.ledger().lastHeldAt(holder, from),
+        heir == Topology.NOBODY ? null : translator.name(heir));
+  }
+}

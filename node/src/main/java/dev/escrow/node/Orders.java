@@ -1,0 +1,27 @@
+package dev.escrow.node;
+
+import dev.escrow.api.Reply;
+import dev.escrow.core.Loss;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator may ask of a node about a lost site, on its loop. Any of it can be repeated. */
+public interface Orders {
+  /**
+   * One page of the accounts that the node's site stewards.
+   *
+   * @param heir who would take over from the site in question, if that is a steward
+   */
+  record Survey(Loss.Page page, @Nullable String heir) {}
+
+  /** Gives up on a site for ever. It must be cut off from this one. */
+  void fence(String site, Consumer<Reply> done);
+
+  /** Gives back units that were written off, until so many have been in all. */
+  void credit(String account, long totalUnits, Consumer<Reply> done);
+
+  Survey writtenOff(long from);
+
+  /** About what a fence of that site would write off, or null if it is no member. */
+  @Nullable Survey lastHeldAt(String site, long from);
+}

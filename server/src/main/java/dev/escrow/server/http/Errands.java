@@ -1,0 +1,67 @@
+package dev.escrow.server.http;
+
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.node.Orders;
+import dev.escrow.server.http.Router.Errand;
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The requests with which an operator deals with a lost site. */
+final class Errands {
+  private static final Logger LOG = LoggerFactory.getLogger(Errands.class);
+
+  private Errands() {}
+
+  static Errand fence(String site) {
+    return (orders, respond) ->
+        orders.fence(
+            site, reply -> respond.accept(logged(reply, "fenced site " + site, Responses::fenced)));
+  }
+
+  static Errand credit(String account, long totalUnits) {
+    String deed = "credited " + account + " with " + totalUnits + " lost units in all";
+    return (orders, respond) ->
+        orders.credit(
+            account,
+            totalUnits,
+            reply ->
+                respond.accept(
+                    logged(reply, deed, yes -> Responses.of(yes, /* isPurchase= */ true))));
+  }
+
+  private static Supplier<FullHttpResponse> logged(
+      Reply reply, String deed, Function<Reply.Yes, FullHttpResponse> ifDone) {
+    if (reply instanceof Reply.Yes yes) {
+      if (!yes.replayed()) {
+        LOG.info("An operator has {}", deed);
+      }
+      return () -> ifDone.apply(yes);
+    }
+    return () -> Responses.problem((Reply.Problem) reply);
+  }
+
+  /** The query is empty, or {@code from=N}. */
+  static Errand survey(@Nullable String site, String query) {
+    return (orders, respond) -> {
+      Orders.Survey survey = null;
+      if (query.matches("(from=[0-9]{1,18})?")) {
+        long from = query.isEmpty() ? 0 : Long.parseLong(query.substring("from=".length()));
+        survey = site == null ? orders.writtenOff(from) : orders.lastHeldAt(site, from);
+      }
+      respond.accept(surveyed(survey));
+    };
+  }
+
+  private static Supplier<FullHttpResponse> surveyed(Orders.@Nullable Survey survey) {
+    var problem =
+        new Reply.Problem(
+            Code.INVALID,
+            "the site must be a member that is not fenced, and the only query is from=N");
+    return () -> survey == null ? Responses.problem(problem) : Responses.survey(survey);
+  }
+}
