@@ -63,7 +63,7 @@ class OpenApiTest {
       server.node.ready = status == 200;
       await("the node's state shows", () -> http.get(path).status() == status);
     }
-    if (status == 403 && !path.contains("{account}")) {
+    if (status == 403 && (!path.contains("{account}") || method.equals("put"))) {
       http.token = server.token(Role.REDEEM);
     }
     String account =
@@ -72,8 +72,13 @@ class OpenApiTest {
             .map(Code::text)
             .findFirst()
             .orElse("acme");
-    String target = path.replace("{account}", account).replace("{id}", "job-1");
-    return method.equals("post") ? http.post(target, "job-1", "{\"units\": 3}") : http.get(target);
+    String target =
+        path.replace("{account}", account).replace("{site}", account).replace("{id}", "job-1");
+    return switch (method) {
+      case "post" -> http.post(target, "job-1", "{\"units\": 3}");
+      case "put" -> http.put(target, "{\"units\": 3}");
+      default -> http.get(target);
+    };
   }
 
   private void assertDescribes(JsonNode listed, Response response) {

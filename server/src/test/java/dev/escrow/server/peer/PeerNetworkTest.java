@@ -234,7 +234,8 @@ class PeerNetworkTest {
   }
 
   private Hello hello(NodeId from, NodeId to) {
-    return new Hello(file.identity(), from, to, false, 1, 1);
+    int lastSite = Math.min(Math.max(from.site(), to.site()), file.sites().size() - 1);
+    return new Hello(file.identityUpTo(lastSite), from, to, false, 1, 1);
   }
 
   /** After the hello, each channel's name on that channel. */
