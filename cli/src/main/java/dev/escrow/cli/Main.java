@@ -21,6 +21,8 @@ import picocli.CommandLine.ScopeType;
       BalanceCommand.class,
       StatusCommand.class,
       AuditCommand.class,
+      FenceCommand.class,
+      CreditCommand.class,
       SimulateCommand.class,
       InitCommand.class,
       NodeCommand.class,
@@ -50,10 +52,16 @@ public final class Main {
   private static int explain(Exception error, CommandLine command, ParseResult parsed)
       throws Exception {
     boolean badInput = error instanceof IllegalArgumentException;
-    if (!badInput && !(error instanceof IOException || error instanceof UncheckedIOException)) {
+    boolean undecided = error instanceof Operator.Undecided;
+    if (!badInput
+        && !undecided
+        && !(error instanceof IOException || error instanceof UncheckedIOException)) {
       throw error;
     }
     command.getErr().println("escrow " + command.getCommandName() + ": " + error.getMessage());
+    if (undecided) {
+      return Exit.UNDECIDED;
+    }
     return badInput ? CommandLine.ExitCode.USAGE : CommandLine.ExitCode.SOFTWARE;
   }
 }

@@ -1,5 +1,6 @@
 package dev.escrow.cli;
 
+import dev.escrow.core.Rules;
 import dev.escrow.node.Node;
 import dev.escrow.server.NodeBackend;
 import dev.escrow.server.Server;
@@ -119,9 +120,13 @@ final class NodeCommand implements Callable<Void> {
   /** Nothing more may run on state that could be half changed, not even a graceful stop. */
   static void halt(Throwable failure) {
     try {
-      LoggerFactory.getLogger(Server.class)
-          .error(
-              "Halting. Restart this node; unless its disk failed, report this as a bug.", failure);
+      var log = LoggerFactory.getLogger(Server.class);
+      if (failure instanceof Rules.UnknownException) {
+        log.error("Halting: {}", failure.getMessage());
+      } else {
+        log.error(
+            "Halting. Restart this node; unless its disk failed, report this as a bug.", failure);
+      }
     } finally {
       Runtime.getRuntime().halt(ExitCode.SOFTWARE);
     }

@@ -1,0 +1,95 @@
+package dev.escrow.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.escrow.core.Loss;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "credit",
+    description = {
+      "Give back units that were written off with a fenced site. It takes the role admin.",
+      "That site may have spent them, so they come at your cost, and count as a purchase. Running"
+          + " this again adds nothing. With no account, it only lists the losses."
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      Exit.YES + ":done",
+      Exit.BAD_INPUT + ":bad input or token",
+      Exit.UNDECIDED + ":not all was decided; run it again"
+    },
+    footer = {"", "Example:", "  ./escrow credit acme --up-to 500", "  ./escrow credit --all"})
+final class CreditCommand implements Callable<Integer> {
+  private static final int ACCOUNTS_AT_ONCE = 200;
+
+  @Parameters(paramLabel = "ACCOUNT")
+  List<String> named = new ArrayList<>();
+
+  @Option(names = "--all", description = "Credit every account that has a loss.")
+  boolean all;
+
+  @Option(
+      names = "--up-to",
+      paramLabel = "UNITS",
+      description =
+          "The most that an account is to have been credited in all (default: its whole loss).")
+  long mostUnits = Long.MAX_VALUE;
+
+  @Mixin Operator operator = new Operator();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    JsonNode status =
+        operator.open().values().stream()
+            .findFirst()
+            .orElseThrow(() -> new Operator.Undecided("no node is ready"));
+    if (status.path("counting").asBoolean()) {
+      throw new Operator.Undecided("the books are still being counted; run this again later");
+    }
+    String asked = status.path("site").asText();
+    var losses = operator.survey(Operator.members(status), "/v1/losses").losses();
+    for (String account : named) {
+      if (!losses.containsKey(account)) {
+        throw new IllegalArgumentException("nothing was written off " + account);
+      }
+    }
+    if (!all && !named.isEmpty()) {
+      losses.keySet().retainAll(named);
+    }
+    List<Loss> after = List.copyOf(losses.values());
+    if (all || !named.isEmpty()) {
+      after =
+          after.stream()
+              .gather(Gatherers.mapConcurrent(ACCOUNTS_AT_ONCE, loss -> credit(asked, loss)))
+              .toList();
+    }
+    var report = new LossReport(after);
+    output.print(report.json(), report.text("written off"));
+    return Exit.YES;
+  }
+
+  private Loss credit(String site, Loss loss) {
+    long total = Math.min(mostUnits, loss.units());
+    if (total <= loss.credited()) {
+      return loss;
+    }
+    try {
+      JsonNode yes =
+          operator.call(
+              site,
+              "PUT",
+              "/v1/accounts/" + loss.account() + "/credit",
+              "{\"units\": " + total + "}");
+      return new Loss(loss.account(), loss.units(), yes.path("units").asLong());
+    } catch (InterruptedException e) {
+      throw new Operator.Undecided("interrupted; it is safe to run this again");
+    }
+  }
+}

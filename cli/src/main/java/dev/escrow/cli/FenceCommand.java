@@ -1,0 +1,119 @@
+package dev.escrow.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "fence",
+    description = {
+      "Give up on a site that is lost for good. It takes the role admin, and cannot be undone.",
+      "The other sites take over its duties, write off what it held, and are then connected again."
+          + " Nothing comes back to an account until you run ./escrow credit."
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      Exit.YES + ":done",
+      Exit.BAD_INPUT + ":bad input or token, or the site is not cut off",
+      Exit.UNDECIDED + ":not settled yet; run it again"
+    },
+    footer = {
+      "",
+      "Example:",
+      "  ./escrow fence sin --dry-run",
+      "  ./escrow fence sin --for-ever --config prod/cluster.json --ca prod/tls/ca.pem"
+    })
+@SuppressWarnings("NullAway.Init") // picocli fills in what is required.
+final class FenceCommand implements Callable<Integer> {
+  private static final Duration POLL_GAP = Duration.ofMillis(250);
+
+  static final class Resolve {
+    @Option(names = "--dry-run", required = true, description = "Only show what it last held.")
+    boolean dryRun;
+
+    @Option(names = "--for-ever", required = true, description = "Fence it.")
+    boolean forEver;
+  }
+
+  @Parameters(paramLabel = "SITE")
+  String site;
+
+  @ArgGroup(multiplicity = "1")
+  Resolve resolve;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "How long to wait for the books to settle (default: 60).")
+  long waitSeconds = 60;
+
+  @Mixin Operator operator = new Operator();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    Map<String, JsonNode> statuses = operator.open();
+    boolean alive = statuses.remove(site) != null;
+    if (statuses.isEmpty()) {
+      throw new Operator.Undecided("no other site has a node that is ready");
+    }
+    List<String> witnesses = List.copyOf(statuses.keySet());
+    if (resolve.dryRun) {
+      return rehearse(witnesses, alive);
+    }
+    if (alive) {
+      // It could go on selling and spending, and may be the side of a cut that should live.
+      throw new IllegalArgumentException(site + " is still serving; stop its nodes first");
+    }
+    operator.call(witnesses.getFirst(), "PUT", "/v1/sites/" + site + "/fence", "");
+    List<String> members = awaitSettled(witnesses.getFirst());
+    var report = new LossReport(operator.survey(members, "/v1/losses").losses().values());
+    output.print(
+        report.json().put("fenced", site),
+        "%s is fenced.%n%s%nTo give them back at your own cost, see ./escrow credit --help"
+            .formatted(site, report.text("written off")));
+    return Exit.YES;
+  }
+
+  private int rehearse(List<String> witnesses, boolean alive) throws InterruptedException {
+    Operator.Survey survey = operator.survey(witnesses, "/v1/sites/" + site + "/holdings");
+    var report = new LossReport(survey.losses().values());
+    var text = new StringBuilder(report.text("last held at " + site));
+    text.append(", as heard at ").append(String.join(", ", witnesses));
+    if (survey.heir() != null) {
+      text.append(
+          "%n%s would take over the accounts that %s stewards. Only the fence can count those."
+              .formatted(survey.heir(), site));
+    }
+    if (alive) {
+      text.append(
+          "%n%s is still serving, and cannot be fenced until it is stopped.".formatted(site));
+    }
+    output.print(
+        report.json().put("heir", survey.heir()).put("serving", alive),
+        text.append("\nNothing has changed.").toString());
+    return Exit.YES;
+  }
+
+  /** A census ends at one site only once every member has closed its books. */
+  private List<String> awaitSettled(String witness) throws InterruptedException {
+    long limitNanos = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
+    do {
+      JsonNode status = operator.call(witness, "GET", "/v1/status", "");
+      if (Operator.fenced(status).contains(site) && !status.path("counting").asBoolean()) {
+        return Operator.members(status);
+      }
+      Thread.sleep(POLL_GAP);
+    } while (System.nanoTime() - limitNanos < 0);
+    throw new Operator.Undecided(
+        site
+            + " is fenced, but the books are still being counted, which needs every other site. Run this again later; if a second site is lost, fence that too");
+  }
+}

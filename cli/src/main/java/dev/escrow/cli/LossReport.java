@@ -1,0 +1,34 @@
+package dev.escrow.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.escrow.core.Loss;
+import java.math.BigInteger;
+import java.util.Collection;
+import java.util.function.ToLongFunction;
+
+/** Accounts' losses as a table, or as JSON. */
+record LossReport(Collection<Loss> losses) {
+  private static final String LINE = "%-32s %16s %16s%n";
+
+  ObjectNode json() {
+    return Output.object()
+        .put("units", sum(Loss::units))
+        .put("credited", sum(Loss::credited))
+        .putPOJO("accounts", losses);
+  }
+
+  String text(String fate) {
+    var text = new StringBuilder(LINE.formatted("ACCOUNT", "UNITS", "CREDITED"));
+    losses.forEach(
+        loss -> text.append(LINE.formatted(loss.account(), loss.units(), loss.credited())));
+    return text
+        + "%d units of %d accounts were %s".formatted(sum(Loss::units), losses.size(), fate);
+  }
+
+  /** A thousand full accounts would overflow a long. */
+  private BigInteger sum(ToLongFunction<Loss> figure) {
+    return losses.stream()
+        .map(loss -> BigInteger.valueOf(figure.applyAsLong(loss)))
+        .reduce(BigInteger.ZERO, BigInteger::add);
+  }
+}

@@ -1,0 +1,187 @@
+package dev.escrow.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.escrow.bench.demo.DemoFile;
+import dev.escrow.core.Loss;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.security.Tls;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** An operator's way to every site, over HTTP: the running demo, unless a cluster file is given. */
+final class Operator {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Duration PATIENCE = Duration.ofSeconds(4);
+  private static final int ROUNDS = 3;
+
+  @Option(names = "--dir", paramLabel = "DIR", description = "The demo's folder (default: .demo).")
+  Path dir = DemoCommand.DEFAULT_DIR;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "The cluster file, in place of the demo.")
+  @Nullable Path config;
+
+  @Option(
+      names = "--token",
+      paramLabel = "TOKEN",
+      description = "The bearer token (default: the demo's, or with --config, $ESCROW_TOKEN).")
+  @Nullable String token;
+
+  @Option(names = "--ca", paramLabel = "PEM", description = "Use TLS, trusting only this file.")
+  @Nullable Path authorities;
+
+  private final Map<String, List<URI>> nodesBySite = new LinkedHashMap<>();
+  private HttpClient client = HttpClient.newHttpClient();
+
+  /** What some sites say of their accounts, and of who would succeed a steward. */
+  record Survey(SortedMap<String, Loss> losses, @Nullable String heir) {}
+
+  /** The nodes of a site gave no answer, or none that decides anything. */
+  static final class Undecided extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Undecided(String message) {
+      super(message);
+    }
+  }
+
+  /** Finds the nodes, and returns the status of a ready one for each site that has any. */
+  Map<String, JsonNode> open() throws InterruptedException {
+    if (config == null) {
+      DemoFile demo = DemoFile.read(dir);
+      nodesBySite.putAll(demo.sites());
+      token = token == null ? demo.token() : token;
+      authorities = authorities == null && demo.ca() != null ? Path.of(demo.ca()) : authorities;
+    } else {
+      String scheme = authorities == null ? "http://" : "https://";
+      for (ClusterFile.Site site : ClusterFile.read(config).sites()) {
+        nodesBySite.put(
+            site.name(),
+            site.members().stream()
+                .map(node -> URI.create(scheme + site.nodes().get(node).http()))
+                .toList());
+      }
+      token = token == null ? System.getenv("ESCROW_TOKEN") : token;
+    }
+    if (authorities != null) {
+      client = HttpClient.newBuilder().sslContext(Tls.trusting(authorities)).build();
+    }
+    Map<String, JsonNode> statuses = new LinkedHashMap<>();
+    for (String site : nodesBySite.keySet()) {
+      boolean known = statuses.values().stream().anyMatch(status -> fenced(status).contains(site));
+      if (!known) {
+        status(site).ifPresent(status -> statuses.put(site, status));
+      }
+    }
+    // A fenced site that has not heard of it still calls itself ready.
+    List.copyOf(statuses.values()).forEach(status -> fenced(status).forEach(statuses::remove));
+    return statuses;
+  }
+
+  static List<String> fenced(JsonNode status) {
+    return status.path("fenced").valueStream().map(JsonNode::asText).toList();
+  }
+
+  /** The members of the cluster, as one node sees them. */
+  static List<String> members(JsonNode status) {
+    return status.path("reach").propertyStream().map(Map.Entry::getKey).toList();
+  }
+
+  /** The node that gives it is asked first from then on. */
+  Optional<JsonNode> status(String site) throws InterruptedException {
+    List<URI> nodes = new ArrayList<>(nodes(site));
+    for (URI node : nodes) {
+      Optional<JsonNode> status =
+          ask(node, "GET", "/v1/status", "").filter(body -> body.path("ready").asBoolean());
+      if (status.isPresent()) {
+        nodes.remove(node);
+        nodes.addFirst(node);
+        nodesBySite.put(site, nodes);
+        return status;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Asks each site for every page. A page means the same at every node of a site. */
+  Survey survey(List<String> sites, String path) throws InterruptedException {
+    SortedMap<String, Loss> losses = new TreeMap<>();
+    String heir = null;
+    for (String site : sites) {
+      for (long from = 0; from != Loss.Page.END; ) {
+        JsonNode page = call(site, "GET", path + "?from=" + from, "");
+        for (JsonNode account : page.path("accounts")) {
+          Loss loss = JSON.convertValue(account, Loss.class);
+          losses.put(loss.account(), loss);
+        }
+        heir = page.path("heir").asText(null);
+        from = page.path("next").asLong(Loss.Page.END);
+      }
+    }
+    return new Survey(losses, heir);
+  }
+
+  JsonNode call(String site, String method, String path, String body) throws InterruptedException {
+    for (int round = 0; round < ROUNDS; round++) {
+      for (URI node : nodes(site)) {
+        Optional<JsonNode> answer = ask(node, method, path, body);
+        if (answer.isPresent()) {
+          return answer.get();
+        }
+      }
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+    throw new Undecided(
+        "no node of " + site + " decided " + path + "; it is safe to run this again");
+  }
+
+  private List<URI> nodes(String site) {
+    List<URI> nodes = nodesBySite.get(site);
+    if (nodes == null) {
+      throw new IllegalArgumentException(
+          "unknown site '" + site + "'; the sites are " + String.join(", ", nodesBySite.keySet()));
+    }
+    return nodes;
+  }
+
+  /** Empty if another node, or a later try, might do better. */
+  private Optional<JsonNode> ask(URI node, String method, String path, String body)
+      throws InterruptedException {
+    var request =
+        HttpRequest.newBuilder(node.resolve(path))
+            .version(HttpClient.Version.HTTP_1_1)
+            .timeout(PATIENCE)
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    try {
+      var response = client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+      JsonNode answer = JSON.readTree(response.body());
+      return switch (response.statusCode()) {
+        case 200 -> Optional.of(answer);
+        case 429, 503 -> Optional.empty();
+        default -> throw new IllegalArgumentException(answer.path("detail").asText());
+      };
+    } catch (IOException unreachable) {
+      return Optional.empty();
+    }
+  }
+}
