@@ -136,6 +136,23 @@ class Recorder:
             await self.once("local", site, account)
         self.private.append(account)
 
+    async def cut_off_then_topped_up(self):
+        """Asks for one unit more than two sites hold, which only asking the other one can show."""
+        if not self.private:
+            return
+        account, site = self.private.pop(0), self.site()
+        other = self.site(but=site)
+        reads = [await self.once("local", s, account) for s in (site, other)]
+        units = sum(read["reply"]["held"] for read in reads if read["code"] == "yes") or 1
+        await self.request("redeem", account, 1, other)
+        first = await self.insist("redeem", site, account, self.new_id(site), units, roam=0)
+        await self.request("buy", account, units, site)
+        if first["code"] == "cut_off":
+            await self.once("local", site, account)
+            await self.insist("redeem", site, account, first["id"], units, roam=0)
+            await self.once("local", site, account)
+        self.private.append(account)
+
     async def misbehave(self):
         site, account = self.site(), self.random.choice(self.ample)
         units = self.random.choice([0, -1, 1.5, 2 ** 63, "1"])
@@ -151,7 +168,8 @@ class Recorder:
     async def load(self, stories_per_s, is_over):
         stories = {self.spend: 76, self.top_up: 3, self.read: 8, self.race: 1.5,
                    self.scatter_then_take_all: 1, self.one_id_at_two_sites: 1.5,
-                   self.refused_then_topped_up: 1, self.spend_local_rights: 7, self.misbehave: 0.5}
+                   self.refused_then_topped_up: 1, self.spend_local_rights: 7, self.misbehave: 0.5,
+                   self.cut_off_then_topped_up: 1.5}
         self.wire.phase, self.give_up_at = "load", float("inf")
         running, due = set(), now()
         while not is_over():
