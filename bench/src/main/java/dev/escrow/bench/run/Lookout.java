@@ -18,13 +18,15 @@ import java.util.stream.IntStream;
  * cannot wait for a node that is paused.
  */
 final class Lookout implements AutoCloseable {
-  private static final Duration READY_POLL = Duration.ofMillis(50);
+  private static final Duration READY_POLL = Duration.ofMillis(20);
 
-  /** How long before a fault the nodes are asked who leads. */
-  private static final Duration NOTICE = Duration.ofMillis(250);
+  private static final Duration LEADER_POLL = Duration.ofMillis(250);
 
-  /** A claim to lead that is older than this was for an earlier fault. */
-  private static final Duration CLAIM_LIFE = NOTICE.multipliedBy(3);
+  /**
+   * A claim to lead is good for this long, and so the asking starts this long before a fault. Were
+   * a busy leader asked only once, it could answer late and be spared.
+   */
+  private static final Duration CLAIM_LIFE = LEADER_POLL.multipliedBy(3);
 
   private final List<List<Endpoint>> sites;
   private final Map<NodeRef, Long> claimedNanos = new ConcurrentHashMap<>();
@@ -41,7 +43,7 @@ final class Lookout implements AutoCloseable {
   void prepareFor(int site, long nanos) {
     for (int number = 0; number < sites.get(site).size(); number++) {
       var node = new NodeRef(site, number);
-      var _ = threads.submit(() -> askWhetherItLeads(node, nanos - NOTICE.toNanos()));
+      var _ = threads.submit(() -> watchUntil(node, nanos));
     }
   }
 
@@ -70,12 +72,15 @@ final class Lookout implements AutoCloseable {
     threads.shutdownNow();
   }
 
-  private Void askWhetherItLeads(NodeRef node, long nanos) throws InterruptedException {
-    Thread.sleep(Duration.ofNanos(nanos - System.nanoTime()));
-    if (endpoint(node).leads()) {
-      claimedNanos.put(node, System.nanoTime());
-    } else {
-      claimedNanos.remove(node);
+  private Void watchUntil(NodeRef node, long nanos) throws InterruptedException {
+    Thread.sleep(Duration.ofNanos(nanos - System.nanoTime()).minus(CLAIM_LIFE));
+    while (nanos - System.nanoTime() > 0) {
+      if (endpoint(node).leads()) {
+        claimedNanos.put(node, System.nanoTime());
+      } else {
+        claimedNanos.remove(node);
+      }
+      Thread.sleep(LEADER_POLL);
     }
     return null;
   }
