@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -25,22 +26,34 @@ final class RefusalsFounded implements Histories.Reader {
   /** By then the steward has heard of an acknowledged purchase, or noticed that it might not. */
   private static final long RECENT_NANOS = 1_500_000_000;
 
-  /** A hot account has too many waiting to follow them all. */
-  private static final int MAX_WAITS = 64;
-
   private static final long ALL_SITES = -1;
 
   private record Acknowledged(long nanos, long units) {}
 
-  private static final class Wait {
-    long recentUnits;
-    long leastHeld = Long.MAX_VALUE;
-  }
+  /** It began before this note was taken, when this much had been bought long enough ago. */
+  private record Wait(long firstNote, long oldUnits) {}
 
   private static final class Account {
     final IdentityHashMap<Request, Wait> waits = new IdentityHashMap<>();
     final List<Acknowledged> purchases = new ArrayList<>();
     long unacknowledgedUnits;
+    long boughtUnits;
+    long notes;
+
+    /** Held less bought, at each note that no later one undercuts. So one serves every wait. */
+    final TreeMap<Long, Long> lows = new TreeMap<>();
+
+    void note(long held) {
+      long surplus = held - boughtUnits;
+      while (!lows.isEmpty() && (waits.isEmpty() || lows.lastEntry().getValue() >= surplus)) {
+        lows.pollLastEntry();
+      }
+      lows.put(notes++, surplus);
+    }
+
+    long leastHeld(Wait wait) {
+      return Objects.requireNonNull(lows.ceilingEntry(wait.firstNote)).getValue() + wait.oldUnits;
+    }
 
     long unitsBoughtSince(long nanos) {
       long units = unacknowledgedUnits;
@@ -89,18 +102,15 @@ final class RefusalsFounded implements Histories.Reader {
     if (account == null) return;
     if (request instanceof Request.Purchase purchase) {
       account.unacknowledgedUnits += purchase.units();
-      account.waits.values().forEach(wait -> wait.recentUnits += purchase.units());
-    } else if (request instanceof Request.Redeem && account.waits.size() < MAX_WAITS) {
-      var wait = new Wait();
-      wait.recentUnits = account.unitsBoughtSince(earliestNanos - RECENT_NANOS);
-      account.waits.put(request, wait);
+      account.boughtUnits += purchase.units();
+    } else if (request instanceof Request.Redeem) {
+      long recentUnits = account.unitsBoughtSince(earliestNanos - RECENT_NANOS);
+      account.waits.put(request, new Wait(account.notes, account.boughtUnits - recentUnits));
     }
   }
 
   private void noteHeld(Key key) {
-    Account account = Objects.requireNonNull(watched.get(key));
-    long held = histories.held(key, ALL_SITES);
-    account.waits.values().forEach(w -> w.leastHeld = Math.min(w.leastHeld, held - w.recentUnits));
+    Objects.requireNonNull(watched.get(key)).note(histories.held(key, ALL_SITES));
   }
 
   private void end(Chapter.Verdict verdict) {
@@ -113,10 +123,10 @@ final class RefusalsFounded implements Histories.Reader {
     } else if (verdict.request() instanceof Request.Redeem redeem
         && verdict.answer() == Answer.No.INSUFFICIENT
         && wait != null
-        && wait.leastHeld >= redeem.units()) {
+        && account.leastHeld(wait) >= redeem.units()) {
       throw new BrokenInvariantException(
           "%d units were called insufficient while the sites held %d"
-              .formatted(redeem.units(), wait.leastHeld));
+              .formatted(redeem.units(), account.leastHeld(wait)));
     }
   }
 }
