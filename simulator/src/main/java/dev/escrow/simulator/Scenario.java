@@ -6,7 +6,6 @@ import dev.escrow.log.RaftLog;
 import dev.escrow.node.Node;
 import dev.escrow.store.Store;
 import dev.escrow.workload.model.Client;
-import dev.escrow.workload.model.Fault;
 import dev.escrow.workload.model.Target;
 import dev.escrow.workload.model.Wan;
 import dev.escrow.workload.model.Workload;
@@ -48,7 +47,7 @@ public record Scenario(
     var faults = new RandomFaults(dice, nodes, topology(wan).stewards(), durationS);
     var client =
         new Client(
-            timeoutMs(dice, faults.faults),
+            dice.chance(0.7) ? 1000 : 4000,
             dice.scale(20, 200),
             dice.someOf(List.of(Target.values()), dice.between(1, 4)));
     var workload =
@@ -97,12 +96,6 @@ public record Scenario(
     return Arrays.stream(wan.rttMs())
         .map(row -> Arrays.stream(row).mapToInt(ms -> (int) Math.ceil(ms)).toArray())
         .toArray(int[][]::new);
-  }
-
-  /** Detours and added delays extend the time allowed, and a client must not give up within it. */
-  private static double timeoutMs(Dice dice, List<Fault> faults) {
-    boolean slower = faults.stream().anyMatch(fault -> fault.action() instanceof Fault.OnLinks);
-    return dice.chance(0.7) && !slower ? 1000 : 4000;
   }
 
   private static List<Integer> randomNodeCounts(Dice dice, int sites) {
