@@ -29,6 +29,7 @@ final class Link {
   private final Machine to;
   private final long oneWayNanos;
   private final long[] lastArrivalNanos = new long[Channel.values().length];
+  private final long[] givenUpNanos = new long[Channel.values().length];
   private final List<Held> held = new ArrayList<>();
   private final List<Impairment.Bottleneck> bottlenecks = new ArrayList<>();
   private boolean cut;
@@ -80,6 +81,8 @@ final class Link {
   private void redialIfStalled() {
     long redialedNanos = world.nanos() + GIVE_UP_NANOS + 5 * (oneWayNanos + addedNanos);
     Arrays.setAll(lastArrivalNanos, channel -> Math.min(lastArrivalNanos[channel], redialedNanos));
+    long latestNanos = world.nanos() + GIVE_UP_NANOS + 2 * (oneWayNanos + addedNanos);
+    Arrays.setAll(givenUpNanos, channel -> Math.min(givenUpNanos[channel], latestNanos));
   }
 
   void send(Channel channel, byte[] message) {
@@ -125,11 +128,19 @@ final class Link {
       if (bottlenecks.get(i).isFull(now)) return;
       delayNanos += bottlenecks.get(i).pass(now, bytes);
     }
-    if (loss > 0) delayNanos += resendNanos(packets);
+    int losses = loss > 0 ? mostLosses(packets) : 0;
+    long roundTripNanos = 2 * (oneWayNanos + addedNanos);
+    if (losses == 1) delayNanos += roundTripNanos * 5 / 4;
+    if (losses == 2) delayNanos += 3 * roundTripNanos + GIVE_UP_NANOS;
 
     bytesSent += bytes;
+    if (now < givenUpNanos[channel.ordinal()]) return;
     long arrivalNanos = Math.max(now + delayNanos, lastArrivalNanos[channel.ordinal()]);
     lastArrivalNanos[channel.ordinal()] = arrivalNanos;
+    if (losses == 2) {
+      givenUpNanos[channel.ordinal()] = now + roundTripNanos + GIVE_UP_NANOS;
+      return;
+    }
     world.addToTrace(Arrays.hashCode(message));
     receiver.deliver(arrivalNanos - now, from, channel, message);
   }
@@ -139,22 +150,15 @@ final class Link {
   }
 
   /**
-   * A first loss is noticed in about a round trip. After a second, the sender gives the connection
-   * up, and takes two round trips to open another.
+   * How often the unluckiest packet is lost. A first loss is noticed in about a round trip. After a
+   * second, the sender gives the connection up, with all that it has written to it by then, and
+   * takes two round trips to open another.
    */
-  private long resendNanos(int packets) {
-    long roundTripNanos = 2 * (oneWayNanos + addedNanos);
-    long worstNanos = 0;
+  private int mostLosses(int packets) {
+    int most = 0;
     for (int packet = 0; packet < packets; packet++) {
-      long nanos = 0;
-      if (random.nextDouble() < loss) {
-        nanos =
-            random.nextDouble() < loss
-                ? 3 * roundTripNanos + GIVE_UP_NANOS
-                : roundTripNanos * 5 / 4;
-      }
-      worstNanos = Math.max(worstNanos, nanos);
+      if (random.nextDouble() < loss) most = Math.max(most, random.nextDouble() < loss ? 2 : 1);
     }
-    return worstNanos;
+    return most;
   }
 }

@@ -50,8 +50,19 @@ class WorldTest {
   }
 
   @Test
-  void messagesKeepTheirOrderThroughLossAndAPause() {
+  void heavyLossCostsAConnectionSomeMessagesButNeverTheirOrder() {
     world.wires().degrade((from, to) -> true, 0, 0.3);
+    for (int message = 0; message < 100; message++) {
+      sendWest(message);
+      world.runFor(ofMillis(20));
+    }
+    world.runFor(ofSeconds(60));
+    assertThat(received).hasSizeBetween(1, 99).isSorted();
+  }
+
+  @Test
+  void messagesKeepTheirOrderThroughLightLossAndAPause() {
+    world.wires().degrade((from, to) -> true, 0, 0.03);
     west.pause();
     IntStream.range(0, 100).forEach(this::sendWest);
     world.runFor(ofMillis(100));
