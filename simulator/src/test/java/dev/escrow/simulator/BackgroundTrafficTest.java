@@ -90,7 +90,7 @@ class BackgroundTrafficTest implements Caller {
           i * 100_000_000L,
           () -> IntStream.range(0, 400).forEach(j -> submit(FAR, Call.redeem("busy", job + j, 1))));
     }
-    world.runFor(Duration.ofSeconds(5));
+    world.runFor(Duration.ofSeconds(5)); // Until the link is found full, requests are late.
     askTheStewardEvery100MillisFor30Seconds();
   }
 
@@ -105,6 +105,7 @@ class BackgroundTrafficTest implements Caller {
       world.schedule(500_000_000, () -> assertThat(codeOf(tag)).isEqualTo(Code.INSUFFICIENT));
       world.runFor(Duration.ofMillis(100));
     }
+    world.runFor(Duration.ofMillis(500)); // The last few are judged too.
   }
 
   private @Nullable Code codeOf(long tag) {

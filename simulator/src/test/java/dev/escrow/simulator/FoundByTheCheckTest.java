@@ -37,6 +37,23 @@ class FoundByTheCheckTest {
     assertThat(parked.replayed()).isFalse();
   }
 
+  /** An election and a far steward do not both fit in 500 ms, so this one may need a retry. */
+  @Test
+  void aRequestThatIsParkedFarFromItsStewardWhenItsLeaderDiesIsChargedOnce() {
+    var story = new Story(3, "iad", "syd");
+    story.buy("iad", story.ownId(), 1).answer();
+    NodeRef asker = story.follower("syd", 1);
+    String id = story.ownId();
+    Asked parked = redeemOne(story, asker, id);
+    story.pass(50);
+    story.cutPower(story.leader("syd"));
+
+    assertThat(parked.answer()).isIn("yes", "unavailable");
+    assertThat(parked.replayed()).isFalse();
+    redeemOne(story, asker, id).gets("yes", 1500 - parked.tookMillis());
+    redeemOne(story, asker, story.ownId()).gets("insufficient", 500);
+  }
+
   @Test
   void theLoserOfARaceIsNotToldInsufficientWhenACutStopsTheWinner() {
     var story = new Story(3, "iad", "syd", "ord");
@@ -48,7 +65,7 @@ class FoundByTheCheckTest {
     String id = story.ownId();
 
     story.redeem("ord", id, 101).gets("insufficient", 50);
-    assertThat(story.redeem("ord", id, 100).answer()).isEqualTo("unavailable");
+    story.redeem("ord", id, 100).gets("unavailable", 260);
     story.pass(1000);
     story.redeem("ord", id, 100).gets("cut_off", 200);
     assertThat(winner.answer()).isEqualTo("unavailable");
