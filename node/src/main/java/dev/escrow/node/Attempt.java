@@ -2,6 +2,7 @@ package dev.escrow.node;
 
 import dev.escrow.core.Answer;
 import dev.escrow.core.Request;
+import java.util.OptionalLong;
 
 /** One try at a request, waiting at this node for its answer. */
 final class Attempt {
@@ -38,8 +39,8 @@ final class Attempt {
   /** Whether a copy may already be in some log. */
   boolean passedOn;
 
-  /** Whether that copy was for an earlier leader. */
-  boolean resent;
+  /** From when on, if such a copy was for an earlier leader. */
+  OptionalLong firstSentNanos = OptionalLong.empty();
 
   /** Under which the deciding site's ledger has parked it. */
   long ticket = NO_TICKET;
@@ -68,23 +69,30 @@ final class Attempt {
     var attempt =
         new Attempt(number, request, nowNanos, copy.deadlineNanos(), source, origin, number);
     attempt.ticket = copy.ticket();
+    attempt.firstSentNanos = copy.firstSentNanos();
     return attempt;
   }
 
-  Forwarded copy(long theirDeadlineNanos) {
-    return new Forwarded(number, theirDeadlineNanos, ticket, request);
+  Forwarded copy(long deadlineNanos, long theirClockAheadNanos) {
+    return new Forwarded(
+        number,
+        deadlineNanos + theirClockAheadNanos,
+        isResent()
+            ? OptionalLong.of(firstSentNanos.getAsLong() + theirClockAheadNanos)
+            : firstSentNanos,
+        ticket,
+        request);
   }
 
-  /**
-   * What may truly be said of this attempt, given the answer to its last copy. An earlier copy may
-   * have been charged, so it is not known to be turned away, nor to be another attempt's replay.
-   */
-  Answer inViewOfEarlierCopies(Answer answer) {
-    if (!resent) {
-      return answer;
+  /** The leader that it was passed on to has gone. */
+  void noteResent() {
+    if (passedOn && !isResent()) {
+      firstSentNanos = OptionalLong.of(arrivedNanos);
     }
-    boolean replay = !isRead() && answer instanceof Answer.Yes yes && yes.replayed();
-    return replay || answer == Answer.No.OVERLOADED ? Answer.No.UNDECIDED : answer;
+  }
+
+  boolean isResent() {
+    return firstSentNanos.isPresent();
   }
 
   /** An operator's order counts as one too: it is in no hurry, and can be repeated freely. */

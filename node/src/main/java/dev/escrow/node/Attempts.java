@@ -23,14 +23,16 @@ final class Attempts {
   private static final int MAX_WAITING = 200_000;
 
   private final Loop loop;
+  private final RecentEntries recent;
   private final List<Attempt> oldestFirst = new ArrayList<>();
   private final Set<Attempt.Origin> unflushed = new LinkedHashSet<>();
   private Attempt.@Nullable Origin lastAnswered;
   private int waiting;
   private long nextNumber;
 
-  Attempts(Loop loop) {
+  Attempts(Loop loop, RecentEntries recent) {
     this.loop = loop;
+    this.recent = recent;
     nextNumber = loop.random().nextLong(1L << 55);
   }
 
@@ -48,12 +50,28 @@ final class Attempts {
     return !attempt.done;
   }
 
+  /**
+   * Gives this site's ledger's answer. A replay of what the attempt's own earlier copy may have been
+   * charged cannot truly be called either a replay or a first yes.
+   */
+  void decided(Attempt attempt, Answer answer) {
+    boolean doubtful =
+        attempt.isResent()
+            && !attempt.isRead()
+            && answer instanceof Answer.Yes yes
+            && yes.replayed()
+            && recent.mayHold(attempt.request, attempt.firstSentNanos.getAsLong());
+    answer(attempt, doubtful ? Answer.No.UNDECIDED : answer);
+  }
+
   void answer(Attempt attempt, Answer answer) {
     if (attempt.done) {
       return;
     }
     drop(attempt);
-    attempt.origin.answer(attempt.tag, attempt.inViewOfEarlierCopies(answer));
+    // An earlier copy may have been charged, so it is not known to be turned away.
+    boolean doubtful = attempt.isResent() && answer == Answer.No.OVERLOADED;
+    attempt.origin.answer(attempt.tag, doubtful ? Answer.No.UNDECIDED : answer);
     flushSoon(attempt.origin);
   }
 

@@ -4,15 +4,17 @@ import dev.escrow.core.Answer;
 import dev.escrow.core.Request;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.OptionalLong;
 
 /**
  * A copy of an attempt on its way to the leader that can decide it.
  *
  * @param number the same in every copy of the attempt
  * @param deadlineNanos on that leader's clock, so that it holds through a pause at either end
+ * @param firstSentNanos on that clock, and never too late, if an earlier leader had a copy
  * @param ticket under which an earlier copy was parked, or {@link Attempt#NO_TICKET}
  */
-record Forwarded(long number, long deadlineNanos, long ticket, Request request) {
+record Forwarded(long number, long deadlineNanos, OptionalLong firstSentNanos, long ticket, Request request) {
   /** What comes back. */
   sealed interface News {
     long number();
@@ -39,10 +41,12 @@ record Forwarded(long number, long deadlineNanos, long ticket, Request request) 
   record Parked(long number, long ticket) implements News {}
 
   void encode(Encoder out) {
-    request.encode(out.count(number).word(deadlineNanos).count(ticket));
+    out.count(number).word(deadlineNanos).flag(firstSentNanos.isPresent());
+    firstSentNanos.ifPresent(out::word);
+    request.encode(out.count(ticket));
   }
 
   static Forwarded decode(Decoder in) {
-    return new Forwarded(in.count(), in.word(), in.count(), Request.decode(in));
+    return new Forwarded(in.count(), in.word(), in.flag() ? OptionalLong.of(in.word()) : OptionalLong.empty(), in.count(), Request.decode(in));
   }
 }

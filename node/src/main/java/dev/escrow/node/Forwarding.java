@@ -51,6 +51,10 @@ final class Forwarding {
   // As a follower.
   private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
   private final Map<Long, Attempt> sent = new HashMap<>();
+
+  /** Those that were with an earlier leader, whose last answers may trail the news of its end. */
+  private final Map<Long, Attempt> orphans = new HashMap<>();
+
   private Window window;
   private boolean flushScheduled;
   private long gapNanos;
@@ -92,6 +96,7 @@ final class Forwarding {
 
   void forgetAll() {
     unsent.clear();
+    orphans.putAll(sent);
     sent.clear();
     followers.clear();
     window = new Window(host.loop().nanos());
@@ -100,6 +105,9 @@ final class Forwarding {
   void tick() {
     if (!sent.isEmpty()) {
       sent.values().removeIf(attempt -> attempt.done);
+    }
+    if (!orphans.isEmpty()) {
+      orphans.values().removeIf(attempt -> attempt.done);
     }
     unsent.removeIf(attempt -> attempt.done);
     flushSoon();
@@ -153,7 +161,7 @@ final class Forwarding {
       if (!attempt.done) {
         attempt.passedOn = true;
         sent.put(attempt.number, attempt);
-        batch.add(attempt.copy(attempt.deadlineNanos + leaderAheadNanos));
+        batch.add(attempt.copy(attempt.deadlineNanos, leaderAheadNanos));
       }
     }
     return batch;
@@ -162,13 +170,24 @@ final class Forwarding {
   void receive(NodeId from, byte[] message) {
     Decoder in = new Decoder(message);
     int kind = in.tag();
-    if (in.count() != log.term()) {
-      return;
-    }
+    boolean current = in.count() == log.term();
     switch (kind) {
-      case ATTEMPTS -> receiveAttempts(from.number(), in.all(() -> Forwarded.decode(in)));
-      case ANSWERS ->
-          receiveAnswers(in.word(), in.count(), in.count(), in.all(() -> News.decode(in)));
+      case ATTEMPTS -> {
+        if (current) {
+          receiveAttempts(from.number(), in.all(() -> Forwarded.decode(in)));
+        }
+      }
+      case ANSWERS -> {
+        long leaderNanos = in.word();
+        long behindNanos = in.count();
+        long nextGapNanos = in.count();
+        List<News> answers = in.all(() -> News.decode(in));
+        if (current) {
+          receiveAnswers(leaderNanos, behindNanos, nextGapNanos, answers);
+        } else {
+          receiveLastAnswers(answers);
+        }
+      }
       default -> throw new MalformedException("unknown kind of message about calls");
     }
   }
@@ -208,6 +227,16 @@ final class Forwarding {
     }
     attempts.flush();
     flushSoon();
+  }
+
+  /** A refusal no longer holds, since the next copy may be charged. */
+  private void receiveLastAnswers(List<News> answers) {
+    for (News news : answers) {
+      Attempt attempt = orphans.get(news.number());
+      if (attempt != null && news instanceof Answered(long _, Answer.Yes yes)) {
+        attempts.answer(attempt, yes);
+      }
+    }
   }
 
   private void send(int node, Encoder message) {

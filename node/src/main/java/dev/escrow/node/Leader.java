@@ -191,7 +191,7 @@ final class Leader {
   private boolean adopt(Attempt attempt) {
     Answer answer = unclaimed.remove(attempt.ticket);
     if (answer != null) {
-      attempts.answer(attempt, answer);
+      attempts.decided(attempt, answer);
     } else if (ledger.isParked(attempt.ticket, attempt.request)) {
       attempt.passedOn = true;
       parked.put(attempt.ticket, attempt);
@@ -359,7 +359,7 @@ final class Leader {
     Attempt attempt =
         ticket >= firstTicket ? applying.get((int) (ticket - firstTicket)) : parked.remove(ticket);
     if (attempt != null) {
-      attempts.answer(attempt, answer);
+      attempts.decided(attempt, answer);
     } else if (ticket < firstOwnTicket) {
       unclaimed.put(ticket, answer);
     }

@@ -464,7 +464,7 @@ final class Links {
       introducedNanos = nowNanos;
       calls.senderChanged();
       for (Attempt attempt : calls.giveUp()) {
-        attempt.resent = true;
+        attempt.noteResent();
         early.add(attempt);
       }
       takeEarly().forEach(attempt -> calls.send(attempt, nowNanos));

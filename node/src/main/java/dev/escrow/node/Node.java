@@ -69,6 +69,7 @@ public final class Node {
   private final Translator translator;
   private final Store store;
   private final RaftLog log;
+  private final RecentEntries recent;
   private final Attempts attempts;
   private final Forwarding forwarding;
   private final Lookout lookout;
@@ -115,7 +116,8 @@ public final class Node {
     store = new Store(host, settings.store());
     Set<Integer> founders = new LinkedHashSet<>(cluster.members().get(site));
     log = new RaftLog(host, founders, new Replica(), settings.log());
-    attempts = new Attempts(loop);
+    recent = new RecentEntries(loop.nanos());
+    attempts = new Attempts(loop, recent);
     forwarding = new Forwarding(host, log, attempts, this::admit, this::behindNanos);
     lookout = new Lookout(cluster.topology(), site, loop.nanos());
     spokesman = new Spokesman(host, lookout);
@@ -277,7 +279,7 @@ public final class Node {
       if (attempt.source != Attempt.Source.CALLER) {
         attempts.drop(attempt);
       } else {
-        attempt.resent = attempt.passedOn;
+        attempt.noteResent();
         route(attempt);
       }
     }
@@ -486,6 +488,7 @@ public final class Node {
       } else {
         ledger.apply(Entry.decode(entry));
       }
+      recent.add(entry, loop.nanos());
     }
 
     @Override
@@ -504,6 +507,7 @@ public final class Node {
       Iterator<byte[]> image = store.restore(folder);
       ledger = emptyLedger();
       ledger.load(image);
+      recent.forgetAll(loop.nanos());
     }
 
     @Override

@@ -62,7 +62,7 @@ final class RemoteCalls implements Attempt.Origin {
   }
 
   void send(Attempt attempt, long nowNanos) {
-    LateYes late = attempt.isRead() ? null : lateYeses.get(idOf(attempt));
+    LateYes late = attempt.isRead() || attempt.isResent() ? null : lateYeses.get(idOf(attempt));
     if (late != null && late.yes.units() == unitsOf(attempt)) {
       attempts.answer(attempt, new Answer.Yes(late.yes.units(), late.yes.site(), true));
       return;
@@ -166,7 +166,7 @@ final class RemoteCalls implements Attempt.Origin {
     for (Attempt attempt : take(unsent)) {
       long lifeNanos =
           Math.min(attempt.deadlineNanos - attempt.arrivedNanos, LONGEST_DEADLINE_NANOS);
-      calls.add(attempt.copy(attempt.arrivedNanos + lifeNanos + theirClockAheadNanos));
+      calls.add(attempt.copy(attempt.arrivedNanos + lifeNanos, theirClockAheadNanos));
     }
     return calls;
   }

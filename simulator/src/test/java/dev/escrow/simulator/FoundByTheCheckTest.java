@@ -8,8 +8,10 @@ import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Wires;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What {@code check/run} found on real processes, retold in virtual time. */
@@ -179,6 +181,26 @@ class FoundByTheCheckTest {
       assertThat(story.leader(site)).isNotEqualTo(leader);
       asked.forEach(call -> call.gets("yes", 1000));
       assertThat(asked).noneMatch(Asked::replayed);
+    }
+  }
+
+  @Test
+  void aTrueRetryThatMeetsAHandOverIsReplayed() {
+    for (String site : List.of("fra", "sin")) {
+      for (String decider : List.of("fra", "sin")) {
+        var story = new Story(3, "iad", "fra", "sin");
+        story.buy("iad", story.ownId(), 1000).answer();
+        NodeRef asker = story.follower("fra", 1);
+        List<String> ids = Stream.generate(() -> story.mintedId(decider)).limit(800).toList();
+        ids.forEach(id -> redeemOne(story, asker, id));
+        story.pass(2000);
+        story.world.schedule(400_000_000, () -> story.handOver(site));
+        Iterator<String> retries = ids.iterator();
+        List<Asked> asked = everyMilli(story, 800, () -> redeemOne(story, asker, retries.next()));
+
+        asked.forEach(call -> call.gets("yes", 1000));
+        assertThat(asked).allMatch(Asked::replayed);
+      }
     }
   }
 
