@@ -51,8 +51,8 @@ final class Attempts {
   }
 
   /**
-   * Gives this site's ledger's answer. A replay of what the attempt's own earlier copy may have been
-   * charged cannot truly be called either a replay or a first yes.
+   * Gives this site's ledger's answer. A replay of what the attempt's own earlier copy may have
+   * been charged cannot truly be called either a replay or a first yes.
    */
   void decided(Attempt attempt, Answer answer) {
     boolean doubtful =

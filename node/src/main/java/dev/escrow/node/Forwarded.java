@@ -14,7 +14,8 @@ import java.util.OptionalLong;
  * @param firstSentNanos on that clock, and never too late, if an earlier leader had a copy
  * @param ticket under which an earlier copy was parked, or {@link Attempt#NO_TICKET}
  */
-record Forwarded(long number, long deadlineNanos, OptionalLong firstSentNanos, long ticket, Request request) {
+record Forwarded(
+    long number, long deadlineNanos, OptionalLong firstSentNanos, long ticket, Request request) {
   /** What comes back. */
   sealed interface News {
     long number();
@@ -47,6 +48,11 @@ record Forwarded(long number, long deadlineNanos, OptionalLong firstSentNanos, l
   }
 
   static Forwarded decode(Decoder in) {
-    return new Forwarded(in.count(), in.word(), in.flag() ? OptionalLong.of(in.word()) : OptionalLong.empty(), in.count(), Request.decode(in));
+    return new Forwarded(
+        in.count(),
+        in.word(),
+        in.flag() ? OptionalLong.of(in.word()) : OptionalLong.empty(),
+        in.count(),
+        Request.decode(in));
   }
 }

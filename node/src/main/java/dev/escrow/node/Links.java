@@ -180,6 +180,9 @@ final class Links {
     Link link = links.get(envelope.from());
     if (envelope.kind() == Envelope.Kind.ALIVE || envelope.kind() == Envelope.Kind.LEADERLESS) {
       reachability.heard(link.site, true, now);
+      if (envelope.kind() == Envelope.Kind.ALIVE) {
+        reachability.awaitNewLeader(link.site, now);
+      }
       return;
     }
     Packet packet = Packet.decode(in);
@@ -459,6 +462,7 @@ final class Links {
       if (theirTerm >= 0) {
         lanes.forEach(LaneSender::rewind);
       }
+      reachability.awaitNewLeader(site, nowNanos);
       theirTerm = packet.term();
       theirLeader = packet.leader();
       introducedNanos = nowNanos;

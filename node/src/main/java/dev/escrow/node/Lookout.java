@@ -23,7 +23,6 @@ final class Lookout {
   /** The second within which a cut must be declared, less slack for a busy machine. */
   private static final long DECLARE_WITHIN_NANOS = Millis.toNanos(900);
 
-  /** However long the route, a shorter gap is put down to a step in its delay, or to loss. */
   private static final long LONGEST_GAP_NANOS = Millis.toNanos(690);
 
   /** A site is missed once its next beacon is clearly overdue. */
@@ -31,9 +30,6 @@ final class Lookout {
 
   /** By this much, news that comes the long way round may seem newer than it is. */
   private static final long ECHO_NANOS = Millis.toNanos(100);
-
-  /** By then beacons have come to each node in turn, even in the largest site. */
-  private static final long ROUND_NANOS = 5 * Cluster.MAX_NODES_PER_SITE * BEACON_NANOS;
 
   /** The latest proof that packets get through one way: when it came, and how far. */
   private static final class Proof {
@@ -50,8 +46,7 @@ final class Lookout {
     }
 
     boolean holds(long nowNanos) {
-      return nowNanos - arrivedNanos
-          < Math.max(LONGEST_GAP_NANOS, DECLARE_WITHIN_NANOS - travelNanos);
+      return nowNanos - arrivedNanos < patienceNanos(travelNanos);
     }
   }
 
@@ -76,14 +71,21 @@ final class Lookout {
   private final Topology topology;
   private final int self;
   private final List<Peer> peers;
-  private final long startedNanos;
 
   Lookout(Topology topology, int self, long nowNanos) {
     this.topology = topology;
     this.self = self;
-    startedNanos = nowNanos;
     long neverNanos = nowNanos - Millis.toNanos(Beacon.OLDEST_MILLIS);
     peers = Stream.generate(() -> new Peer(neverNanos)).limit(topology.size()).toList();
+  }
+
+  /**
+   * The gap that makes a cut, on a route that its news takes so long to travel. It is as long as
+   * the promise allows, and never so short that a step in delay or a few lost packets could pass
+   * for it.
+   */
+  static long patienceNanos(long travelNanos) {
+    return Math.max(LONGEST_GAP_NANOS, DECLARE_WITHIN_NANOS - travelNanos);
   }
 
   void saw(Beacon beacon, long nowNanos) {
@@ -124,11 +126,6 @@ final class Lookout {
   long unprovenNanos(int site, long nowNanos) {
     Peer peer = peers.get(site);
     return Math.max(nowNanos - peer.wayIn.arrivedNanos, nowNanos - peer.wayOut.arrivedNanos);
-  }
-
-  /** Whether this node has had no news of the site for so long that some should have come. */
-  boolean hasWaitedInVain(int site, long nowNanos) {
-    return nowNanos - later(peers.get(site).wayIn.arrivedNanos, startedNanos) >= ROUND_NANOS;
   }
 
   /** The sites whose beacons are overdue here. */

@@ -40,8 +40,8 @@ final class Reachability {
   /** Heartbeats that outlast beacons by this much show that the network blocks UDP. */
   private static final long BLOCKED_AFTER_NANOS = Millis.toNanos(1_500);
 
-  /** Then only time tells a stall from a cut, and a late answer is better than a wrong one. */
-  private static final long BLIND_STALL_NANOS = Millis.toNanos(3_000);
+  /** Then a link that has stalled is expected to do so again, this soon and for this long. */
+  private static final long SHAKY_NANOS = Millis.toNanos(3_000);
 
   private static final long LONG_AGO_NANOS = Millis.toNanos(3_600_000);
 
@@ -50,10 +50,10 @@ final class Reachability {
     long heardNanos;
     Hearing says = Hearing.NONE;
 
-    long notUpNanos;
+    long upNanos;
 
-    /** When it was last up or cut. */
-    long settledNanos;
+    /** When beacons last failed to get there and back. */
+    long severedNanos;
 
     /** Until then a proof that it is connected may be on its way, so it is not cut. */
     long graceEndNanos;
@@ -62,7 +62,13 @@ final class Reachability {
     OptionalLong cutNanos = OptionalLong.empty();
 
     boolean hadWayIn;
-    boolean blocksBeacons;
+    boolean lacksBeacons;
+    long shakyUntilNanos;
+
+    /** For how long it has been silent although the network connects it. */
+    long stalledNanos(long nowNanos) {
+      return nowNanos - later(upNanos, severedNanos);
+    }
   }
 
   private final Topology topology;
@@ -86,14 +92,14 @@ final class Reachability {
       peer.heardNanos = inherited.up(site) ? foundNanos : nowNanos - LONG_AGO_NANOS;
       peer.heardDirectNanos = peer.heardNanos;
       peer.says = inherited.up(site) ? new Hearing(1 << self, 1 << self, 0) : Hearing.NONE;
-      peer.notUpNanos = nowNanos;
-      peer.settledNanos = nowNanos;
+      peer.upNanos = inherited.of(site) == Reach.CUT ? nowNanos - SHAKY_NANOS : nowNanos;
+      peer.severedNanos = nowNanos;
+      peer.shakyUntilNanos = nowNanos - LONG_AGO_NANOS;
       // Even a cut may have healed during the election.
       peer.graceEndNanos =
           inherited.of(site) == Reach.CUT ? foundNanos : nowNanos + FIRST_LOOK_NANOS;
       peer.hadWayIn = true;
-      peer.blocksBeacons =
-          inherited.of(site) != Reach.CUT && lookout.hasWaitedInVain(site, nowNanos);
+      peer.lacksBeacons = lookout.unprovenNanos(site, nowNanos) >= BLOCKED_AFTER_NANOS;
     }
     update(nowNanos);
   }
@@ -124,7 +130,7 @@ final class Reachability {
       Peer peer = peers[site];
       peer.heardNanos += stalledNanos;
       peer.heardDirectNanos += stalledNanos;
-      peer.settledNanos += stalledNanos;
+      peer.upNanos += stalledNanos;
       if (view.of(site) != Reach.CUT && stalledNanos >= SILENT_AFTER_NANOS) {
         awaitProof(site, nowNanos);
       }
@@ -168,33 +174,54 @@ final class Reachability {
 
   private Reach judge(int site, long nowNanos) {
     Peer peer = peers[site];
-    boolean wayIn =
-        peer.blocksBeacons ? has(hearing.anyhow(), site) : lookout.seesIn(site, nowNanos);
+    boolean wayIn = lookout.seesIn(site, nowNanos) || (peer.lacksBeacons && wayIn(site));
     if (wayIn && !peer.hadWayIn) {
       awaitProof(site, nowNanos); // The way out may have healed too.
     }
     peer.hadWayIn = wayIn;
     if (has(hearing.anyhow(), site) && has(peer.says.anyhow(), self)) {
-      peer.settledNanos = nowNanos;
+      if (view.of(site) == Reach.SILENT && peer.cutNanos.isEmpty()) {
+        peer.shakyUntilNanos = nowNanos + SHAKY_NANOS;
+      }
+      peer.upNanos = nowNanos;
       peer.cutNanos = OptionalLong.empty();
-      peer.blocksBeacons =
-          lookout.unprovenNanos(site, nowNanos) >= BLOCKED_AFTER_NANOS
-              && (peer.blocksBeacons || nowNanos - peer.notUpNanos >= BLOCKED_AFTER_NANOS);
+      peer.lacksBeacons = lookout.unprovenNanos(site, nowNanos) >= BLOCKED_AFTER_NANOS;
       return Reach.UP;
     }
-    peer.notUpNanos = nowNanos;
-    long stalledNanos = nowNanos - peer.settledNanos;
-    if (nowNanos - peer.graceEndNanos < 0) {
-      return Reach.SILENT;
-    }
-    if (peer.blocksBeacons) {
-      return stalledNanos < BLIND_STALL_NANOS ? Reach.SILENT : Reach.CUT;
-    }
     if (lookout.seesIn(site, nowNanos) && lookout.seesOut(site, nowNanos)) {
-      return stalledNanos < LONGEST_STALL_NANOS ? Reach.SILENT : Reach.CUT;
+      return peer.stalledNanos(nowNanos) < LONGEST_STALL_NANOS ? Reach.SILENT : Reach.CUT;
     }
-    peer.settledNanos = nowNanos;
-    return Reach.CUT;
+    peer.severedNanos = nowNanos;
+    boolean doubtful = peer.lacksBeacons && mayOnlyBeStalled(site, nowNanos);
+    return doubtful || nowNanos - peer.graceEndNanos < 0 ? Reach.SILENT : Reach.CUT;
+  }
+
+  /** Without beacons, only time and the word of third sites tell a stall from a cut. */
+  private boolean mayOnlyBeStalled(int site, long nowNanos) {
+    Peer peer = peers[site];
+    int rttMillis = topology.rttMillis(self, site);
+    long travelNanos = Millis.toNanos(has(hearing.anyhow(), site) ? rttMillis : rttMillis / 2);
+    long patienceNanos =
+        peer.shakyUntilNanos - peer.upNanos > 0
+            ? SHAKY_NANOS
+            : Lookout.patienceNanos(travelNanos) - SILENT_AFTER_NANOS;
+    boolean wayOut = has(hearing.heardBy(), site) || relayTo(site) != NO_RELAY;
+    return nowNanos - peer.upNanos < patienceNanos || (wayOut && wayIn(site));
+  }
+
+  private boolean wayIn(int site) {
+    boolean wayIn = has(hearing.anyhow(), site);
+    for (int relay = 0; relay < peers.length && !wayIn; relay++) {
+      wayIn = has(hearing.direct(), relay) && has(peers[relay].says.direct(), site);
+    }
+    return wayIn;
+  }
+
+  /** Only beacons can tell whether a site that is changing leaders hears us. */
+  void awaitNewLeader(int site, long nowNanos) {
+    if (peers[site].lacksBeacons) {
+      awaitProof(site, nowNanos);
+    }
   }
 
   private void awaitProof(int site, long nowNanos) {
@@ -205,7 +232,7 @@ final class Reachability {
 
   private boolean isBrieflyStalled(int site, long nowNanos) {
     return lookout.unprovenNanos(site, nowNanos) < SILENT_AFTER_NANOS
-        && nowNanos - peers[site].settledNanos < HOPELESS_STALL_NANOS;
+        && peers[site].stalledNanos(nowNanos) < HOPELESS_STALL_NANOS;
   }
 
   /** Whether callers may be owed an answer in 200 ms, on account of one of these sites. */

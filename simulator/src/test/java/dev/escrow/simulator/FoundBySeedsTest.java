@@ -305,19 +305,29 @@ class FoundBySeedsTest {
   }
 
   @Test
-  void whereUdpIsBlockedALongStallIsNoCutEvenForANewLeader() {
+  void whereUdpIsBlockedACutIsStillDeclaredInItsFirstSecond() {
     var story = new Story(3, "iad", "syd");
     story.blockUdp();
-    story.pass(20_000);
+    story.pass(5000);
+    story.isolate("syd");
+    story.pass(1000);
+    story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  @Test
+  void whereUdpIsBlockedAStallIsNoCutEvenForANewLeader() {
+    var story = new Story(3, "iad", "syd");
+    story.blockUdp();
+    story.pass(5000);
     story.cutPower(story.leader("syd"));
     story.pass(1000);
+    story.losePackets("iad", 600);
+    story.pass(550);
+    story.redeem("syd", story.ownId(), 1).gets("unavailable", 500);
+    story.pass(500);
     story.losePackets("iad", 1500);
     story.pass(1200);
     story.redeem("syd", story.ownId(), 1).gets("unavailable", 200);
-    story.pass(2000);
-    story.isolate("syd");
-    story.pass(3500);
-    story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
   }
 
   @Test
