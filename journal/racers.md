@@ -14,16 +14,23 @@ answer is wrong, or the winner must be charged anyway, which it cannot be told u
 | Always wait for it (argued) | No | Far racers, with no fault: up to 656 ms of travel | None |
 | Never withdraw an ask (argued) | No | No | Every ask in flight |
 | The winner vouches straight to the loser (argued) | No | No | Fewest, but 22 more messages for each loser on a hot account |
-| **A site binds its asks when it hears of a race** | No | One corner, below | The racers': 123 attempts in `racers`, of 216,000 requests and 10 cuts |
+| **A site binds its asks when it hears of a race** | No | No | The racers': 123 attempts in `racers`, of 216,000 requests and 10 cuts |
 
 **How it works** (`Asks`, `LooseGrants`). Whatever gathers rights for one site also tells the others of the race: a call for help does for far
 sites, and the steward's `Race` for the rest. Each replies that its asks on that account are *bound*, and will not be withdrawn. That word travels
 with the rights, so it costs no hop. The steward refuses nobody on the strength of a grant that is neither bound nor confirmed.
 Spin finds the wrong refusal without the rule (`-DNO_BINDING`), and so does the simulator (`hasty-loser`), whose check no longer excuses it.
 
-**The corner.** An empty account hammered from many sites would have thousands of asks bound at every cut. So a site that has had nothing but
-refusals for a second stops binding. If such an account is topped up and is empty again within about 100 ms, a far loser waits for a far winner's
-confirmation, and can be up to about 100 ms late. Our first rule stopped binding at the first refusal, and left seeds 96, 113 and 426 late with no fault.
+**An empty account** hammered from many sites would have thousands of asks bound at every cut. So we tried not to bind the hopeless ones.
+But a small top-up then makes winners of them, and a far loser waits for a far winner's confirmation. These are seeds 1 to 1,000 with their faults taken out:
+
+| A call for help binds | Seeds with a late answer |
+|---|---|
+| No ask for as much as was last refused | 3 of 13 tried |
+| The same, but only after a second of nothing but refusals | 24, by up to 106 ms |
+| **Those too, where the two round trips to the steward add up to over 410 ms** | 2 of those 24 |
+
+One of the two shared a claim with a nearer site and inherited its later deadline, which is mended. The other is an ID sent for two amounts at once, whose second waits for the first.
 
 ## A request that chases purchases
 Of seeds 1 to 520, 13 had late answers with no fault at all. In the traces, a request waited for a recall of a minted purchase, lost those units to an
@@ -32,7 +39,7 @@ earlier request, and then waited for the next purchase, and so on.
 | Option | Of those 13 seeds, late |
 |---|---|
 | The steward discounts late purchases, as far as their buyers are known to have kept them (`3270255`) | 13; 9 once asks were bound |
-| **A site that knows of a race sends what it sells straight to the pool** | 3; none with the rule above |
+| **A site that knows of a race sends what it sells straight to the pool** | 3; none with the rules above |
 
 That also removed the steward's most delicate code. Sending *every* minted purchase to the pool would be simpler still, but one made just before a
 cut is noticed could then not be spent where it was bought.

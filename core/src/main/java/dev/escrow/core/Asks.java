@@ -29,7 +29,10 @@ final class Asks {
 
   /** One account's open asks. */
   private static final class Open {
-    final Set<Long> bindable = new LinkedHashSet<>();
+    // Those that are not bound yet.
+    final Set<Long> hopeful = new LinkedHashSet<>();
+    final Set<Long> hopeless = new LinkedHashSet<>();
+
     long count;
 
     /** The least that has been refused since the last grant. */
@@ -64,10 +67,9 @@ final class Asks {
     if (open.count++ == 0) {
       open.hopefulMillis = site.nowMillis;
     }
-    // To bind a hopeless ask would only strand it in a cut, and an empty account has thousands.
-    if (request.units() < open.refusedUnits || site.nowMillis - open.hopefulMillis < HOPE_MILLIS) {
-      open.bindable.add(ticket);
-    }
+    boolean hopeful =
+        request.units() < open.refusedUnits || site.nowMillis - open.hopefulMillis < HOPE_MILLIS;
+    (hopeful ? open.hopeful : open.hopeless).add(ticket);
     newestTicket = ticket;
     holdings.report(account);
     RequestId id = request.id();
@@ -75,17 +77,40 @@ final class Asks {
     helpWanted.merge(account, request.units(), Units::addWants);
   }
 
-  /** Another site wants the account's units too. */
+  /** The steward is gathering the account's units for another site. */
   void onRace(Key account) {
+    race(account, true);
+  }
+
+  /**
+   * Another site has asked too. An empty account may have thousands of hopeless asks, which binding
+   * would strand in a cut. So they are bound only if a confirmation could not reach a loser in
+   * time.
+   */
+  void onHelp(int asker, Key account) {
+    if (asker != site.self) {
+      int steward = site.topology.stewardOf(account);
+      race(account, site.topology.tooFarToConfirm(asker, steward, site.self));
+    }
+  }
+
+  private void race(Key account, boolean evenHopeless) {
     raced.putLast(account, site.nowMillis);
     Open open = byAccount.get(account);
     if (open != null && site.stewardReach(account) == Reach.UP) {
-      for (long ticket : open.bindable) {
-        bound.add(ticket);
-        tellSteward(account, new Bound(ticket));
+      bind(account, open.hopeful);
+      if (evenHopeless) {
+        bind(account, open.hopeless);
       }
-      open.bindable.clear();
     }
+  }
+
+  private void bind(Key account, Set<Long> tickets) {
+    for (long ticket : tickets) {
+      bound.add(ticket);
+      tellSteward(account, new Bound(ticket));
+    }
+    tickets.clear();
   }
 
   /** Whether the account's steward is likely to have a request waiting for units. */
@@ -129,7 +154,8 @@ final class Asks {
 
   private Open close(long ticket, Redeem request) {
     Open open = requireNonNull(byAccount.get(request.account()));
-    open.bindable.remove(ticket);
+    open.hopeful.remove(ticket);
+    open.hopeless.remove(ticket);
     bound.remove(ticket);
     if (--open.count == 0) {
       byAccount.remove(request.account());
@@ -181,7 +207,7 @@ final class Asks {
           Open open = entry.getValue();
           entry.getKey().encode(out);
           out.count(open.count).count(open.refusedUnits).count(open.hopefulMillis);
-          out.all(open.bindable, out::count);
+          out.all(open.hopeful, out::count).all(open.hopeless, out::count);
         });
   }
 
@@ -197,7 +223,8 @@ final class Asks {
           open.count = in.count();
           open.refusedUnits = in.count();
           open.hopefulMillis = in.count();
-          open.bindable.addAll(in.all(in::count));
+          open.hopeful.addAll(in.all(in::count));
+          open.hopeless.addAll(in.all(in::count));
         });
   }
 }

@@ -21,8 +21,8 @@ final class Claim {
   final boolean minted;
   final long units;
 
-  /** When the verdict must leave, give or take a constant, to reach the first asker in time. */
-  final long dueMillis;
+  /** When the verdict must leave, give or take a constant, to reach every asker in time. */
+  long dueMillis;
 
   final List<Asker> askers = new ArrayList<>(1);
 

@@ -87,14 +87,15 @@ final class Claims {
       return;
     }
     Claim claim = byId.get(ask.id());
+    long dueMillis = site.nowMillis - site.topology.rttMillis(from, site.self);
     if (claim == null) {
-      long dueMillis = site.nowMillis - site.topology.rttMillis(from, site.self);
       claim = new Claim(ask.account(), ask.id(), ask.minted(), ask.units(), dueMillis);
       byId.put(claim.id, claim);
       lines.computeIfAbsent(claim.account, _ -> new Line()).claims.add(claim);
     }
     if (claim.units == ask.units()) {
       claim.askers.add(asker);
+      claim.dueMillis = Math.min(claim.dueMillis, dueMillis);
       claim.boughtTooLate = 0;
       byAsker.put(asker, claim);
       if (claim.granted) {
@@ -108,7 +109,7 @@ final class Claims {
       if (claim.waiting() && first != from) {
         site.send(first, new Race(claim.account));
       }
-      refuseRivalsIfSure(claim);
+      settleRivals(claim);
     }
   }
 
@@ -129,7 +130,7 @@ final class Claims {
     for (Asker asker : claim.askers) {
       tell(claim, asker, new Grant(asker.ticket(), asker.site(), true));
     }
-    refuseRivalsIfSure(claim);
+    settleRivals(claim);
   }
 
   void refuse(Claim claim, No reason) {
@@ -147,15 +148,20 @@ final class Claims {
     if (claim.askers.contains(asker)) {
       loose.remove(claim);
       claim.bound = true;
-      refuseRivalsIfSure(claim);
+      settleRivals(claim);
     }
   }
 
-  private void refuseRivalsIfSure(Claim claim) {
-    if (claim.granted && claim.bound) {
+  /** Rivals wait to see what comes of the claim, unless that is sure, or hidden by a cut. */
+  private void settleRivals(Claim claim) {
+    if (claim.rivals.isEmpty()) {
+      return;
+    }
+    boolean sure = claim.granted && claim.bound;
+    if (sure || claim.askers.stream().allMatch(a -> site.view.of(a.site()) == Reach.CUT)) {
       for (Asker rival : claim.rivals.keySet()) {
         byAsker.remove(rival);
-        site.send(rival.site(), new Refuse(rival.ticket(), No.ID_REUSED));
+        site.send(rival.site(), new Refuse(rival.ticket(), sure ? No.ID_REUSED : No.CUT_OFF));
       }
       claim.rivals.clear();
     }

@@ -310,9 +310,7 @@ public final class Ledger {
   }
 
   private void help(int asker, Help help) {
-    if (asker != site.self) {
-      asks.onRace(help.account());
-    }
+    asks.onHelp(asker, help.account());
     holdings.onHelp(asker, help);
   }
 

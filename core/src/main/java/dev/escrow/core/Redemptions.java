@@ -64,6 +64,7 @@ final class Redemptions {
   private final Purchases purchases;
   private final Asks asks;
   private final RequestIds ids;
+  private final Reads reads;
   private final LateRefusals lateRefusals;
 
   private final Map<Long, Attempt> parked = new LinkedHashMap<>();
@@ -81,6 +82,7 @@ final class Redemptions {
     this.purchases = purchases;
     this.asks = asks;
     this.ids = ids;
+    this.reads = reads;
     lateRefusals = new LateRefusals(reads::heldHere);
   }
 
@@ -192,11 +194,13 @@ final class Redemptions {
     if (attempt == null) {
       return;
     }
-    asks.refused(attempt.ticket, attempt.request, refusal.reason());
+    Redeem request = attempt.request;
+    asks.refused(attempt.ticket, request, refusal.reason());
     boolean unfounded =
         switch (refusal.reason()) {
-          // The steward may see a cut that this site does not, or no longer does.
-          case CUT_OFF -> !site.partitioned();
+          // The steward may see a cut that this site does not, and cannot be sure what is here.
+          case CUT_OFF ->
+              !site.partitioned() || reads.heldHere(request.account()) >= request.units();
           case INSUFFICIENT -> asks.mayRestOnDeclinedGrant(attempt.ticket);
           default -> false;
         };

@@ -36,6 +36,9 @@ public record Topology(
   /** What a request may spend on travel and on waiting for packets, with slack for slow commits. */
   static final int JOURNEY_BUDGET_MILLIS = 390;
 
+  /** The most travel with which four hops are usually still in time. */
+  private static final int CONFIRMATION_BUDGET_MILLIS = 410;
+
   private static final int MAX_CENTRAL_SITES = 5;
 
   public Topology {
@@ -170,6 +173,11 @@ public record Topology(
   /** Whether a recall that goes by way of the steward would take too long for this asker. */
   boolean tooFarToRecall(int asker, int steward, int holder) {
     return rttMillis(asker, steward) + rttMillis(steward, holder) > RECALL_BUDGET_MILLIS;
+  }
+
+  /** Whether a loser would be late if it waited for the steward to hear from the winner. */
+  boolean tooFarToConfirm(int loser, int steward, int winner) {
+    return rttMillis(loser, steward) + rttMillis(steward, winner) > CONFIRMATION_BUDGET_MILLIS;
   }
 
   /** The travel from an asker to a holder, on to the steward, and back to the asker. */

@@ -162,6 +162,15 @@ class LedgerTest {
   }
 
   @Test
+  void anIdWithOtherUnitsDoesNotWaitOutACutBehindItsRival() {
+    buy(100);
+    sites.send(WEST, redeem(own("a"), 30));
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    sites.isolate(WEST);
+    assertThat(sites.settle(EAST, redeem(own("a"), 31))).isEqualTo(No.CUT_OFF);
+  }
+
+  @Test
   void aGrantCaughtByACutIsUndone() {
     buy(100);
     Pending caught = sites.send(WEST, redeem(own("a"), 30));
