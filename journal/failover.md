@@ -28,7 +28,8 @@ longest wait 54 ms.
 off. Each stream now has a running CRC-32C. A frame that does not continue the receiver's is dropped,
 and a receipt that does not match the sender's stops the sender. It costs four bytes in each frame and
 receipt. Sending nothing until a first receipt would have added a round trip to each failover
-(argued). Spending that no other site has heard of still cannot be noticed. `DisksIT` tries old,
+(argued). Spending that no other site had heard of could not be noticed, as the independent check showed with minted IDs,
+so a site that spends now sends another an empty record ten times a second. `DisksIT` tries old,
 empty and rewritten disks.
 
 **Idling.** A follower with no calls now sleeps until it could doubt its leader. The doors are told of

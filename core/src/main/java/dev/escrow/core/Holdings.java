@@ -131,6 +131,7 @@ final class Holdings {
     row.add(CHANGE, -units);
     row.add(REQUESTS, 1);
     row.add(SPENT, units);
+    site.leaveTrace();
     int steward = site.topology.stewardOf(account);
     if (request.id().minted()) {
       row.add(SPENT_MINTED, units);

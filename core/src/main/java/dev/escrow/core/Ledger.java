@@ -28,6 +28,7 @@ import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Tally;
+import dev.escrow.core.Message.Trace;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -294,6 +295,7 @@ public final class Ledger {
       case Poll m -> reads.onPoll(from, m);
       case Polled m -> reads.onPolled(from, m);
       case Ping _ -> site.send(from, new Pong());
+      case Trace _ -> {}
       case Tally m -> estates.onTally(m);
       case Holding m -> steward.onHolding(from, m);
       case Bequest m -> estates.onBequest(from, m);
@@ -392,7 +394,12 @@ public final class Ledger {
     Encoder out = new Encoder();
     site.view.encode(Rules.stamp(out).count(entries).count(nextTicket).count(site.nowMillis));
     site.topology.timing().encode(out);
-    site.topology.roster().encode(out).flag(fenced).count(site.fencedMillis);
+    site.topology
+        .roster()
+        .encode(out)
+        .flag(fenced)
+        .count(site.fencedMillis)
+        .count(site.tracedMillis);
     census.save(out);
     estates.bequests.save(out);
     site.streams.save(out);
@@ -436,6 +443,7 @@ public final class Ledger {
     setRoster(Roster.decode(in));
     fenced = in.flag();
     site.fencedMillis = in.count();
+    site.tracedMillis = in.count();
     census.load(in);
     estates.bequests.load(in);
     site.streams.load(in);

@@ -139,6 +139,9 @@ sealed interface Message {
 
   // From one holder to another.
 
+  /** Says nothing, but is remembered: see {@link Site#leaveTrace}. */
+  record Trace() implements Leisurely {}
+
   /** A marker of a {@link Census}, with how long the sender's bulk lane then was. */
   record Step(Roster roster, Census.Stage stage, long bulkEnd) implements Message {
     void encode(Encoder out) {

@@ -29,6 +29,7 @@ import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Tally;
+import dev.escrow.core.Message.Trace;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.Nicknames.Form;
 import dev.escrow.core.bytes.Decoder;
@@ -126,6 +127,7 @@ final class MessageCodec {
       case Holding m -> begin(26, m).count(m.held()).count(m.bought()).count(m.spent());
       case Bequest m -> m.encode(begin(27, m));
       case Step m -> m.encode(out.tag(28));
+      case Trace _ -> out.tag(29);
     }
   }
 
@@ -270,6 +272,7 @@ final class MessageCodec {
       case 26 -> new Holding(named(account), in.count(), in.count(), in.count());
       case 27 -> Bequest.decode(named(account), in);
       case 28 -> Step.decode(in);
+      case 29 -> new Trace();
       default -> throw new MalformedException("unknown kind of message");
     };
   }

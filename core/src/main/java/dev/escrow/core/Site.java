@@ -2,6 +2,8 @@ package dev.escrow.core;
 
 /** What the parts of one ledger share: where they are, what time it is, and who can be reached. */
 final class Site {
+  private static final long TRACE_MILLIS = 100;
+
   final int self;
   final Streams streams;
   final Observer observer;
@@ -9,6 +11,8 @@ final class Site {
 
   /** The sum of the entries' elapsed times. It may run slow, but never fast or backwards. */
   long nowMillis;
+
+  long tracedMillis;
 
   Topology topology;
 
@@ -73,6 +77,20 @@ final class Site {
    */
   void rushIfFar(int to, long travelMillis) {
     streams.rush(to, (Topology.JOURNEY_BUDGET_MILLIS - travelMillis) / 3);
+  }
+
+  /**
+   * Spending may go unreported for ever. If the whole site were then put back to old disks, no
+   * other could tell, and it would spend the same rights again. So the others, in turn, get
+   * something to remember it by.
+   */
+  void leaveTrace() {
+    int others = nowMillis - tracedMillis < TRACE_MILLIS ? 0 : upSites() & ~(1 << self);
+    if (others != 0) {
+      tracedMillis = nowMillis;
+      int turn = (int) (nowMillis / TRACE_MILLIS % Integer.bitCount(others));
+      sendToAll(Integer.expand(1 << turn, others), new Message.Trace());
+    }
   }
 
   void sendToAll(int sites, Message message) {

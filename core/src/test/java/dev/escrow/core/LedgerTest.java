@@ -272,6 +272,19 @@ class LedgerTest {
   }
 
   @Test
+  void aSiteThatHasForgottenOnlyUnreportedSpendingIsFoundOutToo() {
+    Sites backup = new Sites(3, 250, new EvenSplit());
+    backup.settle(STEWARD, purchase(own("order-1000"), 1000));
+    buy(1000);
+    sites.elapse(1000);
+    sites.settle(EAST, redeem(sites.minted("a", EAST), 1));
+    sites.replace(EAST, backup);
+
+    List.of(STEWARD, WEST).forEach(other -> sites.confirm(EAST, other, Lane.URGENT));
+    assertThat(sites.send(EAST, redeem(sites.minted("b", EAST), 1)).answer).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
   void aSiteThatHasRewrittenItsPastIsNotHeededAndStopsServing() {
     Sites fork = new Sites(3, 250, new EvenSplit());
     fork.settle(STEWARD, purchase(own("order-100"), 100));
