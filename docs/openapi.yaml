@@ -118,7 +118,11 @@ paths:
                         type: object
                         description: Rights, by site.
                         additionalProperties: {type: integer}
-                      complete: {type: boolean, description: False while a site is out of reach.}
+                      complete:
+                        type: boolean
+                        description: >-
+                          False while a site is out of reach. The figures may then be behind, and if
+                          that site keeps the account's books, they cover only the rights held here.
                   - type: object
                     required: [site, held]
                     additionalProperties: false

@@ -52,7 +52,8 @@ final class BalanceCommand implements Callable<Integer> {
                 .formatted(account, balance.remaining(), balance.purchased(), balance.redeemed()));
     balance.held().forEach((site, held) -> text.append("%n  %-8s %d".formatted(site, held)));
     if (!balance.complete()) {
-      text.append("\nA site is out of reach, so these figures may be behind.");
+      text.append(
+          "\nA site is out of reach, so these figures may be behind, or cover this site alone.");
     }
     return text.toString();
   }

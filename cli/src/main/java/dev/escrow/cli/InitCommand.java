@@ -37,7 +37,7 @@ import picocli.CommandLine.Parameters;
       "",
       "Example:",
       "  ./escrow init prod --site iad=10.0.0.1,10.0.0.2,10.0.0.3 \\",
-      "      --site fra=10.1.0.1,10.1.0.2,10.1.0.3"
+      "      --site fra=10.1.0.1,10.1.0.2,10.1.0.3 --wan workloads/wan-12.json"
     })
 @SuppressWarnings("NullAway.Init") // picocli fills in the required parameter.
 final class InitCommand implements Callable<Void> {
@@ -112,6 +112,11 @@ final class InitCommand implements Callable<Void> {
     }
     List<String> names = List.copyOf(hostsBySite.keySet());
     int[][] rtt = wan == null ? null : Layout.of(wan, names, 1).rttMillis();
+    if (rtt == null && names.size() > 1) {
+      System.err.println(
+          "Without --wan the sites are taken to be side by side. If they are far apart, add rtt_ms"
+              + " to the cluster file, or answers that need another site may come late.");
+    }
     String secret = SecretFiles.randomHex(16);
     // Written out, so that the round trips can be corrected later without moving the stewards.
     List<Integer> stewards = new ClusterFile(secret, null, null, rtt, sites).topology().stewards();
