@@ -31,6 +31,11 @@ final class Reachability {
   /** What a proof may take beyond its round trip, when a few of its beacons are lost. */
   private static final long PROOF_SLACK_NANOS = Millis.toNanos(200);
 
+  /**
+   * A packet that got there and back shows that there was no cut, until this long after it left.
+   */
+  private static final long ECHO_GOOD_NANOS = Millis.toNanos(800);
+
   /** A stall that has lasted this long has made those who wait for it late already. */
   private static final long HOPELESS_STALL_NANOS = Millis.toNanos(500);
 
@@ -51,6 +56,9 @@ final class Reachability {
     Hearing says = Hearing.NONE;
 
     long upNanos;
+
+    /** When the latest packet was sent that it is known to have got. */
+    long echoedNanos;
 
     /** When beacons last failed to get there and back. */
     long severedNanos;
@@ -93,6 +101,7 @@ final class Reachability {
       peer.heardDirectNanos = peer.heardNanos;
       peer.says = inherited.up(site) ? new Hearing(1 << self, 1 << self, 0) : Hearing.NONE;
       peer.upNanos = inherited.of(site) == Reach.CUT ? nowNanos - SHAKY_NANOS : nowNanos;
+      peer.echoedNanos = nowNanos - LONG_AGO_NANOS;
       peer.severedNanos = nowNanos;
       peer.shakyUntilNanos = nowNanos - LONG_AGO_NANOS;
       // Even a cut may have healed during the election.
@@ -121,6 +130,9 @@ final class Reachability {
     if (peer.cutNanos.isEmpty()
         || (echoedNanos.isPresent() && echoedNanos.getAsLong() - peer.cutNanos.getAsLong() >= 0)) {
       peer.says = says;
+      if (echoedNanos.isPresent() && has(says.anyhow(), self)) {
+        peer.echoedNanos = later(peer.echoedNanos, echoedNanos.getAsLong());
+      }
     }
   }
 
@@ -131,6 +143,7 @@ final class Reachability {
       peer.heardNanos += stalledNanos;
       peer.heardDirectNanos += stalledNanos;
       peer.upNanos += stalledNanos;
+      peer.echoedNanos += stalledNanos;
       if (view.of(site) != Reach.CUT && stalledNanos >= SILENT_AFTER_NANOS) {
         awaitProof(site, nowNanos);
       }
@@ -192,8 +205,12 @@ final class Reachability {
       return peer.stalledNanos(nowNanos) < LONGEST_STALL_NANOS ? Reach.SILENT : Reach.CUT;
     }
     peer.severedNanos = nowNanos;
-    boolean doubtful = peer.lacksBeacons && mayOnlyBeStalled(site, nowNanos);
-    return doubtful || nowNanos - peer.graceEndNanos < 0 ? Reach.SILENT : Reach.CUT;
+    // An overworked node loses beacons, and yet gets packets through now and then.
+    boolean doubtful =
+        nowNanos - peer.echoedNanos < ECHO_GOOD_NANOS
+            || nowNanos - peer.graceEndNanos < 0
+            || (peer.lacksBeacons && mayOnlyBeStalled(site, nowNanos));
+    return doubtful ? Reach.SILENT : Reach.CUT;
   }
 
   /** Without beacons, only time and the word of third sites tell a stall from a cut. */

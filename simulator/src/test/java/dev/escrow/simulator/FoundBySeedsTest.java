@@ -331,6 +331,16 @@ class FoundBySeedsTest {
   }
 
   @Test
+  void aBriefSilenceSoonAfterBeaconsHaveFailedIsNoCut() {
+    var story = new Story(1, "iad", "ord");
+    story.blockUdp();
+    story.pass(1000);
+    story.losePackets("iad", 400);
+    story.pass(200);
+    story.redeem("ord", story.ownId(), 1).gets("unavailable", 200);
+  }
+
+  @Test
   void aStalledConnectionDoesNotTurnAwayCallersWhoDoNotNeedIt() {
     var story = new Story(3, "iad", "syd", "sin");
     story.buy("iad", story.ownId(), 1).answer();
