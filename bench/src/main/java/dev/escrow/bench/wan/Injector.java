@@ -16,8 +16,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * A wide-area network on one machine: a TCP proxy that delays, cuts and degrades links. Each
- * ordered pair of nodes has its own port, so it knows who is talking without reading a byte.
+ * A wide-area network on one machine: a proxy for TCP and UDP that delays, cuts and degrades links.
+ * Each ordered pair of nodes has its own port, so it knows who is talking without reading a byte.
  */
 public final class Injector implements AutoCloseable {
   private final int[][] rttMillis;
@@ -33,17 +33,30 @@ public final class Injector implements AutoCloseable {
 
   /** Returns the address that {@code from} must dial to reach {@code to}, who listens at target. */
   public Address route(NodeId from, NodeId to, Address target) {
-    Channel listener =
-        Sockets.listen(
-            Address.loopback(0),
-            threads,
-            new ConnectionLimit(Integer.MAX_VALUE),
-            dialler -> {
-              var connection = new Connection(this, from, to, target.resolve(), dialler);
-              connections.add(connection);
-              connection.open();
-            });
-    return Address.loopback(((InetSocketAddress) listener.localAddress()).getPort());
+    while (true) {
+      Channel listener = listen(from, to, target);
+      Channel datagrams = Sockets.datagrams();
+      datagrams.pipeline().addLast(new Datagrams(this, from, to, target.resolve()));
+      threads.register(datagrams).syncUninterruptibly();
+      if (datagrams.bind(listener.localAddress()).awaitUninterruptibly().isSuccess()) {
+        return Address.loopback(((InetSocketAddress) listener.localAddress()).getPort());
+      }
+      // The port was free for TCP only.
+      listener.close().syncUninterruptibly();
+      datagrams.close().syncUninterruptibly();
+    }
+  }
+
+  private Channel listen(NodeId from, NodeId to, Address target) {
+    return Sockets.listen(
+        Address.loopback(0),
+        threads,
+        new ConnectionLimit(Integer.MAX_VALUE),
+        dialler -> {
+          var connection = new Connection(this, from, to, target.resolve(), dialler);
+          connections.add(connection);
+          connection.open();
+        });
   }
 
   public void add(Impairment impairment) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.Address;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -57,6 +59,24 @@ final class InjectorTest {
 
     injector.heal();
     assertThat(west.getInputStream().read()).isEqualTo(7);
+  }
+
+  @Test
+  void datagramsTakeTheSameWayAndACutDropsThem() throws IOException {
+    try (var sender = new DatagramSocket();
+        var receiver = new DatagramSocket(listener.getLocalSocketAddress())) {
+      receiver.setSoTimeout(500);
+      var got = new DatagramPacket(new byte[1], 1);
+      injector.add(Impairment.cut(Set.of(0), Set.of(1), /* oneWay= */ true));
+      sender.send(new DatagramPacket(new byte[] {1}, 1, route.resolve()));
+      assertThatThrownBy(() -> receiver.receive(got)).isInstanceOf(SocketTimeoutException.class);
+
+      injector.heal();
+      receiver.setSoTimeout(0);
+      sender.send(new DatagramPacket(new byte[] {2}, 1, route.resolve()));
+      receiver.receive(got);
+      assertThat(got.getData()).containsExactly(2);
+    }
   }
 
   @Test
