@@ -28,10 +28,10 @@ export class Account {
 
   draw(sites) {
     const held = this.#holdings.map(({ held }) => held ?? 0);
-    show(byId("holdings"), sites.map(({ name, index }) =>
+    show(byId("holdings"), sites.map(({ name, index, fenced }) =>
       html("div", { class: "bar", id: `held-${name}` },
         ...bar(name, [[held[index], siteColor(index)]], Math.max(...held),
-          this.#holdings[index].fresh ? whole(held[index]) : "unknown"))));
+          this.#holdings[index].fresh ? whole(held[index]) : fenced ? "fenced" : "unknown"))));
     show(byId("arrivals"), this.#arrivals.map((text) => html("li", {}, text)));
     if (this.#holdings.some(({ fresh }) => fresh)) this.#history.add(held);
     this.#history.draw(byId("held"));

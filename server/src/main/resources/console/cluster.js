@@ -43,8 +43,8 @@ class Node {
 }
 
 class Site {
-  constructor({ name, steward, rtt_ms }, index, nodes) {
-    Object.assign(this, { name, steward, rttMs: rtt_ms, index, nodes });
+  constructor({ name, steward, fenced, rtt_ms }, index, nodes) {
+    Object.assign(this, { name, steward, fenced, rttMs: rtt_ms, index, nodes });
   }
 
   get ready() {
@@ -131,7 +131,7 @@ export class Cluster {
     const { sites } = await this.get(origin, "/v1/cluster");
     const known = new Map(this.nodes.map((node) => [node.name + node.origin, node]));
     const keep = (node) => known.get(node.name + node.origin) ?? node;
-    this.sites = sites.map((site, i) => new Site(site, i, site.nodes.map((node) => keep(new Node(node)))));
+    this.sites = sites.map((site, i) => new Site(site, i, site.fenced ? [] : site.nodes.map((node) => keep(new Node(node)))));
   }
 
   async #followLayout() {

@@ -24,9 +24,11 @@ const tone = (notes) => (notes.some((note) => note.tone === "bad") ? "bad" : "wa
 function troubles(site, sites) {
   const notes = [];
   const note = (tone, text) => notes.push({ tone, text });
+  if (site.fenced) return notes;
   const seenAs = (reach) => sites.filter((other) => site.reach(other) === reach);
   const inState = (state) => site.nodes.filter((node) => site.state(node) === state);
   if (!site.leader) note("bad", "no leader seen");
+  if (site.leader?.latest.status.counting) note("warn", "is counting its books, since the sites have changed");
   if (seenAs("cut").length > 0) note("bad", `cut off from ${names(seenAs("cut"))}`);
   if (seenAs("silent").length > 0) note("warn", `hears nothing from ${names(seenAs("silent"))}`);
   if (inState("down").length > 0) note("warn", `no answer from ${names(inState("down"))}`);
@@ -46,14 +48,15 @@ function row(site, notes) {
     html("td", {}, site.leader?.name ?? "–"),
     html("td", {}, `${site.ready.length} of ${site.nodes.length}`),
     html("td", {}, quantile(waits(site.nodes), 0.99)),
-    html("td", { class: notes.length > 0 ? tone(notes) : "quiet" }, notes.map(({ text }) => text).join("; ") || "well"));
+    html("td", { class: notes.length > 0 ? tone(notes) : "quiet" }, notes.map(({ text }) => text).join("; ") || (site.fenced ? "fenced for ever" : "well")));
 }
 
 function drawMap(sites) {
   const few = sites.length <= MAX_LABELLED_SITES;
   const radius = few ? 48 : Math.min(40, 340 / sites.length);
   const places = spread(sites.length, radius + 12);
-  const links = sites.flatMap((a) => sites.slice(a.index + 1).map((b) => link(a, b, places, few)));
+  const members = sites.filter((site) => !site.fenced);
+  const links = members.flatMap((a, i) => members.slice(i + 1).map((b) => link(a, b, places, few)));
   show(byId("map"), [...links, ...sites.map((site) => disc(site, places[site.index], radius, few))]);
 }
 
@@ -97,9 +100,9 @@ function disc(site, { x, y }, radius, withRate) {
       r: Math.min(radius / 6, (Math.PI * radius) / count),
     }, svg("title", {}, `${node.name}: ${state}`));
   });
-  return svg("g", { transform: `translate(${x} ${y})` },
+  return svg("g", { transform: `translate(${x} ${y})`, opacity: site.fenced ? 0.4 : 1 },
     svg("circle", { class: "disc", r: radius, stroke: siteColor(site.index) }),
     svg("text", { class: "name", y: withRate ? 0 : 6 }, site.name),
-    svg("text", { y: 18 }, withRate ? `${whole(site.perSecond(accepted))}/s` : ""),
+    svg("text", { y: 18 }, site.fenced ? "fenced" : withRate ? `${whole(site.perSecond(accepted))}/s` : ""),
     ...nodes);
 }

@@ -37,7 +37,8 @@ import picocli.CommandLine.Parameters;
       "",
       "Example:",
       "  ./escrow init prod --site iad=10.0.0.1,10.0.0.2,10.0.0.3 \\",
-      "      --site fra=10.1.0.1,10.1.0.2,10.1.0.3 --wan workloads/wan-12.json"
+      "      --site fra=10.1.0.1,10.1.0.2,10.1.0.3 --wan workloads/wan-12.json",
+      "  ./escrow init prod --add-site sin=10.2.0.1,10.2.0.2,10.2.0.3 --wan workloads/wan-12.json"
     })
 @SuppressWarnings("NullAway.Init") // picocli fills in the required parameter.
 final class InitCommand implements Callable<Void> {
@@ -58,6 +59,13 @@ final class InitCommand implements Callable<Void> {
   Map<String, String> hostsBySite = new LinkedHashMap<>();
 
   @Option(
+      names = "--add-site",
+      paramLabel = "NAME=HOST,...",
+      description =
+          "Add a site to the cluster in DIR. Restart each node with the new file, one at a time, and then start the new site.")
+  Map<String, String> hostsByNewSite = new LinkedHashMap<>();
+
+  @Option(
       names = "--wan",
       paramLabel = "FILE",
       description = "Round trips between the sites, as in workloads/wan-12.json.")
@@ -74,6 +82,9 @@ final class InitCommand implements Callable<Void> {
     }
     if (!hostsBySite.isEmpty()) {
       describeCluster().write(clusterFile);
+    }
+    if (!hostsByNewSite.isEmpty()) {
+      grow(ClusterFile.read(clusterFile)).write(clusterFile);
     }
     ClusterFile file = ClusterFile.read(clusterFile);
     Authority.certify(dir.resolve("tls"), file);
@@ -95,8 +106,42 @@ final class InitCommand implements Callable<Void> {
   }
 
   private ClusterFile describeCluster() throws IOException {
-    var sites = new ArrayList<ClusterFile.Site>();
+    List<ClusterFile.Site> sites = append(List.of(), hostsBySite);
+    var file = new ClusterFile(SecretFiles.randomHex(16), null, null, roundTrips(sites), sites);
+    return new ClusterFile(file.secret(), null, stewardsOf(file), file.rttMs(), sites);
+  }
+
+  private ClusterFile grow(ClusterFile file) throws IOException {
+    if (wan == null && file.rttMs() != null) {
+      throw new SetupException("give the new site's round trips too, with --wan");
+    }
+    List<ClusterFile.Site> sites = append(file.sites(), hostsByNewSite);
+    return new ClusterFile(
+        file.secret(), file.retentionS(), stewardsOf(file), roundTrips(sites), sites);
+  }
+
+  /** Written out, so that the round trips can be corrected later without moving the stewards. */
+  private static List<String> stewardsOf(ClusterFile file) {
+    return file.topology().stewards().stream().map(site -> file.sites().get(site).name()).toList();
+  }
+
+  private int @Nullable [][] roundTrips(List<ClusterFile.Site> sites) throws IOException {
+    List<String> names = sites.stream().map(ClusterFile.Site::name).toList();
+    if (wan == null && names.size() > 1) {
+      System.err.println(
+          "Without --wan the sites are taken to be side by side. If they are far apart, add rtt_ms"
+              + " to the cluster file, or answers that need another site may come late.");
+    }
+    return wan == null ? null : Layout.of(wan, names, 1).rttMillis();
+  }
+
+  private static List<ClusterFile.Site> append(
+      List<ClusterFile.Site> earlier, Map<String, String> hostsBySite) {
+    var sites = new ArrayList<>(earlier);
     var nodesByHost = new HashMap<String, Integer>();
+    earlier.forEach(
+        site ->
+            site.nodes().forEach(node -> nodesByHost.merge(node.peer().host(), 1, Integer::sum)));
     for (var site : hostsBySite.entrySet()) {
       var nodes = new ArrayList<ClusterFile.Member>();
       for (String host : site.getValue().split(",", -1)) {
@@ -110,17 +155,7 @@ final class InitCommand implements Callable<Void> {
       }
       sites.add(new ClusterFile.Site(site.getKey(), nodes));
     }
-    List<String> names = List.copyOf(hostsBySite.keySet());
-    int[][] rtt = wan == null ? null : Layout.of(wan, names, 1).rttMillis();
-    if (rtt == null && names.size() > 1) {
-      System.err.println(
-          "Without --wan the sites are taken to be side by side. If they are far apart, add rtt_ms"
-              + " to the cluster file, or answers that need another site may come late.");
-    }
-    String secret = SecretFiles.randomHex(16);
-    // Written out, so that the round trips can be corrected later without moving the stewards.
-    List<Integer> stewards = new ClusterFile(secret, null, null, rtt, sites).topology().stewards();
-    return new ClusterFile(secret, null, stewards.stream().map(names::get).toList(), rtt, sites);
+    return sites;
   }
 
   private void makeTokens() {

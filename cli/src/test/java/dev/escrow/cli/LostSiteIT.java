@@ -1,0 +1,186 @@
+package dev.escrow.cli;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.client.EscrowClient;
+import dev.escrow.server.config.Address;
+import dev.escrow.server.config.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator fences a site of a secured cluster, credits its losses and replaces it. */
+class LostSiteIT {
+  private static final List<String> ACCOUNTS =
+      IntStream.range(0, 20).mapToObj(n -> "account-" + n).toList();
+  private static final long BOUGHT = 1_000;
+
+  private final Path dir;
+  private final Map<String, Process> nodes = new HashMap<>();
+  private final Map<String, EscrowClient> clients = new HashMap<>();
+
+  LostSiteIT(@TempDir Path dir) {
+    this.dir = dir;
+  }
+
+  @AfterEach
+  void stopAll() {
+    clients.values().forEach(EscrowClient::close);
+    nodes.values().forEach(node -> node.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void theOthersSettleWithoutItAndANewSiteRedeemsEverything() throws Exception {
+    init("--site=iad=127.0.0.1", "--site=fra=127.0.0.1", "--site=sin=127.0.0.1");
+    start("iad", "fra", "sin");
+    for (String account : ACCOUNTS) {
+      assertThat(client("iad").purchase(account, "order", BOUGHT)).isInstanceOf(Reply.Yes.class);
+      assertThat(client("fra").redeem(account, "job", 10)).isInstanceOf(Reply.Yes.class);
+    }
+    SharedDemo.await(
+        "sin holds some of each",
+        () -> ACCOUNTS.stream().allMatch(account -> heldAt("sin", account) > 0));
+    assertThat(order("admin", "fence", "sin", "--for-ever").err()).contains("still serving");
+
+    requireNonNull(nodes.get("sin")).destroyForcibly().onExit().join();
+    SharedDemo.await(
+        "sin is cut off",
+        () -> !((Reply.Balance) client("iad").balance(ACCOUNTS.getFirst())).complete());
+    assertThat(order("read", "fence", "sin", "--dry-run").out())
+        .contains("were last held at sin", "iad would take over", "Nothing has changed");
+    assertThat(order("purchase", "fence", "sin", "--for-ever").err()).contains("role admin");
+
+    JsonNode losses =
+        order("admin", "fence", "sin", "--for-ever", "--json").json().path("accounts");
+    assertThat(losses).hasSameSizeAs(ACCOUNTS);
+    for (JsonNode loss : losses) {
+      var balance = (Reply.Balance) client("fra").balance(loss.path("account").asText());
+      assertThat(balance.remaining() + loss.path("units").asLong()).isEqualTo(BOUGHT - 10);
+      assertThat(balance.held()).containsOnlyKeys("iad", "fra");
+    }
+    for (int repeat = 0; repeat < 2; repeat++) {
+      JsonNode credit = order("admin", "credit", "--all", "--json").json();
+      assertThat(credit.path("credited")).isEqualTo(credit.path("units"));
+    }
+
+    init("--add-site=syd=127.0.0.1");
+    start("iad");
+    start("fra");
+    start("syd");
+    for (String account : ACCOUNTS) {
+      assertThat(client("syd").purchase(account, "order", BOUGHT))
+          .extracting("replayed")
+          .isEqualTo(true);
+      SharedDemo.await(
+          "syd has been counted",
+          () ->
+              client("syd").balance(account) instanceof Reply.Balance b
+                  && b.complete()
+                  && b.held().containsKey("syd"));
+      assertThat(client("syd").redeem(account, "rest", BOUGHT - 10)).isInstanceOf(Reply.Yes.class);
+      assertThat(client("iad").redeem(account, "more", 1))
+          .extracting("code")
+          .isEqualTo(Code.INSUFFICIENT);
+    }
+
+    launch("sin");
+    SharedDemo.await(
+        "sin stops", () -> Files.readString(dir.resolve("sin.log")).contains("has been fenced"));
+  }
+
+  /** Runs the command, and moves any new site to free ports. */
+  private void init(String... options) throws Exception {
+    List<Object> words = new ArrayList<>(List.of("init", dir));
+    words.addAll(List.of(options));
+    assertThat(Run.escrow(words.toArray()).exit()).isZero();
+    ClusterFile file = file();
+    var free = NodeIT.freePorts(3 * file.sites().size()).stream().map(Address::loopback).iterator();
+    List<ClusterFile.Site> sites = new ArrayList<>();
+    for (ClusterFile.Site site : file.sites()) {
+      var node = new ClusterFile.Member(site.name() + "-0", free.next(), free.next(), free.next());
+      sites.add(
+          nodes.containsKey(site.name()) ? site : new ClusterFile.Site(site.name(), List.of(node)));
+    }
+    new ClusterFile(file.secret(), null, file.stewards(), null, sites)
+        .write(dir.resolve("cluster.json"));
+  }
+
+  private void start(String... sites) throws Exception {
+    for (String site : sites) {
+      launch(site);
+    }
+    for (String site : sites) {
+      assertThat(heldAt(site, "nobody")).isZero();
+    }
+  }
+
+  private void launch(String site) throws IOException {
+    Process earlier = nodes.get(site);
+    if (earlier != null) {
+      earlier.destroy();
+      earlier.onExit().join();
+    }
+    ProcessBuilder command =
+        Run.escrowCommand(
+            "node",
+            "--config=cluster.json",
+            "--name=" + site + "-0",
+            "--data=" + site,
+            "--tls=tls",
+            "--token-keys=token-keys.json");
+    command.environment().put("ESCROW_JAVA_OPTS", "-Xmx256m");
+    command.directory(dir.toFile()).redirectErrorStream(true);
+    nodes.put(site, command.redirectOutput(dir.resolve(site + ".log").toFile()).start());
+  }
+
+  private Run order(String role, String... words) throws Exception {
+    List<String> all = new ArrayList<>(List.of(words));
+    all.addAll(
+        List.of(
+            "--config=" + dir.resolve("cluster.json"),
+            "--ca=" + dir.resolve("tls/ca.pem"),
+            "--token=" + token(role)));
+    return Run.escrow(all.toArray());
+  }
+
+  private long heldAt(String site, String account) {
+    return ((Reply.LocalBalance) client(site).localBalance(account)).held();
+  }
+
+  private EscrowClient client(String site) {
+    return clients.computeIfAbsent(
+        site,
+        _ -> {
+          String address = file().member(file().find(site + "-0")).grpc().toString();
+          try {
+            return EscrowClient.builder(site, List.of(address))
+                .token(token("admin"))
+                .tls(dir.resolve("tls/ca.pem"))
+                .timeout(SharedDemo.PATIENCE)
+                .build();
+          } catch (IOException e) {
+            throw new AssertionError(e);
+          }
+        });
+  }
+
+  private String token(String role) throws IOException {
+    return Files.readString(dir.resolve("tokens").resolve(role)).strip();
+  }
+
+  private ClusterFile file() {
+    return ClusterFile.read(dir.resolve("cluster.json"));
+  }
+}

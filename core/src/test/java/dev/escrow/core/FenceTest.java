@@ -1,0 +1,166 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Answer.Yes;
+import dev.escrow.core.Sites.Pending;
+import dev.escrow.core.bytes.Encoder;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each story begins with 100 units: 25 at each site, and 25 in the steward's pool. */
+class FenceTest {
+  private static final int STEWARD = 0;
+  private static final int HEIR = 1;
+  private static final int WEST = 2;
+  private static final Key ACME = Sites.key("acme");
+  private static final Request ORDER = new Request.Purchase(ACME, "acme", own("order"), 100, 0);
+
+  private final Sites sites = new Sites(3, 50, new EvenSplit());
+
+  @BeforeEach
+  void buy() {
+    sites.settle(STEWARD, ORDER);
+  }
+
+  private static Request redeem(String id, long units) {
+    return new Request.Redeem(ACME, own(id), units);
+  }
+
+  private void fence(int site, int witness) {
+    sites.isolate(site);
+    assertThat(sites.send(witness, new Request.Fence(site)).isYes()).isTrue();
+    sites.runUntilSettled();
+  }
+
+  private List<Loss> lossesAt(int steward) {
+    return sites.ledger(steward).writtenOff(0).losses();
+  }
+
+  private void assertExactlyLeft(long units, int site) {
+    assertThat(sites.settle(site, redeem("more", units + 1))).isEqualTo(No.INSUFFICIENT);
+    assertThat(sites.settle(site, redeem("rest", units))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void whatASiteWasHeardToSpendIsNotWrittenOff() {
+    sites.settle(WEST, redeem("heard", 5));
+    sites.isolate(WEST);
+    sites.send(WEST, redeem("unheard", 7));
+    fence(WEST, HEIR);
+
+    assertThat(lossesAt(STEWARD)).containsExactly(new Loss("acme", 20, 0));
+    assertExactlyLeft(75, HEIR);
+  }
+
+  @Test
+  void aCreditCountsOnceAndOnlyUpToTheLoss() {
+    fence(WEST, STEWARD);
+
+    assertThat(sites.settle(STEWARD, new Request.Credit(ACME, 26))).isEqualTo(No.NOT_WRITTEN_OFF);
+    assertThat(sites.settle(STEWARD, new Request.Credit(ACME, 10)))
+        .isEqualTo(new Yes(10, STEWARD, false));
+    assertThat(sites.settle(STEWARD, new Request.Credit(ACME, 25)))
+        .isEqualTo(new Yes(25, STEWARD, false));
+    sites.elapse(3 * 1000 * Topology.DEFAULT_RETENTION_SECONDS);
+    assertThat(sites.settle(STEWARD, new Request.Credit(ACME, 10)))
+        .isEqualTo(new Yes(25, STEWARD, true));
+    assertThat(sites.settle(STEWARD, new Request.Balance(ACME)))
+        .extracting("purchased")
+        .isEqualTo(125L);
+    assertExactlyLeft(100, HEIR);
+  }
+
+  @Test
+  void theHeirRebuildsTheBookAndRemembersItsPurchases() {
+    sites.settle(WEST, redeem("before", 5));
+    sites.isolate(STEWARD);
+    sites.settle(WEST, redeem("borrowed", 30));
+    sites.settle(WEST, new Request.Purchase(ACME, "acme", sites.minted("top-up", WEST), 40, WEST));
+    fence(STEWARD, WEST);
+
+    assertThat(lossesAt(HEIR)).containsExactly(new Loss("acme", 50, 0));
+    assertThat(sites.settle(HEIR, ORDER)).isEqualTo(new Yes(100, STEWARD, true));
+    assertThat(sites.settle(HEIR, new Request.Balance(ACME)))
+        .extracting("purchased", "complete")
+        .containsExactly(140L, true);
+    assertExactlyLeft(55, WEST);
+  }
+
+  @Test
+  void aRefundedDuplicateIsNotChargedAgainWhenItsStewardIsLost() {
+    sites.send(HEIR, redeem("twice", 10));
+    sites.settle(WEST, redeem("twice", 10));
+    long lost = sites.ledger(STEWARD).held(ACME);
+    fence(STEWARD, WEST);
+
+    assertThat(lossesAt(HEIR)).containsExactly(new Loss("acme", lost, 0));
+    assertExactlyLeft(90 - lost, WEST);
+  }
+
+  @Test
+  void aGrantThatTheLostSiteMayHaveUsedIsWrittenOff() {
+    Pending whole = sites.send(WEST, redeem("job", 45));
+    while (whole.answer == null) {
+      sites.deliver(WEST, STEWARD, Lane.URGENT);
+      sites.deliver(STEWARD, HEIR, Lane.URGENT);
+      sites.deliver(HEIR, STEWARD, Lane.URGENT);
+      sites.deliver(STEWARD, WEST, Lane.URGENT);
+    }
+    assertThat(whole.isYes()).isTrue();
+    fence(WEST, STEWARD); // Its confirmation is still on the way, and so is its own share.
+
+    assertThat(lossesAt(STEWARD)).containsExactly(new Loss("acme", 45 + 25, 0));
+    assertExactlyLeft(30, HEIR);
+  }
+
+  @Test
+  void noBalanceIsCalledInsufficientUntilEveryHolderIsCounted() {
+    sites.isolate(STEWARD);
+    sites.send(HEIR, new Request.Fence(STEWARD));
+
+    assertThat(sites.send(HEIR, redeem("job", 50)).answer).isEqualTo(No.CUT_OFF);
+    sites.runUntilSettled();
+    assertExactlyLeft(50, HEIR);
+  }
+
+  @Test
+  void whatOnlyALostSiteKnewIsNeverDenied() {
+    sites.settle(WEST, redeem("job", 5));
+    fence(STEWARD, HEIR);
+
+    assertThat(sites.settle(HEIR, new Request.Lookup(ACME, own("job")))).isEqualTo(No.UNDECIDED);
+    assertThat(sites.settle(WEST, new Request.Redeem(ACME, sites.minted("old", STEWARD), 1)))
+        .isEqualTo(No.MINTED_FOR_FENCED);
+  }
+
+  @Test
+  void aSiteInReachCannotBeFenced() {
+    assertThat(sites.send(HEIR, new Request.Fence(WEST)).answer).isEqualTo(No.NOT_CUT_OFF);
+    assertThat(sites.send(HEIR, new Request.Fence(HEIR)).answer).isEqualTo(No.NOT_CUT_OFF);
+  }
+
+  @Test
+  void aNewSiteCanRedeemEverythingAndNothingIsWrittenOff() {
+    int newcomer = sites.join();
+    sites.runUntilSettled();
+
+    assertThat(lossesAt(STEWARD)).isEmpty();
+    assertExactlyLeft(100, newcomer);
+  }
+
+  @Test
+  void anEntryOrCheckpointUnderOtherRulesIsRefused() {
+    byte[] written = new Encoder().tag(Rules.VERSION + 1).count(0).take();
+
+    assertThatThrownBy(() -> Entry.decode(written))
+        .isInstanceOf(Rules.UnknownException.class)
+        .hasMessageContaining("run a release that knows both");
+    assertThatThrownBy(() -> sites.ledger(WEST).load(List.of(written).iterator()))
+        .isInstanceOf(Rules.UnknownException.class);
+  }
+}
