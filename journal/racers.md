@@ -30,7 +30,8 @@ But a small top-up then makes winners of them, and a far loser waits for a far w
 | The same, but only after a second of nothing but refusals | 24, by up to 106 ms |
 | **Those too, where the two round trips to the steward add up to over 410 ms** | 2 of those 24 |
 
-One of the two shared a claim with a nearer site and inherited its later deadline, which is mended. The other is an ID sent for two amounts at once, whose second waits for the first.
+What was left came of one ID being sent to two sites at once, where each attempt inherited the other's wait. The steward now refuses each attempt
+as soon as it is sure to lose, and gathers for one with other units while it waits its turn. Of seeds 2,001 to 3,000 without their faults, two are still late, by 3 and 11 ms.
 
 ## A request that chases purchases
 Of seeds 1 to 520, 13 had late answers with no fault at all. In the traces, a request waited for a recall of a minted purchase, lost those units to an

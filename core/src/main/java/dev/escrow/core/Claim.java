@@ -55,6 +55,11 @@ final class Claim {
     return !granted && !closed;
   }
 
+  /** What the attempt that is next in line with this ID asks for, or 0 if there is none. */
+  long rivalUnits() {
+    return rivals.isEmpty() ? 0 : rivals.values().iterator().next();
+  }
+
   /** By how much the account's ceiling falls short of it. */
   long lacking(long ceiling) {
     return units - (ceiling - boughtTooLate);

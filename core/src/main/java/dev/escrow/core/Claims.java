@@ -59,11 +59,9 @@ final class Claims {
     return byAsker.get(asker);
   }
 
-  /**
-   * Whether the claim, which lacks this many units, would have them if loose grants were undone.
-   */
-  boolean couldStillWin(Claim claim, long lacking) {
-    return lacking <= loose.couldGoTo(claim);
+  /** Whether the asker, who lacks this many units, would have them if loose grants were undone. */
+  boolean couldStillWin(Claim claim, Asker asker, long lacking) {
+    return lacking <= 0 || lacking <= loose.couldGoTo(asker.site(), claim.account);
   }
 
   /** The units of each account's open grants. */
@@ -136,6 +134,32 @@ final class Claims {
   void refuse(Claim claim, No reason) {
     claim.askers.forEach(asker -> tell(claim, asker, new Refuse(asker.ticket(), reason)));
     close(claim);
+  }
+
+  /** Refuses each attempt at a waiting claim for which the balance is sure to be too small. */
+  void refuseTheBeaten(Claim claim, long ceiling) {
+    if (!claim.rivals.isEmpty()) {
+      claim
+          .rivals
+          .entrySet()
+          .removeIf(e -> refuseIfBeaten(claim, e.getKey(), e.getValue() - ceiling));
+    }
+    long lacking = claim.lacking(ceiling);
+    if (lacking > 0 && claim.askers.removeIf(asker -> refuseIfBeaten(claim, asker, lacking))) {
+      claim.bound = false; // The promise may have been theirs.
+      if (claim.askers.isEmpty()) {
+        close(claim);
+      }
+    }
+  }
+
+  private boolean refuseIfBeaten(Claim claim, Asker asker, long lacking) {
+    if (couldStillWin(claim, asker, lacking)) {
+      return false;
+    }
+    byAsker.remove(asker);
+    tell(claim, asker, new Refuse(asker.ticket(), No.INSUFFICIENT));
+    return true;
   }
 
   private void tell(Claim claim, Asker asker, Message verdict) {

@@ -1,6 +1,5 @@
 package dev.escrow.core;
 
-import dev.escrow.core.Claim.Asker;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,16 +30,11 @@ final class LooseGrants {
   }
 
   /**
-   * What the claim could gain if they were all undone. A site sees for itself whether its own are,
-   * since they reach it before the verdict on this claim.
+   * What an asker at the site could gain if they were all undone. It sees for itself whether its
+   * own are, since they reach it before the verdict.
    */
-  long couldGoTo(Claim claim) {
-    long[] units = unitsBySite.get(claim.account);
-    if (units == null) {
-      return 0;
-    }
-    int first = claim.askers.getFirst().site();
-    boolean oneSite = claim.askers.stream().map(Asker::site).allMatch(site -> site == first);
-    return Arrays.stream(units).sum() - (oneSite ? units[first] : 0);
+  long couldGoTo(int site, Key account) {
+    long[] units = unitsBySite.get(account);
+    return units == null ? 0 : Arrays.stream(units).sum() - units[site];
   }
 }

@@ -357,11 +357,20 @@ final class Steward {
           grantedAny = true;
           continue;
         }
-        No refusal = refusal(claim, book.ceiling(), notCut);
+        if (heardFromEverySite()) {
+          claims.refuseTheBeaten(claim, book.ceiling());
+          if (claim.closed) {
+            continue;
+          }
+        }
+        No refusal = refusal(claim, notCut);
         if (refusal != null) {
           claims.refuse(claim, refusal);
-        } else if (claim.units <= reachable && !awaitsConfirmation(claim, book.ceiling())) {
-          gathering = Units.addWants(gathering, claim.units);
+          continue;
+        }
+        long wanted = awaitsConfirmation(claim, book.ceiling()) ? claim.rivalUnits() : claim.units;
+        if (wanted > 0 && wanted <= reachable) {
+          gathering = Units.addWants(gathering, wanted);
           newRacers |= claim.announced ? 0 : 1 << claim.askers.getFirst().site();
           claim.announced = true;
         }
@@ -373,10 +382,7 @@ final class Steward {
     return gathering;
   }
 
-  private @Nullable No refusal(Claim claim, long ceiling, long notCut) {
-    if (claim.lacking(ceiling) > 0 && heardFromEverySite() && !awaitsConfirmation(claim, ceiling)) {
-      return No.INSUFFICIENT;
-    }
+  private @Nullable No refusal(Claim claim, long notCut) {
     if (site.partitioned() && claim.units > notCut) {
       return No.CUT_OFF;
     }
@@ -385,7 +391,7 @@ final class Steward {
 
   private boolean awaitsConfirmation(Claim claim, long ceiling) {
     long lacking = claim.lacking(ceiling);
-    return lacking > 0 && claims.couldStillWin(claim, lacking);
+    return lacking > 0 && claims.couldStillWin(claim, claim.askers.getFirst(), lacking);
   }
 
   private boolean heardFromEverySite() {

@@ -52,8 +52,8 @@ final class Bugs {
               "no-ceiling",
               "Insufficient is judged by the rights in sight, though a duplicate may return",
               "core/Steward",
-              "refusal(claim, book.ceiling(), notCut)",
-              "refusal(claim, book.within(-1), notCut)",
+              "refuseTheBeaten(claim, book.ceiling())",
+              "refuseTheBeaten(claim, book.within(-1))",
               "wrong_refusal"),
           new Bug(
               "no-catching-up",
@@ -73,7 +73,7 @@ final class Bugs {
               "hasty-loser",
               "The loser of a race is refused while the winner may still withdraw",
               "core/Claims",
-              "lacking <= loose.couldGoTo(claim)",
+              "lacking <= loose.couldGoTo(asker.site(), claim.account)",
               "false",
               "wrong_refusal"),
           new Bug(
