@@ -154,6 +154,12 @@ public final class Ledger {
         steward.expect(prefix);
         ids.expect(ask.id());
       }
+      case Bequest bequest -> {
+        estates.table.expect(prefix);
+        if (bequest.id() != null) {
+          ids.expect(bequest.id());
+        }
+      }
       case Report _, Return _, Offer _, Bought _ -> steward.expect(prefix);
       default -> holdings.table.expect(prefix);
     }

@@ -242,7 +242,12 @@ public final class Node {
         counters.byName());
   }
 
-  private boolean serving() {
+  /** This and {@link #serving} are the parts of the {@link #status} that go with every reply. */
+  public int leaderNumber() {
+    return log.leader();
+  }
+
+  public boolean serving() {
     return log.ready() && !ledger.stopped();
   }
 

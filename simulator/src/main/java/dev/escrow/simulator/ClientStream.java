@@ -6,7 +6,6 @@ import dev.escrow.api.Reply;
 import dev.escrow.client.core.Connector;
 import dev.escrow.client.core.Connector.TimedCall;
 import dev.escrow.node.Caller;
-import dev.escrow.node.NodeStatus;
 import dev.escrow.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,13 +85,12 @@ final class ClientStream implements Connector.Connection {
 
     @Override
     public void flush() {
-      NodeStatus status = running.node().status();
       var hint =
           new NodeHint(
               target.siteName(),
               target.machine().id().number(),
-              status.leader(),
-              status.ready(),
+              running.node().leaderNumber(),
+              running.node().serving(),
               running.loop().nanos(),
               running.node().behindNanos());
       List<Tagged> batch = replies;

@@ -60,7 +60,7 @@ final class Charges {
    * misses overlap, with each other and with those of the next few keys.
    */
   void touch(long high) {
-    long sum = runs.touch(high) + active.touch(high);
+    long sum = runs.touch(high) + cover.touch(high) + active.touch(high);
     for (int i = 0; i < sealed.size(); i++) {
       sum += sealed.get(i).table().touch(high);
     }

@@ -24,6 +24,11 @@ final class Cover {
     this.runs = runs;
   }
 
+  /** No lookup loads a new cover's lines, until a run lies under it. */
+  long touch(long high) {
+    return filter.touch(high);
+  }
+
   void add(long high, long low) {
     filter.add(high, low);
     if (--room == 0) {
