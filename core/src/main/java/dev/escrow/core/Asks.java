@@ -185,8 +185,11 @@ final class Asks {
     if (!site.view.up(steward)) {
       return; // Rights sent now could be stranded in an outbox for the whole of a cut.
     }
+    // An heir recalls only from the holders that the census has come to.
+    boolean uncounted = site.counting && site.topology.isInherited(account);
     for (int holder = 0; holder < site.topology.size(); holder++) {
-      if (site.view.up(holder) && site.topology.tooFarToRecall(site.self, steward, holder)) {
+      if (site.view.up(holder)
+          && (uncounted || site.topology.tooFarToRecall(site.self, steward, holder))) {
         site.send(holder, new Help(account, units));
         site.rushIfFar(holder, site.topology.helpMillis(site.self, steward, holder));
       }
