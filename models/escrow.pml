@@ -5,7 +5,7 @@
  * Each holder takes one request, for either of two IDs and any units. Placement lends and recalls
  * whatever it likes. With CUT, a holder may lose the steward at any moment: it withdraws what it
  * asked, borrows from the other holder, and tries again by itself. One that has bound its ask
- * waits instead. It may bind at any moment of a race, since only the time taken depends on when.
+ * waits instead. It binds when a call for help or a recall tells it of a race.
  *
  * Checked: nothing is overspent; and when all is quiet every request has an answer, no refusal was
  * wrong, each ID has cost its largest yes once, and the steward's books are right. A search for
@@ -79,6 +79,17 @@ inline report(h) {
   if :: change[h] != 0 -> up[h]!Report, change[h], 0; change[h] = 0 :: else fi
 }
 
+inline bind(h) {
+#ifdef CUT
+  if
+  :: fate[h] == Asked && fate[1 - h] == Asked && !bound[h] -> bound[h] = true; up[h]!Bound, 0, 0
+  :: else
+  fi
+#else
+  skip
+#endif
+}
+
 inline spend(h) {
   held[h] = held[h] - units[h];
   change[h] = change[h] - units[h];
@@ -150,7 +161,6 @@ inline holder(h) {
       if :: peer[1 - h]!Help, units[h] :: skip fi
     fi
 #ifdef CUT
-  :: fate[h] == Asked && fate[1 - h] == Asked && !bound[h] -> bound[h] = true; up[h]!Bound, 0, 0
   :: fate[h] == Asked && !bound[h] && !withdrew[1 - h] ->
     withdrew[h] = true; fate[h] = Borrowing;
 #ifndef NO_WITHDRAWAL
@@ -162,7 +172,7 @@ inline holder(h) {
     if
     :: m == Lend -> held[h] = held[h] + n - MIN(n, owed[h]); owed[h] = owed[h] - MIN(n, owed[h])
     :: m == Release -> owed[h] = 0
-    :: m == Recall -> report(h); up[h]!Return, MIN(n, held[h]), n; held[h] = held[h] - MIN(n, held[h])
+    :: m == Recall -> bind(h); report(h); up[h]!Return, MIN(n, held[h]), n; held[h] = held[h] - MIN(n, held[h])
     :: m == Grant && fate[h] == Asked -> sayYes(h); up[h]!Confirm, 0, 0
     :: m == Replay && fate[h] == Asked -> sayYes(h)
     :: m == Refuse && fate[h] == Asked -> fate[h] = Insufficient
@@ -172,7 +182,7 @@ inline holder(h) {
   :: peer[h]?m, n ->
     if
     :: m == Help ->
-      report(h); up[h]!Offer, MIN(n, held[h]), n - MIN(n, held[h]);
+      bind(h); report(h); up[h]!Offer, MIN(n, held[h]), n - MIN(n, held[h]);
 #ifndef NO_PLEDGE
       owed[h] = n - MIN(n, held[h]);
 #endif
