@@ -35,6 +35,7 @@ final class Hiccups {
   private static final class Link {
     final long oneWayNanos;
     long heardNanos;
+    boolean everHeard;
     long transitNanos;
     long healedNanos;
     long reportedNanos;
@@ -53,7 +54,8 @@ final class Hiccups {
     }
 
     long lastHiccupNanos(long nowNanos) {
-      boolean inDoubt = gapNanos > 0 || nowNanos - heardNanos >= GAP_NANOS;
+      // To a new leader, a link that has long been cut is no news.
+      boolean inDoubt = gapNanos > 0 || (everHeard && nowNanos - heardNanos >= GAP_NANOS);
       return (inDoubt ? heardNanos : healedNanos) - oneWayNanos;
     }
   }
@@ -86,6 +88,7 @@ final class Hiccups {
       link.transitBeforeGapNanos = link.transitNanos;
     }
     link.heardNanos = later(link.heardNanos, nowNanos);
+    link.everHeard = true;
     link.transitNanos = transitNanos;
   }
 

@@ -190,7 +190,7 @@ final class Links {
       // A node of this site that wakes from a pause passes on old copies, which prove nothing.
       if (from.site() != self || link.isNewest(packet)) {
         reachability.heard(link.site, envelope.kind() == Envelope.Kind.DIRECT, now);
-        if (envelope.kind() == Envelope.Kind.DIRECT && link.isNewest(packet)) {
+        if (envelope.kind() == Envelope.Kind.DIRECT) {
           hiccups.heardDirectly(link.site, packet.clockNanos(), now);
         }
       }

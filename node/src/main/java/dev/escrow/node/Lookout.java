@@ -122,6 +122,11 @@ final class Lookout {
     return peers.get(site).wayOut.holds(nowNanos);
   }
 
+  /** Whether the latest news of the site has had to come through a third. */
+  boolean seesOnlyByDetour(int site) {
+    return peers.get(site).wayIn.arrivedNanos - peers.get(site).directNanos > ECHO_NANOS;
+  }
+
   /** How long it is since both ways were proven. */
   long unprovenNanos(int site, long nowNanos) {
     Peer peer = peers.get(site);

@@ -66,8 +66,8 @@ final class Reachability {
     /** Until then a proof that it is connected may be on its way, so it is not cut. */
     long graceEndNanos;
 
-    /** When it was first cut since it was last up, if it was. */
-    OptionalLong cutNanos = OptionalLong.empty();
+    /** When it was first cut, or this node away, since it was last up. */
+    OptionalLong lostNanos = OptionalLong.empty();
 
     boolean hadWayIn;
     boolean lacksBeacons;
@@ -98,8 +98,11 @@ final class Reachability {
       Peer peer = new Peer();
       peers[site] = peer;
       peer.heardNanos = inherited.up(site) ? foundNanos : nowNanos - LONG_AGO_NANOS;
-      peer.heardDirectNanos = peer.heardNanos;
-      peer.says = inherited.up(site) ? new Hearing(1 << self, 1 << self, 0) : Hearing.NONE;
+      boolean direct = !lookout.seesOnlyByDetour(site);
+      peer.heardDirectNanos = direct ? peer.heardNanos : nowNanos - LONG_AGO_NANOS;
+      if (inherited.up(site)) {
+        peer.says = new Hearing(direct ? 1 << self : 0, 1 << self, 0);
+      }
       peer.upNanos = inherited.of(site) == Reach.CUT ? nowNanos - SHAKY_NANOS : nowNanos;
       peer.echoedNanos = nowNanos - LONG_AGO_NANOS;
       peer.severedNanos = nowNanos;
@@ -108,6 +111,7 @@ final class Reachability {
       peer.graceEndNanos =
           inherited.of(site) == Reach.CUT ? foundNanos : nowNanos + FIRST_LOOK_NANOS;
       peer.hadWayIn = true;
+      peer.lostNanos = inherited.up(site) ? OptionalLong.empty() : OptionalLong.of(nowNanos);
       peer.lacksBeacons = lookout.unprovenNanos(site, nowNanos) >= BLOCKED_AFTER_NANOS;
     }
     update(nowNanos);
@@ -122,13 +126,13 @@ final class Reachability {
   }
 
   /**
-   * Packets from before a cut can turn up in the middle of it. So a site that was cut is believed
-   * again only once it echoes something that was sent since.
+   * Packets from before a cut or a pause can turn up long after. So a site that was lost is
+   * believed again only once it echoes something that was sent since.
    */
   void says(int site, Hearing says, OptionalLong echoedNanos) {
     Peer peer = peers[site];
-    if (peer.cutNanos.isEmpty()
-        || (echoedNanos.isPresent() && echoedNanos.getAsLong() - peer.cutNanos.getAsLong() >= 0)) {
+    if (peer.lostNanos.isEmpty()
+        || (echoedNanos.isPresent() && echoedNanos.getAsLong() - peer.lostNanos.getAsLong() >= 0)) {
       peer.says = says;
       if (echoedNanos.isPresent() && has(says.anyhow(), self)) {
         peer.echoedNanos = later(peer.echoedNanos, echoedNanos.getAsLong());
@@ -162,8 +166,8 @@ final class Reachability {
         cut |= reach == Reach.CUT ? 1 << site : 0;
         doubted |= reach == Reach.CUT || !isBrieflyStalled(site, nowNanos) ? 1 << site : 0;
       }
-      if (reach == Reach.CUT && peers[site].cutNanos.isEmpty()) {
-        peers[site].cutNanos = OptionalLong.of(nowNanos);
+      if (reach == Reach.CUT && peers[site].lostNanos.isEmpty()) {
+        peers[site].lostNanos = OptionalLong.of(nowNanos);
         peers[site].says = Hearing.NONE;
       }
     }
@@ -193,11 +197,11 @@ final class Reachability {
     }
     peer.hadWayIn = wayIn;
     if (has(hearing.anyhow(), site) && has(peer.says.anyhow(), self)) {
-      if (view.of(site) == Reach.SILENT && peer.cutNanos.isEmpty()) {
+      if (view.of(site) == Reach.SILENT && peer.lostNanos.isEmpty()) {
         peer.shakyUntilNanos = nowNanos + SHAKY_NANOS;
       }
       peer.upNanos = nowNanos;
-      peer.cutNanos = OptionalLong.empty();
+      peer.lostNanos = OptionalLong.empty();
       peer.lacksBeacons = lookout.unprovenNanos(site, nowNanos) >= BLOCKED_AFTER_NANOS;
       return Reach.UP;
     }

@@ -393,6 +393,30 @@ class FoundBySeedsTest {
   }
 
   @Test
+  void aSiteThatWakesInACutIsNotMisledByThePacketsThatWaitedForIt() {
+    var story = new Story(1, "iad", "syd");
+    NodeRef sleeper = story.leader("syd");
+    story.cluster.setPaused(sleeper, true);
+    story.pass(2000);
+    story.isolate("syd");
+    story.pass(500);
+    story.cluster.setPaused(sleeper, false);
+    story.pass(1000);
+    story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  @Test
+  void aNewLeaderFindsTheWayRoundACutLinkWithinItsSecond() {
+    var story = new Story(3, "jnb", "sjc", "syd");
+    story.cutOneWay("jnb", "syd");
+    story.cutOneWay("syd", "jnb");
+    story.pass(3000);
+    story.cutPower(story.leader("syd"));
+    story.pass(1000);
+    story.redeem("syd", story.ownId(), 1).gets("insufficient", 500 + 149);
+  }
+
+  @Test
   void aLeaderThatWakesWithoutAMajorityDoesNotPassItsSiteOffAsBack() {
     var story = new Story(3, "iad", "syd");
     NodeRef sleeper = story.leader("iad");
