@@ -61,7 +61,8 @@ final class Asks {
     this.holdings = holdings;
   }
 
-  void ask(long ticket, Redeem request) {
+  /** It is a {@code retry} if an earlier ask with its ID is still open. */
+  void ask(long ticket, Redeem request, boolean retry) {
     Key account = request.account();
     Open open = byAccount.computeIfAbsent(account, _ -> new Open());
     if (open.count++ == 0) {
@@ -69,7 +70,11 @@ final class Asks {
     }
     boolean hopeful =
         request.units() < open.refusedUnits || site.nowMillis - open.hopefulMillis < HOPE_MILLIS;
-    (hopeful ? open.hopeful : open.hopeless).add(ticket);
+    // In a partition each retry comes before the last one's refusal. If all were bound, none could
+    // be given that refusal, and the caller would never hear one.
+    if (!retry || !site.partitioned()) {
+      (hopeful ? open.hopeful : open.hopeless).add(ticket);
+    }
     newestTicket = ticket;
     holdings.report(account);
     RequestId id = request.id();

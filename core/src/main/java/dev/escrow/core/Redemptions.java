@@ -95,13 +95,14 @@ final class Redemptions {
     lateRefusals.forget(
         request.id().key()); // It must not answer a retry while this may be charged.
     Attempt attempt = new Attempt(ticket, request, site.nowMillis);
+    boolean retry = parkedById.containsKey(attempt.id());
     park(attempt);
     newlyParked.add(attempt);
     if (site.stewardReach(request.account()) == Reach.CUT) {
       borrowings.computeIfAbsent(request.account(), _ -> new Borrowing()).tickets.add(ticket);
       changedBorrowings.add(request.account());
     } else {
-      asks.ask(ticket, request);
+      asks.ask(ticket, request, retry);
     }
   }
 

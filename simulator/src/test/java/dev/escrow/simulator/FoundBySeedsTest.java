@@ -417,6 +417,20 @@ class FoundBySeedsTest {
   }
 
   @Test
+  void aRacerThatRetriesFasterThanItsStewardAnswersStillHearsItsRefusal() {
+    var story = new Story(1, "jnb", "syd", "nrt", "iad");
+    story.isolate("iad");
+    story.pass(2000);
+    for (int millis = 0; millis < 1000; millis += 20) {
+      story.world.schedule(millis * 1_000_000L, () -> story.redeem("nrt", story.ownId(), 1));
+    }
+    story.redeem("syd", "job", 1).gets("unavailable", 200);
+    story.redeem("syd", "job", 1).answer();
+    story.pass(100);
+    story.redeem("syd", "job", 1).gets("cut_off", 200);
+  }
+
+  @Test
   void aLeaderThatWakesWithoutAMajorityDoesNotPassItsSiteOffAsBack() {
     var story = new Story(3, "iad", "syd");
     NodeRef sleeper = story.leader("iad");
