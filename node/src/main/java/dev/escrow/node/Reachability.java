@@ -4,6 +4,7 @@ import dev.escrow.core.Reach;
 import dev.escrow.core.Topology;
 import dev.escrow.core.View;
 import dev.escrow.node.Packet.Hearing;
+import java.util.Arrays;
 import java.util.OptionalLong;
 
 /**
@@ -50,35 +51,6 @@ final class Reachability {
 
   private static final long LONG_AGO_NANOS = Millis.toNanos(3_600_000);
 
-  private static final class Peer {
-    long heardDirectNanos;
-    long heardNanos;
-    Hearing says = Hearing.NONE;
-
-    long upNanos;
-
-    /** When the latest packet was sent that it is known to have got. */
-    long echoedNanos;
-
-    /** When beacons last failed to get there and back. */
-    long severedNanos;
-
-    /** Until then a proof that it is connected may be on its way, so it is not cut. */
-    long graceEndNanos;
-
-    /** When it was first cut, or this node away, since it was last up. */
-    OptionalLong lostNanos = OptionalLong.empty();
-
-    boolean hadWayIn;
-    boolean lacksBeacons;
-    long shakyUntilNanos;
-
-    /** For how long it has been silent although the network connects it. */
-    long stalledNanos(long nowNanos) {
-      return nowNanos - later(upNanos, severedNanos);
-    }
-  }
-
   private final Topology topology;
   private final int self;
   private final Peer[] peers;
@@ -93,27 +65,7 @@ final class Reachability {
     this.lookout = lookout;
     view = inherited;
     peers = new Peer[topology.size()];
-    for (int site = 0; site < peers.length; site++) {
-      long foundNanos = nowNanos + Millis.toNanos(topology.rttMillis(self, site)) + FINDING_NANOS;
-      Peer peer = new Peer();
-      peers[site] = peer;
-      peer.heardNanos = inherited.up(site) ? foundNanos : nowNanos - LONG_AGO_NANOS;
-      boolean direct = !lookout.seesOnlyByDetour(site);
-      peer.heardDirectNanos = direct ? peer.heardNanos : nowNanos - LONG_AGO_NANOS;
-      if (inherited.up(site)) {
-        peer.says = new Hearing(direct ? 1 << self : 0, 1 << self, 0);
-      }
-      peer.upNanos = inherited.of(site) == Reach.CUT ? nowNanos - SHAKY_NANOS : nowNanos;
-      peer.echoedNanos = nowNanos - LONG_AGO_NANOS;
-      peer.severedNanos = nowNanos;
-      peer.shakyUntilNanos = nowNanos - LONG_AGO_NANOS;
-      // Even a cut may have healed during the election.
-      peer.graceEndNanos =
-          inherited.of(site) == Reach.CUT ? foundNanos : nowNanos + FIRST_LOOK_NANOS;
-      peer.hadWayIn = true;
-      peer.lostNanos = inherited.up(site) ? OptionalLong.empty() : OptionalLong.of(nowNanos);
-      peer.lacksBeacons = lookout.unprovenNanos(site, nowNanos) >= BLOCKED_AFTER_NANOS;
-    }
+    Arrays.setAll(peers, site -> new Peer(site, inherited.of(site), nowNanos));
     update(nowNanos);
   }
 
@@ -140,16 +92,22 @@ final class Reachability {
     }
   }
 
+  /** Only beacons can tell whether a site that is changing leaders hears us. */
+  void awaitNewLeader(int site, long nowNanos) {
+    if (peers[site].lacksBeacons) {
+      peers[site].awaitProof(nowNanos);
+    }
+  }
+
   /** This node was not running for a while, so that much silence says nothing of the others. */
   void excuse(long stalledNanos, long nowNanos) {
-    for (int site = 0; site < peers.length; site++) {
-      Peer peer = peers[site];
+    for (Peer peer : peers) {
       peer.heardNanos += stalledNanos;
       peer.heardDirectNanos += stalledNanos;
       peer.upNanos += stalledNanos;
       peer.echoedNanos += stalledNanos;
-      if (view.of(site) != Reach.CUT && stalledNanos >= SILENT_AFTER_NANOS) {
-        awaitProof(site, nowNanos);
+      if (view.of(peer.site) != Reach.CUT && stalledNanos >= SILENT_AFTER_NANOS) {
+        peer.awaitProof(nowNanos);
       }
     }
   }
@@ -159,16 +117,12 @@ final class Reachability {
     int notUp = 0;
     int cut = 0;
     doubted = 0;
-    for (int site = 0; site < peers.length; site++) {
-      Reach reach = site == self ? Reach.UP : judge(site, nowNanos);
+    for (Peer peer : peers) {
+      Reach reach = peer.site == self ? Reach.UP : peer.judge(nowNanos);
       if (reach != Reach.UP) {
-        notUp |= 1 << site;
-        cut |= reach == Reach.CUT ? 1 << site : 0;
-        doubted |= reach == Reach.CUT || !isBrieflyStalled(site, nowNanos) ? 1 << site : 0;
-      }
-      if (reach == Reach.CUT && peers[site].lostNanos.isEmpty()) {
-        peers[site].lostNanos = OptionalLong.of(nowNanos);
-        peers[site].says = Hearing.NONE;
+        notUp |= 1 << peer.site;
+        cut |= reach == Reach.CUT ? 1 << peer.site : 0;
+        doubted |= reach == Reach.CUT || !peer.isBrieflyStalled(nowNanos) ? 1 << peer.site : 0;
       }
     }
     view = new View(notUp, cut);
@@ -178,82 +132,14 @@ final class Reachability {
     int direct = 0;
     int anyhow = 0;
     int heardBy = 0;
-    for (int site = 0; site < peers.length; site++) {
-      Peer peer = peers[site];
-      if (site != self && nowNanos - peer.heardNanos < SILENT_AFTER_NANOS) {
-        anyhow |= 1 << site;
-        direct |= nowNanos - peer.heardDirectNanos < SILENT_AFTER_NANOS ? 1 << site : 0;
-        heardBy |= has(peer.says.direct(), self) ? 1 << site : 0;
+    for (Peer peer : peers) {
+      if (peer.site != self && nowNanos - peer.heardNanos < SILENT_AFTER_NANOS) {
+        anyhow |= 1 << peer.site;
+        direct |= nowNanos - peer.heardDirectNanos < SILENT_AFTER_NANOS ? 1 << peer.site : 0;
+        heardBy |= has(peer.says.direct(), self) ? 1 << peer.site : 0;
       }
     }
     hearing = new Hearing(direct, anyhow, heardBy);
-  }
-
-  private Reach judge(int site, long nowNanos) {
-    Peer peer = peers[site];
-    boolean wayIn = lookout.seesIn(site, nowNanos) || (peer.lacksBeacons && wayIn(site));
-    if (wayIn && !peer.hadWayIn) {
-      awaitProof(site, nowNanos); // The way out may have healed too.
-    }
-    peer.hadWayIn = wayIn;
-    if (has(hearing.anyhow(), site) && has(peer.says.anyhow(), self)) {
-      if (view.of(site) == Reach.SILENT && peer.lostNanos.isEmpty()) {
-        peer.shakyUntilNanos = nowNanos + SHAKY_NANOS;
-      }
-      peer.upNanos = nowNanos;
-      peer.lostNanos = OptionalLong.empty();
-      peer.lacksBeacons = lookout.unprovenNanos(site, nowNanos) >= BLOCKED_AFTER_NANOS;
-      return Reach.UP;
-    }
-    if (lookout.seesIn(site, nowNanos) && lookout.seesOut(site, nowNanos)) {
-      return peer.stalledNanos(nowNanos) < LONGEST_STALL_NANOS ? Reach.SILENT : Reach.CUT;
-    }
-    peer.severedNanos = nowNanos;
-    // An overworked node loses beacons, and yet gets packets through now and then.
-    boolean doubtful =
-        nowNanos - peer.echoedNanos < ECHO_GOOD_NANOS
-            || nowNanos - peer.graceEndNanos < 0
-            || (peer.lacksBeacons && mayOnlyBeStalled(site, nowNanos));
-    return doubtful ? Reach.SILENT : Reach.CUT;
-  }
-
-  /** Without beacons, only time and the word of third sites tell a stall from a cut. */
-  private boolean mayOnlyBeStalled(int site, long nowNanos) {
-    Peer peer = peers[site];
-    int rttMillis = topology.rttMillis(self, site);
-    long travelNanos = Millis.toNanos(has(hearing.anyhow(), site) ? rttMillis : rttMillis / 2);
-    long patienceNanos =
-        peer.shakyUntilNanos - peer.upNanos > 0
-            ? SHAKY_NANOS
-            : Lookout.patienceNanos(travelNanos) - SILENT_AFTER_NANOS;
-    boolean wayOut = has(hearing.heardBy(), site) || relayTo(site) != NO_RELAY;
-    return nowNanos - peer.upNanos < patienceNanos || (wayOut && wayIn(site));
-  }
-
-  private boolean wayIn(int site) {
-    boolean wayIn = has(hearing.anyhow(), site);
-    for (int relay = 0; relay < peers.length && !wayIn; relay++) {
-      wayIn = has(hearing.direct(), relay) && has(peers[relay].says.direct(), site);
-    }
-    return wayIn;
-  }
-
-  /** Only beacons can tell whether a site that is changing leaders hears us. */
-  void awaitNewLeader(int site, long nowNanos) {
-    if (peers[site].lacksBeacons) {
-      awaitProof(site, nowNanos);
-    }
-  }
-
-  private void awaitProof(int site, long nowNanos) {
-    long provenNanos =
-        nowNanos + Millis.toNanos(topology.rttMillis(self, site)) + PROOF_SLACK_NANOS;
-    peers[site].graceEndNanos = later(peers[site].graceEndNanos, provenNanos);
-  }
-
-  private boolean isBrieflyStalled(int site, long nowNanos) {
-    return lookout.unprovenNanos(site, nowNanos) < SILENT_AFTER_NANOS
-        && peers[site].stalledNanos(nowNanos) < HOPELESS_STALL_NANOS;
   }
 
   /** Whether callers may be owed an answer in 200 ms, on account of one of these sites. */
@@ -297,5 +183,127 @@ final class Reachability {
 
   static long later(long aNanos, long bNanos) {
     return aNanos - bNanos > 0 ? aNanos : bNanos;
+  }
+
+  private final class Peer {
+    final int site;
+    final long rttNanos;
+    long heardDirectNanos;
+    long heardNanos;
+    Hearing says = Hearing.NONE;
+    long upNanos;
+
+    /** When the latest packet was sent that it is known to have got. */
+    long echoedNanos;
+
+    /** When beacons last failed to get there and back. */
+    long severedNanos;
+
+    /** Until then a proof that it is connected may be on its way, so it is not cut. */
+    long graceEndNanos;
+
+    /** When it was first cut, or this node away, since it was last up. */
+    OptionalLong lostNanos = OptionalLong.empty();
+
+    boolean hadWayIn = true;
+    boolean lacksBeacons;
+    long shakyUntilNanos;
+
+    Peer(int site, Reach inherited, long nowNanos) {
+      this.site = site;
+      rttNanos = Millis.toNanos(topology.rttMillis(self, site));
+      long foundNanos = nowNanos + rttNanos + FINDING_NANOS;
+      long neverNanos = nowNanos - LONG_AGO_NANOS;
+      heardNanos = neverNanos;
+      heardDirectNanos = neverNanos;
+      echoedNanos = neverNanos;
+      shakyUntilNanos = neverNanos;
+      severedNanos = nowNanos;
+      lacksBeacons = lookout.unprovenNanos(site, nowNanos) >= BLOCKED_AFTER_NANOS;
+      if (inherited == Reach.UP) {
+        // It is taken to stay up, and by the same route, until it has had time to find this leader.
+        boolean direct = !lookout.seesOnlyByDetour(site);
+        heardNanos = foundNanos;
+        heardDirectNanos = direct ? foundNanos : neverNanos;
+        says = new Hearing(direct ? 1 << self : 0, 1 << self, 0);
+      } else {
+        lostNanos = OptionalLong.of(nowNanos);
+      }
+      // Even a cut may have healed during the election, so it is only silence until then.
+      upNanos = inherited == Reach.CUT ? nowNanos - SHAKY_NANOS : nowNanos;
+      graceEndNanos = inherited == Reach.CUT ? foundNanos : nowNanos + FIRST_LOOK_NANOS;
+    }
+
+    Reach judge(long nowNanos) {
+      boolean wayIn = lookout.seesIn(site, nowNanos) || (lacksBeacons && hasWayIn());
+      if (wayIn && !hadWayIn) {
+        awaitProof(nowNanos); // The way out may have healed too.
+      }
+      hadWayIn = wayIn;
+      if (has(hearing.anyhow(), site) && has(says.anyhow(), self)) {
+        noteUp(nowNanos);
+        return Reach.UP;
+      }
+      boolean connected = lookout.seesIn(site, nowNanos) && lookout.seesOut(site, nowNanos);
+      if (!connected) {
+        severedNanos = nowNanos;
+      }
+      if (connected ? stalledNanos(nowNanos) < LONGEST_STALL_NANOS : isInDoubt(nowNanos)) {
+        return Reach.SILENT;
+      }
+      if (lostNanos.isEmpty()) {
+        lostNanos = OptionalLong.of(nowNanos);
+        says = Hearing.NONE;
+      }
+      return Reach.CUT;
+    }
+
+    private void noteUp(long nowNanos) {
+      if (view.of(site) == Reach.SILENT && lostNanos.isEmpty()) {
+        shakyUntilNanos = nowNanos + SHAKY_NANOS;
+      }
+      upNanos = nowNanos;
+      lostNanos = OptionalLong.empty();
+      lacksBeacons = lookout.unprovenNanos(site, nowNanos) >= BLOCKED_AFTER_NANOS;
+    }
+
+    /** An overworked node loses beacons, and yet gets packets through now and then. */
+    private boolean isInDoubt(long nowNanos) {
+      return nowNanos - echoedNanos < ECHO_GOOD_NANOS
+          || nowNanos - graceEndNanos < 0
+          || (lacksBeacons && mayOnlyBeStalled(nowNanos));
+    }
+
+    /** Without beacons, only time and the word of third sites tell a stall from a cut. */
+    private boolean mayOnlyBeStalled(long nowNanos) {
+      long travelNanos = has(hearing.anyhow(), site) ? rttNanos : rttNanos / 2;
+      long patienceNanos =
+          shakyUntilNanos - upNanos > 0
+              ? SHAKY_NANOS
+              : Lookout.patienceNanos(travelNanos) - SILENT_AFTER_NANOS;
+      boolean wayOut = has(hearing.heardBy(), site) || relayTo(site) != NO_RELAY;
+      return nowNanos - upNanos < patienceNanos || (wayOut && hasWayIn());
+    }
+
+    private boolean hasWayIn() {
+      return has(hearing.anyhow(), site)
+          || Arrays.stream(peers)
+              .anyMatch(
+                  relay -> has(hearing.direct(), relay.site) && has(relay.says.direct(), site));
+    }
+
+    void awaitProof(long nowNanos) {
+      graceEndNanos = later(graceEndNanos, nowNanos + rttNanos + PROOF_SLACK_NANOS);
+    }
+
+    boolean isBrieflyStalled(long nowNanos) {
+      return lookout.unprovenNanos(site, nowNanos) < SILENT_AFTER_NANOS
+          && stalledNanos(nowNanos) < HOPELESS_STALL_NANOS;
+    }
+
+    /** For how long it has been silent although the network connects it. */
+    private long stalledNanos(long nowNanos) {
+      return nowNanos - later(upNanos, severedNanos);
+    }
   }
 }
