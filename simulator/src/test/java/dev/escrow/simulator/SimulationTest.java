@@ -2,6 +2,11 @@ package dev.escrow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.workload.model.Fault;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -13,6 +18,29 @@ class SimulationTest {
     assertThat(seeds.run(1, 25 * cores, cores, _ -> {}))
         .filteredOn(result -> result.verdict() == Seeds.Verdict.FAILED)
         .isEmpty();
+  }
+
+  @Test
+  void aFewHundredSeedsDrawEverySizeEveryFaultAndACrashAtEveryStep() {
+    List<Scenario> drawn = LongStream.rangeClosed(1, 300).mapToObj(seeds::scenario).toList();
+    List<Fault.Action> faults =
+        drawn.stream().flatMap(s -> s.workload().faults().stream()).map(Fault::action).toList();
+
+    assertThat(drawn.stream().map(s -> s.workload().sites()))
+        .containsAll(IntStream.rangeClosed(2, 12).boxed().toList());
+    assertThat(faults.stream().map(Fault.Action::verb))
+        .contains("cut", "degrade", "kill", "power_loss", "pause", "unplug", "slow_disk", "clock");
+    assertThat(only(Fault.OnLinks.class, faults).map(f -> f.links().oneWay()))
+        .contains(true, false);
+    assertThat(only(Fault.OnNodes.class, faults).map(f -> f.nodes().pick()))
+        .contains(Fault.Pick.values());
+    assertThat(only(Fault.Stop.class, faults).map(Fault.Stop::disk)).contains(Fault.Disk.values());
+    assertThat(drawn.stream().flatMap(s -> s.ambushes().stream()).map(Ambush::step))
+        .contains(Ambush.Step.values());
+  }
+
+  private static <T> Stream<T> only(Class<T> kind, List<Fault.Action> faults) {
+    return faults.stream().filter(kind::isInstance).map(kind::cast);
   }
 
   @Test
