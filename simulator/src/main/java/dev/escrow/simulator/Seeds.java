@@ -13,9 +13,8 @@ import java.util.stream.LongStream;
 /**
  * Runs random scenarios, each from its seed and in one thread.
  *
- * <p>Any wrong answer fails a seed. A late one is only counted, and about one seed in six has one.
- * Some come of faults under which no service could be on time, and others of this one's choice to
- * be late rather than wrong; {@code journal/simulator.md} sorts them.
+ * <p>Any wrong answer fails a seed, and so does a late one with no {@link Cause}. Other late ones
+ * are counted by cause, since under some faults no service could be on time.
  */
 public record Seeds(Wan network, String policy) {
   /** In a range, one seed in so many is run twice to see that it does the same. */
@@ -57,7 +56,10 @@ public record Seeds(Wan network, String policy) {
 
   public static Verdict judge(Outcome outcome) {
     if (outcome.passed()) return Verdict.CLEAN;
-    boolean onlyLate = outcome instanceof Outcome.Finished finished && finished.wasOnlyLate();
+    boolean onlyLate =
+        outcome instanceof Outcome.Finished finished
+            && finished.wasOnlyLate()
+            && !finished.report().lateByCause().containsKey(Cause.NO_FAULT);
     return onlyLate ? Verdict.LATE : Verdict.FAILED;
   }
 

@@ -1,21 +1,35 @@
 package dev.escrow.workload.check;
 
-/**
- * Why an attempt was late. It excuses nothing. {@code journal/late-answers.md} argues that all but
- * the last are limits.
- */
+/** Why an attempt was late. It excuses nothing. {@code journal/late-answers.md} weighs each. */
 public enum Cause {
+  // No service could be both right and on time in most of these.
+
   /** While partitioned, its minted ID had to go to a far site and back. */
   FAR_DECIDER,
   /** A link's delay had just grown, and at first that looks like a cut. */
   DELAY_STEP,
+  /** Added delay had extended its time beyond its caller's timeout. */
+  LONG_DELAY,
   /** A majority of some site's disks was slow. */
   SLOW_DISKS,
-  /** A packet lost in a fault that had ended could still be holding up its connection. */
+  /**
+   * A packet that a fault had lost or delayed could, after its end, still be holding up its
+   * connection.
+   */
   STALL,
-  /** A cut had just healed one way, and news of the other way could not have come yet. */
-  HALF_A_HEAL,
   /** News of the cut took so long that a step in delay could not yet be ruled out. */
   FAR_CUT,
-  UNEXPLAINED
+
+  // A better service could.
+
+  /** Units had to make a further trip, on a route with no time for one. */
+  EXTRA_HOP,
+  /** While partitioned, its ID was in doubt for another amount. */
+  RIVAL_ID,
+  /** A site took more than its second to replace a leader or a node, or did so for a slow disk. */
+  SLOW_FAILOVER,
+  /** Some fault was near, but none of the above fits. */
+  UNEXPLAINED,
+  /** Nothing was wrong at all. */
+  NO_FAULT
 }

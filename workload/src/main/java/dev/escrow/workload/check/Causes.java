@@ -5,6 +5,7 @@ import static dev.escrow.workload.check.Limits.PARTITIONED_NANOS;
 
 import dev.escrow.api.Code;
 import dev.escrow.workload.faults.Era;
+import java.util.Arrays;
 
 /** Names the {@link Cause} of a late attempt from the fault timeline. */
 final class Causes {
@@ -20,28 +21,45 @@ final class Causes {
   /** A connection that loses a packet twice is given up, and opened again. */
   private static final int STALL_TRIPS = 3;
 
+  /** The promised 500 ms and one more hop. */
+  private static final long LONGEST_GATHERING_NANOS = 700_000_000;
+
+  /** No fault matters for longer after its end. */
+  private static final long AFTERMATH_NANOS = 5 * ADJUST_NANOS;
+
   private final Past past;
   private final int sites;
 
   Causes(Past past) {
     this.past = past;
-    sites = past.wan().size();
+    sites = past.workload().wan().size();
   }
 
-  Cause of(Attempt attempt) {
+  /** An attempt that ended {@code inTime} was late for want of an answer. */
+  Cause of(Attempt attempt, boolean inTime) {
     boolean unavailable = attempt.got(Code.UNAVAILABLE);
     if (unavailable && hasFarDecider(attempt)) {
       return Cause.FAR_DECIDER;
     } else if (unavailable && followsDelayStep(attempt)) {
       return Cause.DELAY_STEP;
-    } else if (unavailable && followsHalfAHeal(attempt)) {
-      return Cause.HALF_A_HEAL;
+    } else if (inTime && outlastedItsCaller(attempt)) {
+      return Cause.LONG_DELAY;
     } else if (unavailable && followsFarCut(attempt)) {
       return Cause.FAR_CUT;
     } else if (past.ever(attempt.sentNanos, attempt.endedNanos, this::hasSlowSite)) {
       return Cause.SLOW_DISKS;
+    } else if (unavailable && hasRival(attempt)) {
+      return Cause.RIVAL_ID;
+    } else if (followsStall(attempt)) {
+      return Cause.STALL;
+    } else if (tookOneTripMore(attempt)) {
+      return Cause.EXTRA_HOP;
+    } else if (followsFailover(attempt)) {
+      return Cause.SLOW_FAILOVER;
     }
-    return followsLoss(attempt) ? Cause.STALL : Cause.UNEXPLAINED;
+    boolean faulty =
+        past.ever(attempt.sentNanos - AFTERMATH_NANOS, attempt.endedNanos, Era::hasFault);
+    return faulty ? Cause.UNEXPLAINED : Cause.NO_FAULT;
   }
 
   private boolean hasFarDecider(Attempt attempt) {
@@ -65,20 +83,8 @@ final class Causes {
         });
   }
 
-  private boolean followsHalfAHeal(Attempt attempt) {
-    return anyChange(
-        attempt,
-        (before, after, from, to) ->
-            to == attempt.decidingSite()
-                && !before.carries(from, to)
-                && after.carries(from, to)
-                && !after.carries(to, from)
-                && endedWithin(
-                    attempt,
-                    after,
-                    after.travelNanos(from, to)
-                        + roundTripNanos(after, from, to)
-                        + 2 * PARTITIONED_NANOS));
+  private boolean outlastedItsCaller(Attempt attempt) {
+    return attempt.endedNanos - attempt.sentNanos >= past.workload().client().timeoutNanos();
   }
 
   private boolean followsFarCut(Attempt attempt) {
@@ -98,14 +104,47 @@ final class Causes {
     return false;
   }
 
-  private boolean followsLoss(Attempt attempt) {
+  private boolean hasRival(Attempt attempt) {
+    long units = attempt.call().units();
+    return past.at(attempt.endedNanos).era.isPartitioned(attempt.site())
+        && attempt.request.earliest(a -> a.mayCount() && a.call().units() != units) != null;
+  }
+
+  private boolean followsStall(Attempt attempt) {
     return anyChange(
         attempt,
-        (before, after, from, to) ->
-            before.isLossy(from, to)
-                && !after.isLossy(from, to)
-                && attempt.sentNanos - after.fromNanos()
-                    < STALL_TRIPS * roundTripNanos(before, from, to) + 2 * PARTITIONED_NANOS);
+        (before, after, from, to) -> {
+          long sinceNanos = attempt.sentNanos - after.fromNanos();
+          long tripNanos = roundTripNanos(before, from, to);
+          if (before.isLossy(from, to) && !after.isLossy(from, to)) {
+            return sinceNanos < STALL_TRIPS * tripNanos + 2 * PARTITIONED_NANOS;
+          }
+          return after.link(from, to).addedDelayNanos() < before.link(from, to).addedDelayNanos()
+              && sinceNanos < tripNanos;
+        });
+  }
+
+  /** Either its answer came a little late, or it is a retry that found the fetch still going. */
+  private boolean tookOneTripMore(Attempt attempt) {
+    if (attempt.request.isPurchase()) {
+      return false;
+    }
+    if (attempt.isFinal()) {
+      long forwardingNanos =
+          roundTripNanos(past.at(attempt.sentNanos).era, attempt.site(), attempt.decidingSite());
+      return !past.ever(attempt.sentNanos, attempt.endedNanos, e -> e.isPartitioned(attempt.site()))
+          && attempt.endedNanos - attempt.sentNanos < LONGEST_GATHERING_NANOS + forwardingNanos;
+    }
+    Attempt first = attempt.request.earliest(a -> a.fetching && a.site() == attempt.site());
+    return attempt.got(Code.UNAVAILABLE)
+        && first != null
+        && attempt.sentNanos - first.sentNanos < LONGEST_GATHERING_NANOS;
+  }
+
+  private boolean followsFailover(Attempt attempt) {
+    long sinceNanos = attempt.sentNanos - 2 * ADJUST_NANOS;
+    long[] failoverNanos = past.at(attempt.endedNanos).failoverNanos;
+    return Arrays.stream(failoverNanos).anyMatch(nanos -> nanos > sinceNanos);
   }
 
   private static boolean endedWithin(Attempt attempt, Era era, long nanos) {
@@ -113,7 +152,10 @@ final class Causes {
   }
 
   private long roundTripNanos(Era era, int a, int b) {
-    return 2 * past.wan().oneWayNanos(a, b)
+    if (a == b) {
+      return 0;
+    }
+    return 2 * past.workload().wan().oneWayNanos(a, b)
         + era.link(a, b).addedDelayNanos()
         + era.link(b, a).addedDelayNanos();
   }
@@ -124,7 +166,7 @@ final class Causes {
 
   /** Whether some change to some link, shortly before the attempt ended, explains it. */
   private boolean anyChange(Attempt attempt, Change change) {
-    Stretch before = past.at(attempt.sentNanos - 5 * ADJUST_NANOS);
+    Stretch before = past.at(attempt.sentNanos - AFTERMATH_NANOS);
     for (Stretch after; (after = before.nextBy(attempt.endedNanos)) != null; before = after) {
       for (int from = 0; from < sites; from++) {
         for (int to = 0; to < sites; to++) {

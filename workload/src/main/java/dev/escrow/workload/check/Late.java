@@ -54,7 +54,7 @@ final class Late {
     }
     if (excuse == null) {
       long limitMs = (deadlineNanos - attempt.sentNanos) / 1_000_000;
-      verdicts.late(causes.of(attempt), attempt, "no answer within " + limitMs + " ms");
+      verdicts.late(causes.of(attempt, inTime), attempt, "no answer within " + limitMs + " ms");
     } else {
       attempt.fetching = excuse == Excuse.FETCHING_RIGHTS;
       verdicts.excuse(excuse, attempt);

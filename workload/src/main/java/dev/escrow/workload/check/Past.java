@@ -2,7 +2,6 @@ package dev.escrow.workload.check;
 
 import dev.escrow.workload.faults.Era;
 import dev.escrow.workload.faults.Timeline;
-import dev.escrow.workload.model.Wan;
 import dev.escrow.workload.model.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,8 +19,8 @@ final class Past {
     stretches.add(new Stretch(timeline.eras().getFirst(), workload.sites()));
   }
 
-  Wan wan() {
-    return workload.wan();
+  Workload workload() {
+    return workload;
   }
 
   Stretch at(long nanos) {

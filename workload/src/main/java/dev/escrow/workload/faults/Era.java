@@ -57,6 +57,12 @@ public final class Era {
     return hasCut;
   }
 
+  /** Whether anything but a clock is wrong with any node or link. */
+  public boolean hasFault() {
+    return !Arrays.stream(links).flatMap(Arrays::stream).allMatch(Link.HEALTHY::equals)
+        || !Arrays.stream(health).flatMap(Arrays::stream).allMatch(Health.WELL::equals);
+  }
+
   /** The sites whose leader failed as this era began. */
   public long leadersFailed() {
     return leadersFailed;

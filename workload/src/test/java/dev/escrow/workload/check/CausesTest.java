@@ -1,0 +1,58 @@
+package dev.escrow.workload.check;
+
+import static dev.escrow.api.Code.UNAVAILABLE;
+import static dev.escrow.workload.Examples.EAST;
+import static dev.escrow.workload.Examples.FAR;
+import static dev.escrow.workload.Examples.WEST;
+import static dev.escrow.workload.check.History.during;
+import static dev.escrow.workload.check.History.isolate;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.workload.model.Fault;
+import dev.escrow.workload.model.Fault.Links;
+import dev.escrow.workload.model.Fault.Nodes;
+import dev.escrow.workload.model.Fault.Pick;
+import org.junit.jupiter.api.Test;
+
+/** Each history has an attempt that a cause explains, and one that it must not. */
+class CausesTest {
+  @Test
+  void withNoFaultOnlyOneMoreHopIsACause() {
+    var h = new History();
+    h.redeem(1).at(EAST, 0).yes(600);
+    h.redeem(1).at(EAST, 1000).yes(700);
+    blames(h, Cause.EXTRA_HOP, Cause.NO_FAULT);
+  }
+
+  @Test
+  void aStepInDelayExplainsOnlyTheGapThatItMakes() {
+    var h = new History(during(new Fault.Degrade(Links.around(WEST), 300, 0)));
+    h.redeem(1).at(EAST, 10_100).gets(UNAVAILABLE, 150);
+    h.redeem(1).at(EAST, 12_000).gets(UNAVAILABLE, 150);
+    blames(h, Cause.DELAY_STEP, Cause.UNEXPLAINED);
+  }
+
+  @Test
+  void onlyAMajorityOfSlowDisksExplainsASlowAnswer() {
+    var h =
+        new History(
+            during(new Fault.SlowDisk(Nodes.of(FAR, Pick.ALL), 400)),
+            Fault.once(30, 10, new Fault.SlowDisk(Nodes.of(FAR, Pick.MINORITY), 400)));
+    h.redeem(1).at(EAST, 15_000).yes(900);
+    h.redeem(1).at(EAST, 35_000).yes(900);
+    blames(h, Cause.SLOW_DISKS, Cause.UNEXPLAINED);
+  }
+
+  @Test
+  void inACutOnlyAFarDeciderExplainsUnavailable() {
+    var h = new History(isolate(WEST));
+    var minted = h.redeemMinted(FAR, 1).at(EAST, 12_000).gets(UNAVAILABLE, 150);
+    minted.at(EAST, 13_000).gets(UNAVAILABLE, 150);
+    h.redeem(1).at(WEST, 12_000).gets(UNAVAILABLE, 150);
+    blames(h, Cause.FAR_DECIDER, Cause.UNEXPLAINED);
+  }
+
+  private static void blames(History history, Cause... causes) {
+    assertThat(history.judge().late()).containsOnlyKeys(causes);
+  }
+}
