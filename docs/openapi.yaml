@@ -151,6 +151,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/sites/{site}/fence:
     put:
@@ -190,6 +191,7 @@ paths:
         "200": {$ref: "#/components/responses/Losses"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/accounts/{account}/credit:
     put:

@@ -59,9 +59,10 @@ class OpenApiTest {
   }
 
   private Response provoke(String method, String path, int status) {
-    if (path.equals("/readyz")) {
-      server.node.ready = status == 200;
-      await("the node's state shows", () -> http.get(path).status() == status);
+    if (path.matches("/readyz|.*/(holdings|losses)")) {
+      server.node.ready = status != 503;
+      await(
+          "the node's state shows", () -> (http.get("/readyz").status() == 503) == (status == 503));
     }
     if (status == 403 && (!path.contains("{account}") || method.equals("put"))) {
       http.token = server.token(Role.REDEEM);

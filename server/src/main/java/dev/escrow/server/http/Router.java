@@ -30,6 +30,8 @@ final class Router {
   private static final String ACCOUNTS = "/v1/accounts/";
   private static final String SITES = "/v1/sites/";
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+  private static final Reply.Problem UNREADY =
+      new Reply.Problem(Code.UNAVAILABLE, "this node is catching up, stuck or stopping");
   private static final JsonFactory JSON = new JsonFactory();
 
   /** Who answers a request. */
@@ -66,8 +68,7 @@ final class Router {
       return site(request, path.substring(SITES.length()).split("/", 2), query, access);
     }
     return switch (path) {
-      case "/v1/losses" ->
-          get(request, unless(access.objectionToWatching(), Errands.survey(null, query)));
+      case "/v1/losses" -> get(request, survey(null, query, access));
       case "/livez" -> get(request, new Page(Responses::ok));
       case "/readyz" -> get(request, new Page(this::readiness));
       case "/metrics" -> get(request, new Page(this::metrics));
@@ -80,14 +81,19 @@ final class Router {
     };
   }
 
-  private static Route site(HttpRequest request, String[] steps, String query, Access access) {
+  private Route site(HttpRequest request, String[] steps, String query, Access access) {
     String site = decoded(steps[0]);
     return switch (steps.length == 2 ? steps[1] : "") {
-      case "holdings" ->
-          get(request, unless(access.objectionToWatching(), Errands.survey(site, query)));
+      case "holdings" -> get(request, survey(site, query, access));
       case "fence" -> order(request, query, access, Errands.fence(site));
       default -> noSuchPath();
     };
+  }
+
+  /** A node that is catching up would list too little. */
+  private Route survey(@Nullable String site, String query, Access access) {
+    Route route = lobby.view().ready() ? Errands.survey(site, query) : problem(UNREADY);
+    return unless(access.objectionToWatching(), route);
   }
 
   /** A browser sends no PUT to another origin unasked. A query might have meant a dry run. */
@@ -189,10 +195,7 @@ final class Router {
   }
 
   private FullHttpResponse readiness() {
-    return lobby.view().ready()
-        ? Responses.ok()
-        : Responses.problem(
-            new Reply.Problem(Code.UNAVAILABLE, "this node is catching up, stuck or stopping"));
+    return lobby.view().ready() ? Responses.ok() : Responses.problem(UNREADY);
   }
 
   private FullHttpResponse metrics() {

@@ -1,0 +1,49 @@
+# Losing a site, and adding one
+
+A site that was gone for good left its rights stuck, stopped every `insufficient`, and made the others' outboxes grow for ever.
+If it was a steward, its books went with it. The cure had to cost almost nothing until that day.
+
+**The roster is a join of facts.** It is a count of sites and a set of fenced ones, and both only grow. Stewards follow from it
+alone: the next one that is left. So there is no table of duties to agree on, and no election between sites. They can hear of
+two fences in either order and end the same. A new site joins by speaking, and the log, not the cluster file, says who belongs.
+
+**Taking the lost site's column off the ceiling is wrong,** which was our first plan. Its charges come off the ceiling at once and
+off its column only when it reports, so those units would go twice, and the account be refused what it has. The true loss is the
+ceiling less what the others hold, at a moment when nothing is in flight, and a busy account never has one. A census makes one: its
+sites stop giving gifts and send each charge with its report, so new spending leaves that difference alone, and three markers flush out the old.
+A join runs the same census. It writes off nothing, which the tests check, and it saves a second protocol.
+
+**What an heir is told.** These were argued, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Every change to a book | About 20 bytes for each request in `churn`, whose limit is 40 |
+| Each book now and then | The others go on spending for hours before a fence, and all of that would count as lost |
+| Hold a purchase's yes until the heir has it | It would forget no purchase, but add a round trip to each, and stop sales while the heir is cut off |
+| **The steward's own sales, spending and refunds** | Each holder keeps a tally of the rest in its row, and hands it in only at a census |
+
+**What failed.**
+- Sent at once, 20,000 purchases' worth blocked a 50 kB/s link, and a waiting request was late (`BackgroundTrafficTest`). The bulk lane did
+  the same, as its window starts at 1 MiB. They now wait on the shelf and are paced by `Congestion`. With a floor of 64 a lap, they kept
+  the link looking queued, and loans reached only 17,199 of the accounts in 30 s. Backing off to 4 and creeping up, all have theirs in under 24 s.
+- Tallies were handed in as soon as a census began. If it was for a join, or another loss, they could go to a steward that was dead but
+  not yet fenced, and purchases were forgotten. `RosterInAnyOrderTest` found that twice. Now they wait until every member has spoken.
+- A packet that left just after the fence told the fenced site that its outbox was confirmed. It concluded that it had gone back in time,
+  and its alarm asked for its newest disks (6 of 100 seeds of `LostSiteTest`).
+
+**Costs,** in the simulator.
+
+| | Before | After |
+|---|---|---|
+| `churn` at scale 0.3 for 60 s, one node a site, no faults: bytes a request | 79.59 | 79.72 |
+| The same: p99.9 | 340 ms | 340 ms |
+| To the heir, for an account's first purchase under an own ID | | 41 bytes |
+| The census after losing the only steward of a million accounts, with two sites left, 95 ms apart | | 106 s, 70 MB |
+
+A holder's row has one more column, and an heir keeps a short row for each account. The census was not run with more accounts, or under a heavy load.
+
+**Do the tests bite?** Five faults were planted by hand, and `RosterInAnyOrderTest` caught each within 400 seeds: gifts during a census, charges
+sent apart from reports, markers that do not wait for the bulk lane, a lost site's grant returned to the pool, and pledges kept to a lost steward.
+
+**The rules' version** is one byte at the head of each entry, checkpoint and packet. A digest of the ledger's decisions would catch a forgotten
+bump, but would change with every tuning of placement, and no cluster has been deployed yet.
