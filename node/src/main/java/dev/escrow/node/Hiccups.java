@@ -35,7 +35,10 @@ final class Hiccups {
   private static final class Link {
     final long oneWayNanos;
     long heardNanos;
+
+    /** To a new leader, a link that has long been cut or slow is no news. */
     boolean everHeard;
+
     long transitNanos;
     long healedNanos;
     long reportedNanos;
@@ -54,7 +57,6 @@ final class Hiccups {
     }
 
     long lastHiccupNanos(long nowNanos) {
-      // To a new leader, a link that has long been cut is no news.
       boolean inDoubt = gapNanos > 0 || (everHeard && nowNanos - heardNanos >= GAP_NANOS);
       return (inDoubt ? heardNanos : healedNanos) - oneWayNanos;
     }
@@ -82,7 +84,7 @@ final class Hiccups {
       }
       link.gapNanos = 0;
     }
-    if (nowNanos - link.heardNanos >= GAP_NANOS) {
+    if (link.everHeard && nowNanos - link.heardNanos >= GAP_NANOS) {
       link.gapNanos = nowNanos - link.heardNanos;
       link.gapEndNanos = nowNanos;
       link.transitBeforeGapNanos = link.transitNanos;
@@ -90,6 +92,14 @@ final class Hiccups {
     link.heardNanos = later(link.heardNanos, nowNanos);
     link.everHeard = true;
     link.transitNanos = transitNanos;
+  }
+
+  /** The site is between leaders, so the gap in its heartbeats is not the link's doing. */
+  void heardSpokesman(int site, long nowNanos) {
+    Link link = links.get(site);
+    if (nowNanos - link.heardNanos < Reachability.SILENT_AFTER_NANOS) {
+      link.heardNanos = later(link.heardNanos, nowNanos);
+    }
   }
 
   /** For how long the links to this site have had no hiccup, as heartbeats tell the others. */

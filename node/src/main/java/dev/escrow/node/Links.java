@@ -180,6 +180,7 @@ final class Links {
     Link link = links.get(envelope.from());
     if (envelope.kind() == Envelope.Kind.ALIVE || envelope.kind() == Envelope.Kind.LEADERLESS) {
       reachability.heard(link.site, true, now);
+      hiccups.heardSpokesman(link.site, now);
       if (envelope.kind() == Envelope.Kind.ALIVE) {
         reachability.awaitNewLeader(link.site, now);
       }

@@ -431,6 +431,17 @@ class FoundBySeedsTest {
   }
 
   @Test
+  void anElectionIsNotTakenForABriefCutEither() {
+    var story = new Story(3, "jnb", "gru");
+    story.delayOneWay("gru", "jnb", 90);
+    story.delayOneWay("jnb", "gru", 90);
+    story.pass(2000);
+    story.cutPower(story.leader("jnb"));
+    story.pass(1000);
+    story.redeem("gru", story.ownId(), 1).gets("insufficient", 680);
+  }
+
+  @Test
   void aLeaderThatWakesWithoutAMajorityDoesNotPassItsSiteOffAsBack() {
     var story = new Story(3, "iad", "syd");
     NodeRef sleeper = story.leader("iad");
