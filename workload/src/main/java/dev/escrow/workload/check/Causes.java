@@ -1,6 +1,7 @@
 package dev.escrow.workload.check;
 
 import static dev.escrow.workload.check.Limits.ADJUST_NANOS;
+import static dev.escrow.workload.check.Limits.CONNECTED_NANOS;
 import static dev.escrow.workload.check.Limits.PARTITIONED_NANOS;
 
 import dev.escrow.api.Code;
@@ -46,7 +47,7 @@ final class Causes {
       return Cause.LONG_DELAY;
     } else if (unavailable && followsFarCut(attempt)) {
       return Cause.FAR_CUT;
-    } else if (past.ever(attempt.sentNanos, attempt.endedNanos, this::hasSlowSite)) {
+    } else if (followsSlowDisks(attempt)) {
       return Cause.SLOW_DISKS;
     } else if (unavailable && hasRival(attempt)) {
       return Cause.RIVAL_ID;
@@ -93,6 +94,11 @@ final class Causes {
     return end.era.isPartitioned(site)
         && attempt.sentNanos >= end.cutBeganNanos[site] + ADJUST_NANOS
         && attempt.sentNanos < end.cutNoticeableNanos[site] + LARGEST_STEP_NANOS;
+  }
+
+  /** A sync that began slow stays slow. */
+  private boolean followsSlowDisks(Attempt attempt) {
+    return past.ever(attempt.sentNanos - CONNECTED_NANOS, attempt.endedNanos, this::hasSlowSite);
   }
 
   private boolean hasSlowSite(Era era) {
