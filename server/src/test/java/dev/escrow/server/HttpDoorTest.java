@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -134,6 +135,18 @@ class HttpDoorTest {
     for (int n = 1; n <= 1000; n++) {
       assertThat(http.read().json().path("units").asInt()).isEqualTo(n);
     }
+  }
+
+  @Test
+  void aFloodOfScrapesIsNotRenderedAfreshEachTime() {
+    var scrapes = new HashSet<String>();
+    long startNanos = System.nanoTime();
+    for (int n = 0; n < 500; n++) {
+      http.get("/v1/accounts/acme");
+      scrapes.add(http.get("/metrics").body());
+    }
+    long seconds = 1 + (System.nanoTime() - startNanos) / 1_000_000_000;
+    assertThat(scrapes).hasSizeLessThanOrEqualTo(20 * (int) seconds);
   }
 
   @Test

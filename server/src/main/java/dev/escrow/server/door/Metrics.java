@@ -1,5 +1,7 @@
 package dev.escrow.server.door;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
@@ -43,6 +45,8 @@ public final class Metrics {
   private static final int OK = RESULTS.indexOf("ok");
   private static final int REPLAYED = RESULTS.indexOf("replayed");
 
+  private static final int FRESH_SCRAPES_PER_SECOND = 20;
+
   private final Counter requests =
       Counter.builder()
           .name("escrow_requests_total")
@@ -62,6 +66,9 @@ public final class Metrics {
   private final List<List<CounterDataPoint>> requestsByKind = new ArrayList<>();
   private final List<DistributionDataPoint> waitsByKind = new ArrayList<>();
   private final List<Supplier<MetricSnapshot>> watched = new CopyOnWriteArrayList<>();
+  private byte[] lastScrape = new byte[0];
+  private int freshScrapes;
+  private long countedSinceNanos;
 
   public Metrics() {
     for (Call.Kind kind : Call.Kind.values()) {
@@ -113,7 +120,20 @@ public final class Metrics {
     watched.add(() -> counter(name, total.getAsDouble()));
   }
 
-  public byte[] scrape(View view) {
+  /** It takes no token and is costly to make, so a flood of scrapes gets copies of the last. */
+  public synchronized byte[] scrape(View view, long nowNanos) {
+    if (freshScrapes == 0 || nowNanos - countedSinceNanos >= SECONDS.toNanos(1)) {
+      countedSinceNanos = nowNanos;
+      freshScrapes = 0;
+    }
+    if (freshScrapes < FRESH_SCRAPES_PER_SECOND) {
+      freshScrapes++;
+      lastScrape = render(view);
+    }
+    return lastScrape;
+  }
+
+  private byte[] render(View view) {
     var all = new ArrayList<MetricSnapshot>(List.of(requests.collect(), waits.collect()));
     watched.forEach(gauge -> all.add(gauge.get()));
     view.counters().forEach((name, value) -> all.add(counter(name, value.doubleValue())));

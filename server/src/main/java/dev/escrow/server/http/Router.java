@@ -199,7 +199,7 @@ final class Router {
   }
 
   private FullHttpResponse metrics() {
-    return Responses.ok(Metrics.CONTENT_TYPE, lobby.metrics().scrape(lobby.view()));
+    return Responses.ok(Metrics.CONTENT_TYPE, lobby.metrics().scrape(lobby.view(), lobby.nanos()));
   }
 
   private static Route get(HttpRequest request, Route route) {
