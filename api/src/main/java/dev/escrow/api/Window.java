@@ -27,12 +27,13 @@ public final class Window {
 
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(150);
 
-  private double size = WIDEST;
+  private double size;
   private long steeredNanos;
   private boolean holding;
   private long holdingSinceNanos;
 
-  public Window(long nowNanos) {
+  public Window(int firstSize, long nowNanos) {
+    size = firstSize;
     steeredNanos = nowNanos;
   }
 

@@ -1,6 +1,5 @@
 package dev.escrow.node;
 
-import static java.util.Objects.requireNonNull;
 
 import dev.escrow.core.Answer;
 import dev.escrow.core.Entry;
@@ -19,17 +18,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a node does for one term as its site's leader: it gathers requests and frames into entries,
  * and hands the ledger's answers to the attempts that wait for them.
  *
  * <p>One entry is in flight at a time, and whatever arrives meanwhile shares the next. So batches
- * grow with the load, and a light load waits for nothing.
+ * grow with the load, and a light load waits for nothing. Only a full entry goes at once, so that
+ * the nodes work on a backlog side by side instead of in turn.
  */
 final class Leader {
-  private static final int MAX_REQUESTS_PER_ENTRY = 8192;
+  private static final int MAX_REQUESTS_PER_ENTRY = 4096;
+  private static final int MAX_ENTRIES_IN_FLIGHT = 3;
 
   /** Each entry costs every node a sync and some packets, so large sites make fewer. */
   private static final long GAP_NANOS_PER_NODE = 200_000;
@@ -42,6 +42,8 @@ final class Leader {
   private static final long LEISURE_NANOS = Millis.toNanos(50);
 
   /** A queue that is both this long and this old will not be cleared in time. */
+  private static final int MAX_QUEUED = 2 * MAX_REQUESTS_PER_ENTRY;
+
   private static final long MAX_QUEUE_NANOS = Millis.toNanos(150);
 
   private static final long STALL_NANOS = Millis.toNanos(40);
@@ -71,7 +73,7 @@ final class Leader {
   private final Map<Long, Answer> unclaimed = new HashMap<>();
 
   private final long firstOwnTicket;
-  private @Nullable Proposal inFlight;
+  private final ArrayDeque<Proposal> inFlight = new ArrayDeque<>();
   private List<Attempt> applying = List.of();
   private long firstTicket;
 
@@ -178,7 +180,7 @@ final class Leader {
     if (attempt.ticket != Attempt.NO_TICKET && adopt(attempt)) {
       return;
     }
-    if (queue.size() >= MAX_REQUESTS_PER_ENTRY
+    if (queue.size() >= MAX_QUEUED
         && attempt.arrivedNanos - queue.getFirst().arrivedNanos > MAX_QUEUE_NANOS) {
       attempts.answer(attempt, Answer.No.OVERLOADED);
     } else {
@@ -271,7 +273,8 @@ final class Leader {
   }
 
   private void proposeSoon() {
-    if (proposalScheduled || inFlight != null) {
+    int allowed = queue.size() >= MAX_REQUESTS_PER_ENTRY ? MAX_ENTRIES_IN_FLIGHT : 1;
+    if (proposalScheduled || inFlight.size() >= allowed) {
       return;
     }
     proposalScheduled = true;
@@ -314,8 +317,11 @@ final class Leader {
     seenNotUp = 0;
     wasAway = false;
     opened = true;
-    inFlight = new Proposal(entry, batch);
+    inFlight.add(new Proposal(entry, batch));
     log.append(entry.encode(out));
+    if (!batch.isEmpty() && !queue.isEmpty()) {
+      proposeSoon();
+    }
   }
 
   private List<Attempt> nextBatch(long nowNanos) {
@@ -333,10 +339,9 @@ final class Leader {
     return batch;
   }
 
-  /** Applies the entry in flight, which has just been committed. */
+  /** Applies the oldest entry in flight, which has just been committed. */
   void applyCommitted() {
-    Proposal proposal = requireNonNull(inFlight);
-    inFlight = null;
+    Proposal proposal = inFlight.remove();
     mayBeDeserted = false;
     applying = proposal.attempts;
     firstTicket = ledger.nextTicket();

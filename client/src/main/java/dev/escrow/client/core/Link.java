@@ -68,7 +68,7 @@ final class Link {
     this.timers = timers;
     this.events = events;
     this.number = node;
-    this.window = new Window(timers.nanos());
+    this.window = new Window(Window.WIDEST, timers.nanos());
     this.reopenAtNanos = timers.nanos();
     this.failedNanos = reopenAtNanos - MIN_REOPEN_NANOS;
   }

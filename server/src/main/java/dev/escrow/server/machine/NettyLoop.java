@@ -1,5 +1,7 @@
 package dev.escrow.server.machine;
 
+import java.lang.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -28,6 +30,14 @@ import java.util.random.RandomGenerator;
 @SuppressWarnings("FutureReturnValueIgnored") // Every task reports its own failure.
 public final class NettyLoop implements Loop, AutoCloseable {
   private static final long TURN_NANOS = 1_000_000;
+
+  /**
+   * Long work comes in steps, each begun when the last is done. With one core they would take half
+   * of it, and callers would queue for as long as that lasted, so a rest follows each.
+   */
+  private static final int REST_PER_WORK = Runtime.getRuntime().availableProcessors() > 1 ? 0 : 3;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final EventLoop thread = Sockets.threads("loop", 1).next();
   private final ExecutorService workers =
@@ -78,8 +88,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
     workers.execute(
         () -> {
           try {
+            long startNanos = THREADS.getCurrentThreadCpuTime();
             work.run();
-            execute(then);
+            long restNanos = REST_PER_WORK * (THREADS.getCurrentThreadCpuTime() - startNanos);
+            execute(restNanos < TURN_NANOS ? then : () -> schedule(restNanos, then));
           } catch (Throwable failure) {
             execute(() -> fail(failure));
           }
