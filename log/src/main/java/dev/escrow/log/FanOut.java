@@ -2,6 +2,7 @@ package dev.escrow.log;
 
 import dev.escrow.log.Followers.Follower;
 import dev.escrow.log.Message.Append;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,14 @@ final class FanOut {
 
   private static final int SILENT_TICKS = 3;
 
+  /** What even a busy relay passes on in a tick. */
+  private static final long RELAYED_BYTES_PER_TICK = 200 << 10;
+
+  private static final int MAX_DELAY_TICKS = 6;
+
+  /** An entry on its way through the relays, and the tick by which everyone should have it. */
+  private record Passage(Position entry, long dueTick) {}
+
   private final Peers peers;
   private final Replica replica;
   private final Followers followers;
@@ -29,13 +38,19 @@ final class FanOut {
   /** Each keeps its duty for as long as it can, since a change may reorder its group's entries. */
   private final Map<Integer, Integer> relayByGroup = new HashMap<>();
 
-  private Position lastAtTick;
+  private final ArrayDeque<Passage> passages = new ArrayDeque<>();
+
+  /** The last entry that has had time to arrive. */
+  private Position due;
+
+  /** How much longer than a small entry the last one may take. */
+  private long delayTicks;
 
   FanOut(Peers peers, Replica replica, Followers followers) {
     this.peers = peers;
     this.replica = replica;
     this.followers = followers;
-    lastAtTick = replica.last();
+    due = replica.last();
   }
 
   /**
@@ -45,6 +60,7 @@ final class FanOut {
     List<Integer> streaming = followers.members(followers::streaming);
     if (!relayed()) {
       peers.sendAll(streaming, append);
+      passages.clear();
       return;
     }
     int groups = (int) Math.sqrt(replica.members().size());
@@ -64,23 +80,30 @@ final class FanOut {
           }
           peers.send(relay, new Message.Relayed(peers.self(), Members.of(nodes), append));
         });
+    long bytes = append.stretch().entries().stream().mapToLong(Entry::bytes).sum();
+    delayTicks = Math.min(MAX_DELAY_TICKS, groups * bytes / RELAYED_BYTES_PER_TICK);
+    passages.add(new Passage(append.stretch().last(), followers.now() + 2 + delayTicks));
   }
 
-  /** Called once a tick. */
+  /**
+   * Called once a tick. A heartbeat that overtook the entry that it names would have that entry
+   * sent again, to each node directly, just when the leader is busiest.
+   */
   void heartbeat(List<Integer> nodes, int term) {
-    Position previous = replica.last();
+    while (!passages.isEmpty() && passages.element().dueTick <= followers.now()) {
+      due = passages.remove().entry;
+    }
     List<Integer> waiting = nodes;
-    if (relayed() && !previous.equals(lastAtTick)) {
+    if (passages.isEmpty()) {
+      due = replica.last();
+    } else {
       // Entries have served those who answered them, and may still be on their way to the others.
       waiting =
           nodes.stream()
               .filter(node -> !followers.streaming(node) || silentTicks(node) > 1)
               .toList();
-      previous = lastAtTick;
     }
-    lastAtTick = replica.last();
-    peers.sendAll(
-        waiting, new Append(term, replica.committed().index(), Stretch.emptyAfter(previous)));
+    peers.sendAll(waiting, new Append(term, replica.committed().index(), Stretch.emptyAfter(due)));
   }
 
   private boolean relayed() {
@@ -91,7 +114,7 @@ final class FanOut {
     Follower follower = followers.get(node);
     return follower.counts
         && follower.syncedIndex >= staleIndex
-        && silentTicks(node) < SILENT_TICKS;
+        && silentTicks(node) < SILENT_TICKS + delayTicks;
   }
 
   private long silentTicks(int node) {
