@@ -1,12 +1,12 @@
 package dev.escrow.server.machine;
 
-import java.lang.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.host.Loop;
 import io.netty.channel.EventLoop;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.Queue;
 import java.util.SplittableRandom;
