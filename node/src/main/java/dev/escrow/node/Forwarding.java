@@ -41,6 +41,8 @@ final class Forwarding {
   /** A message costs the leader as much as dozens of calls. All followers share this pace. */
   private static final long GAP_NANOS_PER_SENDER = 500_000;
 
+  private static final long MAX_EXTRA_GAP_NANOS = Millis.toNanos(40);
+
   /** Clocks drift, so an old reading of the leader's is taken again. */
   private static final long CLOCK_GOOD_NANOS = Millis.toNanos(10_000);
 
@@ -269,7 +271,10 @@ final class Forwarding {
     @Override
     public void flush() {
       out.tag(ANSWERS).count(term).word(host.loop().nanos());
-      out.count(leaderBehindNanos.getAsLong()).count(GAP_NANOS_PER_SENDER * senders);
+      long behindNanos = leaderBehindNanos.getAsLong();
+      // Calls that would only join a queue may as well come in fewer messages.
+      out.count(behindNanos)
+          .count(GAP_NANOS_PER_SENDER * senders + Math.min(behindNanos / 2, MAX_EXTRA_GAP_NANOS));
       send(number, out.all(answers, answered -> answered.encode(out)));
       answers.clear();
     }

@@ -1,6 +1,5 @@
 package dev.escrow.node;
 
-
 import dev.escrow.core.Answer;
 import dev.escrow.core.Entry;
 import dev.escrow.core.Ledger;

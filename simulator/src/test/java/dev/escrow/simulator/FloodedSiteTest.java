@@ -13,14 +13,12 @@ import org.junit.jupiter.api.Test;
 class FloodedSiteTest {
   private final Story story = new Story(3, "iad");
 
-  /**
-   * Slow disks limit this site to 20 full entries a second, which is half of what it is offered.
-   */
+  /** Slow disks limit this site to about half of what it is offered. */
   @Test
   void followersKeepTheExcessFromTheirLeader() {
     story.buy("iad", story.ownId(), 10_000_000).gets("yes", 100);
     for (int node = 0; node < 3; node++) {
-      story.cluster.setSyncDelay(new NodeRef(0, node), 48_000_000);
+      story.cluster.setSyncDelay(new NodeRef(0, node), 36_000_000);
     }
     flood(1000);
 

@@ -42,6 +42,7 @@ public final class Dispatcher {
 
   private boolean flushScheduled;
   private long nextFlushNanos;
+  private int lastTurn;
   private boolean closed;
   private String lastFailure = "none responds";
 
@@ -130,11 +131,7 @@ public final class Dispatcher {
     flushScheduled = false;
     long nowNanos = timers.nanos();
     nextFlushNanos = nowNanos + BATCH_GAP_NANOS;
-    for (Link link : links) {
-      while (!link.pinned.isEmpty() && link.takesCalls()) {
-        sendBatch(link.pinned, link, nowNanos);
-      }
-    }
+    sendPinned(nowNanos);
     Link choice = router.choice();
     while (!unpinned.isEmpty() && choice != null && choice.takesCalls()) {
       sendBatch(unpinned, choice, nowNanos);
@@ -146,6 +143,23 @@ public final class Dispatcher {
     }
     if (choice != null) {
       turnAway(unpinned, choice, nowNanos);
+    }
+  }
+
+  /** The nodes take turns, or a storm of retries would cost each a message in every round. */
+  private void sendPinned(long nowNanos) {
+    for (int tried = 0; tried < links.size(); tried++) {
+      lastTurn = (lastTurn + 1) % links.size();
+      Link link = links.get(lastTurn);
+      if (link.canSendPinned()) {
+        while (link.canSendPinned()) {
+          sendBatch(link.pinned, link, nowNanos);
+        }
+        break;
+      }
+    }
+    if (links.stream().anyMatch(Link::canSendPinned)) {
+      scheduleFlush();
     }
   }
 

@@ -92,6 +92,10 @@ final class Link {
     return stream != null && stream.hint != null && hasRoom() && !stream.connection.congested();
   }
 
+  boolean canSendPinned() {
+    return !pinned.isEmpty() && takesCalls();
+  }
+
   boolean hasRoom() {
     return window.hasRoom(sent);
   }
