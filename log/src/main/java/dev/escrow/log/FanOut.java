@@ -50,7 +50,7 @@ final class FanOut {
     this.peers = peers;
     this.replica = replica;
     this.followers = followers;
-    due = replica.last();
+    due = replica.committed();
   }
 
   /**
@@ -80,8 +80,8 @@ final class FanOut {
           }
           peers.send(relay, new Message.Relayed(peers.self(), Members.of(nodes), append));
         });
-    long bytes = append.stretch().entries().stream().mapToLong(Entry::bytes).sum();
-    delayTicks = Math.min(MAX_DELAY_TICKS, groups * bytes / RELAYED_BYTES_PER_TICK);
+    delayTicks =
+        Math.min(MAX_DELAY_TICKS, groups * append.stretch().bytes() / RELAYED_BYTES_PER_TICK);
     passages.add(new Passage(append.stretch().last(), followers.now() + 2 + delayTicks));
   }
 

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -57,7 +58,19 @@ final class Leadership {
     fanOut = new FanOut(peers, replica, followers);
     opening = replica.last();
     Arrays.fill(recentCommits, replica.committed().index());
-    send(replica.members().nodes(), new Stretch(replica.committed(), List.copyOf(replica.tail())));
+    sendTail();
+  }
+
+  /** Directly is surer, since nothing is known of the relays yet. But it must not take all day. */
+  private void sendTail() {
+    var tail = new Stretch(replica.committed(), List.copyOf(replica.tail()));
+    List<Integer> nodes = replica.members().nodes();
+    if (tail.bytes() * nodes.size() <= RESEND_BYTES_PER_TICK) {
+      send(nodes, tail);
+    } else {
+      send(nodes, Stretch.emptyAfter(replica.committed()));
+      inSlices(tail, append -> fanOut.send(append, committedAMomentAgo()));
+    }
   }
 
   int term() {
@@ -183,10 +196,14 @@ final class Leadership {
   }
 
   private void send(List<Integer> nodes, Stretch stretch) {
+    inSlices(stretch, append -> peers.sendAll(nodes, append));
+  }
+
+  private void inSlices(Stretch stretch, Consumer<Append> sender) {
     Stretch rest = stretch;
     do {
       Stretch slice = rest.firstSlice();
-      peers.sendAll(nodes, new Append(term(), replica.committed().index(), slice));
+      sender.accept(new Append(term(), replica.committed().index(), slice));
       rest = rest.after(slice.last().index());
     } while (!rest.isEmpty());
   }
@@ -202,7 +219,7 @@ final class Leadership {
       return;
     }
     if (missing != null) {
-      resendAllowanceBytes -= missing.entries().stream().mapToLong(Entry::bytes).sum();
+      resendAllowanceBytes -= missing.bytes();
       follower.footing = Footing.FOLLOWING;
       follower.nextResendTick = followers.now() + RESEND_EVERY_TICKS;
       send(List.of(node), missing);

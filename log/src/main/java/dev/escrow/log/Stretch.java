@@ -16,6 +16,10 @@ record Stretch(Position previous, List<Entry> entries) {
     return new Stretch(previous, List.of());
   }
 
+  long bytes() {
+    return entries.stream().mapToLong(Entry::bytes).sum();
+  }
+
   boolean isEmpty() {
     return entries.isEmpty();
   }
