@@ -27,7 +27,6 @@ import java.util.Map;
  * the nodes work on a backlog side by side instead of in turn.
  */
 final class Leader {
-  private static final int MAX_REQUESTS_PER_ENTRY = 4096;
   private static final int MAX_ENTRIES_IN_FLIGHT = 3;
 
   /** Each entry costs every node a sync and some packets, so large sites make fewer. */
@@ -40,9 +39,7 @@ final class Leader {
   /** How long receipts and IDs wait for an entry that is needed anyway. */
   private static final long LEISURE_NANOS = Millis.toNanos(50);
 
-  /** A queue that is both this long and this old will not be cleared in time. */
-  private static final int MAX_QUEUED = 2 * MAX_REQUESTS_PER_ENTRY;
-
+  /** A queue that is this old, and longer than any entry, will not be cleared in time. */
   private static final long MAX_QUEUE_NANOS = Millis.toNanos(150);
 
   private static final long STALL_NANOS = Millis.toNanos(40);
@@ -63,6 +60,7 @@ final class Leader {
   private final Inbox inbox;
   private final Links links;
   private final long gapNanos;
+  private final EntrySize entrySize = new EntrySize();
   private final Encoder out = new Encoder();
 
   private final ArrayDeque<Attempt> queue = new ArrayDeque<>();
@@ -179,7 +177,7 @@ final class Leader {
     if (attempt.ticket != Attempt.NO_TICKET && adopt(attempt)) {
       return;
     }
-    if (queue.size() >= MAX_QUEUED
+    if (queue.size() >= EntrySize.LARGEST
         && attempt.arrivedNanos - queue.getFirst().arrivedNanos > MAX_QUEUE_NANOS) {
       attempts.answer(attempt, Answer.No.OVERLOADED);
     } else {
@@ -272,7 +270,7 @@ final class Leader {
   }
 
   private void proposeSoon() {
-    int allowed = queue.size() >= MAX_REQUESTS_PER_ENTRY ? MAX_ENTRIES_IN_FLIGHT : 1;
+    int allowed = queue.size() >= entrySize.requests() ? MAX_ENTRIES_IN_FLIGHT : 1;
     if (proposalScheduled || inFlight.size() >= allowed) {
       return;
     }
@@ -324,8 +322,8 @@ final class Leader {
   }
 
   private List<Attempt> nextBatch(long nowNanos) {
-    List<Attempt> batch = new ArrayList<>(Math.min(queue.size(), MAX_REQUESTS_PER_ENTRY));
-    while (!queue.isEmpty() && batch.size() < MAX_REQUESTS_PER_ENTRY) {
+    List<Attempt> batch = new ArrayList<>(Math.min(queue.size(), entrySize.requests()));
+    while (!queue.isEmpty() && batch.size() < entrySize.requests()) {
       Attempt attempt = queue.remove();
       if (nowNanos - attempt.deadlineNanos >= 0) {
         attempts.answer(attempt, Answer.No.UNDECIDED);
@@ -344,7 +342,9 @@ final class Leader {
     mayBeDeserted = false;
     applying = proposal.attempts;
     firstTicket = ledger.nextTicket();
+    long startNanos = loop.nanos();
     ledger.apply(proposal.entry);
+    entrySize.applied(applying.size(), loop.nanos() - startNanos);
     for (int i = 0; i < applying.size(); i++) {
       if (!applying.get(i).done) {
         parked.put(firstTicket + i, applying.get(i));

@@ -18,7 +18,7 @@ class FloodedSiteTest {
   void followersKeepTheExcessFromTheirLeader() {
     story.buy("iad", story.ownId(), 10_000_000).gets("yes", 100);
     for (int node = 0; node < 3; node++) {
-      story.cluster.setSyncDelay(new NodeRef(0, node), 36_000_000);
+      story.cluster.setSyncDelay(new NodeRef(0, node), 48_000_000);
     }
     flood(1000);
 
@@ -26,7 +26,7 @@ class FloodedSiteTest {
         flood(1000).stream().collect(groupingBy(Story.Asked::answer));
     assertThat(byAnswer).containsOnlyKeys("yes", "overloaded");
     assertThat(byAnswer.get("yes"))
-        .hasSizeGreaterThan(150_000)
+        .hasSizeGreaterThan(200_000)
         .allMatch(yes -> yes.tookMillis() < 450);
     // The leader would refuse within a round trip. A follower first waits for room.
     assertThat(byAnswer.get("overloaded"))
@@ -37,7 +37,7 @@ class FloodedSiteTest {
     List<Story.Asked> asked = new ArrayList<>();
     List<NodeRef> followers = List.of(story.follower("iad", 1), story.follower("iad", 2));
     for (int milli = 0; milli < millis; milli++) {
-      for (int i = 0; i < 320; i++) {
+      for (int i = 0; i < 500; i++) {
         asked.add(story.ask(followers.get(i % 2), Call.redeem(Story.ACCOUNT, story.ownId(), 1)));
       }
       story.pass(1);
