@@ -25,8 +25,6 @@ final class Chunk {
   private static final int ROW_BYTES = 1;
   private static final int EDGES = 2;
 
-  private static final VarHandle CHARS =
-      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -174,11 +172,14 @@ final class Chunk {
     return Character.BYTES * (EDGES + columns + 1);
   }
 
+  /** By hand, since a node with one core has no optimiser to make a handle cheap. */
   private static int layout(byte[] chunk, int position) {
-    return (char) CHARS.get(chunk, Character.BYTES * position);
+    int at = Character.BYTES * position;
+    return (chunk[at] & 0xff) | (chunk[at + 1] & 0xff) << Byte.SIZE;
   }
 
   private static void setLayout(byte[] chunk, int position, int value) {
-    CHARS.set(chunk, Character.BYTES * position, (char) value);
+    chunk[Character.BYTES * position] = (byte) value;
+    chunk[Character.BYTES * position + 1] = (byte) (value >> Byte.SIZE);
   }
 }

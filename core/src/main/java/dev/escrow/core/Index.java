@@ -3,6 +3,7 @@ package dev.escrow.core;
 import static dev.escrow.core.Invariants.check;
 
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /**
@@ -43,13 +44,13 @@ final class Index {
         | (key.low() & 0xffffffffL);
   }
 
-  /** The first row with the key's hash that passes the test. */
-  int find(Key key, IntPredicate test) {
+  /** The row with this key. */
+  int find(Key key, IntFunction<Key> keyOfRow) {
     long hash = hashOf(key);
     long[] slots = shardOf(hash);
     for (int at = homeOf(slots, hash << NUMBER_BITS); slots[at] != FREE; at = next(slots, at)) {
       if ((slots[at] ^ hash << NUMBER_BITS) >>> NUMBER_BITS == 0
-          && test.test(numberIn(slots[at]))) {
+          && keyOfRow.apply(numberIn(slots[at])).equals(key)) {
         return numberIn(slots[at]);
       }
     }

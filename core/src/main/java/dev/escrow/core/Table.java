@@ -8,6 +8,7 @@ import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,7 @@ final class Table {
   }
 
   private final Index index = new Index();
+  private final IntFunction<Key> keyOfRow = this::key;
   private byte[][] chunks = new byte[1][];
   private int size;
 
@@ -77,7 +79,7 @@ final class Table {
 
   @Nullable Row find(Key key) {
     fetchExpected();
-    int number = index.find(key, candidate -> key(candidate).equals(key));
+    int number = index.find(key, keyOfRow);
     return number == Index.ABSENT ? null : row(number);
   }
 
