@@ -25,7 +25,7 @@ public final class Window {
 
   private static final double MAX_STEP = 0.3;
 
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(150);
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(120);
 
   private double size;
   private long steeredNanos;

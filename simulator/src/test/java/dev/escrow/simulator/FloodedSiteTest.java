@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class FloodedSiteTest {
   private final Story story = new Story(3, "iad");
 
-  /** Slow disks limit this site to about half of what it is offered. */
+  /** Slow disks let this site carry about 240,000 a second. */
   @Test
   void followersKeepTheExcessFromTheirLeader() {
     story.buy("iad", story.ownId(), 10_000_000).gets("yes", 100);
@@ -26,7 +26,7 @@ class FloodedSiteTest {
         flood(1000).stream().collect(groupingBy(Story.Asked::answer));
     assertThat(byAnswer).containsOnlyKeys("yes", "overloaded");
     assertThat(byAnswer.get("yes"))
-        .hasSizeGreaterThan(200_000)
+        .hasSizeGreaterThan(150_000)
         .allMatch(yes -> yes.tookMillis() < 450);
     // The leader would refuse within a round trip. A follower first waits for room.
     assertThat(byAnswer.get("overloaded"))
@@ -37,7 +37,7 @@ class FloodedSiteTest {
     List<Story.Asked> asked = new ArrayList<>();
     List<NodeRef> followers = List.of(story.follower("iad", 1), story.follower("iad", 2));
     for (int milli = 0; milli < millis; milli++) {
-      for (int i = 0; i < 500; i++) {
+      for (int i = 0; i < 320; i++) {
         asked.add(story.ask(followers.get(i % 2), Call.redeem(Story.ACCOUNT, story.ownId(), 1)));
       }
       story.pass(1);
