@@ -34,7 +34,7 @@ final class Leader {
 
   private static final long MAX_GAP_NANOS = Millis.toNanos(4);
 
-  private static final long MIN_GAP_NANOS = Millis.toNanos(1);
+  private static final long MIN_GAP_NANOS = Millis.toNanos(2);
 
   /** How long receipts and IDs wait for an entry that is needed anyway. */
   private static final long LEISURE_NANOS = Millis.toNanos(50);
