@@ -84,7 +84,7 @@ public final class Server {
     lobby = new Lobby(loop, node, guard, new Metrics(), watch::view);
     watchProcess(host, tls);
     int cores = Runtime.getRuntime().availableProcessors();
-    doorThreads = Sockets.threads("door", Math.clamp(cores / 2, 1, 4));
+    doorThreads = Sockets.threads("door", Math.clamp(cores - 1L, 1, 4)); // The loop keeps one.
     if (!DoorRehearsal.run(new Lobby(loop, node, guard, new Metrics(), watch::view), doorThreads)) {
       LOG.warn("Could not call this node on loopback, so its first callers may be slow");
     }
