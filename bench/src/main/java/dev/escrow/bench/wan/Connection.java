@@ -48,6 +48,10 @@ final class Connection {
     }
   }
 
+  boolean feels(Impairment impairment) {
+    return impairment.affects().test(from, to) || impairment.affects().test(to, from);
+  }
+
   /** Takes up a change in the links. Any thread may call it. */
   void refresh() {
     dialler.eventLoop().execute(this::follow);

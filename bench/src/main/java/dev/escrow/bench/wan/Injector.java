@@ -59,14 +59,16 @@ public final class Injector implements AutoCloseable {
         });
   }
 
+  /** Connections meet it with their next bytes. Waking them all would hold up those travelling. */
   public void add(Impairment impairment) {
     impairments.add(impairment);
-    connections.forEach(Connection::refresh);
   }
 
   public void remove(Impairment impairment) {
     impairments.remove(impairment);
-    connections.forEach(Connection::refresh);
+    connections.stream()
+        .filter(connection -> connection.feels(impairment))
+        .forEach(Connection::refresh);
   }
 
   public void heal() {
