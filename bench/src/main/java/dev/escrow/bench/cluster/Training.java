@@ -34,8 +34,11 @@ import java.util.random.RandomGenerator;
  * should do, in proportion, whatever a node does in a hurry: serve, gather, take over and catch up.
  */
 public final class Training {
+  /** Nothing is delayed, but sites that believe each other far gather rights in other ways. */
+  private static final int[][] RTT_MILLIS = {{2, 100, 240}, {100, 2, 320}, {240, 320, 2}};
+
   private static final Layout LAYOUT =
-      new Layout(List.of("a", "b", "c"), List.of(3, 1, 1), new int[3][3]);
+      new Layout(List.of("a", "b", "c"), List.of(3, 1, 1), RTT_MILLIS);
 
   /** Small enough for checkpoints and merges to happen within seconds. */
   private static final Node.Settings CRAMPED =
@@ -62,7 +65,7 @@ public final class Training {
     this.folder = folder;
     this.onFailure = onFailure;
     Path config = folder.resolve("cluster.json");
-    new ClusterFile("training", null, null, null, ports.sites(LAYOUT)).write(config);
+    new ClusterFile("training", null, null, RTT_MILLIS, ports.sites(LAYOUT)).write(config);
     file = ClusterFile.read(config);
     Authority.certify(folder, file);
     credentials = Credentials.issue(keys(), folder.resolve(Authority.CERTIFICATE_FILE));
@@ -92,7 +95,7 @@ public final class Training {
     while (!endpoint(leader).isReady()) {
       Thread.sleep(POLL);
     }
-    repeat(ACCOUNTS / 2, this::drain);
+    repeat(ACCOUNTS, this::drain);
     clients.forEach(EscrowClient::close);
     for (Server server : servers.values()) {
       server.stop();
