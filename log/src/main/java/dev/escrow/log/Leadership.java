@@ -22,7 +22,9 @@ final class Leadership {
   private static final int REJOIN_EVERY_TICKS = 10;
   private static final int BACKED_TICKS = 6;
   private static final int NEAR_TICKS = 8;
-  private static final int SLOW_DISK_TICKS = 40;
+
+  /** A change of leader delays some callers, which is allowed only in a fault's first second. */
+  private static final int SLOW_DISK_TICKS = 24;
 
   /** Followers fall behind together, and resending to all at once would silence the heartbeats. */
   private static final long RESEND_BYTES_PER_TICK = 512 << 10;

@@ -89,11 +89,11 @@ class ReplicationTest {
   }
 
   @Test
-  void aLeaderWithASlowDiskHandsOver() {
+  void aLeaderWithASlowDiskHandsOverWellWithinASecond() {
     Site site = Site.running(6, 3);
     int slow = site.leader();
     site.disk(slow).slowDown(50_000_000);
-    site.runMillis(2000);
+    site.runMillis(750);
     assertThat(site.leader()).isNotNegative().isNotEqualTo(slow);
   }
 
