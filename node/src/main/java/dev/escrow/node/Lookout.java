@@ -35,18 +35,22 @@ final class Lookout {
   private static final class Proof {
     long arrivedNanos;
     long travelNanos;
+    int hops;
 
     /** After a cut, the same last news keeps coming in over ever longer routes. */
-    void renew(long arrivedNanos, long travelNanos) {
+    void renew(long arrivedNanos, long travelNanos, int hops) {
       long newerNanos = arrivedNanos - this.arrivedNanos - (travelNanos - this.travelNanos);
       if (newerNanos > (travelNanos > this.travelNanos ? ECHO_NANOS : 0)) {
         this.arrivedNanos = arrivedNanos;
         this.travelNanos = travelNanos;
+        this.hops = hops;
       }
     }
 
+    /** At each stop on its way, news may wait for the next beacon. */
     boolean holds(long nowNanos) {
-      return nowNanos - arrivedNanos < patienceNanos(travelNanos);
+      long leastNanos = LONGEST_GAP_NANOS + (hops - 1) * BEACON_NANOS;
+      return nowNanos - arrivedNanos < Math.max(leastNanos, patienceNanos(travelNanos));
     }
   }
 
@@ -94,7 +98,7 @@ final class Lookout {
     long lastLegNanos = oneWayNanos(from, self);
     long vouchedNanos = nowNanos - Millis.toNanos(beacon.doubtMillis());
     sender.directNanos = later(sender.directNanos, vouchedNanos);
-    sender.wayIn.renew(vouchedNanos, lastLegNanos);
+    sender.wayIn.renew(vouchedNanos, lastLegNanos, 1);
     sender.misses = 0;
     Arrays.fill(sender.sawNanos, nowNanos - BEACON_NANOS / 2);
     for (Sighting sighting : beacon.sightings()) {
@@ -104,18 +108,24 @@ final class Lookout {
       if (site != self) {
         Peer third = peers.get(site);
         long detourNanos = oneWayNanos(site, from) + lastLegNanos;
-        third.wayIn.renew(nowNanos - Millis.toNanos(sighting.directMillis()), detourNanos);
+        third.wayIn.renew(nowNanos - Millis.toNanos(sighting.directMillis()), detourNanos, 2);
         third.wayOut.renew(
             nowNanos - Millis.toNanos(sighting.sawYouMillis()),
-            oneWayNanos(self, site) + detourNanos);
+            oneWayNanos(self, site) + detourNanos,
+            4);
       }
     }
-    sender.wayOut.renew(sender.sawNanos[self], 2 * lastLegNanos);
+    sender.wayOut.renew(sender.sawNanos[self], 2 * lastLegNanos, 2);
   }
 
   /** Whether the site's beacons have come lately enough that the way from there is not cut. */
   boolean seesIn(int site, long nowNanos) {
     return peers.get(site).wayIn.holds(nowNanos);
+  }
+
+  /** Whether they are coming now. */
+  boolean isWatching(int site, long nowNanos) {
+    return nowNanos - peers.get(site).wayIn.arrivedNanos < Reachability.SILENT_AFTER_NANOS;
   }
 
   boolean seesOut(int site, long nowNanos) {

@@ -235,7 +235,7 @@ final class Reachability {
     }
 
     Reach judge(long nowNanos) {
-      boolean wayIn = lookout.seesIn(site, nowNanos) || (lacksBeacons && hasWayIn());
+      boolean wayIn = lookout.isWatching(site, nowNanos) || (lacksBeacons && hasWayIn());
       if (wayIn && !hadWayIn) {
         awaitProof(nowNanos); // The way out may have healed too.
       }
@@ -267,9 +267,12 @@ final class Reachability {
       lacksBeacons = lookout.unprovenNanos(site, nowNanos) >= BLOCKED_AFTER_NANOS;
     }
 
-    /** An overworked node loses beacons, and yet gets packets through now and then. */
     private boolean isInDoubt(long nowNanos) {
-      return nowNanos - echoedNanos < ECHO_GOOD_NANOS
+      // Only the site can say that the way out is still cut, and a step in delay may hold that up.
+      boolean newsIsLate = lookout.seesIn(site, nowNanos) && !lookout.isWatching(site, nowNanos);
+      // An overworked node loses beacons, and yet gets packets through now and then.
+      return newsIsLate
+          || nowNanos - echoedNanos < ECHO_GOOD_NANOS
           || nowNanos - graceEndNanos < 0
           || (lacksBeacons && mayOnlyBeStalled(nowNanos));
     }

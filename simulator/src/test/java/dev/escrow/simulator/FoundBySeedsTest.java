@@ -442,6 +442,21 @@ class FoundBySeedsTest {
   }
 
   @Test
+  void aOneWayCutIsNotTakenToLastWhileAStepInDelayHoldsUpTheNewsOfItsEnd() {
+    var story = new Story(1, "iad", "syd");
+    Wires.Fault cut = story.cutOneWay("syd", "iad");
+    story.pass(2000);
+    cut.heal();
+    story.pass(90);
+    story.delayOneWay("iad", "syd", 570);
+    story.pass(320);
+    for (int i = 0; i < 50; i++) {
+      story.pass(10);
+      assertThat(story.ledger("syd").view().cut()).isZero();
+    }
+  }
+
+  @Test
   void aLeaderThatWakesWithoutAMajorityDoesNotPassItsSiteOffAsBack() {
     var story = new Story(3, "iad", "syd");
     NodeRef sleeper = story.leader("iad");
