@@ -8,6 +8,7 @@ import dev.escrow.workload.faults.NodeRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FloodedSiteTest {
@@ -31,6 +32,39 @@ class FloodedSiteTest {
     // The leader would refuse within a round trip. A follower first waits for room.
     assertThat(byAnswer.get("overloaded"))
         .allMatch(no -> no.tookMillis() > 100 && no.tookMillis() < 200);
+  }
+
+  /** Only a flood puts several entries in flight, and no random seed has one. */
+  @Test
+  void aLeaderThatDiesWithSeveralEntriesInFlightLosesNoYesAndChargesNothingTwice() {
+    int bought = 60_000;
+    story.buy("iad", story.ownId(), bought).gets("yes", 100);
+    for (int node = 0; node < 3; node++) {
+      story.cluster.setSyncDelay(new NodeRef(0, node), 48_000_000);
+    }
+    List<NodeRef> followers = List.of(story.follower("iad", 1), story.follower("iad", 2));
+    List<String> ids = Stream.generate(story::ownId).limit(bought).toList();
+    List<Story.Asked> firsts = new ArrayList<>();
+    for (String id : ids) {
+      firsts.add(story.ask(followers.get(firsts.size() % 2), Call.redeem(Story.ACCOUNT, id, 1)));
+      story.pass(firsts.size() % 300 == 0 ? 1 : 0);
+    }
+    story.cutPower(story.leader("iad"));
+    story.pass(3000);
+    assertThat(firsts.stream().map(Story.Asked::answer)).contains("yes");
+
+    List<Story.Asked> retries = new ArrayList<>();
+    for (String id : ids) {
+      retries.add(story.ask(followers.getFirst(), Call.redeem(Story.ACCOUNT, id, 1)));
+      story.pass(retries.size() % 10 == 0 ? 1 : 0);
+    }
+    for (int i = 0; i < bought; i++) {
+      assertThat(retries.get(i).answer()).isEqualTo("yes");
+      if (!firsts.get(i).answer().equals("unavailable")) {
+        assertThat(retries.get(i).replayed()).isEqualTo(firsts.get(i).answer().equals("yes"));
+      }
+    }
+    story.redeem("iad", story.ownId(), 1).gets("insufficient", 500);
   }
 
   private List<Story.Asked> flood(int millis) {
