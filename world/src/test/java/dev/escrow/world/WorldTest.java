@@ -57,7 +57,7 @@ class WorldTest {
       world.runFor(ofMillis(20));
     }
     world.runFor(ofSeconds(60));
-    assertThat(received).hasSizeBetween(1, 99).isSorted();
+    assertThat(received).hasSizeBetween(1, 99).isSorted().doesNotHaveDuplicates();
   }
 
   @Test
