@@ -31,6 +31,9 @@ public class Attempt {
   /** Whether its {@code unavailable} was put down to rights being fetched. */
   boolean fetching;
 
+  /** Whether it ended undecided, in a race with another site: see {@link Races}. */
+  boolean raced;
+
   public Attempt(Request request, Call call, int site, int node) {
     this.request = request;
     this.call = call;

@@ -43,7 +43,7 @@ public final class Checker {
     enoughBalance = new EnoughBalance(workload.sites(), books, past, verdicts);
     enoughRights = new EnoughRights(workload, past, verdicts);
     wrongRefusal = new WrongRefusal(past, verdicts, enoughBalance, enoughRights);
-    late = new Late(past, races, verdicts);
+    late = new Late(past, verdicts);
     unsettled = new Unsettled(verdicts);
   }
 
@@ -164,6 +164,8 @@ public final class Checker {
     if (attempt.isRefusal()) {
       lost.decided(attempt);
       wrongRefusal.refused(attempt);
+    } else if (!purchase && attempt.mayCount()) {
+      races.undecided(attempt);
     }
   }
 

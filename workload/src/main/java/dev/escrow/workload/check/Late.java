@@ -15,16 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Late {
   private final Past past;
-  private final Races races;
   private final Verdicts verdicts;
   private final Causes causes;
 
   /** Accounts with an own ID tried at two sites: only these can be waiting for a duplicate. */
   private final BitSet mayHaveDuplicates = new BitSet();
 
-  Late(Past past, Races races, Verdicts verdicts) {
+  Late(Past past, Verdicts verdicts) {
     this.past = past;
-    this.races = races;
     this.verdicts = verdicts;
     causes = new Causes(past);
   }
@@ -117,15 +115,11 @@ final class Late {
   }
 
   /** Whether the same decider has had the ID undecided since then, with another site racing it. */
-  private boolean wasRacingAsCutBegan(Attempt attempt, Stretch now) {
-    long firstSecondEndNanos = now.cutBeganNanos[attempt.decidingSite()] + ADJUST_NANOS;
-    for (Attempt a = attempt.previous; a != null; a = a.previous) {
-      boolean undecided = a.sharesDecider(attempt) && a.mayCount() && !a.isYes();
-      if (undecided && a.sentNanos < firstSecondEndNanos && races.mayHaveRaced(a)) {
-        return true;
-      }
-    }
-    return false;
+  private static boolean wasRacingAsCutBegan(Attempt attempt, Stretch now) {
+    long noticedNanos = now.cutNoticeableNanos[attempt.decidingSite()] + PARTITIONED_NANOS;
+    return attempt.request.earliest(
+            a -> a.raced && a.sharesDecider(attempt) && a.sentNanos < noticedNanos)
+        != null;
   }
 
   /** Whether an earlier attempt at this site began a fetch that has had its time, undisturbed. */

@@ -1,15 +1,24 @@
 package dev.escrow.workload.check;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
-/** When each account was last asked for units, at the two sites that asked most lately. */
+/** Marks the undecided redemptions that had one at another site on their account within 500 ms. */
 final class Races {
   private static final int LATEST_SITE = 0;
   private static final int LATEST_NANOS = 1;
   private static final int OTHER_NANOS = 2;
   private static final int COLUMNS = 3;
 
+  /** When each account was last asked for units, at the two sites that asked most lately. */
   private final long[] cells;
+
+  /** Those that ended so soon that a rival may be yet to come. */
+  private final Map<Integer, List<Attempt>> unrivalled = new HashMap<>();
+
   private final int shards;
 
   Races(int accounts, int shards) {
@@ -25,14 +34,29 @@ final class Races {
       cells[row + OTHER_NANOS] = cells[row + LATEST_NANOS];
     }
     cells[row + LATEST_NANOS] = redemption.sentNanos;
+    if (!unrivalled.isEmpty()) {
+      unrivalled.computeIfPresent(
+          redemption.request.account,
+          (_, earlier) -> {
+            earlier.removeIf(a -> redemption.sentNanos - a.sentNanos > Limits.CONNECTED_NANOS);
+            earlier.forEach(a -> a.raced |= a.decidingSite() != redemption.decidingSite());
+            earlier.removeIf(a -> a.raced);
+            return earlier.isEmpty() ? null : earlier;
+          });
+    }
   }
 
-  /** Whether another site has had a redemption on the account since just before this one. */
-  boolean mayHaveRaced(Attempt redemption) {
+  void undecided(Attempt redemption) {
     int row = row(redemption);
     boolean latestHere = cells[row + LATEST_SITE] == redemption.decidingSite();
     long elsewhereNanos = cells[row + (latestHere ? OTHER_NANOS : LATEST_NANOS)];
-    return elsewhereNanos >= redemption.sentNanos - Limits.CONNECTED_NANOS;
+    redemption.raced = elsewhereNanos >= redemption.sentNanos - Limits.CONNECTED_NANOS;
+    if (!redemption.raced
+        && redemption.endedNanos - redemption.sentNanos < Limits.CONNECTED_NANOS) {
+      unrivalled
+          .computeIfAbsent(redemption.request.account, _ -> new ArrayList<>())
+          .add(redemption);
+    }
   }
 
   private int row(Attempt attempt) {
