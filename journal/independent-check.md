@@ -104,7 +104,7 @@ never says yes at a cut-off site, so it shows less about false alarms; the simul
 
 | Excuse | The contract | The check |
 |---|---|---|
-| `race_cut_short` | `unavailable` when the site that must decide is out of reach | Takes a racer's steward for that site, if another site redeemed on the account about then or since |
+| `race_cut_short` | `unavailable` when the site that must decide is out of reach | Takes a racer's steward for that site, if another site redeemed on the account within 500 ms of it. As first written it took any later redemption for a race; a second reader found that |
 | `failover_elsewhere`, `packet_loss_elsewhere` | Attempts that *need* the site or link | Any attempt in earshot, for any length of time. `failover` has no upper bound either, as in the contract |
 | `fetching_rights`, `fetched_in_vain` | Only if a retry will succeed | Also when the retry is refused |
 | `decider_out_of_reach` | When it is | Every own-ID purchase in any partition |

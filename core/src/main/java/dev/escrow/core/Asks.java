@@ -21,7 +21,8 @@ import java.util.Set;
  * <p>If a steward is cut off, the site withdraws its asks and decides them itself. But the loser of
  * a race may be refused only if the winner is sure to be charged, and the winner's confirmation can
  * come too late for it. So a site that learns of a race <em>binds</em> its asks for that account:
- * it promises never to withdraw them. A cut then leaves those few undecided until it heals.
+ * it promises never to give them up unpaid. A cut can then leave those few undecided until it
+ * heals.
  */
 final class Asks {
   /** An account that has had only refusals for this long is taken to be empty. */

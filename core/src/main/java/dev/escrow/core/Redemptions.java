@@ -112,7 +112,7 @@ final class Redemptions {
     Answer answer = answerLocally(request, parked.isEmpty() || !parkedById.containsKey(id));
     if (answer == null && site.partitioned()) {
       boolean inDoubt = site.stewardReach(request.account()) == Reach.CUT && isBound(id);
-      answer = inDoubt ? No.UNDECIDED : lateRefusals.take(request);
+      answer = inDoubt ? keepPromiseLocally(request) : lateRefusals.take(request);
     }
     if (answer != null) {
       return answer;
@@ -121,6 +121,18 @@ final class Redemptions {
       return No.UNDECIDED;
     }
     return parked.size() >= MAX_PARKED ? No.OVERLOADED : null;
+  }
+
+  /** A bound ask promises only that the ID is charged, and local rights can see to that too. */
+  private Answer keepPromiseLocally(Redeem retry) {
+    List<Attempt> earlier = List.copyOf(requireNonNull(parkedById.get(retry.id().key())));
+    Answer answer =
+        answerLocally(retry, earlier.stream().allMatch(a -> a.request.units() == retry.units()));
+    if (answer == null) {
+      return No.UNDECIDED;
+    }
+    earlier.forEach(attempt -> abandon(attempt, No.UNDECIDED));
+    return answer;
   }
 
   private boolean isBound(Key id) {

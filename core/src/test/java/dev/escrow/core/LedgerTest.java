@@ -207,6 +207,25 @@ class LedgerTest {
   }
 
   @Test
+  void aBoundRequestMayBePaidFromLocalRightsAndThenCostsOnce() {
+    buy(100);
+    RequestId id = sites.minted("a", WEST);
+    sites.send(WEST, redeem(id, 40));
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    sites.send(EAST, redeem(own("b"), 70));
+    sites.deliver(EAST, WEST, Lane.URGENT);
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    sites.isolate(WEST);
+    assertThat(sites.settle(WEST, redeem(id, 40))).isEqualTo(No.UNDECIDED);
+
+    sites.settle(WEST, purchase(sites.minted("order", WEST), 50));
+    assertThat(sites.settle(WEST, redeem(id, 40))).isEqualTo(new Yes(40, WEST, false));
+    sites.heal();
+    sites.runUntilQuiet();
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(110);
+  }
+
+  @Test
   void aPurchaseMadeDuringACutIsHeardOfBeforeAnyoneIsToldInsufficient() {
     sites.isolate(WEST);
     assertThat(sites.settle(WEST, purchase(sites.minted("order", WEST), 9)))
