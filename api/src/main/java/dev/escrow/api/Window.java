@@ -25,10 +25,16 @@ public final class Window {
 
   private static final double MAX_STEP = 0.3;
 
+  /** A node that is behind for less than this has only paused, and nobody need hold back. */
+  private static final long HICCUP_NANOS = MILLISECONDS.toNanos(150);
+
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(120);
+  private static final long STANDING_NANOS = MILLISECONDS.toNanos(450);
 
   private double size;
   private long steeredNanos;
+  private boolean behind;
+  private long behindSinceNanos;
   private boolean holding;
   private long holdingSinceNanos;
 
@@ -42,11 +48,18 @@ public final class Window {
     double slack = Math.max(-1, 1 - (double) behindNanos / TARGET_NANOS);
     double steps = (nowNanos - steeredNanos) / AGILITY_NANOS;
     steeredNanos = nowNanos;
-    if (slack < 0 || holding) {
+    if (!behind) {
+      behindSinceNanos = nowNanos;
+    }
+    behind = slack < 0;
+    if (behind && !holding && nowNanos - behindSinceNanos < HICCUP_NANOS) {
+      return;
+    }
+    if (behind || holding) {
       // Under pressure a long silence is one piece of news. Otherwise it means that all is well.
       steps = Math.min(steps, MAX_STEP);
     }
-    double next = (slack < 0 ? Math.min(size, openCalls) : size) * Math.exp(slack * steps);
+    double next = (behind ? Math.min(size, openCalls) : size) * Math.exp(slack * steps);
     size = Math.max(NARROWEST, Math.min(next, WIDEST));
   }
 
@@ -71,7 +84,11 @@ public final class Window {
     return holding ? Math.min(nowNanos - arrivedNanos, nowNanos - holdingSinceNanos) : 0;
   }
 
+  /**
+   * What a stall has piled up is sent, since it soon drains. Only a standing queue is cut short.
+   */
   public boolean turnsAway(long arrivedNanos, long nowNanos) {
-    return heldNanos(arrivedNanos, nowNanos) > PATIENCE_NANOS;
+    return heldNanos(arrivedNanos, nowNanos) > PATIENCE_NANOS
+        && nowNanos - holdingSinceNanos > STANDING_NANOS;
   }
 }
