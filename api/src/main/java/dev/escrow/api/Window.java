@@ -17,6 +17,9 @@ public final class Window {
 
   private static final int NARROWEST = 256;
 
+  /** A new leader or a restarted node is cold, and all its senders have calls saved up for it. */
+  private static final int FIRST = 2048;
+
   /** Enough that the node never runs out of work, and little enough that a yes is in time. */
   private static final long TARGET_NANOS = MILLISECONDS.toNanos(50);
 
@@ -31,15 +34,14 @@ public final class Window {
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(120);
   private static final long STANDING_NANOS = MILLISECONDS.toNanos(450);
 
-  private double size;
+  private double size = FIRST;
   private long steeredNanos;
   private boolean behind;
   private long behindSinceNanos;
   private boolean holding;
   private long holdingSinceNanos;
 
-  public Window(int firstSize, long nowNanos) {
-    size = firstSize;
+  public Window(long nowNanos) {
     steeredNanos = nowNanos;
   }
 

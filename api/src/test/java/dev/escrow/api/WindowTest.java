@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class WindowTest {
   private static final long MS = 1_000_000;
 
-  private final Window window = new Window(Window.WIDEST, 0);
+  private final Window window = new Window(0);
 
   @Test
   void outlastsAHiccupThenNarrowsToWhatIsOpenAndWidensWhenAllIsWell() {

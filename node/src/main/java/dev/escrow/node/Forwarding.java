@@ -35,9 +35,6 @@ final class Forwarding {
   private static final int ANSWERS = 2;
   private static final int MAX_BATCH = 8192;
 
-  /** A new leader is cold, and all its followers have calls saved up for it. */
-  private static final int FIRST_WINDOW = 1024;
-
   /** A message costs the leader as much as dozens of calls. All followers share this pace. */
   private static final long GAP_NANOS_PER_SENDER = 500_000;
 
@@ -85,7 +82,7 @@ final class Forwarding {
     this.toLeader = toLeader;
     this.leaderBehindNanos = leaderBehindNanos;
     flushedNanos = host.loop().nanos();
-    window = new Window(FIRST_WINDOW, flushedNanos);
+    window = new Window(flushedNanos);
   }
 
   void forward(Attempt attempt) {
@@ -104,7 +101,7 @@ final class Forwarding {
     orphans.putAll(sent);
     sent.clear();
     followers.clear();
-    window = new Window(FIRST_WINDOW, host.loop().nanos());
+    window = new Window(host.loop().nanos());
   }
 
   void tick() {

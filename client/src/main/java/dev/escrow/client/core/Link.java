@@ -45,7 +45,8 @@ final class Link {
   /** How many of those were sent. */
   int sent;
 
-  final Window window;
+  /** Each stream has its own. */
+  Window window;
 
   private final String site;
   private final Connector connector;
@@ -68,7 +69,7 @@ final class Link {
     this.timers = timers;
     this.events = events;
     this.number = node;
-    this.window = new Window(Window.WIDEST, timers.nanos());
+    this.window = new Window(timers.nanos());
     this.reopenAtNanos = timers.nanos();
     this.failedNanos = reopenAtNanos - MIN_REOPEN_NANOS;
   }
@@ -114,6 +115,7 @@ final class Link {
       return false;
     }
     stream = new Stream();
+    window = new Window(timers.nanos());
     usedNanos = timers.nanos();
     return true;
   }
