@@ -18,7 +18,7 @@ public final class Window {
   private static final int NARROWEST = 256;
 
   /** A new leader or a restarted node is cold, and all its senders have calls saved up for it. */
-  private static final int FIRST = 2048;
+  private static final int FIRST = 4096;
 
   /** Enough that the node never runs out of work, and little enough that a yes is in time. */
   private static final long TARGET_NANOS = MILLISECONDS.toNanos(50);
@@ -87,10 +87,11 @@ public final class Window {
   }
 
   /**
-   * What a stall has piled up is sent, since it soon drains. Only a standing queue is cut short.
+   * What a stall has piled up is sent, since it soon drains. Only a standing queue is cut short,
+   * and calls so old that they would run out of time at the node.
    */
   public boolean turnsAway(long arrivedNanos, long nowNanos) {
-    return heldNanos(arrivedNanos, nowNanos) > PATIENCE_NANOS
-        && nowNanos - holdingSinceNanos > STANDING_NANOS;
+    boolean standing = nowNanos - holdingSinceNanos > STANDING_NANOS;
+    return holding && nowNanos - arrivedNanos > (standing ? PATIENCE_NANOS : STANDING_NANOS);
   }
 }
