@@ -156,10 +156,33 @@ paths:
   /v1/sites/{site}/fence:
     put:
       operationId: fence
-      summary: Give up on a site for ever. It must be cut off from this one.
+      summary: Give up on a site for ever. It must be cut off from this one, and most sites must not be.
       description: >-
         Takes the role `admin`, for all accounts. The other sites hear of it by themselves, and
         `counting` in their status is true until their books are settled.
+      parameters:
+        - $ref: "#/components/parameters/Site"
+      responses:
+        "200":
+          description: The fence is durable at this site.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [replayed]
+                additionalProperties: false
+                properties:
+                  replayed: {type: boolean, description: It was fenced already.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/sites/{site}/fence-as-minority:
+    put:
+      operationId: fenceAsMinority
+      summary: The same, on your word that the sites out of reach are gone, though they are most.
+      description: Takes the role `admin`, for all accounts. If you are wrong, units can be spent twice.
       parameters:
         - $ref: "#/components/parameters/Site"
       responses:

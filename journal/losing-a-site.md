@@ -30,8 +30,11 @@ A join runs the same census. It writes off nothing, which the tests check, and i
   not yet fenced, and purchases were forgotten. `RosterInAnyOrderTest` found that twice. Now they wait until every member has spoken.
 - A packet that left just after the fence told the fenced site that its outbox was confirmed. It concluded that it had gone back in time,
   and its alarm asked for its newest disks (6 of 100 seeds of `LostSiteTest`).
+- An independent check lost a steward together with a site that had sold minted purchases, and those units vanished unlisted. The heir is now
+  told their sum too, and uses whatever of it no surviving seller owns to. It also had the two sides of a cut fence each other, in silence.
+  A fence now needs most of the sites, or the operator's word, and sites that have fenced each other raise an alarm.
 
-**Costs,** in the simulator.
+**Costs,** in the simulator, before that last change. It adds a byte to each message to an heir, and one message to each minted purchase.
 
 | | Before | After |
 |---|---|---|

@@ -34,6 +34,10 @@ import picocli.CommandLine.Parameters;
 final class FenceCommand implements Callable<Integer> {
   private static final Duration POLL_GAP = Duration.ofMillis(250);
 
+  private static final String BOOKS_LOST =
+      "If a steward is lost together with its heir, so are its books: no loss is listed for its"
+          + " accounts. Compare balances with your payments, and make up the rest by purchases.";
+
   static final class Resolve {
     @Option(names = "--dry-run", required = true, description = "Only show what it last held.")
     boolean dryRun;
@@ -54,6 +58,12 @@ final class FenceCommand implements Callable<Integer> {
       description = "How long to wait for the books to settle (default: 60).")
   long waitSeconds = 60;
 
+  @Option(
+      names = "--as-minority",
+      description =
+          "Fence it although most sites are out of reach, on your word that they are all gone. If they are only cut off, units can be spent twice.")
+  boolean asMinority;
+
   @Mixin Operator operator = new Operator();
   @Mixin Output output = new Output();
 
@@ -72,8 +82,16 @@ final class FenceCommand implements Callable<Integer> {
       // It could go on selling and spending, and may be the side of a cut that should live.
       throw new IllegalArgumentException(site + " is still serving; stop its nodes first");
     }
-    operator.call(witnesses.getFirst(), "PUT", "/v1/sites/" + site + "/fence", "");
-    List<String> members = awaitSettled(witnesses.getFirst());
+    operator.call(
+        witnesses.getFirst(),
+        "PUT",
+        "/v1/sites/" + site + (asMinority ? "/fence-as-minority" : "/fence"),
+        "");
+    JsonNode settled = awaitSettled(witnesses.getFirst());
+    if (Operator.fenced(settled).size() > 1) {
+      System.err.println("Several sites are fenced. " + BOOKS_LOST);
+    }
+    List<String> members = Operator.members(settled);
     var report = new LossReport(operator.survey(members, "/v1/losses").losses().values());
     output.print(
         report.json().put("fenced", site),
@@ -92,6 +110,9 @@ final class FenceCommand implements Callable<Integer> {
           "%n%s would take over the accounts that %s stewards. Only the fence can count those."
               .formatted(survey.heir(), site));
     }
+    if (survey.heir() != null && !witnesses.contains(survey.heir())) {
+      System.err.println("Its heir, " + survey.heir() + ", is not ready either. " + BOOKS_LOST);
+    }
     if (alive) {
       text.append(
           "%n%s is still serving, and cannot be fenced until it is stopped.".formatted(site));
@@ -103,17 +124,30 @@ final class FenceCommand implements Callable<Integer> {
   }
 
   /** A census ends at one site only once every member has closed its books. */
-  private List<String> awaitSettled(String witness) throws InterruptedException {
+  private JsonNode awaitSettled(String witness) throws InterruptedException {
     long limitNanos = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
+    JsonNode status;
     do {
-      JsonNode status = operator.call(witness, "GET", "/v1/status", "");
+      status = operator.call(witness, "GET", "/v1/status", "");
       if (Operator.fenced(status).contains(site) && !status.path("counting").asBoolean()) {
-        return Operator.members(status);
+        return status;
       }
       Thread.sleep(POLL_GAP);
     } while (System.nanoTime() - limitNanos < 0);
+    List<String> missing =
+        status
+            .path("reach")
+            .propertyStream()
+            .filter(other -> !other.getValue().asText().equals("up"))
+            .map(Map.Entry::getKey)
+            .toList();
     throw new Operator.Undecided(
         site
-            + " is fenced, but the books are still being counted, which needs every other site. Run this again later; if a second site is lost, fence that too");
+            + " is fenced, but the books are still being counted; run this again later"
+            + (missing.isEmpty()
+                ? ""
+                : ". That waits for "
+                    + String.join(", ", missing)
+                    + ", which must come back, or else be stopped for good and fenced too"));
   }
 }

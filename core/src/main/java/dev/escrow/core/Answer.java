@@ -23,6 +23,8 @@ public sealed interface Answer {
     MINTED_FOR_FENCED,
     /** Only a site that is cut off can be fenced. */
     NOT_CUT_OFF,
+    /** The other side of the cut could fence this one in turn. */
+    NO_MAJORITY,
     NOT_WRITTEN_OFF,
     /** Nothing is known yet, and the caller should ask again. */
     UNDECIDED;

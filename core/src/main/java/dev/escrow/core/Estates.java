@@ -1,6 +1,8 @@
 package dev.escrow.core;
 
 import dev.escrow.core.Message.Bequest;
+import dev.escrow.core.Message.Bought;
+import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Table.Row;
 
@@ -8,14 +10,17 @@ import dev.escrow.core.Table.Row;
  * What a steward leaves with its heir, so that its books can be rebuilt if it is lost.
  *
  * <p>An account's estate is two sums, purchased and unspent. Adding every holder's {@link Tally} to
- * them gives the book's purchases and its ceiling. So the heir is sent only what no other site
- * would remember: the steward's own sales and spending, and its refunds. Where a figure is in
+ * them gives the book's purchases and its ceiling. So the heir is sent little but what no other
+ * site would remember: the steward's own sales and spending, and its refunds. Where a figure is in
  * doubt, unspent errs upwards, in the customer's favour. It never makes a right.
  */
 final class Estates {
   private static final int PURCHASED = 0;
   private static final int UNSPENT = 1;
   private static final int NAMED = 2;
+
+  /** Minted sales that are in their sellers' tallies, in case a seller is lost as well. */
+  private static final int UNTALLIED = 3;
 
   /** Those that other stewards have left with this site. */
   final Table table = new Table();
@@ -42,7 +47,8 @@ final class Estates {
     Key account = sale.account();
     if (!sale.id().minted()) {
       String name = first ? sale.name() : "";
-      bequests.add(new Bequest(account, false, sale.units(), sale.units(), sale.id().key(), name));
+      bequests.add(
+          new Bequest(account, false, sale.units(), sale.units(), 0, sale.id().key(), name));
     } else if (first && site.topology.stewardOf(account) == site.self) {
       bequests.add(Bequest.ofName(account, sale.name()));
     } else if (first) {
@@ -50,18 +56,26 @@ final class Estates {
     }
   }
 
-  void onTally(Tally tally) {
-    amend(tally.account(), tally.bought(), tally.bought() - tally.spent());
+  void onSaleElsewhere(Bought sale, boolean first) {
+    bequests.add(
+        new Bequest(sale.account(), false, 0, 0, sale.units(), null, first ? sale.name() : ""));
+  }
+
+  void onTally(int from, Tally tally) {
+    long bought = tally.bought();
+    long untallied = from == site.self ? 0 : -bought;
+    bequests.add(
+        new Bequest(tally.account(), false, bought, bought - tally.spent(), untallied, null, ""));
   }
 
   void amend(Key account, long purchased, long unspent) {
     if (purchased != 0 || unspent != 0) {
-      bequests.add(new Bequest(account, false, purchased, unspent, null, ""));
+      bequests.add(new Bequest(account, false, purchased, unspent, 0, null, ""));
     }
   }
 
   void restate(Key account, long purchased, long unspent) {
-    bequests.add(new Bequest(account, true, purchased, unspent, null, ""));
+    bequests.add(new Bequest(account, true, purchased, unspent, 0, null, ""));
   }
 
   // As an heir.
@@ -70,9 +84,11 @@ final class Estates {
     Row estate = table.findOrAdd(bequest.account());
     if (bequest.afresh()) {
       clear(estate);
+      estate.set(UNTALLIED, 0);
     }
     estate.add(PURCHASED, bequest.purchased());
     estate.add(UNSPENT, bequest.unspent());
+    estate.add(UNTALLIED, bequest.untallied());
     if (bequest.id() != null) {
       ids.remember(RequestId.own(bequest.id()), bequest.purchased(), from);
     }
@@ -87,6 +103,18 @@ final class Estates {
     Row estate = table.findOrAdd(book.account);
     book.inherit(estate.get(PURCHASED), estate.get(UNSPENT));
     clear(estate);
+  }
+
+  void onHolding(Holding holding) {
+    table.findOrBlank(holding.account()).add(UNTALLIED, -holding.bought());
+  }
+
+  /** Once every holding is counted, the sales that none has owned to were a lost site's. */
+  void inheritLostSales(Book book) {
+    Row estate = table.findOrBlank(book.account);
+    long units = Math.max(0, estate.get(UNTALLIED));
+    book.inherit(units, units);
+    estate.set(UNTALLIED, 0);
   }
 
   private static void clear(Row estate) {

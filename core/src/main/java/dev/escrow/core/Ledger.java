@@ -180,13 +180,17 @@ public final class Ledger {
     reads.viewChanged();
   }
 
-  private Answer fence(int other) {
+  private Answer fence(Request.Fence order) {
+    int other = order.site();
     Roster roster = site.topology.roster();
     if (roster.isFenced(other)) {
       return new Answer.Yes(0, site.self, true);
     }
     if (site.view.of(other) != Reach.CUT) {
       return Answer.No.NOT_CUT_OFF;
+    }
+    if (!order.asMinority() && !roster.isMajority(site.upSites())) {
+      return Answer.No.NO_MAJORITY;
     }
     hearOf(roster.fencing(other));
     return new Answer.Yes(0, site.self, false);
@@ -234,7 +238,7 @@ public final class Ledger {
       case Request.Redeem redeem when ours -> redemptions.redeem(ticket, redeem);
       case Request.Purchase purchase when ours -> purchases.purchase(ticket, purchase);
       case Request.Credit credit when ours -> site.answer(ticket, losses.credit(credit));
-      case Request.Fence fence -> site.answer(ticket, fence(fence.site()));
+      case Request.Fence fence -> site.answer(ticket, fence(fence));
       case Request.Redeem _, Request.Purchase _, Request.Credit _ ->
           site.answer(ticket, Answer.No.UNDECIDED);
       case Request.Lookup lookup when ours && !lookup.id().minted() -> reads.poll(ticket, lookup);
@@ -302,7 +306,7 @@ public final class Ledger {
       case Polled m -> reads.onPolled(from, m);
       case Ping _ -> site.send(from, new Pong());
       case Trace _ -> {}
-      case Tally m -> estates.onTally(m);
+      case Tally m -> estates.onTally(from, m);
       case Holding m -> steward.onHolding(from, m);
       case Bequest m -> estates.onBequest(from, m);
       case Step m -> {

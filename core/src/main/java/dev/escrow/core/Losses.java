@@ -42,6 +42,7 @@ final class Losses {
   /** Writes off what no member holds, and gives the heir the book's figures afresh. */
   void close(Key account) {
     Book book = steward.read(account);
+    estates.inheritLostSales(book);
     long lost = book.writeOff();
     if (lost > 0) {
       table.findOrAdd(account).add(WRITTEN_OFF, lost);

@@ -79,22 +79,29 @@ sealed interface Message {
    * Adds to an account's {@linkplain Estates estate}.
    *
    * @param afresh whether its sums replace the estate's instead
+   * @param untallied the change in what other sites have sold, and not yet put in a tally
    * @param id of a purchase of that many units under a caller's own ID
    * @param name the account's, or empty; in a census any site that knows it tells a new steward
    */
   record Bequest(
-      Key account, boolean afresh, long purchased, long unspent, @Nullable Key id, String name)
+      Key account,
+      boolean afresh,
+      long purchased,
+      long unspent,
+      long untallied,
+      @Nullable Key id,
+      String name)
       implements About, Leisurely {
     private static final int AFRESH = 1;
     private static final int HAS_ID = 2;
 
     static Bequest ofName(Key account, String name) {
-      return new Bequest(account, false, 0, 0, null, name);
+      return new Bequest(account, false, 0, 0, 0, null, name);
     }
 
     void encode(Encoder out) {
       out.tag((afresh ? AFRESH : 0) | (id != null ? HAS_ID : 0));
-      out.count(purchased).signed(purchased - unspent).text(name);
+      out.count(purchased).signed(purchased - unspent).signed(untallied).text(name);
       if (id != null) {
         id.encode(out);
       }
@@ -104,9 +111,10 @@ sealed interface Message {
       int flags = in.tag();
       long purchased = in.count();
       long unspent = purchased - in.signed();
+      long untallied = in.signed();
       String name = in.text();
       Key id = (flags & HAS_ID) != 0 ? Key.decode(in) : null;
-      return new Bequest(account, (flags & AFRESH) != 0, purchased, unspent, id, name);
+      return new Bequest(account, (flags & AFRESH) != 0, purchased, unspent, untallied, id, name);
     }
   }
 

@@ -31,8 +31,13 @@ public sealed interface Request {
 
   record LocalBalance(Key account) implements Request {}
 
-  /** An operator's order to give up on a site for ever. It concerns no one account. */
-  record Fence(int site) implements Request {
+  /**
+   * An operator's order to give up on a site for ever. It concerns no one account.
+   *
+   * @param asMinority the operator's word that the sites out of reach are gone, though they are
+   *     most
+   */
+  record Fence(int site, boolean asMinority) implements Request {
     @Override
     public Key account() {
       return new Key(0, 1);
@@ -76,7 +81,7 @@ public sealed interface Request {
       case Lookup l -> l.id.encode(out.tag(2));
       case Balance _ -> out.tag(3);
       case LocalBalance _ -> out.tag(4);
-      case Fence f -> out.tag(6).count(f.site);
+      case Fence f -> out.tag(6).count(f.site).flag(f.asMinority);
       case Credit c -> out.tag(7).count(c.totalUnits);
     }
   }
@@ -97,7 +102,7 @@ public sealed interface Request {
       case 2 -> new Lookup(account, RequestId.decode(in));
       case 3 -> new Balance(account);
       case 4 -> new LocalBalance(account);
-      case 6 -> new Fence(in.below(Topology.MAX_SITES));
+      case 6 -> new Fence(in.below(Topology.MAX_SITES), in.flag());
       case 7 -> new Credit(account, Units.decodePositive(in));
       default -> throw new MalformedException("unknown kind of request");
     };

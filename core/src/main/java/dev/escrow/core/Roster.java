@@ -23,6 +23,12 @@ public record Roster(int size, int fenced) {
     return (fenced >> site & 1) != 0;
   }
 
+  /** Two sides of a cut never both are. Of two halves, it is the one with the oldest member. */
+  boolean isMajority(int sites) {
+    int margin = 2 * Integer.bitCount(sites) - Integer.bitCount(members());
+    return margin > 0 || (margin == 0 && (sites & Integer.lowestOneBit(members())) != 0);
+  }
+
   public Roster fencing(int site) {
     return new Roster(size, fenced | 1 << site);
   }

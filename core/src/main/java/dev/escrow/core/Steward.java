@@ -106,6 +106,9 @@ final class Steward {
   }
 
   void onBought(int from, Bought bought) {
+    if (from != site.self) {
+      estates.onSaleElsewhere(bought, purchased(bought.account()) == 0);
+    }
     discount(bought.account(), bought.units());
     enter(bought.account(), bought.name(), bought.units(), from).addOut(from, bought.units());
     site.send(from, new Heard(bought.id()));
@@ -172,6 +175,7 @@ final class Steward {
     Book book = open(holding.account());
     book.addOut(from, holding.held());
     book.inherit(holding.bought(), holding.bought() - holding.spent());
+    estates.onHolding(holding);
   }
 
   void onAsk(int from, Ask ask) {

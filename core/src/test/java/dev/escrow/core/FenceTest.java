@@ -33,7 +33,7 @@ class FenceTest {
 
   private void fence(int site, int witness) {
     sites.isolate(site);
-    assertThat(sites.send(witness, new Request.Fence(site)).isYes()).isTrue();
+    assertThat(sites.send(witness, new Request.Fence(site, false)).isYes()).isTrue();
     sites.runUntilSettled();
   }
 
@@ -121,7 +121,7 @@ class FenceTest {
   @Test
   void noBalanceIsCalledInsufficientUntilEveryHolderIsCounted() {
     sites.isolate(STEWARD);
-    sites.send(HEIR, new Request.Fence(STEWARD));
+    sites.send(HEIR, new Request.Fence(STEWARD, false));
 
     assertThat(sites.send(HEIR, redeem("job", 50)).answer).isEqualTo(No.CUT_OFF);
     sites.runUntilSettled();
@@ -139,9 +139,24 @@ class FenceTest {
   }
 
   @Test
+  void aSellersPurchasesOutliveItsLossTogetherWithTheSteward() {
+    sites.settle(WEST, new Request.Purchase(ACME, "acme", sites.minted("top-up", WEST), 40, WEST));
+    long kept = sites.ledger(HEIR).held(ACME);
+    sites.isolate(HEIR);
+    assertThat(sites.send(HEIR, new Request.Fence(STEWARD, false)).answer)
+        .isEqualTo(No.NO_MAJORITY);
+    sites.send(HEIR, new Request.Fence(STEWARD, true));
+    sites.send(HEIR, new Request.Fence(WEST, true));
+    sites.runUntilSettled();
+
+    assertThat(lossesAt(HEIR)).containsExactly(new Loss("acme", 140 - kept, 0));
+    assertExactlyLeft(kept, HEIR);
+  }
+
+  @Test
   void aSiteInReachCannotBeFenced() {
-    assertThat(sites.send(HEIR, new Request.Fence(WEST)).answer).isEqualTo(No.NOT_CUT_OFF);
-    assertThat(sites.send(HEIR, new Request.Fence(HEIR)).answer).isEqualTo(No.NOT_CUT_OFF);
+    assertThat(sites.send(HEIR, new Request.Fence(WEST, false)).answer).isEqualTo(No.NOT_CUT_OFF);
+    assertThat(sites.send(HEIR, new Request.Fence(HEIR, false)).answer).isEqualTo(No.NOT_CUT_OFF);
   }
 
   @Test

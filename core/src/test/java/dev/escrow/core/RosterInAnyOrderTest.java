@@ -68,9 +68,9 @@ class RosterInAnyOrderTest {
         steps(random.nextInt(60));
         int witness = survivor();
         sites.cutOff(lost);
-        sites.send(witness, new Request.Fence(doomed));
+        sites.send(witness, new Request.Fence(doomed, true));
         if (!tidy && (lost & ~fencedAt(witness)) != 0) {
-          sites.send(survivor(), new Request.Fence(doomed));
+          sites.send(survivor(), new Request.Fence(doomed, true));
         }
         if (random.nextBoolean()) {
           steps(random.nextInt(60));
@@ -86,7 +86,7 @@ class RosterInAnyOrderTest {
       // An order is lost with its site if that had told no other.
       for (int site = 0; site < sites.count(); site++) {
         if (isLost(site)) {
-          sites.send(survivor(), new Request.Fence(site));
+          sites.send(survivor(), new Request.Fence(site, true));
         }
       }
       quieten();

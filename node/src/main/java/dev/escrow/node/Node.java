@@ -58,8 +58,8 @@ public final class Node {
   /** A tick that is this late shows that the node was not running. */
   private static final long PAUSE_NANOS = Millis.toNanos(200);
 
-  /** An alarm about other rules clears this long after the last such packet. */
-  private static final long RULES_ALARM_NANOS = Millis.toNanos(10_000);
+  /** An alarm about what another site sends clears this long after the last such packet. */
+  private static final long PEER_ALARM_NANOS = Millis.toNanos(10_000);
 
   private final Host host;
   private final Loop loop;
@@ -87,8 +87,8 @@ public final class Node {
   private boolean dozing;
   private Runnable onNewLeader = () -> {};
   private boolean hasServed;
-  private @Nullable String rulesAlarm;
-  private long rulesAlarmNanos;
+  private @Nullable String peerAlarm;
+  private long peerAlarmNanos;
 
   /** Every node of a site must be given the same placement. The rest is each node's own affair. */
   public record Settings(Placement placement, RaftLog.Settings log, Store.Settings store) {
@@ -218,8 +218,8 @@ public final class Node {
       alarms.add(
           "a site has joined that this node's cluster file lacks; restart it with the new file");
     }
-    if (rulesAlarm != null && loop.nanos() - rulesAlarmNanos < RULES_ALARM_NANOS) {
-      alarms.add(rulesAlarm);
+    if (peerAlarm != null && loop.nanos() - peerAlarmNanos < PEER_ALARM_NANOS) {
+      alarms.add(peerAlarm);
     }
     if (ledger.streams().wentBack()) {
       alarms.add(
@@ -324,6 +324,9 @@ public final class Node {
     forwarding.tick();
     if (leader != null) {
       leader.tick();
+      if (!ledger.stopped()) {
+        spokesman.remindFenced(cluster, ledger.topology().roster());
+      }
       ledNanos = now;
     } else {
       long silenceNanos = log.leaderSilenceNanos();
@@ -396,8 +399,12 @@ public final class Node {
       throw new MalformedException("a packet that is not from the site that it names");
     }
     if (ledger.topology().roster().isFenced(envelope.from())) {
-      // Two sites that have fenced each other just go their own ways.
-      if (!passedOn && envelope.kind() != Envelope.Kind.FENCED) {
+      if (envelope.kind() == Envelope.Kind.FENCED) {
+        raise(
+            "this site and "
+                + translator.name(envelope.from())
+                + " have fenced each other, and can both sell and spend the same units; switch one side off");
+      } else if (!passedOn) {
         spokesman.sayFenced(from);
       }
     } else if (leader == null) {
@@ -411,6 +418,11 @@ public final class Node {
     }
   }
 
+  private void raise(String alarm) {
+    peerAlarm = alarm;
+    peerAlarmNanos = loop.nanos();
+  }
+
   private void listen(Channel channel, Network.Receiver receiver) {
     host.network()
         .listen(
@@ -419,9 +431,7 @@ public final class Node {
               try {
                 receiver.receive(from, message);
               } catch (Rules.UnknownException e) {
-                rulesAlarm =
-                    "ignoring site " + translator.name(from.site()) + ": " + e.getMessage();
-                rulesAlarmNanos = loop.nanos();
+                raise("ignoring site " + translator.name(from.site()) + ": " + e.getMessage());
               } catch (MalformedException e) {
                 if (counters.malformedMessages++ == 0) {
                   LOGGER.warn(

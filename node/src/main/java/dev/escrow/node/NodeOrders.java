@@ -13,12 +13,12 @@ record NodeOrders(Node node, Loop loop, Translator translator) implements Orders
   private static final long PATIENCE_NANOS = Millis.toNanos(2_000);
 
   @Override
-  public void fence(String site, Consumer<Reply> done) {
+  public void fence(String site, boolean asMinority, Consumer<Reply> done) {
     int position = translator.site(site);
     submit(
         position < 0
             ? new Submission.Invalid("the cluster file has no such site")
-            : new Submission.Valid(new Request.Fence(position)),
+            : new Submission.Valid(new Request.Fence(position, asMinority)),
         done);
   }
 

@@ -14,8 +14,8 @@ public interface Orders {
    */
   record Survey(Loss.Page page, @Nullable String heir) {}
 
-  /** Gives up on a site for ever. It must be cut off from this one. */
-  void fence(String site, Consumer<Reply> done);
+  /** Gives up on a site for ever. It must be cut off from this one, and most sites must not be. */
+  void fence(String site, boolean asMinority, Consumer<Reply> done);
 
   /** Gives back units that were written off, until so many have been in all. */
   void credit(String account, long totalUnits, Consumer<Reply> done);

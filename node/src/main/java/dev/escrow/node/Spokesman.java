@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import dev.escrow.core.Roster;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.host.Host;
 import dev.escrow.host.Network.Channel;
@@ -24,13 +25,17 @@ final class Spokesman {
   /** A majority that cannot elect in this time is no better than none. */
   private static final long LONGEST_ELECTION_NANOS = Millis.toNanos(5_000);
 
+  private static final long REMIND_EVERY_NANOS = Millis.toNanos(2_000);
+
   private final Host host;
   private final int site;
   private final Lookout lookout;
   private final Map<Integer, Long> reportedNanos = new HashMap<>();
+  private long remindedNanos;
 
   Spokesman(Host host, Lookout lookout) {
     this.host = host;
+    remindedNanos = host.loop().nanos();
     this.lookout = lookout;
     site = host.self().site();
   }
@@ -62,6 +67,19 @@ final class Spokesman {
   /** A site that hears this stops, so it is said only by a node whose log holds the fence. */
   void sayFenced(NodeId to) {
     tell(to.site(), List.of(to.number()), Envelope.Kind.FENCED);
+  }
+
+  /** So that two sites that have fenced each other find out, though neither has more to say. */
+  void remindFenced(Cluster cluster, Roster roster) {
+    long now = host.loop().nanos();
+    if (roster.fenced() != 0 && now - remindedNanos >= REMIND_EVERY_NANOS) {
+      remindedNanos = now;
+      for (int other = 0; other < cluster.topology().size(); other++) {
+        if (roster.isFenced(other)) {
+          tell(other, cluster.gateways(other), Envelope.Kind.FENCED);
+        }
+      }
+    }
   }
 
   void sayAlive(Cluster cluster, long doubtNanos) {

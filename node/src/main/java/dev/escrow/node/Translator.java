@@ -124,6 +124,10 @@ public final class Translator {
       case NOT_CUT_OFF ->
           new Reply.Problem(
               Code.INVALID, "only a site that is cut off can be fenced; stop its nodes first");
+      case NO_MAJORITY ->
+          new Reply.Problem(
+              Code.INVALID,
+              "most sites are out of reach, and could fence this one; if they are truly gone, fence as a minority");
       case NOT_WRITTEN_OFF ->
           new Reply.Problem(Code.INVALID, "fewer units than that were written off this account");
       case UNDECIDED ->

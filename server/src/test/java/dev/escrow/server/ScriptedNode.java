@@ -94,7 +94,7 @@ public final class ScriptedNode implements Backend, Orders {
   }
 
   @Override
-  public void fence(String site, Consumer<Reply> done) {
+  public void fence(String site, boolean asMinority, Consumer<Reply> done) {
     ordered.add("fence " + site);
     done.accept(reply(Call.purchase(site, "fence", 1)));
   }

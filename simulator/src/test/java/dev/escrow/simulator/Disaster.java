@@ -164,7 +164,10 @@ final class Disaster {
     await(
         "the fence is taken",
         () ->
-            ask(witness, (at, done) -> at.node().orders().fence(wan.sites().get(doomed), done))
+            ask(
+                    witness,
+                    (at, done) ->
+                        at.node().orders().fence(wan.sites().get(doomed), founders == 2, done))
                 instanceof Reply.Yes);
   }
 

@@ -17,10 +17,12 @@ final class Errands {
 
   private Errands() {}
 
-  static Errand fence(String site) {
+  static Errand fence(String site, boolean asMinority) {
     return (orders, respond) ->
         orders.fence(
-            site, reply -> respond.accept(logged(reply, "fenced site " + site, Responses::fenced)));
+            site,
+            asMinority,
+            reply -> respond.accept(logged(reply, "fenced site " + site, Responses::fenced)));
   }
 
   static Errand credit(String account, long totalUnits) {

@@ -85,7 +85,8 @@ final class Router {
     String site = decoded(steps[0]);
     return switch (steps.length == 2 ? steps[1] : "") {
       case "holdings" -> get(request, survey(site, query, access));
-      case "fence" -> order(request, query, access, Errands.fence(site));
+      case "fence" -> order(request, query, access, Errands.fence(site, false));
+      case "fence-as-minority" -> order(request, query, access, Errands.fence(site, true));
       default -> noSuchPath();
     };
   }
