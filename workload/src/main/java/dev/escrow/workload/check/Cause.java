@@ -19,6 +19,8 @@ public enum Cause {
   STALL,
   /** News of the cut took so long that a step in delay could not yet be ruled out. */
   FAR_CUT,
+  /** A one-way cut had just closed both ways, which looks like its heal and a step in delay. */
+  WIDER_CUT,
 
   // A better service could.
 

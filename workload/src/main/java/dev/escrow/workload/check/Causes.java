@@ -47,6 +47,8 @@ final class Causes {
       return Cause.LONG_DELAY;
     } else if (unavailable && followsFarCut(attempt)) {
       return Cause.FAR_CUT;
+    } else if (unavailable && followsWiderCut(attempt)) {
+      return Cause.WIDER_CUT;
     } else if (followsSlowDisks(attempt)) {
       return Cause.SLOW_DISKS;
     } else if (unavailable && hasRival(attempt)) {
@@ -94,6 +96,17 @@ final class Causes {
     return end.era.isPartitioned(site)
         && attempt.sentNanos >= end.cutBeganNanos[site] + ADJUST_NANOS
         && attempt.sentNanos < end.cutNoticeableNanos[site] + LARGEST_STEP_NANOS;
+  }
+
+  private boolean followsWiderCut(Attempt attempt) {
+    return anyChange(
+        attempt,
+        (before, after, from, to) ->
+            to == attempt.decidingSite()
+                && !before.carries(to, from)
+                && before.carries(from, to)
+                && !after.carries(from, to)
+                && attempt.sentNanos - after.fromNanos() < ADJUST_NANOS);
   }
 
   /** A sync that began slow stays slow. */
