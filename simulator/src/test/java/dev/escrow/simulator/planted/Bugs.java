@@ -16,9 +16,8 @@ final class Bugs {
               "record-twice",
               "A resent frame is applied from its start, not from the cursor",
               "core/Streams",
-              "int index = index(frame.from(), frame.lane());",
-              "int index = index(frame.from(), frame.lane());"
-                  + " cursors[index] = Math.min(cursors[index], frame.first());",
+              "checksums[index] = frame.checksum();",
+              "checksums[index] = frame.checksum(); cursors[index] = frame.first();",
               MADE),
           new Bug(
               "no-debit",
