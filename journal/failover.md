@@ -1,27 +1,26 @@
 # Failover, catching up, going back in time, and idling
 
-All figures are from real processes on 8 cores of a busy 32-core machine, with raised priority.
+Figures are from real processes on 8 cores of a busy 32-core machine, unless they say otherwise.
 
-**Failover.** `./escrow bench workloads/failover.json` kills the leader ten times. `failover_ms` is
-the longest spell without a yes around each. The goal is a median of 500 ms, and none over 1 s.
+**Failover.** `./escrow bench workloads/failover.json` kills the leader ten times, 8 s apart, at 80,000 a second. `failover_ms` is
+the longest spell without a yes around each. The goal is a median of 500 ms, and none over 1 s. The timeouts are 250 to 375 ms.
 
-| Nodes | Rate | Median | Worst | Machine's load | Checks |
-|---|---|---|---|---|---|
-| 3 | 80,000/s | 390 ms | 493 ms | 70 | All zero |
-| 20 (`--nodes 20 --scale 0.25`) | 20,000/s | 352 ms | 1,113 ms | 80 | 40,382 late, all after that kill |
-| 20, with relays and 4 ms between entries | 20,000/s | 327 ms | 440 ms | 24 to 46 | 6,306 late, all in the audit |
+| | Median | Worst | Checks |
+|---|--:|--:|---|
+| `3270255`, 3 nodes | | | The site stopped at the second kill, and had not recovered 50 s later |
+| With the [ahead-of-time cache](cold-starts.md) | | | It stopped at the fourth, and fell ever further behind |
+| **With less inlining and earlier checkpoints**, three runs | 305, 285, 328 ms | 406, 335, 358 ms | All zero |
+| The same, 20 nodes on 32 idle cores | 260 ms | 277 ms | All zero |
 
-In the slow case the new leader lost the lead after 356 ms. Our guess is that its first run of the
-leader's code, on a starved core, outlasted its followers' patience. That is not confirmed, and the
-last row does not show it cured. The timeouts, 250 to 375 ms, were left alone.
-
-**Those figures are with kills 20 s apart, and the workload's are 8 s apart, which it fails.** A restart
-under that load took 6 to 17 s, so a second node of three died before the first was back, and the site
-stopped, once for 18 s. The workload was eased for the table and has been put back; the cure is a faster restart.
+Elections were never the trouble. A node must be back within 7 s, or a second of three dies and the site waits for all of them.
+With the cache a restart still took 6 s or more, and 4 of those were replay: a checkpoint came every 64 to 96 MiB of log, which
+is 25 s of this load, however little there was to save. Now the interval is the size of the ledger's image, from 8 to 64 MiB, so saving
+costs about the same share whatever the size. The log kept for peers is still 64 MiB or more; otherwise a node that was
+away for seconds would have to copy a day's IDs. **A site with a large ledger still replays up to 96 MiB**, and was not tried with kills 8 s apart.
 
 **Catching up.** `./escrow bench workloads/catch-up.json`: 2 million accounts, 80,000 a second, load
 25. A node with an empty disk was ready 8.2 s after it started. Over 9 million redemptions, through
-that copy and the nodes' checkpoints (one for each 64 to 96 MiB of log), p99.9 was 38 ms and the
+that copy and the nodes' checkpoints, p99.9 was 38 ms and the
 longest wait 54 ms.
 
 **A site that goes back in time** was found out by counts of records, which it could outgrow while cut

@@ -36,7 +36,7 @@ The report lists these freezes, and no check excuses them.
 
 A shell that holds a pipe from the demo kills the nodes when the pipe closes, so not even a paused node outlives a demo killed outright.
 A lone node was ready in 1.6 s for 2.8 CPU seconds; in 1.2 s for 1.7 with the quick compiler alone, which the demo uses; and in 0.9 s for 1.7
-to 1.8 with a class archive (single runs, load 60). We left the archive out, since it needs a training run after each build.
+to 1.8 with a class archive (single runs, load 60). Nodes now have [such an archive](cold-starts.md).
 
 ## What we got wrong
 
@@ -44,6 +44,8 @@ to 1.8 with a class archive (single runs, load 60). We left the archive out, sin
   cold JVMs. On two shared cores `smoke` then used 1.65 cores and had 18 late answers (load 35 to 45). Nodes are now asked only just before a fault.
   With that and the next change it had 2, of 503 and 509 ms in the first two seconds, and still used 1.64 cores (load 60 to 70).
   **It has not yet been run on two idle cores.**
+- **Every change of a link woke every connection.** Cutting 12 sites apart is 132 changes, and in `racers` the far sites then noticed the cut
+  some 140 ms late, as if packets from before it had been held up. A new cut now wakes none. The next run had no late answer there.
 - **Optimising compilers on a small machine.** At 300 requests a second they took 0.67 of the nodes' 2.4 cores, and 0.32 in the generator.
   They are off where cores are few.
 
