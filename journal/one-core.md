@@ -1,31 +1,46 @@
-# A new leader on one core
+# Recovering on one core
 
-**The problem.** `workloads/wipe.json` on 26 one-core machines, with real power loss and packets
-dropped by the kernel, kept every promise but the one about time. Nearly all late answers came in the
-ten seconds after a change of leader. A follower has never run the door's or the leader's code. It
-gets all the callers and their retries at once, while the JVM profiles and compiles that code on the
-same core. The workload and its seed were the same in every run, and each row is one run.
+**The problem.** `workloads/wipe.json` on 26 one-core machines, with real power loss and packets dropped by the kernel,
+keeps every promise but the one about time. A site that comes back meets all its callers' retries at once, in cold code, on
+the core that also compiles it. At worst it never gets out from under them. **That is rarer now, but still an open failure.**
 
-| What changed | Late, of 7.2 million | After the leader was killed | Other counters |
-|---|---|---|---|
-| The baseline, a few commits early | 4,631,794 | One election | Zero |
-| Relays; shedding at the door | 608,702, and 876,007 when run again | Nine terms in 7 s; then one | **The audit failed** both times: [a throttled backlog](fan-out.md) |
-| That mended; a rehearsal at start; more patience after a brief reign | 2,010,637 | 10 s of `overloaded` | Zero |
-| **No optimising compiler** (`-XX:TieredStopAtLevel=1`) | **219,788** | 2 late answers | Zero |
-| `3300ba6`, on fresh machines, with the load sent from two | 23,870,605, counting retries | | **5,223 unsettled**; leaders changed without end after the power loss |
-| Patience lasts while the new leader is overworked | 23,822,424 | | **10,358 unsettled**; one leader from 101 s on, but overloaded to the end |
+Each row is one run of the same workload and seed. Nothing was overspent, lost, charged twice or wrongly refused in any.
+These machines vary: one build's median wait at 3 nodes went from 3 to 11 ms within an hour, so small steps prove nothing.
 
-**Chosen.** A node with one core does without the optimising compiler. It was expected to cost CPU and
-did not, over these three minutes: 119 s a million against 149. A site was serving 7 s after a total
-loss of power instead of 13. A node that runs for days would presumably gain from the optimiser, so
-its highest rate is probably lower this way. That was not measured.
+| What changed | Late, of 7.2 million requests | `unsettled` | After the total loss of power |
+|---|--:|--:|---|
+| The baseline, a few commits early | 4,631,794 | 0 | |
+| Relays; shedding at the door | 608,702; 876,007 | Some: [a throttled backlog](fan-out.md) | |
+| That mended; a rehearsal at start; more patience after a brief reign | 2,010,637 | 0 | |
+| No optimising compiler | 219,788 | 0 | Not repeatable |
+| `3300ba6`, with the load sent from two machines | 23,870,605 | 5,223 | Leaders changed without end |
+| Patience lasts while the new leader is overworked | 23,822,424 | 10,358 | One leader, overloaded to the end |
+| From here with TLS. [Windows](overload.md), and [fronts](fan-out.md) | 334,264 | 0 | Backlog gone 10 s after the election |
+| The same with the optimising compiler | 12,092,827 | 1,265 | Overloaded to the end |
+| Three entries in flight, a start-up cache, 4 ms between entries | 321,062 in one sender's half | 0 | 12 s, and two more elections |
+| One in flight; a heap that is touched in advance | 14,586,009 | 12,854 | Overloaded to the end |
+| Three in flight, the heap as shipped; 60 other machines busy | 952,161 | 0 | 14 s |
+| Entries sized by time | 584,557 | 0 | 11 s |
+| `c639c53`, on fresh and slower machines | **11,665,042** | **4,151** | Five elections. Nearly clear when the next cut came, then overloaded to the end |
 
-Giving *every* new leader more patience was tried first, and broke the 500 ms failover when leaders
-were killed in quick succession. Only the successor of a brief reign gets it.
+The independent check recorded beside the last seven, and found no wrong answer in any.
 
-**What is left.** The best row was not repeatable. In it, all but about 900 of the late answers were the 4 s
-in which a restarted site turned away 19 s of retries. In the last two rows the site never got out from
-under them: refusing a call costs a one-core leader so much that the retries alone keep it full. Nothing was
-overspent, lost, charged twice or wrongly refused, but **this is an open failure**. Both the code and the
-senders differed from the best row, and which of them mattered is not known. Next to try: refusing at the
-followers, or a longer wait in the refusal, so that the leader pays nothing for a call that it will not serve.
+**What is left: a partition that meets a backlog.** In the last row the backlog had fallen from 400,000 to under 100,000 when a cut began. It grew for as long as
+any site was out of reach, and fell again between cuts. The other two bad runs with windows also still had a backlog at the cut. We infer the cause, and have not shown it: a partitioned site must
+tell a caller to retry after 150 ms, while windows let a call wait for 250 ms or more. So most calls are committed, answered `unavailable` and sent again, and each that expires frees its place in
+the window. Next to try: while partitioned, steer the windows by the whole time from arrival to commit.
+
+**Even the good runs have a backlog above capacity.** The site is without power for 12 s and takes 9 to 17 s more to start. Requests with minted IDs cannot go
+elsewhere, so 220,000 to 280,000 are then waiting. Each is retried every 3 s, and with the new calls that offers 95,000 to 115,000 a second.
+A cold one-core leader of 20 serves 50,000 to 70,000. Every refused attempt counts as late, and no pacing can change that: the
+workload fixes when retries come. It would take a leader twice as fast. The rest, from a few dozen to some thousands in a run, came while a link fell silent
+for a moment, or a small site's leader had no idle time. We saw no stall of our own at the silences that we looked into, and suspect the tunnels between these machines.
+
+**A node with one core** therefore differs in three ways.
+- It does without the optimising compiler, which took 25 to 45% of every node for minutes. So handles and capturing lambdas are dear on its hot paths.
+  A node that runs for days would presumably gain from the optimiser; that was not measured.
+- It keeps a young heap of 64 MiB and gives no memory back, since the first touch of a page cost these machines 3.6 s a GiB. Touching the heap in advance was the
+  wrong cure: it shrank, grew again inside a pause, and stopped nodes for up to 2.5 s.
+- It rests after each step of background work. That is argued from profiles, in which writing a table of IDs doubled the time of a commit; its gain was lost in the noise.
+
+Giving *every* new leader more patience broke the 500 ms failover when leaders were killed in quick succession. Only the successor of a brief reign gets it.

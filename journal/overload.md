@@ -1,42 +1,49 @@
-# Overload: shed where the queue is
+# Overload: the sender holds the excess
 
-**Problem.** The node shed by its open calls and by the age of the leader's queue. Flooded on two
-cores it turned nothing away, and calls took 1.6 to 3.3 s: the backlog lay in the doors' sockets.
+**The problem, twice.** At first a flooded node turned nothing away, and calls took 1.6 to 3.3 s: the backlog lay
+in its sockets. Once the doors shed stale calls, a site of one-core machines could still be held down for ever
+by retries ([one-core.md](one-core.md)), since reading a call in order to refuse it costs nearly as much as serving it.
 
-**How it is measured.** `OverloadBenchmark` offers a site of three one-core nodes a fixed rate for
-10 s at a time, and retries nothing. Every figure here is from a busy machine (load 24 to 120 on 32
-cores), on which the same step varied by a third, and by half during a build on other cores.
+**Chosen.** Whoever sends calls to a node, a client to a door or a follower to its leader, keeps to a `Window`. With
+every answer the node says how far behind it is, and the window is steered to keep that at 50 ms. The excess waits at the
+sender and is answered `overloaded` there, so the node never sees it. The doors and the leader still shed, for HTTP callers,
+stock gRPC clients and other sites, by CoDel's rule (`Backlog`, `Laps`) and by the age of the leader's queue.
+
+Two simpler signals were argued away. The sender's own timings, or a fixed window, would throttle calls that wait
+for another site. The age of the leader's whole queue would take slow disks for too many callers, so only what the last
+entry had no room for counts.
+
+**How it is measured.** `OverloadBenchmark` offers three one-core nodes a fixed rate for 10 s at a time, and retries
+nothing. Every figure is from a busy machine, on which the same step varies by a third, so rows compare only roughly.
 
     mvn -q package -DskipTests
     ESCROW_BUILT=1 taskset -c 3-7 java -XX:+UseZGC -cp cli/target/escrow.jar:bench/target/test-classes \
-      dev.escrow.bench.run.OverloadBenchmark 0,1,2 2 50000 100000 200000 400000 100000 '400000?'
+      dev.escrow.bench.run.OverloadBenchmark 0,1,2 2 100000 200000 400000 800000 800000 100000 '400000?'
 
-| Step | Yeses a second, at 400,000 offered | Back at 100,000 |
-|---|---|---|
-| As it was (all three nodes on two cores) | None from 200,000 offered up | Still none after 10 s |
-| The doors shed stale calls (likewise) | 49,000; nearly half got no answer | Recovered |
-| Tickets in a `HashMap` | 159,000 and 144,000 | Recovered |
-| A repeated refusal is encoded once | 153,000, 189,000, 193,000 and 144,000 | Recovered |
+| Step | Most served, a second | Offered | Yeses a second then |
+|---|--:|--:|---|
+| No shedding (three nodes on two cores) | | 400,000 | None, and none 10 s after the flood |
+| The doors shed stale calls (likewise) | | 400,000 | 49,000; nearly half got no answer |
+| Tickets in a `HashMap`; a refusal encoded once | 200,000 | 400,000 | 144,000 to 193,000: 72% at worst |
+| Windows (`c092f37`) | 165,000 | 300,000 to 800,000 | 134,000, rising to 165,000 |
+| `c05cf02`, in a lull | 435,000 | 500,000 | 408,000 and 435,000; then 365,000 and 349,000 beside a build |
+| **`c639c53`** | 225,000 | 400,000 to 800,000 | 193,000 to 225,000 in six steps: **86% at worst** |
 
-The most that the site served was 200,000 a second. At twice that it now keeps 85% on average, but
-72% in the worst step. The rest get `overloaded`, in a median of 38 to 100 ms (p99 at most 326),
-and no call goes unanswered. A yes then takes about 250 ms. The last step's gain is within the noise.
+The rest got `overloaded`, in a median of 122 ms (p99 at most 338), and no call went unanswered. A yes then takes about 270 ms.
+That run also refused 3% of 100,000 a second, in its second step, while the nodes were still compiling.
 
-**The doors** use CoDel's rule (`Backlog`): once a queue has stood for 400 ms, calls that have waited
-over 100 ms are turned away. What a pause piles up is served. A stream's wait is its batch's age, less
-the least age seen on it, so that distance does not count. HTTP calls bear no date, so theirs is the
-length of the thread's present trip round its sockets (`Laps`).
+**Wrong guesses.**
+- *That shedding at the door would be enough.* 74% of the leader was then in `LongObjectHashMap.removeAt`: with consecutive
+  keys each removal scanned every open call, so the further behind a node fell, the slower it became.
+- *That a window may narrow at the first bad news, and refuse after 120 ms.* A site at a tenth of its capacity then refused
+  8,125 calls of an audit. It now lets 150 ms pass before it narrows, and refuses only from a queue that has stood for 450 ms.
+- *That the oldest calls should always go first.* After an outage they ran out of time at the node, which freed their places in the
+  window for more of the same, and nothing was served for 4 s. A full window now refuses them at once.
 
-**The wrong guess** was that this would be enough. A profile then put 74% of the leader's samples in
-`LongObjectHashMap.removeAt`: with consecutive serials as keys, each removal scanned every open call.
-So the further behind a node fell, the slower it became.
+`RetryStormTest` and `FloodedSiteTest` hold the two hops to this in virtual time. Both fail without the window.
 
-**Not done** (argued). The same rule does not suit the leader's queue, which each entry empties, so
-that it never seems to stand. The leader keeps its limit of 8,192 requests and 150 ms.
+**Accounts that do not exist** leave nothing in the ledger (`LedgerTest`). At 400,000 new names a second, 133,000 were told `insufficient` and the rest `overloaded`.
 
-**Accounts that do not exist.** At 400,000 new names a second, 87,000 were told `insufficient` and
-the rest `overloaded`. The largest heap, garbage included, went from 449 to 633 MiB of 2 GiB, and the
-next step served all of 100,000 a second. `LedgerTest` shows that they leave nothing in the ledger.
+**Scrapes** need no token, and four connections asking for `/metrics` could fill a door's thread. Past 20 a second they get copies.
 
-**Limit.** A node that has just started is interpreted, and sheds or misses up to a quarter of a
-sudden 50,000 a second over its first 10 s.
+**Limits.** Overload during a partition [is not cured](one-core.md). Calls that another site forwards keep to no window. A node that has just started sheds some of a sudden 50,000 a second.
