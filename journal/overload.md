@@ -42,7 +42,7 @@ That run also refused 3% of 100,000 a second, in its second step, while the node
 
 `RetryStormTest` and `FloodedSiteTest` hold the two hops to this in virtual time. Both fail without the window.
 
-**Accounts that do not exist** leave nothing in the ledger (`LedgerTest`). At 400,000 new names a second, 133,000 were told `insufficient` and the rest `overloaded`.
+**Accounts that do not exist** leave nothing in the ledger (`LedgerTest`). At 400,000 new names a second, 46,000 were told `insufficient`, 12,000 got no answer in a second, and the rest `overloaded`; an earlier run had 133,000 and none unanswered.
 
 **Scrapes** need no token, and four connections asking for `/metrics` could fill a door's thread. Past 20 a second they get copies.
 
