@@ -1,28 +1,41 @@
 # Telling a cut from a hiccup
 
 **The problem.** A cut-off site must answer in 200 ms, but `cut_off` while connected is a wrong answer,
-and an election or a pause is silent for longer than 200 ms. No one timeout does both. The thresholds
+and an election, a pause or a lost packet is silent for longer than 200 ms. No one timeout does both. The thresholds
 here are argued from the contract's limits; the simulator and `bench` check them.
 
-**Two stages.** After 140 ms without a heartbeat a site is *silent*: callers who wait get `unavailable`,
-which claims nothing. After 550 to 750 ms more, the longer for nearer sites, and only if no third site still reaches it, it is *cut*, which
-fits the contract's first second. A false alarm in the first stage costs a retry.
+**Two stages.** After 140 ms without a heartbeat a site is *silent*: callers who wait get `unavailable`, which claims nothing.
+It is *cut* 900 ms after the network last carried news each way, directly or through a third, which fits the contract's first second.
+On a long route that would leave too short a gap, so the gap is never under 690 ms, and 50 more for each stop on the way. A false alarm in the first stage costs a retry.
 
-**Beacons.** TCP turns a lost packet into a stall, which can outlast the time to declare a cut. So leaders also send each other a
-UDP datagram every 50 ms, and the rule is that **no site is cut while beacons get there and back**, directly or through a third (`Lookout`).
-Every other one goes by way of another node, so a new leader gets them at once, and a site between leaders sends them too. Beacons never make a site
-up, so a forged one can only turn `cut_off` into `unavailable`. A connection that stays stalled for 10 s is a cut after all.
+**Beacons decide the second stage** (`Lookout`). TCP turns a lost packet into a stall, and what then arrives is old. So leaders also send each other a
+UDP datagram every 50 ms, and every other one by way of another node. A beacon tells *ages*: how long ago its sender saw the receiver, and any site that either of them misses.
+So one beacon makes up for all that were lost, and news that has only come the long way round is not taken for new. Every node reads them, so a site between leaders
+tells the truth too. Beacons never make a site up, so a forged one can only turn `cut_off` into `unavailable`. A connection that stays stalled for 10 s is a cut after all.
 
-| Option | Random seeds with a wrong refusal | Late |
+| Option | Random seeds with a wrong refusal | With a late answer |
 |---|---|---|
 | TCP only | 9 of 600 | 10% |
 | TCP only, with 3 s of grace for a link that has stalled before (kept, for where UDP is blocked) | 1 of 800; later 2 of 3,000 | 14%; 16% |
-| Beacons from leader to leader on direct links, which earn that grace | `cut_off` while connected: 1 of about 6,900, and 4 of 2,000 chosen for having delay or loss | 167 of seeds 1 to 1,000; 536 of the 2,000 |
-| **Beacons on every route, which restart the clock** | `cut_off` while connected: 0 of 10,000, and 0 of the same 2,000 | 184; 536 |
+| Beacons from leader to leader on direct links, which earn that grace | `cut_off` while connected: 1 of about 6,900, and 4 of 2,000 chosen for having delay or loss | 167 of seeds 1 to 1,000 |
+| Beacons of yes or no on every route, which restart the heartbeats' clock, as do a heal, a detour and an election (`3270255`) | 0 of 10,000, and 0 of the same 2,000 | 184; later 165 |
+| **Beacons of ages, and one clock** (`7c12bb5`) | Of seeds chosen for over 8% loss or 400 ms of delay: 2 of 889, and after their cures 0 of 1,303 | 75 of those 165 |
+| The same with UDP blocked | 3 of 800, all on lossy links | 14% |
 
-The rows are from different commits, with other cures between them; the first two count every kind of wrong refusal. The last row costs 4 to 5% more
-wide-area bytes than the one before in simulated `smoke`, `racers` and `faults`, scaled down so far that heartbeats are most of the traffic.
-With later cures, 1 of seeds 1 to 10,000 fails and 1,778 are late: see [simulator.md](simulator.md).
+The rows are from different commits, with other cures between them; the first two count every kind of wrong refusal.
+[Late answers](late-answers.md) has what followed. Telling every age in every beacon would be simpler, and cost about 0.3 bytes a request at `peak` (argued).
+
+**What we got wrong.**
+- We first gave every link without beacons 3 s. The simulator was content, and `check/run` had 1,846 late answers: the demo's proxy carried no UDP,
+  so **no run on one machine had ever used a beacon**. The old timing is back for that case, and the proxy now carries them.
+- With the clock left to beacons alone, a node that had lost them for 700 ms was cut at its next hiccup. An overworked node does lose them.
+  So each packet echoes the last one heard, and no site is cut within 800 ms of an echo.
+- Packets from before a cut or a pause turn up long after, and made a site up for a moment. Now only an echo of something sent since does.
+
+**A stall is no reason to hurry.** While beacons get there and back the site is connected, so for the first 500 ms of a stall nobody is told to retry.
+
+**Brief cuts** (`Hiccups`). A request that a brief cut holds up must still be answered in 500 ms, so it gets `unavailable` at 460. One that added delay
+holds up has longer, and should wait. Both begin as a gap; after a step in delay the heartbeats stay behind by its length.
 
 **Elections.** The design had several nodes of each site send heartbeats all the time. Here followers
 speak only when their own leader has missed two beats, and only while a majority of them is there
@@ -35,9 +48,7 @@ took many answers past 200.
 **Far answers during a cut.** While any site is cut off, all are partitioned and owe answers in 200 ms,
 though a steward may be 275 ms away. The caller is told to retry, and the request stays parked. A yes
 then replays. A refusal is not remembered, so each retry would time out in turn, for the whole cut. A
-site therefore keeps a late refusal for 5 s, and gives the retry `cut_off`, which is true whatever was
-bought since. A late yes from another site is kept the same way.
+site therefore [keeps a late refusal](racers.md) for the retry. A late yes from another site is kept the same way.
 
-**What is left.** When one link fails, its two ends cannot tell that from isolation until a third
-site's heartbeats show the way round. For up to a second their waiting callers are told to retry,
-including those who did not need that link.
+**One link.** Its two ends cannot tell its failure from a one-way cut until news has been round the detour and back, which takes longer than the 200 ms that a cut would allow.
+Until then their waiting callers are told to retry, including those who did not need that link.

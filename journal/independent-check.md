@@ -37,7 +37,7 @@ Each is retold in virtual time in `FoundByTheCheckTest`, and was seen to fail th
     or four round trips to the nearest if that is longer. One that hears some still gives the rest a fresh grace, since a false `cut_off` is worse.
 
 One run since (3 sites of 4, 80 s of killed and paused leaders, `pause_half` and rolling restarts, 31,098 calls) had no wrong answer and 10 late ones.
-Those shown were true retries that met a handover, and were told `unavailable`.
+Those shown were true retries that met a handover, and were told `unavailable`; they are [now replayed](sending-twice.md).
 
 At `83493e5`, after the last fix, `check/run` (3 sites of 3, 73 faults, 181,299 calls, on a busy machine) had no wrong answer and 53 late ones.
 

@@ -3,7 +3,7 @@
 **Problem.** `demo` and `bench` must delay, cut and break real nodes from outside their code, on a laptop or in a
 container, with no root. Every figure here was taken on a 32-core machine that other work kept busy; its load average is given.
 
-## The network: a TCP proxy with a port for each ordered pair of nodes
+## The network: a proxy with a port for each ordered pair of nodes
 
 | Option | Verdict (argued; only the last was built) |
 |---|---|
@@ -19,7 +19,8 @@ Where it differs from a real network:
 - A cut holds bytes, up to 4 MiB a connection, and hides a close. But the proxy's own kernel acknowledges them, so a node's
   `TCP_USER_TIMEOUT` does not fire, and a heal delivers the stale bytes at once. **Redialling after a cut needs separate machines to test.**
 - A one-way cut stops one direction's bytes. In reality the other direction would soon stall too, for want of acknowledgements.
-- Loss is a stall of a round trip, or of a timeout if the repair is lost too. No congestion window shrinks.
+- Datagrams are delayed and dropped as their link says. Until `1b95e20` they were not carried at all, so earlier runs had no beacons.
+- On a connection, loss is a stall of a round trip, or of a timeout if the repair is lost too. No congestion window shrinks.
 - The 2 ms inside a site is added between nodes only when the workload unplugs some, and never for clients.
 
 ## Disks and clocks: a preloaded shim

@@ -27,7 +27,7 @@ Those with a star are retold in `FoundBySeedsTest`. None overspent or lost a yes
 | `charged_twice`: refused, and yet charged* | A new leader took a refusal that was meant for the old one, while its own copy was on its way | Answers count only for the term that they name |
 | A charged ID told `insufficient` (10 of about 6,900 seeds) | The steward discounted a late purchase that had been spent, which cancelled the units of a charge that it had not heard of | It discounts only what the buyer has kept |
 | `late`* | A minority spoke for its site for 1.5 s, and a deserted leader for 0.5 s | `Spokesman` speaks only for a majority |
-| `late`* | A brief cut or a detour pushed a request past 500 ms | `unavailable` at 460 ms (480 was too late on two cores) if any link has just faltered |
+| `late`* | A brief cut or a detour pushed a request past 500 ms | `unavailable` at 460 ms (480 was too late on two cores) if any link has just broken or healed |
 | `late`* | A request waited for a purchase made after it; an offer overtook its ask and was lent back | The steward discounts the one and holds the other |
 | `late`* | A node that had been unplugged refused calls at once | It holds or forwards them |
 | `late`* | A forwarded request's refusal always came too late | It is remembered for the retry |
@@ -38,24 +38,9 @@ Those with a star are retold in `FoundBySeedsTest`. None overspent or lost a yes
 - An ID sent again for *more* units is not a retry. To answer `id_reused` instead of a true `insufficient`, the steward would have to
   poll every holder before each refusal.
 - A link heals when its loss ends. An excuse for slow, lossy links was added too, and taken out again: beacons mended the system instead.
+- One cut ended in the same millisecond as another began. `FaultSchedule` healed the link and cut it again, which let held packets through while its timeline
+  showed one unbroken cut. So the check blamed a true `cut_off` (seed 4874 at `3300ba6`). Links are now set once for each instant.
 
-## What remains
-Seeds 1 to 10,000 at 3300ba6, run as two ranges: **1 failed, and 1,778 had a late answer but no wrong one.**
-So `--seeds` counts late answers, and does not fail on them.
-
-**Seed 4874 fails, and the fault injector is the cause.** One cut ends in the same millisecond as another begins. `FaultSchedule` heals the link and
-cuts it again, which lets the held packets through, while its timeline shows one unbroken cut. Rights arrive at a site that the check takes to be
-alone, so it blames an earlier, true `cut_off`. With the links set once for each instant, as a trial, the seed passed. The injector has not been changed.
-
-At 2e7f1ac the same seeds had the same failure and 1,954 late. Seeds 10,001 to 15,000 there had one more, the wrong `id_reused` of 14729,
-which is now cured. So more seeds may well find more.
-
-Late seeds of an earlier run of about 3,000, sorted by the faults near their first late answer, and only sampled beyond that:
-
-| Seeds | Cause | The network's limit? |
-|---|---|---|
-| 133 | While partitioned, a minted ID is forwarded over a round trip of 170 ms or more. A yes is kept for the retry, but a kept refusal could be stale | Yes |
-| 98 | Added delay or loss. A step of over 140 ms looks like the start of a cut, and a stall outlives its fault | Mostly |
-| 54 | Slow disks, mostly at a site that the request needs | No: the disk's |
-| 208 | A cut soon after a brief one, or during an election, gets `unavailable` beyond its first second | No: the price of fewer wrong `cut_off`s |
-| 13 | Others: a cut too brief to notice, a relay for a new leader, one refusal at 512 ms with no fault | No |
+## What the seeds draw
+Two to twelve sites, every fault of `FORMAT.md`, and a crash at each of a transfer's five steps; `SimulationTest` holds the first 300 to that. They never block UDP, fence a site or change members.
+[Late answers](late-answers.md) has the results. A wrong `id_reused` once took until seed 14,729 to show, so more seeds may well find more.
