@@ -45,6 +45,9 @@ final class Attempt {
   /** Under which the deciding site's ledger has parked it. */
   long ticket = NO_TICKET;
 
+  /** Whether another site must decide it. */
+  boolean goesElsewhere;
+
   boolean done;
 
   Attempt(

@@ -20,6 +20,9 @@ final class Attempts {
    */
   private static final long ENTERED_PATIENCE_NANOS = Millis.toNanos(600);
 
+  /** Senders' windows keep a queue short, so it comes and goes for as long as a flood lasts. */
+  private static final long BACKLOG_NANOS = Millis.toNanos(1_000);
+
   private static final int MAX_WAITING = 200_000;
 
   private final Loop loop;
@@ -29,10 +32,12 @@ final class Attempts {
   private Attempt.@Nullable Origin lastAnswered;
   private int waiting;
   private long nextNumber;
+  private long backlogEndNanos;
 
   Attempts(Loop loop, RecentEntries recent) {
     this.loop = loop;
     this.recent = recent;
+    backlogEndNanos = loop.nanos();
     nextNumber = loop.random().nextLong(1L << 55);
   }
 
@@ -113,15 +118,28 @@ final class Attempts {
     return oldestFirst.stream().filter(attempt -> !attempt.done).toList();
   }
 
-  /** Tells those that have waited too long to retry. They may still be decided. */
+  /** Takes word, from this node or its leader, of how long calls are waiting for their turn. */
+  void noteQueue(long behindNanos) {
+    if (behindNanos > 0) {
+      backlogEndNanos = loop.nanos() + BACKLOG_NANOS;
+    }
+  }
+
+  /**
+   * Tells those that have waited too long to retry. They may still be decided. One that is slow
+   * only for this site's backlog waits on even in a partition: it is served anyway, and if all such
+   * were sent again the backlog would never clear.
+   */
   void expire(long nowNanos, boolean partitioned, Predicate<Attempt> heldUp) {
+    boolean backlog = backlogEndNanos - nowNanos > 0;
     for (Attempt attempt : oldestFirst) {
       long waitedNanos = nowNanos - attempt.arrivedNanos;
       boolean young = waitedNanos < PARTITIONED_PATIENCE_NANOS;
       if (attempt.done || (young && nowNanos - attempt.deadlineNanos < 0)) {
         continue;
       }
-      boolean timed = !attempt.isRead() && attempt.source != Attempt.Source.OTHER_SITE;
+      boolean queued = backlog && attempt.ticket == Attempt.NO_TICKET && !attempt.goesElsewhere;
+      boolean timed = !attempt.isRead() && attempt.source != Attempt.Source.OTHER_SITE && !queued;
       boolean spared =
           attempt.passedOn && !attempt.isRead() && waitedNanos < ENTERED_PATIENCE_NANOS;
       if ((nowNanos - attempt.deadlineNanos >= 0 && !spared)

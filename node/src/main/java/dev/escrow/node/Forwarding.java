@@ -216,6 +216,7 @@ final class Forwarding {
     clockReadNanos = host.loop().nanos();
     leaderAheadNanos = leaderNanos - clockReadNanos;
     window.steer(behindNanos, sent.size(), clockReadNanos);
+    attempts.noteQueue(behindNanos);
     gapNanos = nextGapNanos;
     for (News news : answers) {
       Attempt attempt =

@@ -256,6 +256,7 @@ public final class Node {
   }
 
   private void admit(Attempt attempt) {
+    attempt.goesElsewhere = attempt.request.decidedBy(ledger.topology(), site) != site;
     wake();
     if (attempts.admit(attempt)) {
       route(attempt);
@@ -345,6 +346,7 @@ public final class Node {
     }
     dozing = pauseNanos > TICK_NANOS;
     setTick(pauseNanos);
+    attempts.noteQueue(behindNanos());
     attempts.expire(
         now, mayBePartitioned(), attempt -> leader != null && leader.isHeldUp(attempt, now));
   }

@@ -1,5 +1,6 @@
 package dev.escrow.simulator;
 
+import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FloodedSiteTest {
-  private final Story story = new Story(3, "iad");
+  private Story story = new Story(3, "iad");
 
   /** Slow disks let this site carry about 240,000 a second. */
   @Test
@@ -32,6 +33,23 @@ class FloodedSiteTest {
     // The leader would refuse within a round trip. A follower first waits for room.
     assertThat(byAnswer.get("overloaded"))
         .allMatch(no -> no.tookMillis() > 100 && no.tookMillis() < 200);
+  }
+
+  @Test
+  void aPartitionDoesNotMakeItThrowAwayItsWork() {
+    story = new Story(3, "iad", "fra");
+    story.buy("iad", story.ownId(), 10_000_000).gets("yes", 100);
+    story.isolate("fra");
+    story.pass(2000);
+    for (int node = 0; node < 3; node++) {
+      story.cluster.setSyncDelay(new NodeRef(0, node), 48_000_000);
+    }
+    flood(1000);
+
+    Map<String, Long> counts =
+        flood(1000).stream().collect(groupingBy(Story.Asked::answer, counting()));
+    assertThat(counts).containsOnlyKeys("yes", "overloaded");
+    assertThat(counts.get("yes")).isGreaterThan(150_000);
   }
 
   /** Only a flood puts several entries in flight, and no random seed has one. */
