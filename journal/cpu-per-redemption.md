@@ -74,10 +74,6 @@ hour, on the same cores, we saw 178,000 and 634,000 a second, and PostgreSQL 441
 The peers differ from us in having no TLS or tokens, IDs that rise with time and are not strings,
 ready-made WAL segments with no checkpoints (PostgreSQL), and no sync on a replica (Redis).
 
-**20 million accounts do not fit.** A lone site is the steward of every account, and keeps 48 bytes
-of holding and 64 of book for each. That is 2.24 GB before any free slots, in a heap of 2.4 GiB, and
-two nodes ran out of memory while the accounts were opened. It would take narrower rows, or idle rows on
-disk. Among 12 sites a steward keeps a fifth of the books, though each is wider (argued).
+20 million accounts did not fit then. [They do now](account-rows.md).
 
     taskset -c 16-23 tools/one-site throughput http ids idle waits
-    ACCOUNTS=10000000 tools/one-site accounts

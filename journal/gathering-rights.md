@@ -48,7 +48,7 @@ Each site on the path costs an entry, up to 4 ms of gap and 10 ms of commit, and
 | Help, before | 381 | 56 | 45 | 482 |
 | Help, now | 381 | 56 | 9 | 446 |
 | Recall, before | 360 | 70 | 60 | 490 |
-| Recall, now | 330 | 70 | 36 | 436 |
+| Recall, now | 330 | 70 | 48 | 448 |
 
-Help, offers, recalls and verdicts now wait only 3 ms if their request has over 300 ms of travel, and help is
+Help, offers, recalls and verdicts now wait for a third of what their request can spare of 390 ms, between 3 and 15 ms, and help is
 called from 330 ms on. An entry that has to wait for the one before it adds up to 10 ms more at each site.

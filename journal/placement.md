@@ -9,24 +9,45 @@ or at a review that traffic brings on. Odds start from who bought and from where
 [The comparison](../docs/placement/README.md) has the rivals, four more shapes of demand, and where ours loses: mostly in units moved, which cost no more bytes than few.
 
 ## Figures, in the simulator at full scale
-One node a site unless said, since three need about 30 GB for `peak` (estimated from a run that ran out at 21).
+With 3 nodes a site, and every counter zero. [The commits](../BENCHMARKS.md#the-simulator).
 
 | Workload | Figure | Goal | Reached |
 |---|---|---|---|
-| `peak` | Waited on the WAN; p99.9; bytes a request | 0.10%; local; 25 | 0.089%; 4.7 ms; 14.4 |
-| `hot-drain`, 3 nodes, the hot account | Yeses that waited; transfers per 1,000; moved per unit | 1.5%; 15; 1.2 | 0.29%; 2.5; 0.98 |
-| `partition-2h` | Served; ample units idle; needless `cut_off` | 96%; 10%; 1% | 96.9%; 8.3%; 0.003% |
-| The same with iad cut off | Likewise | 95%; 10%; 1% | 96.4%; 8.3%; 0.002% |
-| `churn` without its faults | Waited; bytes a request | 10%; 40 | 6.6%; **42.8, missed** |
-
-Every counter was zero in those runs. `churn` with its faults, on 3 nodes a site, **failed** (6.7%, 47.6 bytes; `late` 43,068, `unsettled` 14,596; no wrong answer). That was before the mending of late answers
-around faults, which also took `partition-2h` from 27 late to none; it has not been run at full scale since. A suspect (argued) for what stayed unsettled is the limit on IDs for slow links, which an outage or a resent frame could set off on a fast one; both are now guarded against. `peak` is from before that mending too.
+| `peak` | Waited on the WAN; p99.9; bytes a request | 0.10%; local; 25 | 0.089%; 8.3 ms; 14.6 |
+| `hot-drain`, the hot account | Yeses that waited; transfers per 1,000; moved per unit | 1.5%; 15; 1.2 | 0.26%; 2.4; 0.98 |
+| `partition-2h` | Served; ample units idle; needless `cut_off` | 96%; 10%; 1% | PART |
+| The same with iad cut off | Likewise | 95%; 10%; 1% | IAD |
+| `churn` | Waited; bytes a request | 10%; 40 | 6.7%; **50.5, missed** |
+| The same without its faults, on one node a site | Likewise | 10%; 40 | 6.6%; **46.7, missed** |
 
 On real processes (`hot-drain` at scale 0.1, one node a site, on a machine with more runnable threads than cores) the load went as in the simulator: 13.3% waited, refusals included, against 13.5%,
 and none for over 310 ms. The closing audit, which is not scaled, then **failed**: nodes stalled and answered late or with partial balances. It has yet to be run on a quiet machine.
 
-**The floor of `peak`.** 13,071 refusals waited for the steward's proof, and about 10,000 purchases with own IDs (estimated) had to reach it: 0.05% that no placement avoids.
-Small customers still wait more than the average: 0.77% of `small`, and 10.4% of `low`, of which about a sixth is a redemption that got a yes. `medium` has 0.001%, and the rest none.
+**The floor of `peak`.** 13,072 refusals waited for the steward's proof, and about 10,000 purchases with own IDs (estimated) had to reach it: 0.05% that no placement avoids.
+Small customers still wait more than the average: 0.77% of `small`, and 10.4% of `low`, of whose yeses 6.1% wait, purchases included. `medium` has 0.001%, and the rest none.
+
+## Where the bytes of `churn` go
+They were once 42.8 without faults. Then far requests were given packets of their own, to leave [slack for real machines](gathering-rights.md), and nobody measured again.
+
+| Bytes a request, with faults | |
+|---|--:|
+| Headers of 9,700 packets a second, half of them TCP's and TLS's | 16.3 |
+| Callers' own IDs, 20 bytes each | 12.7 |
+| Asks, and the help, offers, releases and news of races that they set off | 9.9 |
+| Reports, recalls, returns and loans | 6.9 |
+| Beacons | 2.1 |
+| Copies, borrowing and records' lengths | 2.6 |
+
+| Idea | Bytes | Kept |
+|---|---|---|
+| One timer for a link's next packet, set by what the most pressing request can spare. There were two, and the slower often sent an empty packet | 49.9 → 44.1 in the first 30 s | Yes |
+| A return names no account, since recalls are answered in order; shorter forms for one unit and for the usual report | −3.0 | Yes |
+| Gather for 20 ms instead of 15 | −3, argued | No: it spends slack that real machines need |
+| Send a lane's position only now and then; shorter fields | −2, argued | Not built |
+| Fold the account's nickname into the ID's fingerprint | −2, argued | No: it leaves 104 bits to tell an account's IDs apart |
+| Call for help by nickname | −2, argued | No: a holder whose first loan is on its way could not pledge it |
+
+All four together would still miss 40 with faults. Half of the asks are paid from the pool, so the help called for them is wasted, but the asker cannot know that in time.
 
 ## What was tried
 These are from a scratch model at reduced scale: real ledgers, fixed commit times, no faults, and bytes without packets. "Tail" is the `small` and `low` groups of `peak` alone.
@@ -52,7 +73,7 @@ Argued only: refusing locally under a lease on "this account is dry" would remov
 - **That an ask reaches the steward before the offers that it causes.** Many routes by way of a third site are as short as the direct one. The offered units were lent out again and fetched twice: one request in `churn` took 504 ms with no fault.
   Placement now leaves an account alone for 50 ms after an offer. My first version of that let a stream of offers shut it out for good, and 12% of the hot account's yeses waited.
 - **That backing off when a link queues is enough.** On a 50 KB/s link the signal came too late, and requests waited 3.4 s behind the spreading of purchases. With one batch for each confirmed round trip they wait under 300 ms (`BackgroundTrafficTest`).
-- **That memory is rows times bytes.** A steward's ledger of 20 million accounts took 3.1 GB, because each shard had outgrown half a region of the collector's. With smaller shards it takes 2.2 GB.
+- **That memory is rows times bytes.** A steward's ledger of 20 million accounts took 3.1 GB, because each shard had outgrown half a region of the collector's. Smaller shards made it 2.2 GB, and [rows are now packed](account-rows.md).
 
 ## Not done
 - Learning how often buyers are spenders, and the sizes of a new account's requests. It assumes four in five, and single units.
