@@ -15,8 +15,8 @@ With 3 nodes a site, and every counter zero. [The commits](../BENCHMARKS.md#the-
 |---|---|---|---|
 | `peak` | Waited on the WAN; p99.9; bytes a request | 0.10%; local; 25 | 0.089%; 8.3 ms; 14.6 |
 | `hot-drain`, the hot account | Yeses that waited; transfers per 1,000; moved per unit | 1.5%; 15; 1.2 | 0.26%; 2.4; 0.98 |
-| `partition-2h` | Served; ample units idle; needless `cut_off` | 96%; 10%; 1% | PART |
-| The same with iad cut off | Likewise | 95%; 10%; 1% | IAD |
+| `partition-2h` | Served; ample units idle; needless `cut_off` | 96%; 10%; 1% | 96.9%; 8.3%; 0.002% |
+| The same with iad cut off, on one node a site | Likewise | 95%; 10%; 1% | 96.4%; 8.3%; 0.002% |
 | `churn` | Waited; bytes a request | 10%; 40 | 6.7%; **50.5, missed** |
 | The same without its faults, on one node a site | Likewise | 10%; 40 | 6.6%; **46.7, missed** |
 
