@@ -270,8 +270,11 @@ final class Reachability {
     private boolean isInDoubt(long nowNanos) {
       // Only the site can say that the way out is still cut, and a step in delay may hold that up.
       boolean newsIsLate = lookout.seesIn(site, nowNanos) && !lookout.isWatching(site, nowNanos);
+      // A third site that talks to both shows a way round before beacons can have gone all of it.
+      boolean wayRound = relayTo(site) != NO_RELAY && hasWayIn();
       // An overworked node loses beacons, and yet gets packets through now and then.
       return newsIsLate
+          || (wayRound && nowNanos - upNanos < LONGEST_STALL_NANOS)
           || nowNanos - echoedNanos < ECHO_GOOD_NANOS
           || nowNanos - graceEndNanos < 0
           || (lacksBeacons && mayOnlyBeStalled(nowNanos));

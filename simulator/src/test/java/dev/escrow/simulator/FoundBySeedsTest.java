@@ -12,6 +12,27 @@ import org.junit.jupiter.api.Test;
 /** Bugs that random seeds found. A seed holds for one commit only, so each is retold here. */
 class FoundBySeedsTest {
   @Test
+  void aLinkWhoseOnlyWayRoundIsVeryLongIsNotTakenForACut() {
+    // Beacons take longest when each just misses the next at every stop, so try several timings.
+    for (long slowerMillis = 0; slowerMillis <= 40; slowerMillis += 5) {
+      for (int phaseMillis = 0; phaseMillis < 50; phaseMillis += 10) {
+        var story = new Story(1, "dxb", "jnb", "gru");
+        story
+            .world
+            .wires()
+            .degrade((a, b) -> a.site() + b.site() == 3, slowerMillis * 1_000_000, 0);
+        story.pass(1000 + phaseMillis);
+        story.cutOneWay("jnb", "dxb");
+        story.cutOneWay("dxb", "jnb");
+        for (int millis = 0; millis < 1500; millis += 2) {
+          story.pass(2);
+          assertThat(story.ledger("dxb").view().cut()).as("%d ms slower", slowerMillis).isZero();
+        }
+      }
+    }
+  }
+
+  @Test
   void aFarSiteCanCallAnIdReusedWhilePartitioned() {
     var story = new Story(3, "iad", "syd", "ord");
     story.buy("iad", story.ownId(), 2).answer();
