@@ -6,7 +6,6 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
-import dev.escrow.client.core.AttemptListener;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Keyring;
 import dev.escrow.server.security.Role;
@@ -97,11 +96,12 @@ class NodeIT {
   private void assertTurnsCallsAway(int streams, Supplier<Call> calls) throws Exception {
     start();
     admin.buy("acme", "order-1", Call.MAX_UNITS);
-    List<EscrowClient> flooders =
-        Stream.generate(() -> client(admin.token())).limit(streams).toList();
+    List<Flood> floods =
+        Stream.generate(() -> new Flood(grpcAddress(), admin.token(), calls))
+            .limit(streams)
+            .toList();
     var probes = new AtomicInteger();
     try {
-      flooders.forEach(client -> flood(client, calls));
       SharedDemo.await(
           "a call is turned away",
           () -> {
@@ -113,7 +113,7 @@ class NodeIT {
                 && !response.header("Retry-After").isEmpty();
           });
     } finally {
-      flooders.forEach(EscrowClient::close);
+      floods.forEach(Flood::close);
     }
     try (EscrowClient client = client(admin.token())) {
       assertThat(client.redeem("acme", "probe-" + probes, 2)).isInstanceOf(Reply.Yes.class);
@@ -188,27 +188,6 @@ class NodeIT {
     assertThat(run.err()).contains(mention).doesNotContain("Exception").hasLineCount(1);
   }
 
-  /** Keeps as many calls open as one stream may, until the client is closed. */
-  private static void flood(EscrowClient client, Supplier<Call> calls) {
-    var again =
-        new AttemptListener() {
-          void send() {
-            client.attempt(calls.get(), 0, SharedDemo.PATIENCE.toNanos(), this);
-          }
-
-          @Override
-          public void answered(int node, Reply reply) {
-            send();
-          }
-
-          @Override
-          public void unanswered(int node, Silence why) {}
-        };
-    for (int i = 0; i < 32_000; i++) {
-      again.send();
-    }
-  }
-
   private long remaining() throws Exception {
     return admin.get("/v1/accounts/acme").json().path("remaining").asLong();
   }
@@ -232,8 +211,12 @@ class NodeIT {
     return new Http(URI.create("http://127.0.0.1:" + ports.get(1)), token);
   }
 
+  private String grpcAddress() {
+    return "127.0.0.1:" + ports.get(2);
+  }
+
   private EscrowClient client(String token) {
-    return EscrowClient.builder("lab", List.of("127.0.0.1:" + ports.get(2)))
+    return EscrowClient.builder("lab", List.of(grpcAddress()))
         .token(token)
         .timeout(SharedDemo.PATIENCE)
         .build();
