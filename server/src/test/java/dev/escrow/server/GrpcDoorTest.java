@@ -79,6 +79,23 @@ class GrpcDoorTest {
   }
 
   @Test
+  void callsThatKeepComingStaleAreTurnedAwayAndFreshOnesThenServed() throws Exception {
+    var stream = new TestStream(server.grpc(server.admin));
+    Call call = Call.redeem("acme", "job", 1);
+    await("its greeting", () -> stream.batches.size() == 1);
+    assertThat(stream.askAsOf(Duration.ZERO, call)).isInstanceOf(Reply.Yes.class);
+
+    await(
+        "one is turned away",
+        () ->
+            stream.askAsOf(Duration.ofSeconds(10), call) instanceof Reply.Problem no
+                && no.code() == Code.OVERLOADED);
+
+    assertThat(server.node.calls()).hasSize(stream.replies.size() - 1);
+    await("one is served", () -> stream.askAsOf(Duration.ZERO, call) instanceof Reply.Yes);
+  }
+
+  @Test
   void aStreamEndsOnlyOnceEveryCallIsAnswered() throws Exception {
     var stream = new TestStream(server.grpc(server.admin));
     stream.send(List.of(HELD));

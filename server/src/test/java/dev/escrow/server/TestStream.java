@@ -10,6 +10,7 @@ import dev.escrow.api.v1.EscrowGrpc;
 import dev.escrow.api.v1.ReplyBatch;
 import io.grpc.Channel;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,14 +34,27 @@ final class TestStream implements StreamObserver<ReplyBatch> {
   }
 
   void send(List<Call> calls) {
-    CallBatch.Builder batch = CallBatch.newBuilder();
+    send(CallBatch.newBuilder(), calls);
+  }
+
+  private void send(CallBatch.Builder batch, List<Call> calls) {
     calls.forEach(call -> batch.addCalls(CallBatches.toMessage(nextTag++, call, 30_000_000_000L)));
     out.onNext(batch.build());
   }
 
   Reply ask(Call call) {
+    return ask(CallBatch.newBuilder(), call);
+  }
+
+  /** Dates the call by the node's last word of its clock, and so much earlier. */
+  Reply askAsOf(Duration ago, Call call) {
+    long sentNanos = batches.getLast().getNodeNanos() - ago.toNanos();
+    return ask(CallBatch.newBuilder().setSentNodeNanos(sentNanos), call);
+  }
+
+  private Reply ask(CallBatch.Builder batch, Call call) {
     long tag = nextTag;
-    send(List.of(call));
+    send(batch, List.of(call));
     Clusters.await("a reply", () -> replies.containsKey(tag));
     return Objects.requireNonNull(replies.get(tag));
   }
