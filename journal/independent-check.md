@@ -39,7 +39,24 @@ Each is retold in virtual time in `FoundByTheCheckTest`, and was seen to fail th
 One run since (3 sites of 4, 80 s of killed and paused leaders, `pause_half` and rolling restarts, 31,098 calls) had no wrong answer and 10 late ones.
 Those shown were true retries that met a handover, and were told `unavailable`; they are [now replayed](sending-twice.md).
 
-At `83493e5`, after the last fix, `check/run` (3 sites of 3, 73 faults, 181,299 calls, on a busy machine) had no wrong answer and 53 late ones.
+At `83493e5`, `check/run` (3 sites of 3, 73 faults, 181,299 calls, on a busy machine) had no wrong answer and 53 late ones.
+
+## After the last fixes
+Each shape ran once, for 180 s on 17 of the machine's cores. A fix to the cut detector then landed, so each ran once more. **None had a wrong answer, and all four had late ones.**
+
+| Commit | Shape | Seed | Calls | Faults | Late while connected | Late while partitioned |
+|---|---|--:|--:|--:|--:|--:|
+| `dd2dc3b` | 3 sites of 3 | 1 | 185,875 | 78 | 5 | 9 |
+| `dd2dc3b` | 6 sites of 3 | 11 | 197,145 | 97 | 16 | 23 |
+| `a6c672a` | 3 sites of 3 | 1 | 186,988 | 78 | 5 | 2 |
+| `a6c672a` | 6 sites of 3 | 11 | 198,356 | 97 | 18 | 11 |
+
+    check/run
+    check/run --seed 11 --sites iad,fra,sin,sjc,gru,syd
+
+At `a6c672a`, 22 of the 23 while connected were `unavailable`, within 800 ms: 20 for a minted ID just after a heal, and 2 in a rolling restart. The other was a refusal after 503 ms.
+All 13 while partitioned were a prompt `unavailable` after a cut's first second, on an account that another site was asking for too; 12 were retries of [racers](racers.md) that the cut had caught.
+No scene fences a site. By hand, on the demo: a minority cannot fence unless told to, a mutual fence raises its alarm, and minted sales outlive their steward and seller together.
 
 ## On separate machines
 The check also recorded beside [`wipe` on 26 one-core machines](one-core.md). Two runs had no wrong answer, and some late ones. **In the last two, where the site stayed
