@@ -2,7 +2,7 @@
 
 **The problem.** `workloads/wipe.json` on 26 one-core machines, with real power loss and packets dropped by the kernel,
 keeps every promise but the one about time. A site that comes back meets all its callers' retries at once, in cold code, on
-the core that also compiles it. At worst it never gets out from under them. **That is rarer now, but still an open failure.**
+the core that also compiles it. At worst it never gets out from under them. **It has recovered in the last five runs, but `late` is never zero.**
 
 Each row is one run of the same workload and seed. Nothing was overspent, lost, charged twice or wrongly refused in any.
 These machines vary: one build's median wait at 3 nodes went from 3 to 11 ms within an hour, so small steps prove nothing.
@@ -22,13 +22,16 @@ These machines vary: one build's median wait at 3 nodes went from 3 to 11 ms wit
 | Three in flight, the heap as shipped; 60 other machines busy | 952,161 | 0 | 14 s |
 | Entries sized by time | 584,557 | 0 | 11 s |
 | `c639c53`, on fresh and slower machines | **11,665,042** | **4,151** | Five elections. Nearly clear when the next cut came, then overloaded to the end |
+| `dd2dc3b`, five runs | 195,710; 117,599; 192,634; 51,635; 214,694 | 0 | Backlog gone 14 to 16 s after power returned |
 
-The independent check recorded beside the last seven, and found no wrong answer in any.
+The independent check recorded beside the last twelve. In two of the last five it reported one yes without a majority. Each came from a node 10 or 17 ms
+after that node was listed as frozen, and its clock was 25 ms behind the recorder's; both yeses replayed after the power loss. Two readers put them down to the clocks,
+which were set right for the last two runs. It found nothing else wrong.
 
-**What is left: a partition that meets a backlog.** In the last row the backlog had fallen from 400,000 to under 100,000 when a cut began. It grew for as long as
-any site was out of reach, and fell again between cuts. The other two bad runs with windows also still had a backlog at the cut. We infer the cause, and have not shown it: a partitioned site must
-tell a caller to retry after 150 ms, while windows let a call wait for 250 ms or more. So most calls are committed, answered `unavailable` and sent again, and each that expires frees its place in
-the window. Next to try: while partitioned, steer the windows by the whole time from arrival to commit.
+**A partition that met a backlog** was what sank `c639c53`. A partitioned site told a caller to retry after 150 ms, while windows let a call wait for 250 ms or more.
+So calls were committed, answered `unavailable` and sent again. `FloodedSiteTest` showed it: of 320,000 calls in a second, not one got a yes. A call that waits only for the site's
+own backlog now waits on, and over 150,000 do. That costs such calls their 200 ms, which an overloaded site misses anyway. The five runs since had no backlog left at the cut, perhaps
+because the machines were faster, so they do not test this.
 
 **Even the good runs have a backlog above capacity.** The site is without power for 12 s and takes 9 to 17 s more to start. Requests with minted IDs cannot go
 elsewhere, so 220,000 to 280,000 are then waiting. Each is retried every 3 s, and with the new calls that offers 95,000 to 115,000 a second.
