@@ -6,7 +6,7 @@
 | Run | Live heap, at most | Before | Now |
 |---|--:|--:|--:|
 | `hot-drain` | Under 8 GB | 112 s | 108 s |
-| `peak` | 22 GB | 965 s | 760 s |
+| `peak` | 22 GB | 965 s | 760 s; 624 s with its cores to itself |
 | `partition-2h` | 18 GB | Out of a 20 GB heap | 1,864 s |
 | `churn` | Under 18 GB | Not finished | 1,320 s |
 | `faults` | 30 GB | Not run | 2,108 s |
