@@ -14,7 +14,7 @@ answer is wrong, or the winner must be charged anyway, which it cannot be told u
 | Always wait for it (argued) | No | Far racers, with no fault: up to 656 ms of travel | None |
 | Never withdraw an ask (argued) | No | No | Every ask in flight |
 | The winner vouches straight to the loser (argued) | No | No | Fewest, but 22 more messages for each loser on a hot account |
-| **A site binds its asks when it hears of a race** | No | No | The racers': 131 attempts in `racers`, of 216,000 requests and 10 cuts |
+| **A site binds its asks when it hears of a race** | No | No | The racers': 131 attempts in `racers`, of 216,000 requests; 27,842 in `faults`, of 116 million |
 
 **How it works** (`Asks`, `LooseGrants`). Whatever gathers rights for one site also tells the others of the race: a call for help does for far
 sites, and the steward's `Race` for the rest. Each replies that its asks on that account are *bound*, and will not be withdrawn. That word travels
