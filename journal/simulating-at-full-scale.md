@@ -36,6 +36,6 @@ Thirty-six nodes take turns on one core, so each finds the cache cold. Half of `
 | `faults` at 0.04 | A node woke from a pause and passed on old packets, so a cut link seemed alive, and then shaky | A copy that is passed on counts only if it is the newest | 4 to 0 |
 | `faults` at 0.15 | The same with beacons, which put off the cut at other sites too | A node that wakes drops its backlog of beacons | 21 to 0 |
 | `churn` | With the steward down, it seems that a request just missed a round of borrowing, and waited for two | [Rounds overlap](racers.md) | 2 in the first 130 s, to 0 |
-| `faults` | A leader with a slow disk handed over after 1 s, just as the contract's allowance for a failed leader ran out | It hands over after 0.6 s | 3; then 0 in four such handovers at full rate |
+| `faults` | A leader with a slow disk handed over after 1 s, just as the contract's allowance for a failed leader ran out | It hands over after 0.6 s | 3 to 0 |
 
 A long run now prints each example as it finds it.
