@@ -17,7 +17,7 @@ answer is wrong, or the winner must be charged anyway, which it cannot be told u
 | **A site binds its asks when it hears of a race** | No | No | The racers': 131 attempts in `racers`, of 216,000 requests; 27,842 in `faults`, of 116 million |
 
 **How it works** (`Asks`, `LooseGrants`). Whatever gathers rights for one site also tells the others of the race: a call for help does for far
-sites, and the steward's `Race` for the rest. Each replies that its asks on that account are *bound*, and will not be withdrawn. That word travels
+sites, and the steward's `Race` for the rest. Each replies that its asks on that account are *bound*, and will not be given up unpaid. That word travels
 with the rights, so it costs no hop. The steward refuses nobody on the strength of a grant that is neither bound nor confirmed.
 A site cannot tell whether the balance is nearly gone, so any two sites that wait on one account at once count as racers.
 Spin finds the wrong refusal without the rule (`-DNO_BINDING`), and so does the simulator (`hasty-loser`), whose check no longer excuses it.

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>If the steward is cut off, it borrows from the sites still in reach ({@link Borrowing}).
  * </ul>
  *
- * An ID waits in only one way at a time, and one that has asked the steward never spends local
- * rights, so no ID is paid for twice at one site.
+ * An ID waits in only one way at a time, and one that has asked the steward spends local rights
+ * only by withdrawing that ask, so no ID is paid for twice at one site.
  */
 final class Redemptions {
   private static final int MAX_PARKED = 100_000;
@@ -92,8 +92,8 @@ final class Redemptions {
       site.answer(ticket, answer);
       return;
     }
-    lateRefusals.forget(
-        request.id().key()); // It must not answer a retry while this may be charged.
+    // A kept refusal must not answer a retry while this attempt may be charged.
+    lateRefusals.forget(request.id().key());
     Attempt attempt = new Attempt(ticket, request, site.nowMillis);
     boolean retry = parkedById.containsKey(attempt.id());
     park(attempt);
