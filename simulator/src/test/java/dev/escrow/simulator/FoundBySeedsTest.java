@@ -326,12 +326,14 @@ class FoundBySeedsTest {
   }
 
   @Test
-  void whereUdpIsBlockedACutIsStillDeclaredInItsFirstSecond() {
+  void whereUdpIsBlockedACutIsAnsweredPromptlyAndDeclaredAfterTenSeconds() {
     var story = new Story(3, "iad", "syd");
     story.blockUdp();
     story.pass(5000);
     story.isolate("syd");
     story.pass(1000);
+    assertThat(story.redeem("syd", story.ownId(), 1).tookMillis()).isLessThanOrEqualTo(200);
+    story.pass(9200);
     story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
   }
 
