@@ -56,6 +56,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--policy", paramLabel = "P", description = "How rights are placed.")
   String policy = Policies.SHIPPED;
 
+  @Option(names = "--block-udp", description = "Drop every datagram, as a firewall may.")
+  boolean blockUdp;
+
   @Option(names = "--report", paramLabel = "FILE", description = "Write a run's report as JSON.")
   @Nullable Path reportFile;
 
@@ -70,7 +73,10 @@ final class SimulateCommand implements Callable<Integer> {
     if (workloadFile != null) {
       Workload workload = WorkloadFile.read(workloadFile);
       workload = (nodes == null ? workload : workload.withNodes(nodes)).scaled(scale);
-      passed = run(Scenario.of(workload, Policies.named(policy)), System.err::println);
+      passed =
+          run(
+              Scenario.of(workload, Policies.named(policy)).withUdpBlocked(blockUdp),
+              System.err::println);
     } else if (seed != null) {
       Scenario scenario = randomScenarios().scenario(seed);
       System.out.println(scenario.describe());
@@ -131,6 +137,6 @@ final class SimulateCommand implements Callable<Integer> {
 
   private Seeds randomScenarios() throws IOException {
     Path home = Path.of(System.getenv().getOrDefault("ESCROW_HOME", "."));
-    return new Seeds(WorkloadFile.readWan(home.resolve("workloads/wan-12.json")), policy);
+    return new Seeds(WorkloadFile.readWan(home.resolve("workloads/wan-12.json")), policy, blockUdp);
   }
 }

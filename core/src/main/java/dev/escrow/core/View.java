@@ -7,9 +7,11 @@ import dev.escrow.core.bytes.Encoder;
  * Which sites the leader can reach. It only steers waiting; no right depends on it.
  *
  * @param notUp the sites that are {@link Reach#SILENT} or {@link Reach#CUT}
+ * @param watched those whose datagrams are known to get through. The ledger only keeps this for the
+ *     next leader, which could not find it out during a cut.
  */
-public record View(int notUp, int cut) {
-  public static final View CONNECTED = new View(0, 0);
+public record View(int notUp, int cut, int watched) {
+  public static final View CONNECTED = new View(0, 0, 0);
 
   public Reach of(int site) {
     if ((cut >> site & 1) != 0) {
@@ -24,14 +26,15 @@ public record View(int notUp, int cut) {
 
   /** The same for these sites alone, and with those others cut off. */
   View among(int sites, int cutOff) {
-    return new View((notUp & sites) | cutOff, (cut & sites) | cutOff);
+    return new View((notUp & sites) | cutOff, (cut & sites) | cutOff, watched);
   }
 
   void encode(Encoder out) {
-    out.count(notUp).count(cut);
+    out.count(notUp).count(cut).count(watched);
   }
 
   static View decode(Decoder in) {
-    return new View(in.below(1 << Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES));
+    int sets = 1 << Topology.MAX_SITES;
+    return new View(in.below(sets), in.below(sets), in.below(sets));
   }
 }

@@ -135,7 +135,7 @@ final class Leader {
   }
 
   private View allSilent() {
-    return new View(~(1 << self), proposedView.cut());
+    return new View(~(1 << self), proposedView.cut(), proposedView.watched());
   }
 
   Links links() {

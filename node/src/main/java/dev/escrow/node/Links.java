@@ -168,11 +168,21 @@ final class Links {
         .allMatch(link -> link.site == self || link.theirTerm >= 0 || link.reach == Reach.CUT);
   }
 
-  List<String> sitesWithOtherClocks() {
-    return links.stream()
-        .filter(link -> Math.abs(link.wallAheadMinutes) > MAX_CLOCK_ERROR_MINUTES)
-        .map(link -> cluster.topology().sites().get(link.site))
-        .toList();
+  List<String> alarms() {
+    List<String> alarms = new ArrayList<>();
+    for (Link link : links) {
+      String other = cluster.topology().sites().get(link.site);
+      if (Math.abs(link.wallAheadMinutes) > MAX_CLOCK_ERROR_MINUTES) {
+        alarms.add("the clocks here and at " + other + " differ by over an hour; set them right");
+      }
+      if (reachability.blocksBeacons(link.site)) {
+        alarms.add(
+            "UDP does not get to "
+                + other
+                + " and back, so a cut will take 10 s to declare; open the peers' port for it");
+      }
+    }
+    return alarms;
   }
 
   void receive(NodeId from, Envelope envelope, Decoder in) {

@@ -47,10 +47,14 @@ final class Lookout {
       }
     }
 
-    /** At each stop on its way, news may wait for the next beacon. */
+    /**
+     * The gap that makes a cut is as long as the promise allows, and never so short that a step in
+     * delay or a few lost packets could pass for it. At each stop on its way, news may wait for the
+     * next beacon.
+     */
     boolean holds(long nowNanos) {
       long leastNanos = LONGEST_GAP_NANOS + (hops - 1) * BEACON_NANOS;
-      return nowNanos - arrivedNanos < Math.max(leastNanos, patienceNanos(travelNanos));
+      return nowNanos - arrivedNanos < Math.max(leastNanos, DECLARE_WITHIN_NANOS - travelNanos);
     }
   }
 
@@ -81,15 +85,6 @@ final class Lookout {
     this.self = self;
     long neverNanos = nowNanos - Millis.toNanos(Beacon.OLDEST_MILLIS);
     peers = Stream.generate(() -> new Peer(neverNanos)).limit(topology.size()).toList();
-  }
-
-  /**
-   * The gap that makes a cut, on a route that its news takes so long to travel. It is as long as
-   * the promise allows, and never so short that a step in delay or a few lost packets could pass
-   * for it.
-   */
-  static long patienceNanos(long travelNanos) {
-    return Math.max(LONGEST_GAP_NANOS, DECLARE_WITHIN_NANOS - travelNanos);
   }
 
   void saw(Beacon beacon, long nowNanos) {

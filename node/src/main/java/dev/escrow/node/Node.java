@@ -226,9 +226,7 @@ public final class Node {
           "this site's data is older than another site remembers, so it has stopped serving; put its newest disks back");
     }
     if (leader != null) {
-      for (String other : leader.links().sitesWithOtherClocks()) {
-        alarms.add("the clocks here and at " + other + " differ by over an hour; set them right");
-      }
+      alarms.addAll(leader.links().alarms());
     }
     return new NodeStatus(
         serving(),

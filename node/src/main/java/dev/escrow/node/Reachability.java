@@ -13,7 +13,8 @@ import java.util.OptionalLong;
  * <p>A site is up while its heartbeats are heard and say that it hears us, directly or through a
  * third site. Silence must be noticed within the promised 200 ms, which is too soon to be sure of a
  * cut. So a site is first silent, which only makes callers retry. It is cut only when the {@link
- * Lookout} too has lost it, since a connection that is silent may just be stalled.
+ * Lookout} too has lost it, since a connection that is silent may just be stalled. Where the
+ * network blocks beacons, nothing but time tells the two apart.
  */
 final class Reachability {
   static final int NO_RELAY = -1;
@@ -46,9 +47,6 @@ final class Reachability {
   /** Heartbeats that outlast beacons by this much show that the network blocks UDP. */
   private static final long BLOCKED_AFTER_NANOS = Millis.toNanos(1_500);
 
-  /** Then a link that has stalled is expected to do so again, this soon and for this long. */
-  private static final long SHAKY_NANOS = Millis.toNanos(3_000);
-
   private static final long LONG_AGO_NANOS = Millis.toNanos(3_600_000);
 
   private final Topology topology;
@@ -65,7 +63,7 @@ final class Reachability {
     this.lookout = lookout;
     view = inherited;
     peers = new Peer[topology.size()];
-    Arrays.setAll(peers, site -> new Peer(site, inherited.of(site), nowNanos));
+    Arrays.setAll(peers, site -> new Peer(site, inherited, nowNanos));
     update(nowNanos);
   }
 
@@ -94,7 +92,7 @@ final class Reachability {
 
   /** Only beacons can tell whether a site that is changing leaders hears us. */
   void awaitNewLeader(int site, long nowNanos) {
-    if (peers[site].lacksBeacons) {
+    if (!peers[site].watched) {
       peers[site].awaitProof(nowNanos);
     }
   }
@@ -116,16 +114,18 @@ final class Reachability {
     listen(nowNanos);
     int notUp = 0;
     int cut = 0;
+    int watched = 0;
     doubted = 0;
     for (Peer peer : peers) {
       Reach reach = peer.site == self ? Reach.UP : peer.judge(nowNanos);
+      watched |= peer.watched ? 1 << peer.site : 0;
       if (reach != Reach.UP) {
         notUp |= 1 << peer.site;
         cut |= reach == Reach.CUT ? 1 << peer.site : 0;
         doubted |= reach == Reach.CUT || !peer.isBrieflyStalled(nowNanos) ? 1 << peer.site : 0;
       }
     }
-    view = new View(notUp, cut);
+    view = new View(notUp, cut, watched);
   }
 
   private void listen(long nowNanos) {
@@ -145,6 +145,11 @@ final class Reachability {
   /** Whether callers may be owed an answer in 200 ms, on account of one of these sites. */
   boolean mayBePartitioned(int sites) {
     return (doubted & sites) != 0;
+  }
+
+  /** Whether the site's heartbeats have been getting through without its beacons. */
+  boolean blocksBeacons(int site) {
+    return peers[site].blocked;
   }
 
   View view() {
@@ -205,11 +210,14 @@ final class Reachability {
     /** When it was first cut, or this node away, since it was last up. */
     OptionalLong lostNanos = OptionalLong.empty();
 
-    boolean hadWayIn = true;
-    boolean lacksBeacons;
-    long shakyUntilNanos;
+    /** When it was last cut, or this node began to look. */
+    long cutNanos;
 
-    Peer(int site, Reach inherited, long nowNanos) {
+    boolean hadWayIn = true;
+    boolean watched;
+    boolean blocked;
+
+    Peer(int site, View inherited, long nowNanos) {
       this.site = site;
       rttNanos = Millis.toNanos(topology.rttMillis(self, site));
       long foundNanos = nowNanos + rttNanos + FINDING_NANOS;
@@ -217,10 +225,10 @@ final class Reachability {
       heardNanos = neverNanos;
       heardDirectNanos = neverNanos;
       echoedNanos = neverNanos;
-      shakyUntilNanos = neverNanos;
+      cutNanos = nowNanos;
       severedNanos = nowNanos;
-      lacksBeacons = lookout.unprovenNanos(site, nowNanos) >= BLOCKED_AFTER_NANOS;
-      if (inherited == Reach.UP) {
+      watched = has(inherited.watched(), site);
+      if (inherited.up(site)) {
         // It is taken to stay up, and by the same route, until it has had time to find this leader.
         boolean direct = !lookout.seesOnlyByDetour(site);
         heardNanos = foundNanos;
@@ -230,12 +238,20 @@ final class Reachability {
         lostNanos = OptionalLong.of(nowNanos);
       }
       // Even a cut may have healed during the election, so it is only silence until then.
-      upNanos = inherited == Reach.CUT ? nowNanos - SHAKY_NANOS : nowNanos;
-      graceEndNanos = inherited == Reach.CUT ? foundNanos : nowNanos + FIRST_LOOK_NANOS;
+      upNanos = nowNanos;
+      graceEndNanos =
+          inherited.of(site) == Reach.CUT
+              ? foundNanos
+              : nowNanos + (watched ? FIRST_LOOK_NANOS : LONGEST_STALL_NANOS);
     }
 
     Reach judge(long nowNanos) {
-      boolean wayIn = lookout.isWatching(site, nowNanos) || (lacksBeacons && hasWayIn());
+      if (!watched && lookout.unprovenNanos(site, nowNanos) < SILENT_AFTER_NANOS) {
+        watched = true;
+        blocked = false;
+        graceEndNanos = nowNanos;
+      }
+      boolean wayIn = lookout.isWatching(site, nowNanos) || (!watched && hasWayIn());
       if (wayIn && !hadWayIn) {
         awaitProof(nowNanos); // The way out may have healed too.
       }
@@ -255,16 +271,19 @@ final class Reachability {
         lostNanos = OptionalLong.of(nowNanos);
         says = Hearing.NONE;
       }
+      cutNanos = nowNanos;
       return Reach.CUT;
     }
 
     private void noteUp(long nowNanos) {
-      if (view.of(site) == Reach.SILENT && lostNanos.isEmpty()) {
-        shakyUntilNanos = nowNanos + SHAKY_NANOS;
-      }
       upNanos = nowNanos;
       lostNanos = OptionalLong.empty();
-      lacksBeacons = lookout.unprovenNanos(site, nowNanos) >= BLOCKED_AFTER_NANOS;
+      long unprovenNanos = Math.min(lookout.unprovenNanos(site, nowNanos), nowNanos - cutNanos);
+      blocked |= unprovenNanos >= BLOCKED_AFTER_NANOS;
+      watched &= !blocked;
+      if (!watched) {
+        awaitProof(nowNanos);
+      }
     }
 
     private boolean isInDoubt(long nowNanos) {
@@ -276,19 +295,7 @@ final class Reachability {
       return newsIsLate
           || (wayRound && nowNanos - upNanos < LONGEST_STALL_NANOS)
           || nowNanos - echoedNanos < ECHO_GOOD_NANOS
-          || nowNanos - graceEndNanos < 0
-          || (lacksBeacons && mayOnlyBeStalled(nowNanos));
-    }
-
-    /** Without beacons, only time and the word of third sites tell a stall from a cut. */
-    private boolean mayOnlyBeStalled(long nowNanos) {
-      long travelNanos = has(hearing.anyhow(), site) ? rttNanos : rttNanos / 2;
-      long patienceNanos =
-          shakyUntilNanos - upNanos > 0
-              ? SHAKY_NANOS
-              : Lookout.patienceNanos(travelNanos) - SILENT_AFTER_NANOS;
-      boolean wayOut = has(hearing.heardBy(), site) || relayTo(site) != NO_RELAY;
-      return nowNanos - upNanos < patienceNanos || (wayOut && hasWayIn());
+          || nowNanos - graceEndNanos < 0;
     }
 
     private boolean hasWayIn() {
@@ -298,8 +305,10 @@ final class Reachability {
                   relay -> has(hearing.direct(), relay.site) && has(relay.says.direct(), site));
     }
 
+    /** Without beacons the proof must come over a connection, which may stall. */
     void awaitProof(long nowNanos) {
-      graceEndNanos = later(graceEndNanos, nowNanos + rttNanos + PROOF_SLACK_NANOS);
+      long waitNanos = watched ? rttNanos + PROOF_SLACK_NANOS : LONGEST_STALL_NANOS;
+      graceEndNanos = later(graceEndNanos, nowNanos + waitNanos);
     }
 
     boolean isBrieflyStalled(long nowNanos) {

@@ -19,9 +19,14 @@ import java.util.stream.IntStream;
  * Everything that decides a run.
  *
  * @param stragglers whether some records fall behind: see {@link Stragglers}
+ * @param udpBlocked whether the network drops every datagram, as a firewall may
  */
 public record Scenario(
-    Workload workload, Node.Settings settings, List<Ambush> ambushes, boolean stragglers) {
+    Workload workload,
+    Node.Settings settings,
+    List<Ambush> ambushes,
+    boolean stragglers,
+    boolean udpBlocked) {
   /** A node's default depends on its heap, and a run must not. */
   private static final long FILTER_BYTES = 256 << 20;
 
@@ -32,7 +37,7 @@ public record Scenario(
         new Store.Settings(
             usual.tableCharges(), FILTER_BYTES, usual.spoolBytes(), usual.scrubBytes());
     var settings = new Node.Settings(placement, RaftLog.Settings.DEFAULT, store);
-    return new Scenario(workload, settings, List.of(), false);
+    return new Scenario(workload, settings, List.of(), false, false);
   }
 
   /** A random cluster on some of the network's sites, with a random load and random faults. */
@@ -67,7 +72,12 @@ public record Scenario(
         IntStream.range(0, dice.chance(0.4) ? dice.between(1, 4) : 0)
             .mapToObj(i -> Ambush.random(dice, durationS))
             .toList();
-    return new Scenario(workload, crampedSettings(dice, placement), ambushes, dice.chance(0.25));
+    return new Scenario(
+        workload, crampedSettings(dice, placement), ambushes, dice.chance(0.25), false);
+  }
+
+  public Scenario withUdpBlocked(boolean blocked) {
+    return new Scenario(workload, settings, ambushes, stragglers, blocked);
   }
 
   /** A few lines for people. */

@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
  * <p>Any wrong answer fails a seed, and so does a late one with no {@link Cause}. Other late ones
  * are counted by cause, since under some faults no service could be on time.
  */
-public record Seeds(Wan network, String policy) {
+public record Seeds(Wan network, String policy, boolean udpBlocked) {
   /** In a range, one seed in so many is run twice to see that it does the same. */
   private static final int REPEAT_ONE_IN = 16;
 
@@ -40,7 +40,7 @@ public record Seeds(Wan network, String policy) {
   }
 
   public Scenario scenario(long seed) {
-    return Scenario.random(seed, network, Policies.named(policy));
+    return Scenario.random(seed, network, Policies.named(policy)).withUdpBlocked(udpBlocked);
   }
 
   /** Returns the results in order of seed. It also tells each failure at once, on any thread. */
@@ -87,7 +87,7 @@ public record Seeds(Wan network, String policy) {
   }
 
   private String replayCommand(long seed) {
-    String command = "./escrow simulate --seed " + seed;
+    String command = "./escrow simulate --seed " + seed + (udpBlocked ? " --block-udp" : "");
     return policy.equals(Policies.SHIPPED) ? command : command + " --policy " + policy;
   }
 }

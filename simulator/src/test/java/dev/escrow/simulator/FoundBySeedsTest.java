@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.workload.model.Fault;
 import dev.escrow.world.Wires;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -335,6 +336,29 @@ class FoundBySeedsTest {
     assertThat(story.redeem("syd", story.ownId(), 1).tookMillis()).isLessThanOrEqualTo(200);
     story.pass(9200);
     story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  @Test
+  void whereUdpIsBlockedALinksFirstLongStallIsNoCut() {
+    var story = new Story(1, "iad", "syd");
+    story.blockUdp();
+    story.pass(5000);
+    story.stall(4000);
+    story.pass(3500);
+    story.redeem("syd", story.ownId(), 1).gets("unavailable", 200);
+    assertThat(story.alarms("syd")).singleElement().asString().startsWith("UDP does not get");
+  }
+
+  @Test
+  void aSiteThatRestartsInACutDoesNotTakeItForBlockedUdp() {
+    var story = new Story(1, "iad", "syd");
+    NodeRef only = story.leader("syd");
+    story.cutPower(only);
+    story.isolate("syd");
+    story.cluster.restart(only, Fault.Disk.INTACT, 0);
+    story.pass(2000);
+    story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+    assertThat(story.alarms("syd")).isEmpty();
   }
 
   @Test

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-  private final Seeds seeds = new Seeds(Story.NETWORK, Policies.SHIPPED);
+  private final Seeds seeds = new Seeds(Story.NETWORK, Policies.SHIPPED, false);
 
   @Test
   void randomClustersUnderRandomFaultsGiveNoWrongAnswer() {
@@ -18,6 +18,28 @@ class SimulationTest {
     assertThat(seeds.run(1, 25 * cores, cores, _ -> {}))
         .filteredOn(result -> result.verdict() == Seeds.Verdict.FAILED)
         .isEmpty();
+  }
+
+  @Test
+  void lossyLinksGiveNoWrongAnswerWhereUdpIsBlocked() {
+    var blocked = new Seeds(Story.NETWORK, Policies.SHIPPED, true);
+    assertThat(
+            LongStream.rangeClosed(1, 800)
+                .mapToObj(blocked::scenario)
+                .filter(SimulationTest::losesManyPackets)
+                .parallel()
+                .map(scenario -> new Simulation(scenario).run()))
+        .isNotEmpty()
+        .allSatisfy(
+            outcome ->
+                assertThat(Seeds.judge(outcome))
+                    .as(outcome.reason())
+                    .isNotEqualTo(Seeds.Verdict.FAILED));
+  }
+
+  private static boolean losesManyPackets(Scenario scenario) {
+    return scenario.workload().faults().stream()
+        .anyMatch(fault -> fault.action() instanceof Fault.Degrade link && link.loss() > 0.08);
   }
 
   @Test

@@ -116,8 +116,16 @@ final class Story {
   }
 
   Ledger ledger(String site) {
+    return leadingNode(site).ledger();
+  }
+
+  List<String> alarms(String site) {
+    return leadingNode(site).status().alarms();
+  }
+
+  private Node leadingNode(String site) {
     NodeRef at = leader(site);
-    return requireNonNull(cluster.site(at.site()).get(at.node()).running()).node().ledger();
+    return requireNonNull(cluster.site(at.site()).get(at.node()).running()).node();
   }
 
   NodeRef leader(String site) {
@@ -160,7 +168,7 @@ final class Story {
   }
 
   void blockUdp() {
-    world.wires().filter((_, _, channel, _) -> channel == Channel.BEACON);
+    world.wires().blockUdp();
   }
 
   /** Holds back what the sites send each other from now on, as TCP does after a lost packet. */

@@ -65,6 +65,10 @@ public final class Wires {
     return impair(directions, new Impairment.Bottleneck(bytesPerSecond));
   }
 
+  public Fault blockUdp() {
+    return filter((_, _, channel, _) -> channel == Channel.BEACON);
+  }
+
   public Fault filter(Filter filter) {
     filters.add(filter);
     return () -> filters.remove(filter);
