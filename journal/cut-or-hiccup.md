@@ -16,18 +16,24 @@ tells the truth too. Beacons never make a site up, so a forged one can only turn
 | Option | Random seeds with a wrong refusal | With a late answer |
 |---|---|---|
 | TCP only | 9 of 600 | 10% |
-| TCP only, with 3 s of grace for a link that has stalled before (kept, for where UDP is blocked) | 1 of 800; later 2 of 3,000 | 14%; 16% |
+| TCP only, with 3 s of grace for a link that has stalled before | 1 of 800; later 2 of 3,000 | 14%; 16% |
 | Beacons from leader to leader on direct links, which earn that grace | `cut_off` while connected: 1 of about 6,900, and 4 of 2,000 chosen for having delay or loss | 167 of seeds 1 to 1,000 |
 | Beacons of yes or no on every route, which restart the heartbeats' clock, as do a heal, a detour and an election (`3270255`) | 0 of 10,000, and 0 of the same 2,000 | 184; later 165 |
 | **Beacons of ages, and one clock** (`7c12bb5`) | Of seeds chosen for over 8% loss or 400 ms of delay: 2 of 889, and after their cures 0 of 1,303 | 75 of those 165 |
-| The same with UDP blocked | 3 of 800, all on lossy links | 14% |
+| The same with UDP blocked, and the 3 s of grace (`6836501`) | 3 of 800, and 1 of them when run again; 14 of 355 chosen for loss or delay | 15% of the 800 |
+| **With UDP blocked, 10 s of grace and an alarm** | 0 of the 800; 0 of the 355 | 38% of the 800 |
 
 The rows are from different commits, with other cures between them; the first two count every kind of wrong refusal.
 [Late answers](late-answers.md) has what followed. Telling every age in every beacon would be simpler, and cost about 0.3 bytes a request at `peak` (argued).
 
+**Without UDP there is no right answer in time.** A connection that loses one packet twice is silent for three round trips and more, with no warning, and that is all that a cut shows too.
+Spreading beacons over several connections was worked out and not built: at 30% loss and the longest delay, each is stalled about two thirds of the time, so eight would all be in one second of thirty.
+So such a site says `unavailable`, promptly, for a cut's first 10 s, and raises an alarm (`./escrow simulate --seeds 800 --block-udp`). The log keeps which sites' beacons get through,
+since a node that starts during a cut could not tell. Few seeds have a cut of 10 s, so they say little of what follows one: there `cut_off` outlasts the heal until TCP has connected.
+
 **What we got wrong.**
 - We first gave every link without beacons 3 s. The simulator was content, and `check/run` had 1,846 late answers: the demo's proxy carried no UDP,
-  so **no run on one machine had ever used a beacon**. The old timing is back for that case, and the proxy now carries them.
+  so **no run on one machine had ever used a beacon**. The proxy now carries them.
 - With the clock left to beacons alone, a node that had lost them for 700 ms was cut at its next hiccup. An overworked node does lose them.
   So each packet echoes the last one heard, and no site is cut within 800 ms of an echo.
 - Packets from before a cut or a pause turn up long after, and made a site up for a moment. Now only an echo of something sent since does.
