@@ -1,5 +1,7 @@
 package dev.escrow.host;
 
+import java.util.List;
+
 /**
  * Messages between nodes. Each arrives whole and from the node that it names, or not at all. Those
  * from one node to another on one channel mostly keep their order, but may be lost or long delayed.
@@ -13,10 +15,19 @@ public interface Network {
    */
   int GATEWAYS = 3;
 
+  long PULSE_NANOS = 50_000_000;
+
   /** Never blocks: what cannot be sent soon is dropped. The array must not change afterwards. */
   void send(NodeId to, Channel channel, byte[] message);
 
   void listen(Channel channel, Receiver receiver);
+
+  /**
+   * Lets these nodes tell a busy loop from a process that is dead, frozen or out of reach. Whenever
+   * the loop has not repeated this call for {@link #PULSE_NANOS}, another thread sends each an
+   * empty message on {@link Channel#PULSE}, and goes on doing so at that pace.
+   */
+  void pulseWhileBusy(List<NodeId> nodes);
 
   /** Who a message is for. */
   enum Channel {
@@ -26,7 +37,9 @@ public interface Network {
     CALLS,
     SITES,
     /** Tiny messages that are never resent, so that one that is lost holds up no other. */
-    BEACON;
+    BEACON,
+    /** See {@link Network#pulseWhileBusy}. Anyone can forge one. */
+    PULSE;
 
     public boolean crossesSites() {
       return this == SITES || this == BEACON;

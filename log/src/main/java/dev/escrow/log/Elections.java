@@ -11,26 +11,20 @@ import java.util.random.RandomGenerator;
  *
  * <p>Time is counted in ticks, and a stall of this node's own loop counts as one. So a node that
  * wakes reads its messages before it judges anybody silent.
+ *
+ * <p>A leader that is silent but has a pulse is overworked. Any successor would be more so, since
+ * it would meet every caller's retry at once, in code that it has not yet run. So that one is given
+ * longer, and a dead one is not.
  */
 final class Elections {
   static final int SILENCE_TICKS = 10;
 
-  /**
-   * A new leader meets every caller's retry at once, in code that it has not yet run. If that has
-   * just cost one leader its place, the next is given more patience while it settles in.
-   */
-  private static final int SETTLING_IN_TICKS = 80;
+  /** A loop that has been silent for longer is taken to hang, and its pulse is ignored. */
+  private static final int LONGEST_BUSY_TICKS = 30;
 
-  private static final int SETTLING_IN_PATIENCE_TICKS = 30;
-  private static final int BRIEF_REIGN_TICKS = 32;
+  /** For this long after a pulse, a node that has missed it gets no help from this one. */
+  private static final int LOYAL_TICKS = 6;
 
-  /**
-   * One that still falls this silent meanwhile is overworked, as any successor would be, so the
-   * patience lasts.
-   */
-  private static final int NEAR_MISS_TICKS = 6;
-
-  private static final int OVERWORKED_TICKS = 200;
   private static final int JITTER_TICKS = 6;
   private static final int RETRY_TICKS = 3;
   private static final int MAX_DOUBLINGS = 4;
@@ -44,9 +38,13 @@ final class Elections {
   private int patienceTicks;
   private int jitterTicks;
   private int lastLeadersTerm;
-  private long reignTicks = BRIEF_REIGN_TICKS;
-  private long heardAtReignTick;
-  private int settlingInTicks;
+
+  /** The node last heard to lead, or voted for. */
+  private int leader = ReplicatedLog.NOBODY;
+
+  private long ticks;
+  private long heardTick;
+  private long loyalUntilTick;
 
   Elections(
       Peers peers,
@@ -65,23 +63,26 @@ final class Elections {
   }
 
   /** There is a leader, which may be this node. */
-  void heardLeader() {
-    if (lastLeadersTerm != replica.term()) {
-      settlingInTicks =
-          Math.max(settlingInTicks, reignTicks < BRIEF_REIGN_TICKS ? SETTLING_IN_TICKS : 0);
-      reignTicks = 0;
-    } else if (settlingInTicks > 0 && reignTicks - heardAtReignTick >= NEAR_MISS_TICKS) {
-      settlingInTicks = OVERWORKED_TICKS;
-    }
-    heardAtReignTick = reignTicks;
-    patienceTicks =
-        SILENCE_TICKS + jitterTicks + (settlingInTicks > 0 ? SETTLING_IN_PATIENCE_TICKS : 0);
+  void heardLeader(int node) {
+    expect(node);
+    patienceTicks = SILENCE_TICKS + jitterTicks;
     lastLeadersTerm = replica.term();
   }
 
+  void feltPulse(int node) {
+    if (node == leader && ticks - heardTick < LONGEST_BUSY_TICKS) {
+      patienceTicks = Math.max(patienceTicks, SILENCE_TICKS + jitterTicks);
+      loyalUntilTick = ticks + LOYAL_TICKS;
+    }
+  }
+
+  private void expect(int node) {
+    leader = node;
+    heardTick = ticks;
+  }
+
   void tick() {
-    reignTicks++;
-    settlingInTicks = Math.max(0, settlingInTicks - 1);
+    ticks++;
     if (!mayStand()) {
       patienceTicks = Math.max(patienceTicks - 1, jitterTicks);
     } else if (--patienceTicks <= 0) {
@@ -92,7 +93,8 @@ final class Elections {
   }
 
   void consider(int candidate, Canvass canvass) {
-    if (!admission.mayVoteFor(canvass.last())) {
+    if (!admission.mayVoteFor(canvass.last())
+        || (canvass.poll() == Poll.STRAW && ticks < loyalUntilTick)) {
       return;
     }
     Vote vote = consensus.consider(candidate, canvass);
@@ -100,6 +102,9 @@ final class Elections {
       peers.send(candidate, vote);
     } else {
       syncer.onceSynced(() -> peers.send(candidate, vote));
+      if (vote.granted()) {
+        expect(candidate);
+      }
     }
     if (vote.granted()) {
       awaitOutcome();

@@ -60,7 +60,12 @@ final class Leadership {
     fanOut = new FanOut(peers, replica, followers);
     opening = replica.last();
     Arrays.fill(recentCommits, replica.committed().index());
+    peers.pulseWhileBusy(replica.members().nodes());
     sendTail();
+  }
+
+  void end() {
+    peers.pulseWhileBusy(List.of());
   }
 
   /** Directly is surer, since nothing is known of the relays yet. But it must not take all day. */
@@ -147,6 +152,7 @@ final class Leadership {
   }
 
   void tick() {
+    peers.pulseWhileBusy(replica.members().nodes());
     watchOwnDisk();
     followers.tick();
     resendAllowanceBytes = Math.min(0, resendAllowanceBytes) + RESEND_BYTES_PER_TICK;

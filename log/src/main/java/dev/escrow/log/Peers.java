@@ -6,6 +6,7 @@ import dev.escrow.host.Host;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,22 @@ final class Peers {
     }
   }
 
+  void onPulse(IntConsumer listener) {
+    host.network()
+        .listen(
+            Channel.PULSE,
+            (from, _) -> {
+              if (from.site() == host.self().site()) {
+                listener.accept(from.number());
+              }
+            });
+  }
+
+  void pulseWhileBusy(List<Integer> nodes) {
+    host.network()
+        .pulseWhileBusy(nodes.stream().filter(node -> node != self()).map(this::id).toList());
+  }
+
   void send(int to, Message message) {
     boolean bulk = message instanceof Message.Request || message instanceof Message.Answer;
     send(to, bulk ? Channel.CATCH_UP : Channel.LOG, Wire.encode(message, scratch));
@@ -49,8 +66,12 @@ final class Peers {
 
   private void send(int to, Channel channel, byte[] bytes) {
     if (to != self()) {
-      host.network().send(new NodeId(host.self().site(), to), channel, bytes);
+      host.network().send(id(to), channel, bytes);
     }
+  }
+
+  private NodeId id(int node) {
+    return new NodeId(host.self().site(), node);
   }
 
   private void deliver(NodeId from, byte[] bytes, Listener listener) {

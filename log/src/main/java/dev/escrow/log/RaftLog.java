@@ -123,6 +123,7 @@ public final class RaftLog implements ReplicatedLog {
   public void start() {
     heardNanos = host.loop().nanos();
     peers.listen(this::receive);
+    peers.onPulse(elections::feltPulse);
     host.loop().schedule(host.loop().random().nextLong(TICK_NANOS), this::tick);
     load(damaged -> admission.begin(damaged, settings.trustDisk()));
   }
@@ -260,7 +261,7 @@ public final class RaftLog implements ReplicatedLog {
       return;
     }
     following.take(from, courier, append);
-    heardLeader();
+    heardLeader(from);
     settle();
     // The first entry names the founders, who may not be those that MicroRaft was built with.
     if (!append.stretch().isEmpty() && append.stretch().previous().equals(Position.ORIGIN)) {
@@ -272,9 +273,9 @@ public final class RaftLog implements ReplicatedLog {
     following.answer(append);
   }
 
-  private void heardLeader() {
+  private void heardLeader(int node) {
     heardNanos = host.loop().nanos();
-    elections.heardLeader();
+    elections.heardLeader(node);
   }
 
   private void hear(int from, Standing standing) {
@@ -323,7 +324,7 @@ public final class RaftLog implements ReplicatedLog {
     } else if (!awaitingHandOver.isEmpty() && ticks > handOverDeadlineTick) {
       consensus.standDown(replica.term());
     } else {
-      heardLeader();
+      heardLeader(peers.self());
       leadership.want(wanted);
       leadership.tick();
     }
@@ -338,9 +339,10 @@ public final class RaftLog implements ReplicatedLog {
     if (loading) {
       return;
     }
-    if (!consensus.isLeader()) {
+    if (leadership != null && !consensus.isLeader()) {
+      leadership.end();
       leadership = null;
-    } else if (leadership == null) {
+    } else if (leadership == null && consensus.isLeader()) {
       leadership = new Leadership(peers, replica, syncer, consensus, host.loop().random());
       LOG.info("{} leads in term {}", host.self(), replica.term());
     }

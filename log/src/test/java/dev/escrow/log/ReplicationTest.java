@@ -2,6 +2,7 @@ package dev.escrow.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.host.Network.Channel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -51,6 +52,40 @@ class ReplicationTest {
     Collections.sort(outagesMillis);
     assertThat(outagesMillis.get(15)).isLessThan(400);
     assertThat(outagesMillis.getLast()).isLessThan(1000);
+  }
+
+  @Test
+  void aLeaderThatDiesJustAfterItsElectionIsReplacedAsSoonAsAnyOther() {
+    Site site = Site.running(11, 9);
+    for (int kill = 0; kill < 4; kill++) {
+      site.machine(site.leader()).losePower();
+      assertThat(site.awaitEntries(3)).isLessThan(500);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void anOverworkedLeaderKeepsItsPlace(int size) {
+    Site site = Site.running(12, size);
+    int leader = site.leader();
+    long term = site.log(leader).term();
+    int deaf = site.followers().getFirst();
+    site.world
+        .wires()
+        .filter((_, to, channel, _) -> to.number() == deaf && channel == Channel.PULSE);
+    for (int stall = 0; stall < 10; stall++) {
+      site.machine(leader).overwork(800_000_000);
+      site.runMillis(900);
+    }
+    assertThat(site.leader()).isEqualTo(leader);
+    assertThat(site.log(leader).term()).isEqualTo(term);
+  }
+
+  @Test
+  void aLeaderWhoseLoopHangsIsReplacedInSpiteOfItsPulse() {
+    Site site = Site.running(13, 3);
+    site.machine(site.leader()).overwork(10_000_000_000L);
+    assertThat(site.awaitEntries(3)).isLessThan(1200);
   }
 
   @Test

@@ -22,6 +22,7 @@ final class Incarnation implements Loop, Network {
   private final long originNanos;
   private final @Nullable Receiver[] receivers = new Receiver[Channel.values().length];
   private final List<Task> frozen = new ArrayList<>();
+  private List<NodeId> pulsed = List.of();
   private boolean paused;
   private boolean ended;
 
@@ -83,6 +84,19 @@ final class Incarnation implements Loop, Network {
   @Override
   public void listen(Channel channel, Receiver receiver) {
     receivers[channel.ordinal()] = receiver;
+  }
+
+  @Override
+  public void pulseWhileBusy(List<NodeId> nodes) {
+    pulsed = nodes;
+  }
+
+  void overwork(long nanos) {
+    pause();
+    for (long atNanos = PULSE_NANOS; atNanos < nanos; atNanos += PULSE_NANOS) {
+      world.schedule(atNanos, () -> pulsed.forEach(to -> send(to, Channel.PULSE, new byte[0])));
+    }
+    world.schedule(nanos, this::resume);
   }
 
   void deliver(long delayNanos, NodeId from, Channel channel, byte[] message) {

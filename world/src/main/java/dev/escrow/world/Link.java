@@ -88,7 +88,7 @@ final class Link {
   void send(Channel channel, byte[] message) {
     Incarnation receiver = to.process();
     if (receiver == null) return;
-    if (channel == Channel.BEACON) {
+    if (channel == Channel.BEACON || channel == Channel.PULSE) {
       bytesSent += message.length + DATAGRAM_HEADER_BYTES;
       if (!cut && (loss == 0 || random.nextDouble() >= loss)) {
         receiver.deliver(oneWayNanos + addedNanos, from, channel, message);

@@ -62,6 +62,11 @@ public final class Machine {
     if (process != null) process.resume();
   }
 
+  /** Has one task hold the loop for so long. Unlike in a pause, the process has a pulse. */
+  public void overwork(long nanos) {
+    running().overwork(nanos);
+  }
+
   /** Whether there is a process, paused or not. */
   public boolean isUp() {
     return process != null;

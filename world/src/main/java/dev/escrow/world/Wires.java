@@ -66,7 +66,7 @@ public final class Wires {
   }
 
   public Fault blockUdp() {
-    return filter((_, _, channel, _) -> channel == Channel.BEACON);
+    return filter((_, _, channel, _) -> channel == Channel.BEACON || channel == Channel.PULSE);
   }
 
   public Fault filter(Filter filter) {

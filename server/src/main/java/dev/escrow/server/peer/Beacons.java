@@ -7,6 +7,7 @@ import dev.escrow.server.machine.NettyLoop;
 import dev.escrow.server.machine.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramChannel;
@@ -17,7 +18,10 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The beacon channel, as UDP on the peers' port. It has no TLS: forged beacons can only turn {@code
@@ -33,6 +37,7 @@ final class Beacons extends SimpleChannelInboundHandler<DatagramPacket> {
   private final DatagramChannel socket = Sockets.datagrams();
   private final byte[] preamble;
   private final NodeId self;
+  private final Pulse pulse;
   private final Map<Address, InetSocketAddress> resolved = new ConcurrentHashMap<>();
 
   Beacons(String cluster, NodeId self, NettyLoop loop, Network.Receiver receiver) {
@@ -44,12 +49,14 @@ final class Beacons extends SimpleChannelInboundHandler<DatagramPacket> {
             .put(VERSION)
             .put(HexFormat.of().parseHex(cluster), 0, CLUSTER_BYTES)
             .array();
+    pulse = new Pulse(ByteBufUtil.getBytes(head(Unpooled.buffer())));
   }
 
   void open(Address own) {
     socket.pipeline().addLast(this);
     loop.thread().register(socket);
     socket.bind(own.resolve());
+    socket.closeFuture().addListener(_ -> pulse.close());
   }
 
   /** Looks addresses up off the loop, since that may block. */
@@ -58,12 +65,27 @@ final class Beacons extends SimpleChannelInboundHandler<DatagramPacket> {
   }
 
   void send(Address to, byte[] message) {
-    InetSocketAddress address = resolved.get(to);
-    if (address != null && !address.isUnresolved() && socket.isActive() && socket.isWritable()) {
-      ByteBuf bytes = socket.alloc().ioBuffer().writeBytes(preamble);
-      bytes.writeByte(self.site()).writeByte(self.number()).writeBytes(message);
+    InetSocketAddress address = find(to);
+    if (address != null && socket.isActive() && socket.isWritable()) {
+      ByteBuf bytes = head(socket.alloc().ioBuffer()).writeBytes(message);
       socket.writeAndFlush(new DatagramPacket(bytes, address));
     }
+  }
+
+  /** A pulse is a beacon with nothing in it. */
+  void pulseWhileBusy(Stream<Address> peers) {
+    if (socket.isActive()) {
+      pulse.renew(peers.map(this::find).filter(Objects::nonNull).toList());
+    }
+  }
+
+  private @Nullable InetSocketAddress find(Address peer) {
+    InetSocketAddress address = resolved.get(peer);
+    return address == null || address.isUnresolved() ? null : address;
+  }
+
+  private ByteBuf head(ByteBuf bytes) {
+    return bytes.writeBytes(preamble).writeByte(self.site()).writeByte(self.number());
   }
 
   @Override

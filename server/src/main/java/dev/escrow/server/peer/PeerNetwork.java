@@ -110,6 +110,12 @@ public final class PeerNetwork implements Network {
     receivers.put(channel, receiver);
   }
 
+  @Override
+  public void pulseWhileBusy(List<NodeId> nodes) {
+    beacons.pulseWhileBusy(
+        nodes.stream().filter(members::contains).map(to -> file.member(to).peer()));
+  }
+
   /** Running totals by metric name. On the loop. */
   public Map<String, Long> counters() {
     return Map.of(
@@ -128,7 +134,7 @@ public final class PeerNetwork implements Network {
 
   private void deliverBeacon(NodeId from, byte[] message) {
     if (members.contains(from)) {
-      deliver(from, Channel.BEACON, message);
+      deliver(from, message.length == 0 ? Channel.PULSE : Channel.BEACON, message);
     }
   }
 

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
@@ -165,5 +166,8 @@ final class StoreBenchmark {
 
     @Override
     public void listen(Channel channel, Receiver receiver) {}
+
+    @Override
+    public void pulseWhileBusy(List<NodeId> nodes) {}
   }
 }

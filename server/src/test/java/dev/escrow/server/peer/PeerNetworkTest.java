@@ -93,6 +93,20 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aNodeHasAPulseWhileItsLoopIsBusy() {
+    Peer follower = new Peer(file, IAD_1, null);
+    Peer leader = new Peer(file, IAD_0, null);
+    leader.sendUntilHeard(follower, Channel.BEACON);
+
+    leader.loop.call(
+        () -> {
+          leader.network.pulseWhileBusy(List.of(IAD_1));
+          await("pulses", () -> follower.texts(Channel.PULSE).size() >= 3);
+          return true;
+        });
+  }
+
+  @Test
   void aRestartedPeerIsReachedAgain() {
     Peer sender = new Peer(file, IAD_0, tls(IAD_0));
     Peer first = new Peer(file, FRA_0, tls(FRA_0));
