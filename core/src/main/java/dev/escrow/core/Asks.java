@@ -62,8 +62,7 @@ final class Asks {
     this.holdings = holdings;
   }
 
-  /** It is a {@code retry} if an earlier ask with its ID is still open. */
-  void ask(long ticket, Redeem request, boolean retry) {
+  void ask(long ticket, Redeem request) {
     Key account = request.account();
     Open open = byAccount.computeIfAbsent(account, _ -> new Open());
     if (open.count++ == 0) {
@@ -71,11 +70,7 @@ final class Asks {
     }
     boolean hopeful =
         request.units() < open.refusedUnits || site.nowMillis - open.hopefulMillis < HOPE_MILLIS;
-    // In a partition each retry comes before the last one's refusal. If all were bound, none could
-    // be given that refusal, and the caller would never hear one.
-    if (!retry || !site.partitioned()) {
-      (hopeful ? open.hopeful : open.hopeless).add(ticket);
-    }
+    (hopeful ? open.hopeful : open.hopeless).add(ticket);
     newestTicket = ticket;
     holdings.report(account);
     RequestId id = request.id();
@@ -103,7 +98,8 @@ final class Asks {
   private void race(Key account, boolean evenHopeless) {
     raced.putLast(account, site.nowMillis);
     Open open = byAccount.get(account);
-    if (open != null && site.stewardReach(account) == Reach.UP) {
+    // In a partition no balance is called too small, so there is no loser to vouch for.
+    if (open != null && !site.partitioned() && site.stewardReach(account) == Reach.UP) {
       bind(account, open.hopeful);
       if (evenHopeless) {
         bind(account, open.hopeless);
@@ -147,7 +143,7 @@ final class Asks {
   }
 
   /**
-   * A grant has crossed its withdrawal. A steward takes a site's own grants for spent when it
+   * An open grant has crossed its withdrawal. A steward takes a site's own grants for spent when it
    * judges that site's other asks, so it may wrongly refuse those that are open now.
    */
   void declineGrant() {

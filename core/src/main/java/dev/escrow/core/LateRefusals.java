@@ -39,11 +39,14 @@ final class LateRefusals {
     return kept != null && holds(kept.reason, kept.units, retry) ? kept.reason : null;
   }
 
-  /** Whether a refusal of so many units is true of this retry too. */
+  /**
+   * Whether a refusal of so many units may be given to this retry too. Any that local rights do not
+   * cover may be cut off, and a fresh fetch for other units would be as late as the last.
+   */
   boolean holds(No reason, long units, Redeem retry) {
     return reason == No.ID_REUSED
         ? retry.units() == units
-        : retry.units() >= units && retry.units() > localRights.applyAsLong(retry.account());
+        : retry.units() > localRights.applyAsLong(retry.account());
   }
 
   void forget(Key id) {

@@ -95,14 +95,13 @@ final class Redemptions {
     // A kept refusal must not answer a retry while this attempt may be charged.
     lateRefusals.forget(request.id().key());
     Attempt attempt = new Attempt(ticket, request, site.nowMillis);
-    boolean retry = parkedById.containsKey(attempt.id());
     park(attempt);
     newlyParked.add(attempt);
     if (site.stewardReach(request.account()) == Reach.CUT) {
       borrowings.computeIfAbsent(request.account(), _ -> new Borrowing()).tickets.add(ticket);
       changedBorrowings.add(request.account());
     } else {
-      asks.ask(ticket, request, retry);
+      asks.ask(ticket, request);
     }
   }
 
@@ -177,7 +176,9 @@ final class Redemptions {
   void onGrant(int steward, Grant grant) {
     Attempt attempt = unpark(grant.ticket());
     if (attempt == null) {
-      asks.declineGrant(); // Its withdrawal is on the way, and will undo it.
+      if (grant.open()) {
+        asks.declineGrant(); // Its withdrawal is on the way, and will undo it.
+      }
       return;
     }
     Redeem request = attempt.request;

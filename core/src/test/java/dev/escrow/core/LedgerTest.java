@@ -226,6 +226,37 @@ class LedgerTest {
   }
 
   @Test
+  void aRaceInAPartitionBindsNobody() {
+    var four = new Sites(4, 250, new EvenSplit());
+    four.settle(STEWARD, purchase(own("order"), 100));
+    four.isolate(3);
+    four.send(WEST, redeem(own("a"), 40));
+    four.send(EAST, redeem(own("b"), 70));
+    four.deliver(EAST, WEST, Lane.URGENT);
+    four.isolate(WEST);
+    assertThat(four.settle(WEST, redeem(own("a"), 40))).isEqualTo(No.CUT_OFF);
+  }
+
+  @Test
+  void aReplayThatCrossesAWithdrawalCastsNoDoubtOnRefusals() {
+    buy(100);
+    sites.settle(WEST, redeem(own("a"), 30));
+    sites.send(EAST, redeem(own("a"), 30));
+    sites.isolate(EAST);
+    sites.heal();
+    assertThat(sites.settle(EAST, redeem(own("b"), 71))).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  void aRefusalThatCameLateAlsoAnswersTheIdForFewerUnits() {
+    sites.isolate(WEST);
+    sites.send(EAST, redeem(own("a"), 4));
+    sites.elapse(200);
+    sites.runUntilQuiet();
+    assertThat(sites.send(EAST, redeem(own("a"), 2)).answer).isEqualTo(No.CUT_OFF);
+  }
+
+  @Test
   void aPurchaseMadeDuringACutIsHeardOfBeforeAnyoneIsToldInsufficient() {
     sites.isolate(WEST);
     assertThat(sites.settle(WEST, purchase(sites.minted("order", WEST), 9)))
