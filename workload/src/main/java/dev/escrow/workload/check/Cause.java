@@ -26,8 +26,6 @@ public enum Cause {
 
   /** Units had to make a further trip, on a route with no time for one. */
   EXTRA_HOP,
-  /** While partitioned, its ID was in doubt for another amount. */
-  RIVAL_ID,
   /** A site took more than its second to replace a leader or a node, or did so for a slow disk. */
   SLOW_FAILOVER,
   /** Some fault was near, but none of the above fits. */

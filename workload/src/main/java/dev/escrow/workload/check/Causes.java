@@ -51,8 +51,6 @@ final class Causes {
       return Cause.WIDER_CUT;
     } else if (followsSlowDisks(attempt)) {
       return Cause.SLOW_DISKS;
-    } else if (unavailable && hasRival(attempt)) {
-      return Cause.RIVAL_ID;
     } else if (followsStall(attempt)) {
       return Cause.STALL;
     } else if (tookOneTripMore(attempt)) {
@@ -121,12 +119,6 @@ final class Causes {
       }
     }
     return false;
-  }
-
-  private boolean hasRival(Attempt attempt) {
-    long units = attempt.call().units();
-    return past.at(attempt.endedNanos).era.isPartitioned(attempt.site())
-        && attempt.request.earliest(a -> a.mayCount() && a.call().units() != units) != null;
   }
 
   private boolean followsStall(Attempt attempt) {
