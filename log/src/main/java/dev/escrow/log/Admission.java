@@ -46,6 +46,7 @@ final class Admission {
   private Members wanted = Members.NONE;
   private long run;
   private boolean proven;
+  private boolean caughtUp;
   private boolean damaged;
   private boolean tooDamaged;
   private @Nullable Position floor;
@@ -65,6 +66,7 @@ final class Admission {
   void begin(boolean knownDamaged, boolean trusted) {
     run = random.nextLong();
     proven = trusted;
+    caughtUp = false;
     damaged = knownDamaged;
     floor = null;
     answers.clear();
@@ -91,6 +93,15 @@ final class Admission {
   /** Whether this node's acknowledgements may count towards a majority. */
   boolean counts() {
     return proven || floor != null;
+  }
+
+  /** Whether this run has once had all that its leader had, and so may answer callers. */
+  boolean caughtUp() {
+    return caughtUp;
+  }
+
+  void noteCaughtUp() {
+    caughtUp = true;
   }
 
   boolean mayVoteFor(Position candidatesLast) {

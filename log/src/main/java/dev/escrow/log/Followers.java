@@ -21,6 +21,7 @@ final class Followers {
     long commitIndex;
     long heardTick;
     long countedTick;
+    long backedTick = Long.MIN_VALUE / 2;
     long nextResendTick;
     long nextRejoinTick;
   }
@@ -65,6 +66,9 @@ final class Followers {
     follower.heardTick = now;
     if (standing.counts()) {
       follower.countedTick = now;
+      if (standing.caughtUp()) {
+ follower.backedTick = now;
+}
     }
     return follower;
   }
@@ -124,12 +128,16 @@ final class Followers {
   }
 
   boolean deserted() {
-    return !majorityHeardWithin(DESERTED_TICKS);
+    return !hasMajority(follower -> now - follower.countedTick < DESERTED_TICKS);
   }
 
-  boolean majorityHeardWithin(int ticks) {
-    int loyal = members(node -> now - get(node).countedTick < ticks).size();
-    return 1 + loyal >= replica.members().majority();
+  /** One that is still starting keeps its leader in place, but may be seconds from a commit. */
+  boolean backedWithin(int ticks) {
+    return hasMajority(follower -> now - follower.backedTick < ticks);
+  }
+
+  private boolean hasMajority(Predicate<Follower> test) {
+    return 1 + members(node -> test.test(get(node))).size() >= replica.members().majority();
   }
 
   /** The healthy member that is furthest on, from among the preferred if possible, or nobody. */

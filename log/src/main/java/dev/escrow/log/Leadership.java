@@ -90,13 +90,13 @@ final class Leadership {
   }
 
   boolean backed() {
-    return followers.majorityHeardWithin(BACKED_TICKS);
+    return followers.backedWithin(BACKED_TICKS);
   }
 
   int majorityOverdueTicks() {
     int ticks = 0;
     // The answers to the latest heartbeat may still be on their way.
-    while (ticks < BACKED_TICKS && !followers.majorityHeardWithin(ticks + 2)) {
+    while (ticks < BACKED_TICKS && !followers.backedWithin(ticks + 2)) {
       ticks++;
     }
     return ticks;

@@ -12,10 +12,11 @@ sealed interface Message {
    *
    * @param run tells this run of the follower from its others
    * @param counts whether it may count towards a majority
+   * @param caughtUp whether it has caught up since it started
    * @param syncedIndex how far its disk is known to match the leader's log
    */
   record Standing(
-      int term, long run, boolean counts, Footing footing, long syncedIndex, long commitIndex)
+      int term, long run, boolean counts, boolean caughtUp, Footing footing, long syncedIndex, long commitIndex)
       implements Message {}
 
   /**

@@ -89,7 +89,6 @@ public final class RaftLog implements ReplicatedLog {
   private Members wanted = Members.NONE;
   private Reign announced = new Reign(NOBODY, 0, false);
   private boolean loading = true;
-  private boolean caughtUp;
   private long ticks;
   private long handOverDeadlineTick;
   private long heardNanos;
@@ -161,7 +160,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public boolean backed() {
-    return leadership != null && leadership.backed();
+    return leadership != null && admission.caughtUp() && leadership.backed();
   }
 
   @Override
@@ -171,7 +170,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public boolean ready() {
-    return caughtUp && !loading && !catchUp.active() && replica.members().contains(peers.self());
+    return admission.caughtUp() && !loading && !catchUp.active() && replica.members().contains(peers.self());
   }
 
   @Override
@@ -400,11 +399,11 @@ public final class RaftLog implements ReplicatedLog {
 
   /** The node has applied all that the leader has. That is everything, once its term has begun. */
   private void noteCaughtUp() {
-    if (!caughtUp && admission.proven() && replica.committed().term() == replica.term()) {
+    if (!admission.caughtUp() && admission.proven() && replica.committed().term() == replica.term()) {
       if (leadership != null) {
-        caughtUp = true;
+        admission.noteCaughtUp();
       } else {
-        syncer.onceSynced(() -> caughtUp = true);
+        syncer.onceSynced(admission::noteCaughtUp);
       }
     }
   }
@@ -441,7 +440,6 @@ public final class RaftLog implements ReplicatedLog {
           damaged -> {
             following.reloaded();
             if (!replica.last().reaches(before)) {
-              caughtUp = false;
               admission.begin(damaged, false);
             }
             done.run();

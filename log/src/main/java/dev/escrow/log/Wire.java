@@ -27,7 +27,7 @@ import dev.escrow.log.Message.WantEntries;
 
 /** Messages as bytes: a version, a tag, and the fields. The network adds the checksum. */
 final class Wire {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final Footing[] FOOTINGS = Footing.values();
   private static final Poll[] POLLS = Poll.values();
 
@@ -77,7 +77,7 @@ final class Wire {
   }
 
   private static void write(Standing standing, Encoder out) {
-    out.count(standing.term()).word(standing.run()).flag(standing.counts());
+    out.count(standing.term()).word(standing.run()).flag(standing.counts()).flag(standing.caughtUp());
     out.count(standing.footing().ordinal())
         .count(standing.syncedIndex())
         .count(standing.commitIndex());
@@ -89,7 +89,7 @@ final class Wire {
 
   private static Standing readStanding(Decoder in) {
     return new Standing(
-        Position.readTerm(in), in.word(), in.flag(), in.oneOf(FOOTINGS), in.count(), in.count());
+        Position.readTerm(in), in.word(), in.flag(), in.flag(), in.oneOf(FOOTINGS), in.count(), in.count());
   }
 
   static Message decode(byte[] bytes) {

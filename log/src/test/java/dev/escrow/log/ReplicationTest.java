@@ -124,6 +124,19 @@ class ReplicationTest {
   }
 
   @Test
+  void aNodeThatIsStillStartingDoesNotBackItsLeader() {
+    Site site = Site.running(14, 3);
+    site.awaitEntries(1000);
+    int leader = site.leader();
+    site.world.wires().filter((_, _, channel, _) -> channel == Channel.CATCH_UP);
+    site.wipeAndRestart(site.followers().getFirst());
+    site.runMillis(500);
+    site.machine(site.followers().getLast()).kill();
+    site.runMillis(200);
+    assertThat(site.log(leader).backed()).isFalse();
+  }
+
+  @Test
   void aLeaderWithASlowDiskHandsOverWellWithinASecond() {
     Site site = Site.running(6, 3);
     int slow = site.leader();

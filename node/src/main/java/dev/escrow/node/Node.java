@@ -329,8 +329,7 @@ public final class Node {
       ledNanos = now;
     } else {
       long silenceNanos = log.leaderSilenceNanos();
-      boolean elected = log.leader() == host.self().number();
-      if (!elected && log.leader() != ReplicatedLog.NOBODY && silenceNanos < LEADER_DOUBTED_NANOS) {
+      if (hearsLeader()) {
         if (attempts.isEmpty()) {
           // There is nothing to do until the leader could be in doubt, or a call comes.
           pauseNanos = Math.max(TICK_NANOS, LEADER_DOUBTED_NANOS - silenceNanos);
@@ -387,10 +386,8 @@ public final class Node {
   private void receivePacket(NodeId from, byte[] packet) {
     Decoder in = new Decoder(packet);
     Envelope envelope = Envelope.decode(in, cluster.topology().size());
-    if (envelope.kind() == Envelope.Kind.LEADERLESS && envelope.from() == site) {
-      if (from.site() == site) {
-        spokesman.heardReport(from.number());
-      }
+    if (envelope.from() == site && from.site() == site) {
+      receiveFromOwnSite(from.number(), envelope.kind(), in.word());
       return;
     }
     boolean passedOn =
@@ -416,6 +413,20 @@ public final class Node {
     } else if (envelope.kind() == Envelope.Kind.RELAYED) {
       leader.links().relay(envelope, packet);
     }
+  }
+
+  private void receiveFromOwnSite(int node, Envelope.Kind kind, long askedNanos) {
+    if (kind == Envelope.Kind.ALIVE) {
+      spokesman.heardAnswer(node, askedNanos);
+    } else if (serving() && leader == null && !hearsLeader()) {
+      spokesman.answer(node, askedNanos);
+    }
+  }
+
+  private boolean hearsLeader() {
+    return log.leader() != ReplicatedLog.NOBODY
+        && log.leader() != host.self().number()
+        && log.leaderSilenceNanos() < LEADER_DOUBTED_NANOS;
   }
 
   private void raise(String alarm) {

@@ -77,11 +77,9 @@ record Packet(
     enum Kind {
       DIRECT,
       RELAYED,
-      /** From a follower that has lost its leader: this is an election, and not a cut. */
+      /** From a site's spokesman: this is an election, and not a cut. In the site, its answer. */
       ALIVE,
-      /**
-       * From such a follower to its site's spokesmen, and from them while a majority is in doubt.
-       */
+      /** From a spokesman whose majority is in doubt. In the site, it asks who is there. */
       LEADERLESS,
       /** The only reply that a fenced site gets. */
       FENCED

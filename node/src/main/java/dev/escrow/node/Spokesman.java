@@ -14,12 +14,13 @@ import java.util.Map;
  * Speaks for a site that is between leaders, so that the others do not take an election for a cut.
  *
  * <p>A site without a majority is cut off, and the others must notice that as soon as any cut. So
- * the nodes that have lost their leader report to the first few, which speak only for a majority.
+ * the first few nodes ask who else has lost the leader, and speak only for a majority. An answer is
+ * as old as its question, since either may have waited out a pause or a cut.
  */
 final class Spokesman {
-  private static final long REPORT_EVERY_NANOS = Millis.toNanos(30);
+  private static final long ASK_EVERY_NANOS = Millis.toNanos(20);
 
-  /** A report counts for this long. So does the old leader's word, while the first ones come. */
+  /** An answer counts for this long. So does the old leader's word, while the first ones come. */
   private static final long GOOD_FOR_NANOS = Millis.toNanos(120);
 
   /** A majority that cannot elect in this time is no better than none. */
@@ -30,7 +31,7 @@ final class Spokesman {
   private final Host host;
   private final int site;
   private final Lookout lookout;
-  private final Map<Integer, Long> reportedNanos = new HashMap<>();
+  private final Map<Integer, Long> presentNanos = new HashMap<>();
   private long remindedNanos;
 
   Spokesman(Host host, Lookout lookout) {
@@ -40,25 +41,33 @@ final class Spokesman {
     site = host.self().site();
   }
 
-  void heardReport(int node) {
-    reportedNanos.put(node, host.loop().nanos());
+  /** Only a ready node that has lost its leader answers. */
+  void answer(int spokesman, long askedNanos) {
+    send(site, List.of(spokesman), envelope(Envelope.Kind.ALIVE, site).word(askedNanos));
+  }
+
+  void heardAnswer(int node, long askedNanos) {
+    // One that was meant for an earlier run of this node has any time at all.
+    if (host.loop().nanos() - askedNanos >= 0) {
+      presentNanos.merge(node, askedNanos, Reachability::later);
+    }
   }
 
   /** Runs on each tick of a ready node that has been without a leader for so long. */
   void keepVigil(Cluster cluster, long leaderlessNanos) {
     int self = host.self().number();
-    List<Integer> members = cluster.members().get(site);
-    List<Integer> spokesmen = cluster.spokesmen(site);
-    if (reportAgeNanos(self) >= REPORT_EVERY_NANOS) {
-      heardReport(self);
-      tell(site, spokesmen, Envelope.Kind.LEADERLESS);
-    }
-    if (!spokesmen.contains(self) || leaderlessNanos >= LONGEST_ELECTION_NANOS) {
+    if (!cluster.spokesmen(site).contains(self) || leaderlessNanos >= LONGEST_ELECTION_NANOS) {
       return;
+    }
+    List<Integer> members = cluster.members().get(site);
+    if (ageNanos(self) >= ASK_EVERY_NANOS) {
+      long now = host.loop().nanos();
+      heardAnswer(self, now);
+      send(site, members, envelope(Envelope.Kind.LEADERLESS, site).word(now));
     }
     long majorityAgeNanos = majorityAgeNanos(members);
     if (majorityAgeNanos < GOOD_FOR_NANOS) {
-      sayAlive(cluster, Math.max(0, majorityAgeNanos - REPORT_EVERY_NANOS));
+      sayAlive(cluster, Math.max(0, majorityAgeNanos - ASK_EVERY_NANOS));
     } else if (leaderlessNanos < GOOD_FOR_NANOS) {
       tellOtherSites(cluster, Envelope.Kind.LEADERLESS);
     }
@@ -102,18 +111,26 @@ final class Spokesman {
     }
   }
 
-  /** How long it is since more than half had reported. */
+  /** How long it is since more than half were known to be there. */
   private long majorityAgeNanos(List<Integer> members) {
-    return members.stream().mapToLong(this::reportAgeNanos).sorted().toArray()[members.size() / 2];
+    return members.stream().mapToLong(this::ageNanos).sorted().toArray()[members.size() / 2];
   }
 
-  private long reportAgeNanos(int node) {
-    Long atNanos = reportedNanos.get(node);
+  private long ageNanos(int node) {
+    Long atNanos = presentNanos.get(node);
     return atNanos == null ? Long.MAX_VALUE : host.loop().nanos() - atNanos;
   }
 
   private void tell(int toSite, List<Integer> nodes, Envelope.Kind kind) {
-    byte[] message = new Envelope(kind, site, toSite).encode(new Encoder()).take();
+    send(toSite, nodes, envelope(kind, toSite));
+  }
+
+  private Encoder envelope(Envelope.Kind kind, int toSite) {
+    return new Envelope(kind, site, toSite).encode(new Encoder());
+  }
+
+  private void send(int toSite, List<Integer> nodes, Encoder out) {
+    byte[] message = out.take();
     for (int node : nodes) {
       NodeId to = new NodeId(toSite, node);
       if (!to.equals(host.self())) {
