@@ -42,8 +42,11 @@ public final class Server {
   private static final long HAND_OVER_MILLIS = 2_000;
   private static final long DRAIN_MILLIS = 3_000;
 
-  /** Time for callers to hear that this node is stopping, and for their last calls to arrive. */
-  private static final long NOTICE_MILLIS = 100;
+  /**
+   * Time for callers to hear that this node is stopping, and for the farthest site to hear of its
+   * successor. Until then their last calls and packets still come here, and are passed on.
+   */
+  private static final long NOTICE_MILLIS = 400;
 
   private static final long KEY_RELOAD_NANOS = SECONDS.toNanos(1);
 

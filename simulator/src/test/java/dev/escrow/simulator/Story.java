@@ -146,7 +146,7 @@ final class Story {
   void handOver(String site) {
     NodeRef leader = leader(site);
     var running = requireNonNull(cluster.site(leader.site()).get(leader.node()).running());
-    Runnable stopSoon = () -> world.schedule(100_000_000, () -> cluster.stop(leader, false));
+    Runnable stopSoon = () -> world.schedule(400_000_000, () -> cluster.stop(leader, false));
     running.loop().execute(() -> running.node().handOver(stopSoon));
   }
 
