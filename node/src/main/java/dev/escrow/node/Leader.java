@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node does for one term as its site's leader: it gathers requests and frames into entries,
@@ -54,6 +55,8 @@ final class Leader {
   private final Loop loop;
   private final Topology.Timing timing;
   private final int self;
+  private final int sites;
+  private final long term;
   private final ReplicatedLog log;
   private final Ledger ledger;
   private final Attempts attempts;
@@ -77,11 +80,14 @@ final class Leader {
   private View proposedView;
   private int seenNotUp;
 
-  /** An earlier leader may have seen a cut that never reached the log. */
+  /** An earlier leader may have seen a cut that never reached the log, unless it says not. */
   private boolean wasAway = true;
 
   /** After a long stall, only a commit shows that its majority is still there. */
   private boolean mayBeDeserted;
+
+  /** Whether its majority answered promptly at the last tick, so that it has missed no news. */
+  private boolean inTouch;
 
   private long behindNanos;
   private long holdUntilNanos;
@@ -110,9 +116,11 @@ final class Leader {
     loop = host.loop();
     timing = cluster.topology().timing();
     self = host.self().site();
+    sites = cluster.topology().size();
+    term = log.term();
     int nodes = cluster.members().get(self).size();
     gapNanos = Math.clamp(GAP_NANOS_PER_NODE * nodes, MIN_GAP_NANOS, MAX_GAP_NANOS);
-    inbox = new Inbox(cluster.topology().size(), ledger.streams());
+    inbox = new Inbox(sites, ledger.streams());
     firstOwnTicket = ledger.nextTicket();
     proposedView = ledger.view();
     fenced = ledger.isFenced();
@@ -120,7 +128,7 @@ final class Leader {
         new Links(
             host,
             cluster,
-            log.term(),
+            term,
             ledger.streams(),
             inbox,
             lookout,
@@ -162,6 +170,27 @@ final class Leader {
   void depose() {
     deposed = true;
     links.close();
+  }
+
+  /** What its successor should know, if it has handed over in good order and can vouch for it. */
+  byte @Nullable [] briefing() {
+    if (!inTouch || !inFlight.isEmpty() || loop.nanos() - runningNanos >= STALL_NANOS) {
+      return null;
+    }
+    new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
+    out.count(term + 1).count(sites);
+    out.flag(wasAway || ((seenNotUp | view().notUp()) & ~proposedView.notUp()) != 0);
+    links.brief(out);
+    return out.take();
+  }
+
+  void takeBriefing(Interregnum.Briefing briefing) {
+    Decoder in = briefing.contents();
+    // The other node's cluster file may name more or fewer sites.
+    if (in.count() == sites) {
+      wasAway = in.flag();
+      links.takeBriefing(in, briefing.arrivedNanos());
+    }
   }
 
   void accept(Attempt attempt) {
@@ -216,8 +245,11 @@ final class Leader {
 
   void tick() {
     long now = noticeStall();
+    boolean backed = log.backed() && !mayBeDeserted;
+    long overdueNanos = log.majorityOverdueNanos();
+    inTouch = backed && overdueNanos == 0;
     if (!ledger.stopped()) {
-      links.tick(now, log.backed() && !mayBeDeserted, log.majorityOverdueNanos());
+      links.tick(now, backed, overdueNanos);
     }
     seenNotUp |= view().notUp();
     if (!parked.isEmpty()) {

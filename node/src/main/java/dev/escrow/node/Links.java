@@ -115,6 +115,20 @@ final class Links {
     closed = true;
   }
 
+  /** Writes what a successor would otherwise need a round trip to learn. */
+  void brief(Encoder out) {
+    long now = host.loop().nanos();
+    lookout.brief(out, now);
+    reachability.brief(out, now);
+    out.all(inbox.takeFrames(), frame -> frame.encode(out));
+  }
+
+  void takeBriefing(Decoder in, long briefedNanos) {
+    lookout.takeBriefing(in, briefedNanos);
+    reachability.takeBriefing(in, briefedNanos, host.loop().nanos());
+    in.all(() -> Frame.decode(in)).forEach(inbox::offer);
+  }
+
   /** After a long stall nothing that was known of the links can be trusted. */
   void startOver(View view, long nowNanos) {
     reachability = new Reachability(cluster.topology(), self, lookout, view, nowNanos);

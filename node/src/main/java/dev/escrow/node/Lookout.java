@@ -4,6 +4,8 @@ import static dev.escrow.node.Reachability.has;
 import static dev.escrow.node.Reachability.later;
 
 import dev.escrow.core.Topology;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Beacon.Sighting;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +47,14 @@ final class Lookout {
         this.travelNanos = travelNanos;
         this.hops = hops;
       }
+    }
+
+    void write(Encoder out, long nowNanos) {
+      out.count(nowNanos - arrivedNanos).count(travelNanos).count(hops);
+    }
+
+    void read(Decoder in, long nowNanos) {
+      renew(nowNanos - in.count(), in.count(), in.below(Integer.MAX_VALUE));
     }
 
     /**
@@ -111,6 +121,23 @@ final class Lookout {
       }
     }
     sender.wayOut.renew(sender.sawNanos[self], 2 * lastLegNanos, 2);
+  }
+
+  /** Most beacons go to the leader, so its successor has seen too few to judge by. */
+  void brief(Encoder out, long nowNanos) {
+    for (Peer peer : peers) {
+      peer.wayIn.write(out, nowNanos);
+      peer.wayOut.write(out, nowNanos);
+      out.count(nowNanos - peer.directNanos);
+    }
+  }
+
+  void takeBriefing(Decoder in, long briefedNanos) {
+    for (Peer peer : peers) {
+      peer.wayIn.read(in, briefedNanos);
+      peer.wayOut.read(in, briefedNanos);
+      peer.directNanos = later(peer.directNanos, briefedNanos - in.count());
+    }
   }
 
   /** Whether the site's beacons have come lately enough that the way from there is not cut. */

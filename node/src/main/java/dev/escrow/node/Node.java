@@ -74,12 +74,12 @@ public final class Node {
   private final Forwarding forwarding;
   private final Lookout lookout;
   private final Spokesman spokesman;
+  private final Interregnum interregnum;
   private final Counters counters = new Counters();
 
   private Cluster cluster;
   private Ledger ledger;
   private @Nullable Leader leader;
-  private long routedTerm = -1;
   private long ledNanos;
   private long ticksSet;
   private long tickDueNanos;
@@ -121,6 +121,7 @@ public final class Node {
     forwarding = new Forwarding(host, log, attempts, this::admit, this::behindNanos);
     lookout = new Lookout(cluster.topology(), site, loop.nanos());
     spokesman = new Spokesman(host, lookout);
+    interregnum = new Interregnum(loop);
     ledger = emptyLedger();
     ledNanos = loop.nanos() - SITE_DOWN_NANOS;
     tickDueNanos = loop.nanos();
@@ -378,8 +379,12 @@ public final class Node {
 
   private void passToLeader(NodeId from, Channel channel, byte[] message) {
     int to = log.leader();
-    if (from.site() != site && to != ReplicatedLog.NOBODY && to != host.self().number()) {
+    if (to == ReplicatedLog.NOBODY || (to == host.self().number() && leader == null)) {
+      interregnum.hold(() -> passToLeader(from, channel, message));
+    } else if (leader == null && from.site() != site) {
       host.network().send(new NodeId(site, to), channel, message);
+    } else if (leader != null && channel == Channel.SITES) {
+      guarded(from, () -> receivePacket(from, message));
     }
   }
 
@@ -387,7 +392,7 @@ public final class Node {
     Decoder in = new Decoder(packet);
     Envelope envelope = Envelope.decode(in, cluster.topology().size());
     if (envelope.from() == site && from.site() == site) {
-      receiveFromOwnSite(from.number(), envelope.kind(), in.word());
+      receiveFromOwnSite(from.number(), envelope.kind(), in);
       return;
     }
     boolean passedOn =
@@ -415,11 +420,16 @@ public final class Node {
     }
   }
 
-  private void receiveFromOwnSite(int node, Envelope.Kind kind, long askedNanos) {
-    if (kind == Envelope.Kind.ALIVE) {
-      spokesman.heardAnswer(node, askedNanos);
-    } else if (serving() && leader == null && !hearsLeader()) {
-      spokesman.answer(node, askedNanos);
+  private void receiveFromOwnSite(int node, Envelope.Kind kind, Decoder in) {
+    switch (kind) {
+      case LEADERLESS -> {
+        if (serving() && leader == null && !hearsLeader()) {
+          spokesman.answer(node, in.word());
+        }
+      }
+      case ALIVE -> spokesman.heardAnswer(node, in.word());
+      case BRIEFING -> interregnum.keep(new Interregnum.Briefing(in.count(), in, loop.nanos()));
+      default -> throw new MalformedException("a packet from this site to itself");
     }
   }
 
@@ -436,20 +446,19 @@ public final class Node {
 
   private void listen(Channel channel, Network.Receiver receiver) {
     host.network()
-        .listen(
-            channel,
-            (from, message) -> {
-              try {
-                receiver.receive(from, message);
-              } catch (Rules.UnknownException e) {
-                raise("ignoring site " + translator.name(from.site()) + ": " + e.getMessage());
-              } catch (MalformedException e) {
-                if (counters.malformedMessages++ == 0) {
-                  LOGGER.warn(
-                      "Ignoring a message from {}: {}. Check its version.", from, e.getMessage());
-                }
-              }
-            });
+        .listen(channel, (from, message) -> guarded(from, () -> receiver.receive(from, message)));
+  }
+
+  private void guarded(NodeId from, Runnable reading) {
+    try {
+      reading.run();
+    } catch (Rules.UnknownException e) {
+      raise("ignoring site " + translator.name(from.site()) + ": " + e.getMessage());
+    } catch (MalformedException e) {
+      if (counters.malformedMessages++ == 0) {
+        LOGGER.warn("Ignoring a message from {}: {}. Check its version.", from, e.getMessage());
+      }
+    }
   }
 
   private Ledger emptyLedger() {
@@ -540,13 +549,21 @@ public final class Node {
     public void leadershipChanged() {
       wake();
       loop.execute(onNewLeader);
-      boolean newTerm = log.term() != routedTerm;
-      if (!newTerm && log.leads() == leads()) {
-        return;
+      if (interregnum.begin(log.term()) || log.leads() != leads()) {
+        changeLeader();
       }
-      routedTerm = log.term();
+      if (leader != null || hearsLeader()) {
+        interregnum.release();
+      }
+    }
+
+    private void changeLeader() {
       if (leader != null) {
         leader.depose();
+        byte[] briefing = leader.briefing();
+        if (briefing != null) {
+          spokesman.tellOwnSite(cluster, briefing);
+        }
         leader = null;
       }
       if (log.leads()) {
@@ -559,6 +576,10 @@ public final class Node {
                 attempts,
                 lookout,
                 loop.nanos() - ledNanos >= Reachability.AWAY_NANOS);
+        Interregnum.Briefing briefing = interregnum.takeBriefing();
+        if (briefing != null) {
+          leader.takeBriefing(briefing);
+        }
       }
       reroute();
     }

@@ -82,7 +82,9 @@ record Packet(
       /** From a spokesman whose majority is in doubt. In the site, it asks who is there. */
       LEADERLESS,
       /** The only reply that a fenced site gets. */
-      FENCED
+      FENCED,
+      /** From a leader that has just been replaced to the rest of its site. */
+      BRIEFING
     }
 
     Encoder encode(Encoder out) {

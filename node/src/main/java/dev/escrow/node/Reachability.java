@@ -3,6 +3,8 @@ package dev.escrow.node;
 import dev.escrow.core.Reach;
 import dev.escrow.core.Topology;
 import dev.escrow.core.View;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Packet.Hearing;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -64,6 +66,24 @@ final class Reachability {
     view = inherited;
     peers = new Peer[topology.size()];
     Arrays.setAll(peers, site -> new Peer(site, inherited, nowNanos));
+    update(nowNanos);
+  }
+
+  /** Tells a successor for how much longer each site has the benefit of the doubt. */
+  void brief(Encoder out, long nowNanos) {
+    for (Peer peer : peers) {
+      long endNanos = later(peer.graceEndNanos, peer.echoedNanos + ECHO_GOOD_NANOS);
+      // The successor knows of no way round until it has heard the other sites itself.
+      long leastNanos = view.of(peer.site) == Reach.CUT ? 0 : SILENT_AFTER_NANOS;
+      out.count(Math.max(leastNanos, endNanos - nowNanos));
+    }
+  }
+
+  /** Takes the place of a new leader's first look. */
+  void takeBriefing(Decoder in, long briefedNanos, long nowNanos) {
+    for (Peer peer : peers) {
+      peer.graceEndNanos = briefedNanos + in.count();
+    }
     update(nowNanos);
   }
 

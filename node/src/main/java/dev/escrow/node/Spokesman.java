@@ -43,7 +43,7 @@ final class Spokesman {
 
   /** Only a ready node that has lost its leader answers. */
   void answer(int spokesman, long askedNanos) {
-    send(site, List.of(spokesman), envelope(Envelope.Kind.ALIVE, site).word(askedNanos));
+    send(site, List.of(spokesman), envelope(Envelope.Kind.ALIVE, site).word(askedNanos).take());
   }
 
   void heardAnswer(int node, long askedNanos) {
@@ -59,13 +59,12 @@ final class Spokesman {
     if (!cluster.spokesmen(site).contains(self) || leaderlessNanos >= LONGEST_ELECTION_NANOS) {
       return;
     }
-    List<Integer> members = cluster.members().get(site);
     if (ageNanos(self) >= ASK_EVERY_NANOS) {
       long now = host.loop().nanos();
       heardAnswer(self, now);
-      send(site, members, envelope(Envelope.Kind.LEADERLESS, site).word(now));
+      tellOwnSite(cluster, envelope(Envelope.Kind.LEADERLESS, site).word(now).take());
     }
-    long majorityAgeNanos = majorityAgeNanos(members);
+    long majorityAgeNanos = majorityAgeNanos(cluster.members().get(site));
     if (majorityAgeNanos < GOOD_FOR_NANOS) {
       sayAlive(cluster, Math.max(0, majorityAgeNanos - ASK_EVERY_NANOS));
     } else if (leaderlessNanos < GOOD_FOR_NANOS) {
@@ -103,6 +102,10 @@ final class Spokesman {
     }
   }
 
+  void tellOwnSite(Cluster cluster, byte[] message) {
+    send(site, cluster.members().get(site), message);
+  }
+
   private void tellOtherSites(Cluster cluster, Envelope.Kind kind) {
     for (int other = 0; other < cluster.topology().size(); other++) {
       if (other != site) {
@@ -122,15 +125,14 @@ final class Spokesman {
   }
 
   private void tell(int toSite, List<Integer> nodes, Envelope.Kind kind) {
-    send(toSite, nodes, envelope(kind, toSite));
+    send(toSite, nodes, envelope(kind, toSite).take());
   }
 
   private Encoder envelope(Envelope.Kind kind, int toSite) {
     return new Envelope(kind, site, toSite).encode(new Encoder());
   }
 
-  private void send(int toSite, List<Integer> nodes, Encoder out) {
-    byte[] message = out.take();
+  private void send(int toSite, List<Integer> nodes, byte[] message) {
     for (int node : nodes) {
       NodeId to = new NodeId(toSite, node);
       if (!to.equals(host.self())) {

@@ -7,6 +7,7 @@ import dev.escrow.api.Call;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.workload.model.Fault;
 import dev.escrow.world.Wires;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +97,50 @@ class FoundBySeedsTest {
     List.of(story.leader("iad"), story.follower("iad", 1)).forEach(story::cutPower);
     story.pass(1000);
     story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  @Test
+  void aNodeThatWakesDoesNotSpeakForThoseWhoHaveDiedMeanwhile() {
+    var story = new Story(3, "iad", "syd");
+    NodeRef sleeper = story.follower("iad", 1);
+    NodeRef last = story.follower("iad", 2);
+    story.cluster.setPaused(sleeper, true);
+    story.cutPower(story.leader("iad"));
+    story.pass(1000);
+    story.cutPower(last);
+    story.pass(1000);
+    story.cluster.setPaused(sleeper, false);
+    story.pass(300);
+    story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  @Test
+  void aHandOverDoesNotPutOffTheNewsOfACut() {
+    for (long intoTheCutMillis : List.of(700L, 950L, 2000L)) {
+      var story = new Story(3, "iad", "syd");
+      NodeRef asker = story.follower("syd", 1);
+      story.isolate("syd");
+      story.world.schedule(intoTheCutMillis * 1_000_000, () -> story.handOver("syd"));
+      story.pass(1000);
+      for (int i = 0; i < 300; i++) {
+        story.ask(asker, Call.redeem(ACCOUNT, story.ownId(), 1)).gets("cut_off", 200);
+      }
+    }
+  }
+
+  @Test
+  void aHandOverLosesNothingThatIsOnItsWayFromAnotherSite() {
+    for (String site : List.of("gru", "sin")) {
+      var story = new Story(3, "gru", "sin");
+      NodeRef asker = story.follower("sin", 1);
+      story.world.schedule(400_000_000, () -> story.handOver(site));
+      List<Story.Asked> asked = new ArrayList<>();
+      for (int i = 0; i < 800; i++) {
+        asked.add(story.ask(asker, Call.redeem("account-" + i, story.ownId(), 1)));
+        story.pass(1);
+      }
+      asked.forEach(call -> call.gets("insufficient", 500));
+    }
   }
 
   @Test
