@@ -67,8 +67,8 @@ final class Followers {
     if (standing.counts()) {
       follower.countedTick = now;
       if (standing.caughtUp()) {
- follower.backedTick = now;
-}
+        follower.backedTick = now;
+      }
     }
     return follower;
   }

@@ -56,7 +56,8 @@ final class Following {
 
   /** Tells a leader of an earlier term that it is deposed. */
   void rebuff(int sender) {
-    peers.send(sender, new Standing(replica.term(), admission.run(), false, false, Footing.BUSY, 0, 0));
+    peers.send(
+        sender, new Standing(replica.term(), admission.run(), false, false, Footing.BUSY, 0, 0));
   }
 
   /** Adds the entries to the replica if they fit. Nothing is applied yet. */
@@ -115,7 +116,13 @@ final class Following {
     long commitIndex = replica.committed().index();
     Standing standing =
         new Standing(
-            leaderTerm, admission.run(), admission.counts(), admission.caughtUp(), footing, reportedIndex, commitIndex);
+            leaderTerm,
+            admission.run(),
+            admission.counts(),
+            admission.caughtUp(),
+            footing,
+            reportedIndex,
+            commitIndex);
     if (courier == leader) {
       peers.send(leader, standing);
     } else if (courier == peers.self()) {

@@ -16,7 +16,13 @@ sealed interface Message {
    * @param syncedIndex how far its disk is known to match the leader's log
    */
   record Standing(
-      int term, long run, boolean counts, boolean caughtUp, Footing footing, long syncedIndex, long commitIndex)
+      int term,
+      long run,
+      boolean counts,
+      boolean caughtUp,
+      Footing footing,
+      long syncedIndex,
+      long commitIndex)
       implements Message {}
 
   /**

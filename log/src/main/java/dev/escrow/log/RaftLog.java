@@ -170,7 +170,10 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public boolean ready() {
-    return admission.caughtUp() && !loading && !catchUp.active() && replica.members().contains(peers.self());
+    return admission.caughtUp()
+        && !loading
+        && !catchUp.active()
+        && replica.members().contains(peers.self());
   }
 
   @Override
@@ -399,7 +402,9 @@ public final class RaftLog implements ReplicatedLog {
 
   /** The node has applied all that the leader has. That is everything, once its term has begun. */
   private void noteCaughtUp() {
-    if (!admission.caughtUp() && admission.proven() && replica.committed().term() == replica.term()) {
+    if (!admission.caughtUp()
+        && admission.proven()
+        && replica.committed().term() == replica.term()) {
       if (leadership != null) {
         admission.noteCaughtUp();
       } else {

@@ -27,7 +27,10 @@ public interface ReplicatedLog {
   /** How long a follower has heard nothing from a leader; a healthy one speaks every 25 ms. */
   long leaderSilenceNanos();
 
-  /** Whether this node leads, and a majority that is {@link #ready} has answered its last few heartbeats. */
+  /**
+   * Whether this node leads, and a majority that is {@link #ready} has answered its last few
+   * heartbeats.
+   */
   boolean backed();
 
   /** For how long a leader that is {@link #backed} has waited in vain for a majority's answers. */

@@ -77,7 +77,10 @@ final class Wire {
   }
 
   private static void write(Standing standing, Encoder out) {
-    out.count(standing.term()).word(standing.run()).flag(standing.counts()).flag(standing.caughtUp());
+    out.count(standing.term())
+        .word(standing.run())
+        .flag(standing.counts())
+        .flag(standing.caughtUp());
     out.count(standing.footing().ordinal())
         .count(standing.syncedIndex())
         .count(standing.commitIndex());
@@ -89,7 +92,13 @@ final class Wire {
 
   private static Standing readStanding(Decoder in) {
     return new Standing(
-        Position.readTerm(in), in.word(), in.flag(), in.flag(), in.oneOf(FOOTINGS), in.count(), in.count());
+        Position.readTerm(in),
+        in.word(),
+        in.flag(),
+        in.flag(),
+        in.oneOf(FOOTINGS),
+        in.count(),
+        in.count());
   }
 
   static Message decode(byte[] bytes) {
