@@ -44,8 +44,7 @@ measured. Most have a test with a legal history and a wrong one a millisecond or
   for an own-ID purchase, whose deciding site a client cannot know; and at a site with a reachable neighbour, until 500 ms
   after the request's first such answer there was asked for. No site can promise that a fetch will succeed and still share its rights,
   so a retry that is then refused is not late; it is counted as `fetched_in_vain`.
-- It is also an answer for an ID that was undecided when the cut began, if another site was then redeeming on that account (`race_cut_short`).
-  Its steward may have [refused the other on its behalf](racers.md), so the site that must decide it is out of reach.
+- [A racer that a cut leaves undecided](racers.md) is late. We excused it for a time, as one whose deciding site is out of reach, but the contract says which site decides.
 - A client cannot see which other sites its attempt needed. So a failover or a lossy link excuses attempts at all sites that can hear
   of it, but those are counted apart, as `failover_elsewhere` and `packet_loss_elsewhere`. **This is the loosest point.**
 - `backlog` excuses `unavailable` only after a cut of over 10 minutes at over 100,000 a second, and only on an account with an own ID

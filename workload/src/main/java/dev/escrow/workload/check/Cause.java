@@ -21,6 +21,8 @@ public enum Cause {
   FAR_CUT,
   /** A one-way cut had just closed both ways, which looks like its heal and a step in delay. */
   WIDER_CUT,
+  /** A cut caught a racer's verdict on its way, and the loser may already have been refused. */
+  RACE_CUT_SHORT,
 
   // A better service could.
 

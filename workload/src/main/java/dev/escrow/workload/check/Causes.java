@@ -49,6 +49,8 @@ final class Causes {
       return Cause.FAR_CUT;
     } else if (unavailable && followsWiderCut(attempt)) {
       return Cause.WIDER_CUT;
+    } else if (unavailable && wasRacingAsCutBegan(attempt)) {
+      return Cause.RACE_CUT_SHORT;
     } else if (followsSlowDisks(attempt)) {
       return Cause.SLOW_DISKS;
     } else if (followsStall(attempt)) {
@@ -105,6 +107,19 @@ final class Causes {
                 && before.carries(from, to)
                 && !after.carries(from, to)
                 && attempt.sentNanos - after.fromNanos() < ADJUST_NANOS);
+  }
+
+  /** Its decider says at once that it cannot know, and has not known since the cut began. */
+  private boolean wasRacingAsCutBegan(Attempt attempt) {
+    Stretch end = past.at(attempt.endedNanos);
+    int decider = attempt.decidingSite();
+    long noticedNanos = end.cutNoticeableNanos[decider] + PARTITIONED_NANOS;
+    return end.era.isPartitioned(decider)
+        && attempt.endedNanos - attempt.sentNanos
+            < FAR_NANOS + roundTripNanos(end.era, attempt.site(), decider)
+        && attempt.request.earliest(
+                a -> a.raced && a.sharesDecider(attempt) && a.sentNanos < noticedNanos)
+            != null;
   }
 
   /** A sync that began slow stays slow. */

@@ -5,8 +5,6 @@ public enum Excuse {
   // While partitioned, `unavailable` in time is an answer in these cases.
   FIRST_SECOND_OF_CUT,
   DECIDER_OUT_OF_REACH,
-  /** The same for a racer whose verdict the cut caught on its way. The loser may have been told. */
-  RACE_CUT_SHORT,
   FETCHING_RIGHTS,
   /** Those of {@link #FETCHING_RIGHTS} whose retry was refused after all. */
   FETCHED_IN_VAIN,

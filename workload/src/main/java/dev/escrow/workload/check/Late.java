@@ -50,9 +50,6 @@ final class Late {
     if (excuse == null) {
       excuse = whyExcused(attempt, Math.min(attempt.endedNanos, deadlineNanos), allowedNanos);
     }
-    if (excuse == null && inTime && attempt.got(Code.UNAVAILABLE) && wasRacingAsCutBegan(attempt)) {
-      excuse = Excuse.RACE_CUT_SHORT;
-    }
     if (excuse == null) {
       long limitMs = (deadlineNanos - attempt.sentNanos) / 1_000_000;
       verdicts.late(causes.of(attempt, inTime), attempt, "no answer within " + limitMs + " ms");
@@ -112,16 +109,6 @@ final class Late {
     }
     boolean fetching = end.era.reachesAnother(site) && !fetchIsOverdue(attempt, end, allowedNanos);
     return fetching ? Excuse.FETCHING_RIGHTS : null;
-  }
-
-  /** Whether the same decider has had the ID undecided since then, with another site racing it. */
-  private boolean wasRacingAsCutBegan(Attempt attempt) {
-    Stretch now = past.at(attempt.endedNanos);
-    long noticedNanos = now.cutNoticeableNanos[attempt.decidingSite()] + PARTITIONED_NANOS;
-    return now.era.isPartitioned(attempt.site())
-        && attempt.request.earliest(
-                a -> a.raced && a.sharesDecider(attempt) && a.sentNanos < noticedNanos)
-            != null;
   }
 
   /** Whether an earlier attempt at this site began a fetch that has had its time, undisturbed. */

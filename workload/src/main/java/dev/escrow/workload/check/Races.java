@@ -6,8 +6,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Marks the undecided redemptions that had one at another site on their account within 500 ms. */
+/**
+ * Marks the undecided redemptions that had one at another site on their account at about that time.
+ */
 final class Races {
+  /** A rival waits for 500 ms, or for longer if an election holds it up. */
+  private static final long RACE_NANOS = Limits.CONNECTED_NANOS + Limits.ADJUST_NANOS;
+
   private static final int LATEST_SITE = 0;
   private static final int LATEST_NANOS = 1;
   private static final int OTHER_NANOS = 2;
@@ -38,7 +43,7 @@ final class Races {
       unrivalled.computeIfPresent(
           redemption.request.account,
           (_, earlier) -> {
-            earlier.removeIf(a -> redemption.sentNanos - a.sentNanos > Limits.CONNECTED_NANOS);
+            earlier.removeIf(a -> redemption.sentNanos - a.sentNanos > RACE_NANOS);
             earlier.forEach(a -> a.raced |= a.decidingSite() != redemption.decidingSite());
             earlier.removeIf(a -> a.raced);
             return earlier.isEmpty() ? null : earlier;
@@ -50,9 +55,8 @@ final class Races {
     int row = row(redemption);
     boolean latestHere = cells[row + LATEST_SITE] == redemption.decidingSite();
     long elsewhereNanos = cells[row + (latestHere ? OTHER_NANOS : LATEST_NANOS)];
-    redemption.raced = elsewhereNanos >= redemption.sentNanos - Limits.CONNECTED_NANOS;
-    if (!redemption.raced
-        && redemption.endedNanos - redemption.sentNanos < Limits.CONNECTED_NANOS) {
+    redemption.raced = elsewhereNanos >= redemption.sentNanos - RACE_NANOS;
+    if (!redemption.raced && redemption.endedNanos - redemption.sentNanos < RACE_NANOS) {
       unrivalled
           .computeIfAbsent(redemption.request.account, _ -> new ArrayList<>())
           .add(redemption);

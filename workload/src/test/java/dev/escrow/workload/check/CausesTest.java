@@ -52,6 +52,22 @@ class CausesTest {
     blames(h, Cause.FAR_DECIDER, Cause.UNEXPLAINED);
   }
 
+  @Test
+  void aRacerThatACutCaughtIsLateAllTheSame() {
+    var h = new History(isolate(FAR));
+    h.redeem(10).at(EAST, 9800).yes(300);
+    h.redeem(60).at(FAR, 9850).gets(UNAVAILABLE, 180).at(FAR, 15_000).gets(UNAVAILABLE, 5);
+    blames(h, Cause.RACE_CUT_SHORT);
+  }
+
+  @Test
+  void aRequestElsewhereLongAfterTheCutBeganMakesNoRacer() {
+    var h = new History(isolate(FAR));
+    h.redeem(10).at(EAST, 14_000).yes(5);
+    h.redeem(60).at(FAR, 9850).gets(UNAVAILABLE, 180).at(FAR, 16_000).gets(UNAVAILABLE, 5);
+    blames(h, Cause.UNEXPLAINED);
+  }
+
   private static void blames(History history, Cause... causes) {
     assertThat(history.judge().late()).containsOnlyKeys(causes);
   }

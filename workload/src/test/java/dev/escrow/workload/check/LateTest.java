@@ -109,23 +109,6 @@ class LateTest {
   }
 
   @Test
-  void onlyARacerThatACutCaughtMayStayUndecided() {
-    var h = new History(isolate(FAR));
-    h.redeem(10).at(EAST, 9800).yes(300);
-    h.redeem(60).at(FAR, 9850).gets(UNAVAILABLE, 180).at(FAR, 15_000).gets(UNAVAILABLE, 5);
-    h.redeem(60).at(FAR, 10_400).gets(UNAVAILABLE, 180).at(FAR, 16_000).gets(UNAVAILABLE, 5);
-    h.isLateOnlyLast(Excuse.FIRST_SECOND_OF_CUT, Excuse.RACE_CUT_SHORT);
-  }
-
-  @Test
-  void aRequestElsewhereLongAfterTheCutBeganMakesNoRacer() {
-    var h = new History(isolate(FAR));
-    h.redeem(10).at(EAST, 14_000).yes(5);
-    h.redeem(60).at(FAR, 10_900).gets(UNAVAILABLE, 180).at(FAR, 16_000).gets(UNAVAILABLE, 5);
-    h.isLateOnlyLast(Excuse.FIRST_SECOND_OF_CUT);
-  }
-
-  @Test
   void forwardingAMintedIdAddsItsRoundTrip() {
     var h = new History();
     h.redeemMinted(FAR, 1).at(EAST, 0).yes(700);
