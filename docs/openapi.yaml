@@ -141,8 +141,8 @@ paths:
       summary: What a fence of that site would write off, as far as this one has heard.
       description: >-
         Takes the role `read`, for all accounts. It covers the accounts that this node's site
-        stewards, so ask every site. Those that the site in question stewards are counted only by
-        the fence.
+        stewards, so ask every site. For those that the site in question stewards, add up every
+        site's `parts` by key.
       parameters:
         - $ref: "#/components/parameters/Site"
         - $ref: "#/components/parameters/From"
@@ -472,7 +472,7 @@ components:
         application/json:
           schema:
             type: object
-            required: [accounts]
+            required: [accounts, parts, lost_books]
             additionalProperties: false
             properties:
               accounts:
@@ -485,6 +485,20 @@ components:
                     account: {type: string}
                     units: {type: integer}
                     credited: {type: integer}
+              parts:
+                type: array
+                items:
+                  type: object
+                  required: [key, units]
+                  additionalProperties: false
+                  properties:
+                    key: {type: string, description: The account's fingerprint.}
+                    account: {type: string, description: "Only in the heir's part, which may come twice."}
+                    units: {type: integer}
+              lost_books:
+                type: array
+                items: {type: string}
+                description: First stewards whose books are gone, so that their accounts' losses are unknown.
               next: {type: integer, description: Absent from the last page.}
               heir: {type: string, description: The site that would take over as steward.}
     Text:

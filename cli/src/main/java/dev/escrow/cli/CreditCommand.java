@@ -2,10 +2,21 @@ package dev.escrow.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.core.Loss;
+import dev.escrow.core.Topology;
+import dev.escrow.node.Cluster;
+import dev.escrow.node.Translator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,11 +52,18 @@ final class CreditCommand implements Callable<Integer> {
           "The most that an account is to have been credited in all (default: its whole loss).")
   long mostUnits = Long.MAX_VALUE;
 
+  @Option(
+      names = "--unknown-among",
+      paramLabel = "FILE",
+      description =
+          "Credit nothing, but list those of the file's accounts, one a line, whose books were lost with a steward and its heir.")
+  @Nullable Path candidates;
+
   @Mixin Operator operator = new Operator();
   @Mixin Output output = new Output();
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     JsonNode status =
         operator.open().values().stream()
             .findFirst()
@@ -54,7 +72,11 @@ final class CreditCommand implements Callable<Integer> {
       throw new Operator.Undecided("the books are still being counted; run this again later");
     }
     String asked = status.path("site").asText();
-    var losses = operator.survey(Operator.members(status), "/v1/losses").losses();
+    Operator.Survey survey = operator.survey(Operator.members(status), "/v1/losses");
+    if (candidates != null) {
+      return listUnknown(candidates, survey.lostBooks());
+    }
+    var losses = survey.losses();
     for (String account : named) {
       if (!losses.containsKey(account)) {
         throw new IllegalArgumentException("nothing was written off " + account);
@@ -70,8 +92,24 @@ final class CreditCommand implements Callable<Integer> {
               .gather(Gatherers.mapConcurrent(ACCOUNTS_AT_ONCE, loss -> credit(asked, loss)))
               .toList();
     }
-    var report = new LossReport(after);
+    var report = new LossReport(after, survey.lostBooks());
     output.print(report.json(), report.text("written off"));
+    return Exit.YES;
+  }
+
+  /** No site that is left may know these accounts by name, so the operator must supply them. */
+  private int listUnknown(Path file, Set<String> lostBooks) throws IOException {
+    Cluster cluster = operator.clusterFile().cluster();
+    Topology topology = cluster.topology();
+    var translator = new Translator(cluster);
+    Predicate<String> unknown =
+        account ->
+            lostBooks.contains(
+                topology.sites().get(topology.firstStewardOf(translator.account(account))));
+    try (Stream<String> lines = Files.lines(file)) {
+      List<String> accounts = lines.filter(unknown).toList();
+      output.print(Map.of("accounts", accounts), String.join("\n", accounts));
+    }
     return Exit.YES;
   }
 

@@ -35,8 +35,8 @@ final class FenceCommand implements Callable<Integer> {
   private static final Duration POLL_GAP = Duration.ofMillis(250);
 
   private static final String BOOKS_LOST =
-      "If a steward is lost together with its heir, so are its books: no loss is listed for its"
-          + " accounts. Compare balances with your payments, and make up the rest by purchases.";
+      "If a steward is lost together with its heir, so are its books: its accounts' losses will be"
+          + " unknown. Compare balances with your payments, and make up the rest by purchases.";
 
   static final class Resolve {
     @Option(names = "--dry-run", required = true, description = "Only show what it last held.")
@@ -88,11 +88,8 @@ final class FenceCommand implements Callable<Integer> {
         "/v1/sites/" + site + (asMinority ? "/fence-as-minority" : "/fence"),
         "");
     JsonNode settled = awaitSettled(witnesses.getFirst());
-    if (Operator.fenced(settled).size() > 1) {
-      System.err.println("Several sites are fenced. " + BOOKS_LOST);
-    }
-    List<String> members = Operator.members(settled);
-    var report = new LossReport(operator.survey(members, "/v1/losses").losses().values());
+    Operator.Survey survey = operator.survey(Operator.members(settled), "/v1/losses");
+    var report = new LossReport(survey.losses().values(), survey.lostBooks());
     output.print(
         report.json().put("fenced", site),
         "%s is fenced.%n%s%nTo give them back at your own cost, see ./escrow credit --help"
@@ -102,13 +99,12 @@ final class FenceCommand implements Callable<Integer> {
 
   private int rehearse(List<String> witnesses, boolean alive) throws InterruptedException {
     Operator.Survey survey = operator.survey(witnesses, "/v1/sites/" + site + "/holdings");
-    var report = new LossReport(survey.losses().values());
+    var report = new LossReport(survey.losses().values(), survey.lostBooks());
     var text = new StringBuilder(report.text("last held at " + site));
     text.append(", as heard at ").append(String.join(", ", witnesses));
     if (survey.heir() != null) {
       text.append(
-          "%n%s would take over the accounts that %s stewards. Only the fence can count those."
-              .formatted(survey.heir(), site));
+          "%n%s would take over the accounts that %s stewards.".formatted(survey.heir(), site));
     }
     if (survey.heir() != null && !witnesses.contains(survey.heir())) {
       System.err.println("Its heir, " + survey.heir() + ", is not ready either. " + BOOKS_LOST);

@@ -4,16 +4,22 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.escrow.core.Loss;
 import java.math.BigInteger;
 import java.util.Collection;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /** Accounts' losses as a table, or as JSON. */
-record LossReport(Collection<Loss> losses) {
+record LossReport(Collection<Loss> losses, Set<String> lostBooks) {
   private static final String LINE = "%-32s %16s %16s%n";
+
+  private static final String LOST_BOOKS =
+      "The books of %s are gone, and their accounts' losses are UNKNOWN, whatever is listed here."
+          + " To find those accounts, see ./escrow credit --unknown-among.%n";
 
   ObjectNode json() {
     return Output.object()
         .put("units", sum(Loss::units))
         .put("credited", sum(Loss::credited))
+        .putPOJO("lost_books", lostBooks)
         .putPOJO("accounts", losses);
   }
 
@@ -21,6 +27,9 @@ record LossReport(Collection<Loss> losses) {
     var text = new StringBuilder(LINE.formatted("ACCOUNT", "UNITS", "CREDITED"));
     losses.forEach(
         loss -> text.append(LINE.formatted(loss.account(), loss.units(), loss.credited())));
+    if (!lostBooks.isEmpty()) {
+      text.append(LOST_BOOKS.formatted(String.join(" and ", lostBooks)));
+    }
     return text
         + "%d units of %d accounts were %s".formatted(sum(Loss::units), losses.size(), fate);
   }

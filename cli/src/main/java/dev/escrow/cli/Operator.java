@@ -14,12 +14,15 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -50,8 +53,12 @@ final class Operator {
   private final Map<String, List<URI>> nodesBySite = new LinkedHashMap<>();
   private HttpClient client = HttpClient.newHttpClient();
 
-  /** What some sites say of their accounts, and of who would succeed a steward. */
-  record Survey(SortedMap<String, Loss> losses, @Nullable String heir) {}
+  /**
+   * What some sites say of their accounts, and of who would succeed a steward.
+   *
+   * @param lostBooks the first stewards whose accounts' losses are unknown
+   */
+  record Survey(SortedMap<String, Loss> losses, @Nullable String heir, Set<String> lostBooks) {}
 
   /** The nodes of a site gave no answer, or none that decides anything. */
   static final class Undecided extends RuntimeException {
@@ -71,7 +78,7 @@ final class Operator {
       authorities = authorities == null && demo.ca() != null ? Path.of(demo.ca()) : authorities;
     } else {
       String scheme = authorities == null ? "http://" : "https://";
-      for (ClusterFile.Site site : ClusterFile.read(config).sites()) {
+      for (ClusterFile.Site site : clusterFile().sites()) {
         nodesBySite.put(
             site.name(),
             site.members().stream()
@@ -123,6 +130,9 @@ final class Operator {
   /** Asks each site for every page. A page means the same at every node of a site. */
   Survey survey(List<String> sites, String path) throws InterruptedException {
     SortedMap<String, Loss> losses = new TreeMap<>();
+    Set<String> lostBooks = new TreeSet<>();
+    Map<String, String> namesByKey = new HashMap<>();
+    Map<String, Long> unitsByKey = new HashMap<>();
     String heir = null;
     for (String site : sites) {
       for (long from = 0; from != Loss.Page.END; ) {
@@ -131,11 +141,29 @@ final class Operator {
           Loss loss = JSON.convertValue(account, Loss.class);
           losses.put(loss.account(), loss);
         }
+        for (JsonNode part : page.path("parts")) {
+          String key = part.path("key").asText();
+          if (!part.has("account") || namesByKey.put(key, part.path("account").asText()) == null) {
+            unitsByKey.merge(key, part.path("units").asLong(), Long::sum);
+          }
+        }
+        page.path("lost_books").forEach(steward -> lostBooks.add(steward.asText()));
         heir = page.path("heir").asText(null);
         from = page.path("next").asLong(Loss.Page.END);
       }
     }
-    return new Survey(losses, heir);
+    namesByKey.forEach(
+        (key, name) -> {
+          long units = unitsByKey.getOrDefault(key, 0L);
+          if (units > 0) {
+            losses.put(name, new Loss(name, units, 0));
+          }
+        });
+    return new Survey(losses, heir, lostBooks);
+  }
+
+  ClusterFile clusterFile() {
+    return ClusterFile.read(config == null ? dir.resolve("cluster.json") : config);
   }
 
   JsonNode call(String site, String method, String path, String body) throws InterruptedException {

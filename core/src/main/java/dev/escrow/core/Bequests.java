@@ -1,6 +1,7 @@
 package dev.escrow.core;
 
 import dev.escrow.core.Message.Bequest;
+import dev.escrow.core.Message.Restated;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 
@@ -18,10 +19,15 @@ final class Bequests {
   /** Every request in an entry waits for these. */
   private static final int MAX_PER_ENTRY = 16_000;
 
+  private static final long NONE = -1;
+
   private final Site site;
   private final Shelf.Spool waiting;
   private long allowed = IDLE_PER_LAP;
   private long sent;
+
+  /** Where on the spool the last census's bequests end, if the heir has yet to be told so. */
+  private long restatedEnd = NONE;
 
   Bequests(Site site, Shelf.Spool waiting) {
     this.site = site;
@@ -64,6 +70,25 @@ final class Bequests {
       send(heir, Bequest.decode(Key.decode(in), in));
     }
     waiting.trim(next);
+    sayIfRestated();
+  }
+
+  /** A census has begun, and the heir may be another. */
+  void beginRestating() {
+    restatedEnd = NONE;
+  }
+
+  void endRestating() {
+    restatedEnd = waiting.end();
+    sayIfRestated();
+  }
+
+  private void sayIfRestated() {
+    int heir = site.topology.heirOf(site.self);
+    if (restatedEnd != NONE && waiting.start() >= restatedEnd && heir != Topology.NOBODY) {
+      restatedEnd = NONE;
+      site.send(heir, new Restated(site.topology.succeededBy(site.self)));
+    }
   }
 
   /** Whether some are waiting for an heir that is in reach. */
@@ -85,15 +110,19 @@ final class Bequests {
 
   private void send(int heir, Bequest bequest) {
     sent++;
+    if (bequest.id() != null) {
+      site.provenance.onBequeathing(bequest.id(), heir);
+    }
     site.send(heir, bequest);
   }
 
   void save(Encoder out) {
-    out.count(allowed).count(sent);
+    out.count(allowed).count(sent).signed(restatedEnd);
   }
 
   void load(Decoder in) {
     allowed = in.count();
     sent = in.count();
+    restatedEnd = in.signed();
   }
 }

@@ -1,14 +1,19 @@
 package dev.escrow.core;
 
 import dev.escrow.core.Message.Bequest;
+import dev.escrow.core.Message.Charged;
+import dev.escrow.core.Message.Recounted;
+import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +21,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A book's ceiling and its columns disagree by what a fenced site took with it, but also by
  * whatever is in flight: charges and reports travel apart, and so do the two ends of a gift. So
- * during a census a site gives no gifts, and sends each charge together with its report. Three
+ * during a census a site gives no gifts, and sends each charge together with its report. Four
  * markers, from every member to every other, then flush out the rest (Chandy and Lamport, 1985).
  * What a book still cannot account for is lost.
+ *
+ * <p>The members also tell a lost steward's heir what that steward may not have: the sales that
+ * they witnessed, and the charges that it never confirmed.
  *
  * <p>Markers name their roster, and a further change starts the census again. Until it ends, a
  * newly fenced site still counts as cut off, so no half-built book calls a balance insufficient.
@@ -28,18 +36,33 @@ final class Census {
   enum Stage {
     /** It takes nothing more from fenced sites, and its last gift is ahead of this marker. */
     BEGUN,
-    /** It has had every gift, and has reported every holding. */
+    /** It has had every gift, and has told of every holding, sale and unconfirmed charge. */
     COUNTED,
+    /** It has told the heir which of the others' unconfirmed charges it had made too. */
+    COMPARED,
     /** It has had every report and charge, and has closed its books. */
     CLOSED;
 
     static final Stage[] ALL = values();
   }
 
-  /** One visit to each item of a list that may grow meanwhile. */
-  private record Pass(LongSupplier size, LongConsumer visit) {}
+  /**
+   * One visit to each position of a list that may grow at its end, and shrink at its start,
+   * meanwhile. A visit returns how many items it dealt with.
+   */
+  private record Pass(LongSupplier start, LongSupplier end, LongToIntFunction visit) {
+    static Pass ofSingles(LongSupplier start, LongSupplier end, LongConsumer visit) {
+      return new Pass(
+          start,
+          end,
+          position -> {
+            visit.accept(position);
+            return 1;
+          });
+    }
+  }
 
-  // The accounts that are visited in one lap of the links, and in one that found a queue.
+  // The items that are visited in one lap of the links, and in one that found a queue.
   private static final int BATCH = 8_000;
   private static final int QUEUED_BATCH = 500;
 
@@ -49,7 +72,7 @@ final class Census {
   private final Estates estates;
   private final Losses losses;
   private final Names names;
-  private final List<Pass> counting;
+  private final RequestIds ids;
   private final List<Pass> closing;
 
   /** Each site's latest marker, this one's included. */
@@ -63,19 +86,48 @@ final class Census {
   private long position;
 
   Census(
-      Site site, Holdings holdings, Steward steward, Estates estates, Losses losses, Names names) {
+      Site site,
+      Holdings holdings,
+      Steward steward,
+      Estates estates,
+      Losses losses,
+      Names names,
+      RequestIds ids) {
     this.site = site;
     this.holdings = holdings;
     this.steward = steward;
     this.estates = estates;
     this.losses = losses;
     this.names = names;
-    counting =
-        List.of(
-            over(holdings.table, holdings::handIn),
-            over(estates.table, this::inheritIfDue),
-            overNames(this::nameToSteward));
+    this.ids = ids;
     closing = List.of(over(steward.books, losses::close), overNames(this::nameToHeir));
+  }
+
+  private List<Pass> counting() {
+    Shelf.Spool witnessed = site.provenance.witnessed;
+    List<Pass> passes = new ArrayList<>();
+    passes.add(over(holdings.table, holdings::handIn));
+    passes.add(over(estates.table, this::inheritIfDue));
+    passes.add(overNames(this::nameToSteward));
+    if (missedSites() != 0) {
+      passes.add(Pass.ofSingles(witnessed::start, witnessed::end, site.provenance::testify));
+    }
+    for (int rest = missedSites(); rest != 0; rest &= rest - 1) {
+      int lost = Integer.numberOfTrailingZeros(rest);
+      for (Lane lane : Lane.ALL) {
+        Outbox outbox = site.streams.outbox(lost, lane);
+        passes.add(new Pass(outbox::start, outbox::end, record -> recount(lost, lane, record)));
+      }
+    }
+    return passes;
+  }
+
+  /** Whether a witness may yet tell of a lost steward's sale under the same ID. */
+  boolean mayHearOf(Request.Purchase purchase) {
+    return missedSites() != 0
+        && !purchase.id().minted()
+        && site.topology.fencing(writtenOff).stewardOf(purchase.account()) != site.self
+        && !allReached(Stage.COUNTED);
   }
 
   /** The fenced sites that must still count as cut off. */
@@ -91,6 +143,7 @@ final class Census {
   void begin() {
     site.counting = true;
     site.allCounting = false;
+    estates.bequests.beginRestating();
     announce(Stage.BEGUN);
     // At once, so that a new site's few sales reach their stewards ahead of its first pong.
     for (int row = 0; row < Math.min(holdings.table.size(), BATCH); row++) {
@@ -111,13 +164,17 @@ final class Census {
     Roster roster = site.topology.roster();
     if (!reached(site.self, roster, Stage.COUNTED)) {
       site.allCounting |= allReached(Stage.BEGUN);
-      if (mayWork && site.allCounting && sweep(counting)) {
+      if (mayWork && site.allCounting && sweep(counting())) {
         announce(Stage.COUNTED);
       }
     } else if (!reached(site.self, roster, Stage.CLOSED)) {
-      if (mayWork && allReached(Stage.COUNTED)) {
+      if (!reached(site.self, roster, Stage.COMPARED) && allReached(Stage.COUNTED)) {
+        announce(Stage.COMPARED);
+      }
+      if (mayWork && allReached(Stage.COMPARED)) {
         losses.beginClosing();
         if (sweep(closing)) {
+          estates.bequests.endRestating();
           announce(Stage.CLOSED);
         }
       }
@@ -125,6 +182,7 @@ final class Census {
       site.counting = false;
       site.allCounting = false;
       writtenOff = roster.fenced();
+      site.streams.dropWhatWaitsForFencedSites();
     }
   }
 
@@ -161,11 +219,12 @@ final class Census {
 
   /** Visits one batch, and tells whether the sweep is over. */
   private boolean sweep(List<Pass> passes) {
-    for (int left = site.congestion.queued() ? QUEUED_BATCH : BATCH;
-        left > 0 && pass < passes.size();
-        left--) {
-      if (position < passes.get(pass).size.getAsLong()) {
-        passes.get(pass).visit.accept(position++);
+    int left = site.congestion.queued() ? QUEUED_BATCH : BATCH;
+    while (left > 0 && pass < passes.size()) {
+      Pass current = passes.get(pass);
+      position = Math.max(position, current.start.getAsLong());
+      if (position < current.end.getAsLong()) {
+        left -= Math.max(1, current.visit.applyAsInt(position++));
       } else {
         pass++;
         position = 0;
@@ -175,11 +234,42 @@ final class Census {
   }
 
   private static Pass over(Table table, Consumer<Key> visit) {
-    return new Pass(table::size, row -> visit.accept(table.key((int) row)));
+    return Pass.ofSingles(() -> 0, table::size, row -> visit.accept(table.key((int) row)));
   }
 
   private Pass overNames(Consumer<Names.Name> visit) {
-    return new Pass(names::size, position -> visit.accept(names.get(position)));
+    return Pass.ofSingles(() -> 0, names::size, position -> visit.accept(names.get(position)));
+  }
+
+  /** The other charge of a duplicate may have been confirmed, so only its own site knows of it. */
+  private int recount(int lost, Lane lane, long record) {
+    List<Charged> charges = site.streams.chargesIn(lost, lane, record);
+    for (Charged charged : charges) {
+      site.sendToAll(
+          site.topology.roster().members(),
+          new Recounted(charged.account(), charged.id(), charged.units()));
+    }
+    return charges.size();
+  }
+
+  void onRecounted(int from, Recounted charged) {
+    int heir = site.topology.stewardOf(charged.account());
+    if (heir == site.self) {
+      steward.onRecounted(from, charged);
+      return;
+    }
+    Charge own = from == site.self ? null : ids.anywhere(charged.id());
+    if (own != null && own.site() == site.self) {
+      site.send(heir, new Recounted(charged.account(), charged.id(), own.units()));
+    }
+  }
+
+  void onSold(Sold sale) {
+    if (site.topology.roster().isFenced(sale.seller())) {
+      estates.adopt(steward.open(sale.account()), sale);
+    } else {
+      site.provenance.witness(sale);
+    }
   }
 
   private void inheritIfDue(Key account) {

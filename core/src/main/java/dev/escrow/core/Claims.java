@@ -8,6 +8,7 @@ import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.Race;
+import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -97,6 +98,7 @@ final class Claims {
       claim.boughtTooLate = 0;
       byAsker.put(asker, claim);
       if (claim.granted) {
+        site.provenance.precede(from, claim.account);
         site.send(from, new Grant(ask.ticket(), from, true));
       }
     } else {
@@ -126,6 +128,7 @@ final class Claims {
     site.countTransfer(claim.askers.getFirst().site(), claim.account, claim.units);
     // Each says yes in its own name, since any other may yet withdraw.
     for (Asker asker : claim.askers) {
+      site.provenance.precede(asker.site(), claim.account);
       tell(claim, asker, new Grant(asker.ticket(), asker.site(), true));
     }
     settleRivals(claim);
@@ -213,25 +216,58 @@ final class Claims {
     }
   }
 
-  /** Books a charge that a site made from its own rights, and tells whether any came back. */
-  boolean onCharged(Book book, int from, Charged charged) {
+  /**
+   * Books a charge that a site made from its own rights, and returns who had paid for it before.
+   */
+  int onCharged(Book book, int from, Charged charged) {
     // This site spends only on an ID of which it has no record, and has just made the first.
     boolean here = from == site.self;
     Charge earlier = here ? null : ids.anywhere(charged.id());
     if (earlier != null && earlier.site() == from) {
       earlier = null; // A site charges an ID again only after the retention period.
     }
-    Claim claim = byId.isEmpty() ? null : byId.get(charged.id());
-    long cost = Math.max(unitsOf(earlier), claim != null && claim.granted ? claim.units : 0);
-    book.charge(Math.max(cost, charged.units()) - cost, charged.units());
     if (!here) {
       record(charged.id(), charged.units(), from, earlier);
     }
+    long extra = paidTwice(charged.id(), charged.units(), from, earlier);
+    book.charge(charged.units() - extra, charged.units());
+    return extra == 0 ? 0 : payersOf(charged.id(), earlier);
+  }
+
+  private int payersOf(Key id, @Nullable Charge earlier) {
+    Claim claim = byId.get(id);
+    int payers = earlier == null ? 0 : 1 << earlier.site();
+    for (Asker asker : claim == null ? List.<Asker>of() : claim.askers) {
+      payers |= 1 << asker.site();
+    }
+    return payers;
+  }
+
+  /**
+   * Learns of a charge from before a fence. Its tally pays for it, so only a duplicate is booked.
+   * That makes no rights, since the lost steward may have returned and spent it: the census finds
+   * it missing, and lists it.
+   */
+  void onRecounted(Book book, int from, Recounted charged) {
+    Charge earlier = ids.anywhere(charged.id());
+    if (earlier != null
+        && (earlier.site() == from
+            || !ids.reconcile(charged.id(), 1 << earlier.site() | 1 << from))) {
+      return;
+    }
+    record(charged.id(), charged.units(), from, earlier);
+    book.inherit(0, paidTwice(charged.id(), charged.units(), from, earlier));
+  }
+
+  /** How much of a charge had been paid already. Those who wait for its ID are answered. */
+  private long paidTwice(Key id, long units, int chargedAt, @Nullable Charge earlier) {
+    Claim claim = byId.isEmpty() ? null : byId.get(id);
+    long cost = Math.max(unitsOf(earlier), claim != null && claim.granted ? claim.units : 0);
     if (claim != null && claim.waiting()) {
-      claim.askers.forEach(asker -> replay(asker, claim.units, charged.units(), from));
+      claim.askers.forEach(asker -> replay(asker, claim.units, units, chargedAt));
       close(claim);
     }
-    return cost > 0;
+    return Math.min(cost, units);
   }
 
   private void record(Key id, long units, int chargedAt, @Nullable Charge earlier) {

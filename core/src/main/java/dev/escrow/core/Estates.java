@@ -2,9 +2,14 @@ package dev.escrow.core;
 
 import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Bought;
+import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Holding;
+import dev.escrow.core.Message.Restated;
+import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Table.Row;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
 
 /**
  * What a steward leaves with its heir, so that its books can be rebuilt if it is lost.
@@ -31,6 +36,9 @@ final class Estates {
   private final RequestIds ids;
   private final Names names;
 
+  /** The first stewards whose accounts' estates are whole here, though others were their heirs. */
+  private int restated;
+
   Estates(Site site, RequestIds ids, Names names, Bequests bequests) {
     this.site = site;
     this.ids = ids;
@@ -46,9 +54,11 @@ final class Estates {
   void onSale(Request.Purchase sale, boolean first) {
     Key account = sale.account();
     if (!sale.id().minted()) {
+      Key id = sale.id().key();
       String name = first ? sale.name() : "";
-      bequests.add(
-          new Bequest(account, false, sale.units(), sale.units(), 0, sale.id().key(), name));
+      int heir = site.topology.heirOf(site.self);
+      site.provenance.onSale(new Sold(account, id, sale.units(), site.self, heir, name));
+      bequests.add(new Bequest(account, false, sale.units(), sale.units(), 0, id, 0, name));
     } else if (first && site.topology.stewardOf(account) == site.self) {
       bequests.add(Bequest.ofName(account, sale.name()));
     } else if (first) {
@@ -57,25 +67,32 @@ final class Estates {
   }
 
   void onSaleElsewhere(Bought sale, boolean first) {
-    bequests.add(
-        new Bequest(sale.account(), false, 0, 0, sale.units(), null, first ? sale.name() : ""));
+    bequests.add(new Bequest(sale.account(), false, 0, 0, sale.units(), first ? sale.name() : ""));
   }
 
   void onTally(int from, Tally tally) {
     long bought = tally.bought();
     long untallied = from == site.self ? 0 : -bought;
     bequests.add(
-        new Bequest(tally.account(), false, bought, bought - tally.spent(), untallied, null, ""));
+        new Bequest(tally.account(), false, bought, bought - tally.spent(), untallied, ""));
+  }
+
+  /** Says whose charges these were, so that no census finds the same duplicate again. */
+  void onDuplicateReturned(Charged charged, long units, int payers) {
+    bequests.add(new Bequest(charged.account(), false, 0, units, 0, charged.id(), payers, ""));
+    if (site.counting) {
+      ids.reconcile(charged.id(), payers);
+    }
   }
 
   void amend(Key account, long purchased, long unspent) {
     if (purchased != 0 || unspent != 0) {
-      bequests.add(new Bequest(account, false, purchased, unspent, 0, null, ""));
+      bequests.add(new Bequest(account, false, purchased, unspent, 0, ""));
     }
   }
 
   void restate(Key account, long purchased, long unspent) {
-    bequests.add(new Bequest(account, true, purchased, unspent, 0, null, ""));
+    bequests.add(new Bequest(account, true, purchased, unspent, 0, ""));
   }
 
   // As an heir.
@@ -89,13 +106,44 @@ final class Estates {
     estate.add(PURCHASED, bequest.purchased());
     estate.add(UNSPENT, bequest.unspent());
     estate.add(UNTALLIED, bequest.untallied());
-    if (bequest.id() != null) {
+    if (bequest.id() != null && bequest.payers() != 0) {
+      ids.reconcile(bequest.id(), bequest.payers());
+    } else if (bequest.id() != null) {
       ids.remember(RequestId.own(bequest.id()), bequest.purchased(), from);
     }
     if (!bequest.name().isEmpty() && estate.get(NAMED) == 0) {
       estate.set(NAMED, 1);
       names.add(bequest.account(), bequest.name());
     }
+  }
+
+  void onRestated(Restated news) {
+    restated |= news.firstStewards();
+  }
+
+  /** The first stewards whose accounts have come to this site without their estates. */
+  int lostBooks() {
+    int whole = 1 << site.self | site.topology.foundedWithHeir(site.self) | restated;
+    return site.topology.succeededBy(site.self) & ~whole;
+  }
+
+  /** Takes over a lost steward's sale from a witness, unless it was in a bequest. */
+  void adopt(Book book, Sold sale) {
+    RequestId id = RequestId.own(sale.id());
+    if (ids.charge(id) == null) {
+      ids.remember(id, sale.units(), sale.seller());
+      // A later heir has been given the sums, though not the IDs.
+      long units = sale.heir() == site.self ? sale.units() : 0;
+      book.inherit(units, units);
+      if (!sale.name().isEmpty()) {
+        names.add(sale.account(), sale.name());
+      }
+    }
+  }
+
+  /** What a lost steward's estate says is unspent, before any holder is counted. */
+  long unspent(Key account) {
+    return table.findOrBlank(account).get(UNSPENT);
   }
 
   /** Moves the estate of an account that this site now stewards into its book. */
@@ -120,5 +168,14 @@ final class Estates {
   private static void clear(Row estate) {
     estate.set(PURCHASED, 0);
     estate.set(UNSPENT, 0);
+  }
+
+  void save(Encoder out) {
+    bequests.save(out.count(restated));
+  }
+
+  void load(Decoder in) {
+    restated = (int) in.count();
+    bequests.load(in);
   }
 }

@@ -45,6 +45,7 @@ final class Holdings {
   /** The units bought here under minted IDs. */
   private static final int MINTED_TOTAL = 5;
 
+  /** A bit for each steward that has introduced a nickname. A lost one's are needed in a census. */
   private static final int INTRODUCED = 6;
 
   /** How much of the minted total has been in a Tally. */
@@ -89,12 +90,17 @@ final class Holdings {
   }
 
   void introduce(Key account) {
-    open(account).set(INTRODUCED, 1);
+    Row row = open(account);
+    row.set(INTRODUCED, row.get(INTRODUCED) | bitOf(site.topology.stewardOf(account), account));
   }
 
-  /** A nickname dies with the steward that awarded it. */
-  boolean isIntroduced(Key account, Row row) {
-    return row.get(INTRODUCED) != 0 && !answersToFencedSteward(account, row);
+  boolean isIntroduced(Key account, Row row, int steward) {
+    return (row.get(INTRODUCED) & bitOf(steward, account)) != 0;
+  }
+
+  /** The first steward has the lowest, so that the column is narrow. */
+  private long bitOf(int steward, Key account) {
+    return steward == site.topology.firstStewardOf(account) ? 1 : 2L << steward;
   }
 
   private boolean answersToFencedSteward(Key account, Row row) {
@@ -106,7 +112,6 @@ final class Holdings {
   private Row movedIfDue(Key account, Row row) {
     if (answersToFencedSteward(account, row)) {
       row.set(HEIR, site.topology.stewardOf(account) + 1L);
-      row.set(INTRODUCED, 0);
       var _ = takeReport(account, row);
       Tally tally = tally(account, row);
       if (row.get(HELD) > 0 || !tally.isEmpty()) {
@@ -174,6 +179,13 @@ final class Holdings {
 
   private static Tally tally(Key account, Row row) {
     return new Tally(account, row.get(MINTED_TOTAL) - row.get(MINTED_TALLIED), row.get(SPENT));
+  }
+
+  /** What a census would add to the account's loss for this holding, which is mostly negative. */
+  long partOfLoss(Key account) {
+    Row row = table.findOrBlank(account);
+    Tally tally = tally(account, row);
+    return tally.bought() - tally.spent() - row.get(HELD);
   }
 
   private static Tally takeTally(Key account, Row row) {

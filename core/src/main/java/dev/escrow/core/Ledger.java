@@ -22,10 +22,13 @@ import dev.escrow.core.Message.Polled;
 import dev.escrow.core.Message.Pong;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recall;
+import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
+import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.Trace;
@@ -66,8 +69,8 @@ public final class Ledger {
   public Ledger(Topology topology, int self, Placement placement, Shelf shelf, Observer observer) {
     Table books = new Table();
     Nicknames nicknames = new Nicknames(this::topology, self, this::holdings, books);
-    site =
-        new Site(topology, self, new Streams(topology.roster(), self, shelf, nicknames), observer);
+    Streams streams = new Streams(topology.roster(), self, shelf, nicknames);
+    site = new Site(topology, self, streams, shelf.spool(Streams.SPOOLS + 2), observer);
     ids = new RequestIds(site, shelf);
     holdings = new Holdings(site, placement);
     Names names = new Names(shelf.spool(Streams.SPOOLS));
@@ -78,8 +81,8 @@ public final class Ledger {
     purchases = new Purchases(site, ids, holdings, asks, steward, estates);
     reads = new Reads(site, holdings, steward, claims, ids);
     redemptions = new Redemptions(site, holdings, purchases, asks, ids, reads);
-    losses = new Losses(site, steward, claims, estates, names);
-    census = new Census(site, holdings, steward, estates, losses, names);
+    losses = new Losses(site, holdings, steward, claims, estates, names);
+    census = new Census(site, holdings, steward, estates, losses, names, ids);
   }
 
   private Holdings holdings() {
@@ -115,6 +118,7 @@ public final class Ledger {
     }
     site.congestion.measure();
     estates.bequests.beginEntry();
+    site.provenance.beginEntry();
     census.advance();
     steward.beginEntry();
     asks.beginEntry();
@@ -236,7 +240,8 @@ public final class Ledger {
     boolean ours = request.decidedBy(site.topology, site.self) == site.self;
     switch (request) {
       case Request.Redeem redeem when ours -> redemptions.redeem(ticket, redeem);
-      case Request.Purchase purchase when ours -> purchases.purchase(ticket, purchase);
+      case Request.Purchase purchase when ours && !census.mayHearOf(purchase) ->
+          purchases.purchase(ticket, purchase);
       case Request.Credit credit when ours -> site.answer(ticket, losses.credit(credit));
       case Request.Fence fence -> site.answer(ticket, fence(fence));
       case Request.Redeem _, Request.Purchase _, Request.Credit _ ->
@@ -309,6 +314,9 @@ public final class Ledger {
       case Tally m -> estates.onTally(from, m);
       case Holding m -> steward.onHolding(from, m);
       case Bequest m -> estates.onBequest(from, m);
+      case Restated m -> estates.onRestated(m);
+      case Sold m -> census.onSold(m);
+      case Recounted m -> census.onRecounted(from, m);
       case Step m -> {
         hearOf(m.roster());
         census.onStep(from, m);
@@ -366,7 +374,12 @@ public final class Ledger {
     return losses.writtenOff(from);
   }
 
-  /** What those accounts last held at a site, as far as this one has heard. */
+  /** The first stewards whose books were lost with their heirs, so that losses are unknown. */
+  public int lostBooks() {
+    return estates.lostBooks();
+  }
+
+  /** What a fence of that site would write off, as far as this one can tell. */
   public Loss.Page lastHeldAt(int holder, long from) {
     return losses.lastHeldAt(holder, from);
   }
@@ -411,7 +424,8 @@ public final class Ledger {
         .count(site.fencedMillis)
         .count(site.tracedMillis);
     census.save(out);
-    estates.bequests.save(out);
+    estates.save(out);
+    site.provenance.save(out);
     site.streams.save(out);
     site.congestion.save(out);
     ids.save(out);
@@ -455,7 +469,8 @@ public final class Ledger {
     site.fencedMillis = in.count();
     site.tracedMillis = in.count();
     census.load(in);
-    estates.bequests.load(in);
+    estates.load(in);
+    site.provenance.load(in);
     site.streams.load(in);
     site.congestion.load(in);
     ids.load(in);

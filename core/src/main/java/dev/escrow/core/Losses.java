@@ -1,10 +1,10 @@
 package dev.escrow.core;
 
 import dev.escrow.core.Answer.No;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What this site's accounts have lost with fenced sites. Nobody can know how much of it those sites
@@ -20,14 +20,17 @@ final class Losses {
   final Table table = new Table();
 
   private final Site site;
+  private final Holdings holdings;
   private final Steward steward;
   private final Claims claims;
   private final Estates estates;
   private final Names names;
   private Map<Key, Long> granted = Map.of();
 
-  Losses(Site site, Steward steward, Claims claims, Estates estates, Names names) {
+  Losses(
+      Site site, Holdings holdings, Steward steward, Claims claims, Estates estates, Names names) {
     this.site = site;
+    this.holdings = holdings;
     this.steward = steward;
     this.claims = claims;
     this.estates = estates;
@@ -74,34 +77,55 @@ final class Losses {
   }
 
   Loss.Page writtenOff(long from) {
-    return page(
-        from,
-        name ->
-            new Loss(
-                name.text(),
-                figure(name.account(), WRITTEN_OFF),
-                figure(name.account(), CREDITED)));
+    List<Loss> losses =
+        namesFrom(from)
+            .map(
+                name ->
+                    new Loss(
+                        name.text(),
+                        figure(name.account(), WRITTEN_OFF),
+                        figure(name.account(), CREDITED)))
+            .filter(loss -> loss.units() > 0)
+            .toList();
+    return new Loss.Page(losses, List.of(), next(from, names.size()));
   }
 
   Loss.Page lastHeldAt(int holder, long from) {
-    return page(
-        from,
-        name -> {
-          Book book = steward.read(name.account());
-          return new Loss(name.text(), Math.min(book.out(holder), book.ceiling()), 0);
-        });
+    List<Loss> losses =
+        namesFrom(from)
+            .map(
+                name -> {
+                  Book book = steward.read(name.account());
+                  return new Loss(name.text(), Math.min(book.out(holder), book.ceiling()), 0);
+                })
+            .filter(loss -> loss.units() > 0)
+            .toList();
+    Stream<Loss.Part> inEstates =
+        namesFrom(site.topology.heirOf(holder) == site.self ? from : names.size())
+            .map(
+                name ->
+                    new Loss.Part(name.account(), name.text(), estates.unspent(name.account())));
+    Stream<Loss.Part> inHoldings =
+        page(from, holdings.table.size())
+            .mapToObj(row -> holdings.table.key((int) row))
+            .map(account -> new Loss.Part(account, null, holdings.partOfLoss(account)));
+    List<Loss.Part> parts =
+        Stream.concat(inEstates, inHoldings)
+            .filter(part -> site.topology.stewardOf(part.account()) == holder)
+            .toList();
+    return new Loss.Page(losses, parts, next(from, Math.max(names.size(), holdings.table.size())));
   }
 
-  private Loss.Page page(long from, Function<Names.Name, Loss> lossOf) {
-    long end = from + Math.min(PAGE_ACCOUNTS, names.size() - from);
-    List<Loss> losses = new ArrayList<>();
-    for (long position = from; position < end; position++) {
-      Loss loss = lossOf.apply(names.get(position));
-      if (loss.units() > 0) {
-        losses.add(loss);
-      }
-    }
-    return new Loss.Page(losses, end < names.size() ? end : Loss.Page.END);
+  private Stream<Names.Name> namesFrom(long from) {
+    return page(from, names.size()).mapToObj(names::get);
+  }
+
+  private static LongStream page(long from, long size) {
+    return LongStream.range(from, size).limit(PAGE_ACCOUNTS);
+  }
+
+  private static long next(long from, long size) {
+    return size - from > PAGE_ACCOUNTS ? from + PAGE_ACCOUNTS : Loss.Page.END;
   }
 
   private long figure(Key account, int column) {

@@ -73,14 +73,24 @@ sealed interface Message {
   /** The first that a lost steward's heir hears of a holding, with its tally so far. */
   record Holding(Key account, long held, long bought, long spent) implements About, Leisurely {}
 
+  /**
+   * A charge that a lost steward may never have heard of. Every member is told, and one that has
+   * charged the same ID tells the heir so in the same words.
+   */
+  record Recounted(Key account, Key id, long units) implements About, Leisurely {}
+
   // From a steward to its heir.
+
+  /** The heir has now been sent the whole estate of every account of these first stewards. */
+  record Restated(int firstStewards) implements Leisurely {}
 
   /**
    * Adds to an account's {@linkplain Estates estate}.
    *
    * @param afresh whether its sums replace the estate's instead
    * @param untallied the change in what other sites have sold, and not yet put in a tally
-   * @param id of a purchase of that many units under a caller's own ID
+   * @param id of a purchase of that many units under a caller's own ID, or of a returned duplicate
+   * @param payers the sites that paid for that duplicate
    * @param name the account's, or empty; in a census any site that knows it tells a new steward
    */
   record Bequest(
@@ -90,17 +100,24 @@ sealed interface Message {
       long unspent,
       long untallied,
       @Nullable Key id,
+      int payers,
       String name)
       implements About, Leisurely {
     private static final int AFRESH = 1;
     private static final int HAS_ID = 2;
+    private static final int PAYERS_SHIFT = 2;
+
+    Bequest(
+        Key account, boolean afresh, long purchased, long unspent, long untallied, String name) {
+      this(account, afresh, purchased, unspent, untallied, null, 0, name);
+    }
 
     static Bequest ofName(Key account, String name) {
-      return new Bequest(account, false, 0, 0, 0, null, name);
+      return new Bequest(account, false, 0, 0, 0, name);
     }
 
     void encode(Encoder out) {
-      out.tag((afresh ? AFRESH : 0) | (id != null ? HAS_ID : 0));
+      out.count((afresh ? AFRESH : 0) | (id != null ? HAS_ID : 0) | (long) payers << PAYERS_SHIFT);
       out.count(purchased).signed(purchased - unspent).signed(untallied).text(name);
       if (id != null) {
         id.encode(out);
@@ -108,17 +125,40 @@ sealed interface Message {
     }
 
     static Bequest decode(Key account, Decoder in) {
-      int flags = in.tag();
+      long flags = in.count();
       long purchased = in.count();
       long unspent = purchased - in.signed();
       long untallied = in.signed();
       String name = in.text();
       Key id = (flags & HAS_ID) != 0 ? Key.decode(in) : null;
-      return new Bequest(account, (flags & AFRESH) != 0, purchased, unspent, untallied, id, name);
+      int payers = (int) (flags >> PAYERS_SHIFT);
+      return new Bequest(
+          account, (flags & AFRESH) != 0, purchased, unspent, untallied, id, payers, name);
     }
   }
 
   // From a steward to a holder.
+
+  /**
+   * A purchase under a caller's own ID, for its {@link Provenance}. A holder passes it to the heir.
+   *
+   * @param heir the seller's at the time
+   * @param name the account's if this is its first purchase, or else empty
+   */
+  record Sold(Key account, Key id, long units, int seller, int heir, String name)
+      implements About, Leisurely {
+    void encode(Encoder out) {
+      id.encode(out);
+      out.count(units).count(seller).signed(heir).text(name);
+    }
+
+    static Sold decode(Key account, Decoder in) {
+      Key id = Key.decode(in);
+      long units = Units.decodePositive(in);
+      return new Sold(
+          account, id, units, in.below(Topology.MAX_SITES), (int) in.signed(), in.text());
+    }
+  }
 
   record Lend(Key account, long units) implements About, Leisurely {}
 

@@ -23,10 +23,13 @@ import dev.escrow.core.Message.Polled;
 import dev.escrow.core.Message.Pong;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recall;
+import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
+import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.Trace;
@@ -36,6 +39,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -49,6 +53,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class MessageCodec {
   private static final int KIND_BITS = 5;
+
+  /** Kinds are few, so the rare messages of a census share one. */
+  private static final int CENSUS = 28;
+
   private static final int NONE_MINTED = 0;
   private static final int ALL_MINTED = 1;
   private static final int SOME_MINTED = 2;
@@ -124,9 +132,12 @@ final class MessageCodec {
       case Race m -> begin(21, m);
       case Bound m -> out.tag(22).count(m.ticket());
       case Tally m -> begin(25, m).count(m.bought()).count(m.spent());
-      case Holding m -> begin(26, m).count(m.held()).count(m.bought()).count(m.spent());
+      case Sold m -> m.encode(begin(26, m));
       case Bequest m -> m.encode(begin(27, m));
-      case Step m -> m.encode(out.tag(28));
+      case Step m -> m.encode(out.tag(CENSUS).tag(0));
+      case Holding m -> begin(CENSUS, m).tag(1).count(m.held()).count(m.bought()).count(m.spent());
+      case Recounted m -> m.id().encode(begin(CENSUS, m).tag(2).count(m.units()));
+      case Restated m -> out.tag(CENSUS).tag(3).count(m.firstStewards());
       case Trace _ -> out.tag(29);
     }
   }
@@ -195,6 +206,29 @@ final class MessageCodec {
   void preview(List<byte[]> records, ObjIntConsumer<Message> viewer) {
     Preview preview = new Preview(unanswered.iterator(), viewer);
     records.forEach(record -> decode(record, preview, preview));
+  }
+
+  /** The charges in a record that this end wrote. */
+  List<Charged> chargesIn(byte[] record) {
+    List<Charged> charges = new ArrayList<>();
+    Memory peersNicknames =
+        new Memory() {
+          @Override
+          public Key resolve(Form form, int nickname) {
+            return form == Form.RECEIVERS_NICKNAME
+                ? nicknames.resolve(peer, Form.SENDERS_NICKNAME, nickname)
+                : ANYONE;
+          }
+        };
+    decode(
+        record,
+        peersNicknames,
+        message -> {
+          if (message instanceof Charged charged) {
+            charges.add(charged);
+          }
+        });
+    return charges;
   }
 
   /** Reads a record through without a ledger, and so without knowing whom its nicknames mean. */
@@ -269,11 +303,24 @@ final class MessageCodec {
       case 22 -> new Bound(in.count());
       case 23 -> new Charged(named(account), Key.decode(in), 1);
       case 25 -> new Tally(named(account), in.count(), in.count());
-      case 26 -> new Holding(named(account), in.count(), in.count(), in.count());
+      case 26 -> Sold.decode(named(account), in);
       case 27 -> Bequest.decode(named(account), in);
-      case 28 -> Step.decode(in);
+      case CENSUS -> decodeCensus(account, in);
       case 29 -> new Trace();
       default -> throw new MalformedException("unknown kind of message");
+    };
+  }
+
+  private static Message decodeCensus(@Nullable Key account, Decoder in) {
+    return switch (in.tag()) {
+      case 0 -> Step.decode(in);
+      case 1 -> new Holding(named(account), in.count(), in.count(), in.count());
+      case 2 -> {
+        long units = Units.decodePositive(in);
+        yield new Recounted(named(account), Key.decode(in), units);
+      }
+      case 3 -> new Restated(in.below(1 << Topology.MAX_SITES));
+      default -> throw new MalformedException("unknown kind of message in a census");
     };
   }
 

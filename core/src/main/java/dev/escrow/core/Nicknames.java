@@ -43,7 +43,7 @@ final class Nicknames {
   Form choose(int to, Key account) {
     int steward = topology.get().stewardOf(account);
     if (steward == to) {
-      return holdings.get().isIntroduced(account, holdings.get().table.findOrBlank(account))
+      return holdings.get().isIntroduced(account, holdings.get().table.findOrBlank(account), to)
           ? Form.RECEIVERS_NICKNAME
           : Form.FULL;
     }
@@ -79,10 +79,6 @@ final class Nicknames {
     return holdings
         .get()
         .table
-        .withPrefix(
-            nickname,
-            (account, row) ->
-                holdings.get().isIntroduced(account, row)
-                    && topology.get().stewardOf(account) == steward);
+        .withPrefix(nickname, (account, row) -> holdings.get().isIntroduced(account, row, steward));
   }
 }

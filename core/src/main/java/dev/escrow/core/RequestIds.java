@@ -111,6 +111,25 @@ final class RequestIds {
     shelf.put(key, new Charge(units, chargedAt, site.nowSecond()));
   }
 
+  /**
+   * Notes that these sites' charges for the ID are booked as one, and tells whether that is new.
+   */
+  boolean reconcile(Key id, int payers) {
+    boolean news = false;
+    for (int rest = payers; rest != 0; rest &= rest - 1) {
+      int payer = Integer.numberOfTrailingZeros(rest);
+      if (shelf.charge(payerKey(id, payer)) == null) {
+        shelf.put(payerKey(id, payer), new Charge(1, payer, site.nowSecond()));
+        news = true;
+      }
+    }
+    return news;
+  }
+
+  private static Key payerKey(Key id, int payer) {
+    return new Key(Long.rotateLeft(id.high(), payer + 1), ~id.low());
+  }
+
   private @Nullable Charge laterCharge(Key id, Charge first) {
     Charge charge = shelf.charge(laterKey(id));
     return charge != null && charge.second() >= first.second() ? charge : null;

@@ -8,6 +8,7 @@ final class Site {
   final Streams streams;
   final Observer observer;
   final Congestion congestion;
+  final Provenance provenance;
 
   /** The sum of the entries' elapsed times. It may run slow, but never fast or backwards. */
   long nowMillis;
@@ -27,12 +28,13 @@ final class Site {
   /** When this site last heard of a fence. */
   long fencedMillis;
 
-  Site(Topology topology, int self, Streams streams, Observer observer) {
+  Site(Topology topology, int self, Streams streams, Shelf.Spool witnessed, Observer observer) {
     this.topology = topology;
     this.self = self;
     this.streams = streams;
     this.observer = observer;
     congestion = new Congestion(this);
+    provenance = new Provenance(this, witnessed);
   }
 
   long nowSecond() {
@@ -101,6 +103,9 @@ final class Site {
 
   /** Sends a message that carries rights, which the sender has already given up. */
   void transfer(int to, Message.About message, long units) {
+    if (units > 0) {
+      provenance.precede(to, message.account());
+    }
     send(to, message);
     countTransfer(to, message.account(), units);
   }

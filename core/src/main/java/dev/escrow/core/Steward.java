@@ -13,6 +13,7 @@ import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Offer;
 import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Race;
+import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
@@ -153,9 +154,11 @@ final class Steward {
     // It may overtake the news of the purchase that paid for it.
     Book book = open(charged.account());
     long pool = book.pool();
-    boolean returned = claims.onCharged(book, from, charged);
-    estates.amend(book.account, 0, book.pool() - pool);
-    if (returned || claims.lines.containsKey(charged.account())) {
+    int earlierPayers = claims.onCharged(book, from, charged);
+    if (earlierPayers != 0) {
+      estates.onDuplicateReturned(charged, book.pool() - pool, earlierPayers | 1 << from);
+    }
+    if (earlierPayers != 0 || claims.lines.containsKey(charged.account())) {
       changed.add(charged.account());
     }
   }
@@ -176,6 +179,11 @@ final class Steward {
     book.addOut(from, holding.held());
     book.inherit(holding.bought(), holding.bought() - holding.spent());
     estates.onHolding(holding);
+  }
+
+  void onRecounted(int from, Recounted charged) {
+    claims.onRecounted(open(charged.account()), from, charged);
+    reviewLine(charged.account());
   }
 
   void onAsk(int from, Ask ask) {

@@ -48,12 +48,20 @@ public final class Streams {
     checksums = new int[outboxes.length];
   }
 
-  /** Nothing more goes to a fenced site, and what waited for it is dropped. */
+  /** Nothing more goes to a fenced site. */
   void follow(Roster changed) {
     roster = changed;
+  }
+
+  /** The charges in one record that the site has not confirmed. */
+  List<Message.Charged> chargesIn(int to, Lane lane, long record) {
+    return codecs[index(to, lane)].chargesIn(
+        outbox(to, lane).frame(record, 0).records().getFirst());
+  }
+
+  void dropWhatWaitsForFencedSites() {
     for (int index = 0; index < outboxes.length; index++) {
       if (roster.isFenced(index / 2)) {
-        seal(index);
         outboxes[index].confirm(outboxes[index].end());
       }
     }

@@ -7,6 +7,7 @@ import dev.escrow.core.bytes.Encoder;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -94,7 +95,7 @@ public record Topology(
     return roster.fenced() != 0 && roster.isFenced(firstStewardOf(account));
   }
 
-  private int firstStewardOf(Key account) {
+  public int firstStewardOf(Key account) {
     return stewards.get((int) ((account.low() >>> 33) % stewards.size()));
   }
 
@@ -120,7 +121,27 @@ public record Topology(
 
   /** Whether the site is the steward of any accounts. */
   public boolean isSteward(int site) {
-    return stewards.stream().anyMatch(first -> site == successorOf(first));
+    return succeededBy(site) != 0;
+  }
+
+  /** The first stewards whose accounts the site has, which may include itself. */
+  int succeededBy(int site) {
+    return firstStewards(first -> successorOf(first) == site);
+  }
+
+  /** The first stewards that have had the site as their heir from the start. */
+  int foundedWithHeir(int site) {
+    Topology founding = fencing(0);
+    return firstStewards(first -> founding.heirOf(first) == site);
+  }
+
+  private int firstStewards(Predicate<Integer> which) {
+    return stewards.stream().filter(which).mapToInt(first -> 1 << first).sum();
+  }
+
+  /** The same with exactly these sites fenced. */
+  Topology fencing(int fenced) {
+    return with(new Roster(size(), fenced));
   }
 
   public int rttMillis(int from, int to) {

@@ -5,6 +5,7 @@ import dev.escrow.api.Reply;
 import dev.escrow.core.Request;
 import dev.escrow.core.Topology;
 import dev.escrow.host.Loop;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,14 @@ record NodeOrders(Node node, Loop loop, Translator translator) implements Orders
 
   @Override
   public Survey writtenOff(long from) {
-    return new Survey(node.ledger().writtenOff(from), null);
+    return new Survey(node.ledger().writtenOff(from), null, lostBooks());
+  }
+
+  private List<String> lostBooks() {
+    return node.ledger().topology().stewards().stream()
+        .filter(first -> (node.ledger().lostBooks() >> first & 1) != 0)
+        .map(translator::name)
+        .toList();
   }
 
   @Override
@@ -61,6 +69,7 @@ record NodeOrders(Node node, Loop loop, Translator translator) implements Orders
     int heir = topology.isSteward(holder) ? topology.heirOf(holder) : Topology.NOBODY;
     return new Survey(
         node.ledger().lastHeldAt(holder, from),
-        heir == Topology.NOBODY ? null : translator.name(heir));
+        heir == Topology.NOBODY ? null : translator.name(heir),
+        lostBooks());
   }
 }

@@ -2,6 +2,7 @@ package dev.escrow.node;
 
 import dev.escrow.api.Reply;
 import dev.escrow.core.Loss;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,9 @@ public interface Orders {
    * One page of the accounts that the node's site stewards.
    *
    * @param heir who would take over from the site in question, if that is a steward
+   * @param lostBooks the first stewards whose accounts this site took over without their books
    */
-  record Survey(Loss.Page page, @Nullable String heir) {}
+  record Survey(Loss.Page page, @Nullable String heir, List<String> lostBooks) {}
 
   /** Gives up on a site for ever. It must be cut off from this one, and most sites must not be. */
   void fence(String site, boolean asMinority, Consumer<Reply> done);

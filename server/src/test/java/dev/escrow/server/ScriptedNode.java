@@ -3,6 +3,7 @@ package dev.escrow.server;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.core.Key;
 import dev.escrow.core.Loss;
 import dev.escrow.core.Reach;
 import dev.escrow.host.Loop;
@@ -107,12 +108,14 @@ public final class ScriptedNode implements Backend, Orders {
 
   @Override
   public Survey writtenOff(long from) {
-    return new Survey(new Loss.Page(List.of(new Loss("acme", 30, 10)), from + 1), null);
+    var part = new Loss.Part(new Key(1, 2), "globex", 5);
+    var page = new Loss.Page(List.of(new Loss("acme", 30, 10)), List.of(part), from + 1);
+    return new Survey(page, null, List.of("sin"));
   }
 
   @Override
   public @Nullable Survey lastHeldAt(String site, long from) {
-    return site.equals("invalid") ? null : new Survey(writtenOff(from).page(), "iad");
+    return site.equals("invalid") ? null : new Survey(writtenOff(from).page(), "iad", List.of());
   }
 
   @Override

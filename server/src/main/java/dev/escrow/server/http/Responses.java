@@ -26,6 +26,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.util.HexFormat;
 import java.util.Locale;
 
 /** Replies in their HTTP form. */
@@ -77,6 +78,12 @@ final class Responses {
     return json(
         out -> {
           out.writeObjectField("accounts", survey.page().losses());
+          out.writeArrayFieldStart("parts");
+          for (Loss.Part part : survey.page().parts()) {
+            writePart(part, out);
+          }
+          out.writeEndArray();
+          out.writeObjectField("lost_books", survey.lostBooks());
           if (survey.page().next() != Loss.Page.END) {
             out.writeNumberField("next", survey.page().next());
           }
@@ -84,6 +91,18 @@ final class Responses {
             out.writeStringField("heir", survey.heir());
           }
         });
+  }
+
+  private static void writePart(Loss.Part part, JsonGenerator out) throws IOException {
+    HexFormat hex = HexFormat.of();
+    out.writeStartObject();
+    out.writeStringField(
+        "key", hex.toHexDigits(part.account().high()) + hex.toHexDigits(part.account().low()));
+    if (part.name() != null) {
+      out.writeStringField("account", part.name());
+    }
+    out.writeNumberField("units", part.units());
+    out.writeEndObject();
   }
 
   static FullHttpResponse status(View view) {
