@@ -131,6 +131,7 @@ class FenceTest {
   @Test
   void whatOnlyALostSiteKnewIsNeverDenied() {
     sites.settle(WEST, redeem("job", 5));
+    sites.confirm(WEST, STEWARD, Lane.BULK);
     fence(STEWARD, HEIR);
 
     assertThat(sites.settle(HEIR, new Request.Lookup(ACME, own("job")))).isEqualTo(No.UNDECIDED);
