@@ -9,6 +9,7 @@ import dev.escrow.core.Answer.Yes;
 import dev.escrow.core.Sites.Pending;
 import dev.escrow.core.bytes.Encoder;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +104,92 @@ class FenceTest {
   }
 
   @Test
+  void aDuplicateThatTheLostStewardNeverHeardOfIsInTheLoss() {
+    sites.isolate(STEWARD);
+    sites.send(HEIR, redeem("twice", 10));
+    sites.send(WEST, redeem("twice", 10));
+    fence(STEWARD, WEST);
+
+    assertThat(lossesAt(HEIR)).containsExactly(new Loss("acme", 50 + 10, 0));
+    assertExactlyLeft(30, WEST);
+  }
+
+  @Test
+  void soIsOneOfWhichItHadConfirmedOneCharge() {
+    sites.send(WEST, redeem("twice", 10));
+    sites.runUntilQuiet();
+    sites.confirm(WEST, STEWARD, Lane.BULK);
+    sites.isolate(STEWARD);
+    sites.send(HEIR, redeem("twice", 10));
+    fence(STEWARD, WEST);
+
+    assertThat(lossesAt(HEIR)).containsExactly(new Loss("acme", 50 + 10, 0));
+  }
+
+  @Test
+  void aChargeThatTheLostStewardNeverHeardOfIsReturnedIfItIsRepeatedLater() {
+    sites.isolate(STEWARD);
+    sites.send(WEST, redeem("job", 10));
+    fence(STEWARD, WEST);
+
+    assertThat(sites.settle(HEIR, redeem("job", 10))).isEqualTo(new Yes(10, WEST, true));
+    assertExactlyLeft(40, WEST);
+  }
+
+  @Test
+  void aPurchaseThatTheHeirNeverHeardOfIsNotCreditedAgainIfItsRightsSurvive() {
+    Key fresh = Sites.key("fresh");
+    var order = new Request.Purchase(fresh, "fresh", own("unheard"), 100, STEWARD);
+    sites.send(STEWARD, order);
+    sites.deliver(STEWARD, WEST, Lane.URGENT);
+    assertThat(sites.ledger(WEST).held(fresh)).isEqualTo(25);
+    sites.isolate(STEWARD);
+    sites.send(HEIR, new Request.Fence(STEWARD, false));
+
+    assertThat(sites.send(HEIR, order).answer).isEqualTo(No.UNDECIDED);
+    sites.runUntilSettled();
+    assertThat(sites.settle(HEIR, order)).isEqualTo(new Yes(100, STEWARD, true));
+    assertThat(lossesAt(HEIR)).contains(new Loss("fresh", 75, 0));
+  }
+
+  @Test
+  void booksThatAreLostWithTheHeirAreSaidToBe() {
+    sites.cutOff(1 << STEWARD | 1 << HEIR);
+    sites.send(WEST, new Request.Fence(STEWARD, true));
+    sites.send(WEST, new Request.Fence(HEIR, true));
+    sites.runUntilSettled();
+
+    assertThat(sites.ledger(WEST).lostBooks()).isEqualTo(1 << STEWARD);
+  }
+
+  @Test
+  void booksOutliveAnHeirThatIsLostAfterItHasPassedThemOn() {
+    fence(STEWARD, WEST);
+    assertThat(sites.ledger(HEIR).lostBooks()).isZero();
+    sites.cutOff(1 << STEWARD | 1 << HEIR);
+    sites.send(WEST, new Request.Fence(HEIR, true));
+    sites.runUntilSettled();
+
+    assertThat(sites.ledger(WEST).lostBooks()).isZero();
+    assertThat(lossesAt(WEST)).contains(new Loss("acme", 75, 0));
+  }
+
+  @Test
+  void theSitesPartsAddUpToWhatAStewardsFenceWillWriteOff() {
+    sites.settle(WEST, redeem("job", 5));
+    sites.isolate(STEWARD);
+    sites.settle(WEST, new Request.Purchase(ACME, "acme", sites.minted("top-up", WEST), 40, WEST));
+    long foretold =
+        Stream.of(HEIR, WEST)
+            .flatMap(site -> sites.ledger(site).lastHeldAt(STEWARD, 0).parts().stream())
+            .mapToLong(Loss.Part::units)
+            .sum();
+    fence(STEWARD, WEST);
+
+    assertThat(lossesAt(HEIR)).containsExactly(new Loss("acme", foretold, 0));
+  }
+
+  @Test
   void aGrantThatTheLostSiteMayHaveUsedIsWrittenOff() {
     Pending whole = sites.send(WEST, redeem("job", 45));
     while (whole.answer == null) {
@@ -158,6 +245,24 @@ class FenceTest {
   void aSiteInReachCannotBeFenced() {
     assertThat(sites.send(HEIR, new Request.Fence(WEST, false)).answer).isEqualTo(No.NOT_CUT_OFF);
     assertThat(sites.send(HEIR, new Request.Fence(HEIR, false)).answer).isEqualTo(No.NOT_CUT_OFF);
+  }
+
+  @Test
+  void aMinorityFencesOnlyOnTheOperatorsWord() {
+    sites.isolate(WEST);
+
+    assertThat(sites.send(WEST, new Request.Fence(HEIR, false)).answer).isEqualTo(No.NO_MAJORITY);
+    assertThat(sites.ledger(WEST).topology().roster().fenced()).isZero();
+    assertThat(sites.send(WEST, new Request.Fence(HEIR, true)).isYes()).isTrue();
+  }
+
+  @Test
+  void ofTwoHalvesOnlyOneCanFence() {
+    Sites pair = new Sites(2, 50, new EvenSplit());
+    pair.isolate(1);
+
+    assertThat(pair.send(1, new Request.Fence(0, false)).answer).isEqualTo(No.NO_MAJORITY);
+    assertThat(pair.send(0, new Request.Fence(1, false)).isYes()).isTrue();
   }
 
   @Test

@@ -156,6 +156,12 @@ class RosterInAnyOrderTest {
       assertThat(balance.heldBySite().stream().mapToLong(units -> units).sum()).isEqualTo(held);
       assertThat(held + cost(account, _ -> true)).isLessThanOrEqualTo(bought(account));
 
+      if (Integer.bitCount(lost) == 1) {
+        assertThat(held + cost(account, this::isPaidBySurvivor))
+            .as("what the survivors hold and have spent, with each purchase ID counted once")
+            .isLessThanOrEqualTo(boughtOnce(account));
+      }
+
       long writtenOff =
           sites.ledger(steward).writtenOff(0).losses().stream()
               .filter(loss -> loss.account().equals(name))
@@ -191,6 +197,22 @@ class RosterInAnyOrderTest {
         }
       }
       return sales.values().stream().reduce(0L, Long::sum);
+    }
+
+    private long boughtOnce(Key account) {
+      Map<Key, Long> sales = new HashMap<>();
+      for (Sent attempt : sent) {
+        if (attempt.request instanceof Request.Purchase p
+            && p.account().equals(account)
+            && !(attempt.pending.answer instanceof Answer.No)) {
+          sales.put(p.id().key(), p.units());
+        }
+      }
+      return sales.values().stream().reduce(0L, Long::sum);
+    }
+
+    private boolean isPaidBySurvivor(Sent attempt) {
+      return attempt.pending.answer instanceof Answer.Yes yes && !isLost(yes.site());
     }
 
     private long cost(Key account, Predicate<Sent> which) {
