@@ -26,6 +26,8 @@ public sealed interface Answer {
     /** The other side of the cut could fence this one in turn. */
     NO_MAJORITY,
     NOT_WRITTEN_OFF,
+    /** A lost steward may have credited this ID, and its rights may have outlived it. */
+    SALE_IN_DOUBT,
     /** Nothing is known yet, and the caller should ask again. */
     UNDECIDED;
 

@@ -110,9 +110,7 @@ final class Bequests {
 
   private void send(int heir, Bequest bequest) {
     sent++;
-    if (bequest.id() != null) {
-      site.provenance.onBequeathing(bequest.id(), heir);
-    }
+
     site.send(heir, bequest);
   }
 

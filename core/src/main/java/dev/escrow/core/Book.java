@@ -158,8 +158,8 @@ public final class Book {
   }
 
   /**
-   * Brings the ceiling to what the members hold, and returns by how much it fell. They may hold
-   * more, out of a purchase that only a lost site knew of.
+   * Brings the ceiling to what the members hold, and returns by how much it fell. It rises if they
+   * hold more, out of a purchase that only a lost site knew of.
    */
   long writeOff() {
     Roster roster = site.topology.roster();
@@ -171,7 +171,7 @@ public final class Book {
     long lost = ceiling() - within(roster.members());
     row.add(CEILING, -lost);
     row.add(PURCHASED, Math.max(0, -lost));
-    return Math.max(0, lost);
+    return lost;
   }
 
   /** Books a change in what one ID costs, towards which a site has {@code paid} of its own. */

@@ -3,7 +3,6 @@ package dev.escrow.core;
 import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Recounted;
-import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -25,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * markers, from every member to every other, then flush out the rest (Chandy and Lamport, 1985).
  * What a book still cannot account for is lost.
  *
- * <p>The members also tell a lost steward's heir what that steward may not have: the sales that
- * they witnessed, and the charges that it never confirmed.
+ * <p>The members also tell a lost steward's heir of the charges that it never confirmed.
  *
  * <p>Markers name their roster, and a further change starts the census again. Until it ends, a
  * newly fenced site still counts as cut off, so no half-built book calls a balance insufficient.
@@ -36,7 +34,7 @@ final class Census {
   enum Stage {
     /** It takes nothing more from fenced sites, and its last gift is ahead of this marker. */
     BEGUN,
-    /** It has had every gift, and has told of every holding, sale and unconfirmed charge. */
+    /** It has had every gift, and has told of every holding and unconfirmed charge. */
     COUNTED,
     /** It has told the heir which of the others' unconfirmed charges it had made too. */
     COMPARED,
@@ -47,13 +45,13 @@ final class Census {
   }
 
   /**
-   * One visit to each position of a list that may grow at its end, and shrink at its start,
-   * meanwhile. A visit returns how many items it dealt with.
+   * One visit to each position of a list that may grow meanwhile. A visit returns how many items it
+   * dealt with.
    */
-  private record Pass(LongSupplier start, LongSupplier end, LongToIntFunction visit) {
-    static Pass ofSingles(LongSupplier start, LongSupplier end, LongConsumer visit) {
+  private record Pass(long start, LongSupplier end, LongToIntFunction visit) {
+    static Pass ofSingles(LongSupplier end, LongConsumer visit) {
       return new Pass(
-          start,
+          0,
           end,
           position -> {
             visit.accept(position);
@@ -104,30 +102,35 @@ final class Census {
   }
 
   private List<Pass> counting() {
-    Shelf.Spool witnessed = site.provenance.witnessed;
     List<Pass> passes = new ArrayList<>();
     passes.add(over(holdings.table, holdings::handIn));
     passes.add(over(estates.table, this::inheritIfDue));
     passes.add(overNames(this::nameToSteward));
-    if (missedSites() != 0) {
-      passes.add(Pass.ofSingles(witnessed::start, witnessed::end, site.provenance::testify));
-    }
     for (int rest = missedSites(); rest != 0; rest &= rest - 1) {
       int lost = Integer.numberOfTrailingZeros(rest);
       for (Lane lane : Lane.ALL) {
         Outbox outbox = site.streams.outbox(lost, lane);
-        passes.add(new Pass(outbox::start, outbox::end, record -> recount(lost, lane, record)));
+        passes.add(new Pass(outbox.start(), outbox::end, record -> recount(lost, lane, record)));
       }
     }
     return passes;
   }
 
-  /** Whether a witness may yet tell of a lost steward's sale under the same ID. */
-  boolean mayHearOf(Request.Purchase purchase) {
-    return missedSites() != 0
-        && !purchase.id().minted()
-        && site.topology.fencing(writtenOff).stewardOf(purchase.account()) != site.self
-        && !allReached(Stage.COUNTED);
+  /**
+   * Whether crediting the purchase could give the members one sale's units twice. An account that
+   * has no more than its known purchases can take any forgotten one again.
+   */
+  boolean mayRepeatALostSale(Request.Purchase purchase) {
+    Key account = purchase.account();
+    if (!site.inheritedLately(account)
+        || purchase.id().minted()
+        || ids.charge(purchase.id()) != null) {
+      return false;
+    }
+    boolean uncounted =
+        site.topology.fencing(writtenOff).stewardOf(account) != site.self
+            && !reached(site.self, site.topology.roster(), Stage.CLOSED);
+    return uncounted || losses.hadSurplusLately(account) || estates.lacksIds(account);
   }
 
   /** The fenced sites that must still count as cut off. */
@@ -222,7 +225,7 @@ final class Census {
     int left = site.congestion.queued() ? QUEUED_BATCH : BATCH;
     while (left > 0 && pass < passes.size()) {
       Pass current = passes.get(pass);
-      position = Math.max(position, current.start.getAsLong());
+      position = Math.max(position, current.start);
       if (position < current.end.getAsLong()) {
         left -= Math.max(1, current.visit.applyAsInt(position++));
       } else {
@@ -234,11 +237,11 @@ final class Census {
   }
 
   private static Pass over(Table table, Consumer<Key> visit) {
-    return Pass.ofSingles(() -> 0, table::size, row -> visit.accept(table.key((int) row)));
+    return Pass.ofSingles(table::size, row -> visit.accept(table.key((int) row)));
   }
 
   private Pass overNames(Consumer<Names.Name> visit) {
-    return Pass.ofSingles(() -> 0, names::size, position -> visit.accept(names.get(position)));
+    return Pass.ofSingles(names::size, position -> visit.accept(names.get(position)));
   }
 
   /** The other charge of a duplicate may have been confirmed, so only its own site knows of it. */
@@ -261,14 +264,6 @@ final class Census {
     Charge own = from == site.self ? null : ids.anywhere(charged.id());
     if (own != null && own.site() == site.self) {
       site.send(heir, new Recounted(charged.account(), charged.id(), own.units()));
-    }
-  }
-
-  void onSold(Sold sale) {
-    if (site.topology.roster().isFenced(sale.seller())) {
-      estates.adopt(steward.open(sale.account()), sale);
-    } else {
-      site.provenance.witness(sale);
     }
   }
 

@@ -98,7 +98,6 @@ final class Claims {
       claim.boughtTooLate = 0;
       byAsker.put(asker, claim);
       if (claim.granted) {
-        site.provenance.precede(from, claim.account);
         site.send(from, new Grant(ask.ticket(), from, true));
       }
     } else {
@@ -128,7 +127,6 @@ final class Claims {
     site.countTransfer(claim.askers.getFirst().site(), claim.account, claim.units);
     // Each says yes in its own name, since any other may yet withdraw.
     for (Asker asker : claim.askers) {
-      site.provenance.precede(asker.site(), claim.account);
       tell(claim, asker, new Grant(asker.ticket(), asker.site(), true));
     }
     settleRivals(claim);

@@ -5,7 +5,6 @@ import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Restated;
-import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Table.Row;
 import dev.escrow.core.bytes.Decoder;
@@ -39,6 +38,9 @@ final class Estates {
   /** The first stewards whose accounts' estates are whole here, though others were their heirs. */
   private int restated;
 
+  /** When that last grew. This site has only the IDs of the sales since. */
+  private long restatedMillis;
+
   Estates(Site site, RequestIds ids, Names names, Bequests bequests) {
     this.site = site;
     this.ids = ids;
@@ -56,8 +58,7 @@ final class Estates {
     if (!sale.id().minted()) {
       Key id = sale.id().key();
       String name = first ? sale.name() : "";
-      int heir = site.topology.heirOf(site.self);
-      site.provenance.onSale(new Sold(account, id, sale.units(), site.self, heir, name));
+
       bequests.add(new Bequest(account, false, sale.units(), sale.units(), 0, id, 0, name));
     } else if (first && site.topology.stewardOf(account) == site.self) {
       bequests.add(Bequest.ofName(account, sale.name()));
@@ -118,27 +119,24 @@ final class Estates {
   }
 
   void onRestated(Restated news) {
-    restated |= news.firstStewards();
+    int more = news.firstStewards() & ~restated & ~site.topology.foundedWithHeir(site.self);
+    if (more != 0) {
+      restated |= more;
+      restatedMillis = site.nowMillis;
+    }
+  }
+
+  /** Whether some of the account's recent purchase IDs were left only with an earlier heir. */
+  boolean lacksIds(Key account) {
+    int first = 1 << site.topology.firstStewardOf(account);
+    return (lostBooks() & first) != 0
+        || ((restated & first) != 0 && site.isRetained(restatedMillis));
   }
 
   /** The first stewards whose accounts have come to this site without their estates. */
   int lostBooks() {
     int whole = 1 << site.self | site.topology.foundedWithHeir(site.self) | restated;
     return site.topology.succeededBy(site.self) & ~whole;
-  }
-
-  /** Takes over a lost steward's sale from a witness, unless it was in a bequest. */
-  void adopt(Book book, Sold sale) {
-    RequestId id = RequestId.own(sale.id());
-    if (ids.charge(id) == null) {
-      ids.remember(id, sale.units(), sale.seller());
-      // A later heir has been given the sums, though not the IDs.
-      long units = sale.heir() == site.self ? sale.units() : 0;
-      book.inherit(units, units);
-      if (!sale.name().isEmpty()) {
-        names.add(sale.account(), sale.name());
-      }
-    }
   }
 
   /** What a lost steward's estate says is unspent, before any holder is counted. */
@@ -171,11 +169,12 @@ final class Estates {
   }
 
   void save(Encoder out) {
-    bequests.save(out.count(restated));
+    bequests.save(out.count(restated).count(restatedMillis));
   }
 
   void load(Decoder in) {
     restated = (int) in.count();
+    restatedMillis = in.count();
     bequests.load(in);
   }
 }

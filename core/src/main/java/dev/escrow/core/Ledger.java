@@ -28,7 +28,6 @@ import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Return;
-import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.Trace;
@@ -70,7 +69,7 @@ public final class Ledger {
     Table books = new Table();
     Nicknames nicknames = new Nicknames(this::topology, self, this::holdings, books);
     Streams streams = new Streams(topology.roster(), self, shelf, nicknames);
-    site = new Site(topology, self, streams, shelf.spool(Streams.SPOOLS + 2), observer);
+    site = new Site(topology, self, streams, observer);
     ids = new RequestIds(site, shelf);
     holdings = new Holdings(site, placement);
     Names names = new Names(shelf.spool(Streams.SPOOLS));
@@ -118,7 +117,6 @@ public final class Ledger {
     }
     site.congestion.measure();
     estates.bequests.beginEntry();
-    site.provenance.beginEntry();
     census.advance();
     steward.beginEntry();
     asks.beginEntry();
@@ -240,8 +238,9 @@ public final class Ledger {
     boolean ours = request.decidedBy(site.topology, site.self) == site.self;
     switch (request) {
       case Request.Redeem redeem when ours -> redemptions.redeem(ticket, redeem);
-      case Request.Purchase purchase when ours && !census.mayHearOf(purchase) ->
-          purchases.purchase(ticket, purchase);
+      case Request.Purchase purchase when ours && census.mayRepeatALostSale(purchase) ->
+          site.answer(ticket, Answer.No.SALE_IN_DOUBT);
+      case Request.Purchase purchase when ours -> purchases.purchase(ticket, purchase);
       case Request.Credit credit when ours -> site.answer(ticket, losses.credit(credit));
       case Request.Fence fence -> site.answer(ticket, fence(fence));
       case Request.Redeem _, Request.Purchase _, Request.Credit _ ->
@@ -315,7 +314,6 @@ public final class Ledger {
       case Holding m -> steward.onHolding(from, m);
       case Bequest m -> estates.onBequest(from, m);
       case Restated m -> estates.onRestated(m);
-      case Sold m -> census.onSold(m);
       case Recounted m -> census.onRecounted(from, m);
       case Step m -> {
         hearOf(m.roster());
@@ -425,7 +423,6 @@ public final class Ledger {
         .count(site.tracedMillis);
     census.save(out);
     estates.save(out);
-    site.provenance.save(out);
     site.streams.save(out);
     site.congestion.save(out);
     ids.save(out);
@@ -470,7 +467,6 @@ public final class Ledger {
     site.tracedMillis = in.count();
     census.load(in);
     estates.load(in);
-    site.provenance.load(in);
     site.streams.load(in);
     site.congestion.load(in);
     ids.load(in);

@@ -139,27 +139,6 @@ sealed interface Message {
 
   // From a steward to a holder.
 
-  /**
-   * A purchase under a caller's own ID, for its {@link Provenance}. A holder passes it to the heir.
-   *
-   * @param heir the seller's at the time
-   * @param name the account's if this is its first purchase, or else empty
-   */
-  record Sold(Key account, Key id, long units, int seller, int heir, String name)
-      implements About, Leisurely {
-    void encode(Encoder out) {
-      id.encode(out);
-      out.count(units).count(seller).signed(heir).text(name);
-    }
-
-    static Sold decode(Key account, Decoder in) {
-      Key id = Key.decode(in);
-      long units = Units.decodePositive(in);
-      return new Sold(
-          account, id, units, in.below(Topology.MAX_SITES), (int) in.signed(), in.text());
-    }
-  }
-
   record Lend(Key account, long units) implements About, Leisurely {}
 
   record Recall(Key account, long units) implements About {}

@@ -29,7 +29,6 @@ import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Return;
-import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.Trace;
@@ -132,7 +131,6 @@ final class MessageCodec {
       case Race m -> begin(21, m);
       case Bound m -> out.tag(22).count(m.ticket());
       case Tally m -> begin(25, m).count(m.bought()).count(m.spent());
-      case Sold m -> m.encode(begin(26, m));
       case Bequest m -> m.encode(begin(27, m));
       case Step m -> m.encode(out.tag(CENSUS).tag(0));
       case Holding m -> begin(CENSUS, m).tag(1).count(m.held()).count(m.bought()).count(m.spent());
@@ -303,7 +301,6 @@ final class MessageCodec {
       case 22 -> new Bound(in.count());
       case 23 -> new Charged(named(account), Key.decode(in), 1);
       case 25 -> new Tally(named(account), in.count(), in.count());
-      case 26 -> Sold.decode(named(account), in);
       case 27 -> Bequest.decode(named(account), in);
       case CENSUS -> decodeCensus(account, in);
       case 29 -> new Trace();

@@ -8,7 +8,6 @@ final class Site {
   final Streams streams;
   final Observer observer;
   final Congestion congestion;
-  final Provenance provenance;
 
   /** The sum of the entries' elapsed times. It may run slow, but never fast or backwards. */
   long nowMillis;
@@ -28,13 +27,12 @@ final class Site {
   /** When this site last heard of a fence. */
   long fencedMillis;
 
-  Site(Topology topology, int self, Streams streams, Shelf.Spool witnessed, Observer observer) {
+  Site(Topology topology, int self, Streams streams, Observer observer) {
     this.topology = topology;
     this.self = self;
     this.streams = streams;
     this.observer = observer;
     congestion = new Congestion(this);
-    provenance = new Provenance(this, witnessed);
   }
 
   long nowSecond() {
@@ -61,8 +59,12 @@ final class Site {
 
   /** Whether charges to the account may be known only to a steward that is lost. */
   boolean inheritedLately(Key account) {
-    return topology.isInherited(account)
-        && (nowMillis - fencedMillis) / 1000 <= topology.retentionSeconds();
+    return topology.isInherited(account) && isRetained(fencedMillis);
+  }
+
+  /** Whether an ID of that moment must still be remembered. */
+  boolean isRetained(long millis) {
+    return (nowMillis - millis) / 1000 <= topology.retentionSeconds();
   }
 
   void answer(long ticket, Answer answer) {
@@ -103,9 +105,6 @@ final class Site {
 
   /** Sends a message that carries rights, which the sender has already given up. */
   void transfer(int to, Message.About message, long units) {
-    if (units > 0) {
-      provenance.precede(to, message.account());
-    }
     send(to, message);
     countTransfer(to, message.account(), units);
   }

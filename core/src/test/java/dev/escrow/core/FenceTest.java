@@ -146,10 +146,17 @@ class FenceTest {
     sites.isolate(STEWARD);
     sites.send(HEIR, new Request.Fence(STEWARD, false));
 
-    assertThat(sites.send(HEIR, order).answer).isEqualTo(No.UNDECIDED);
+    assertThat(sites.send(HEIR, order).answer).isEqualTo(No.SALE_IN_DOUBT);
     sites.runUntilSettled();
-    assertThat(sites.settle(HEIR, order)).isEqualTo(new Yes(100, STEWARD, true));
-    assertThat(lossesAt(HEIR)).contains(new Loss("fresh", 75, 0));
+    assertThat(sites.settle(HEIR, order)).isEqualTo(No.SALE_IN_DOUBT);
+    assertThat(sites.settle(HEIR, new Request.Purchase(ACME, "acme", own("other"), 1, HEIR)))
+        .isInstanceOf(Yes.class);
+    assertThat(
+            sites.settle(
+                HEIR, new Request.Purchase(fresh, "fresh", sites.minted("new", HEIR), 1, HEIR)))
+        .isInstanceOf(Yes.class);
+    sites.elapse(1000 * (Topology.DEFAULT_RETENTION_SECONDS + 1));
+    assertThat(sites.settle(HEIR, order)).isEqualTo(new Yes(100, HEIR, false));
   }
 
   @Test
@@ -172,6 +179,7 @@ class FenceTest {
 
     assertThat(sites.ledger(WEST).lostBooks()).isZero();
     assertThat(lossesAt(WEST)).contains(new Loss("acme", 75, 0));
+    assertThat(sites.settle(WEST, ORDER)).isEqualTo(No.SALE_IN_DOUBT);
   }
 
   @Test

@@ -156,11 +156,9 @@ class RosterInAnyOrderTest {
       assertThat(balance.heldBySite().stream().mapToLong(units -> units).sum()).isEqualTo(held);
       assertThat(held + cost(account, _ -> true)).isLessThanOrEqualTo(bought(account));
 
-      if (Integer.bitCount(lost) == 1) {
-        assertThat(held + cost(account, this::isPaidBySurvivor))
-            .as("what the survivors hold and have spent, with each purchase ID counted once")
-            .isLessThanOrEqualTo(boughtOnce(account));
-      }
+      assertThat(held + cost(account, this::isPaidBySurvivor))
+          .as("what the survivors hold and have spent, with each purchase ID counted once")
+          .isLessThanOrEqualTo(boughtOnce(account));
 
       long writtenOff =
           sites.ledger(steward).writtenOff(0).losses().stream()

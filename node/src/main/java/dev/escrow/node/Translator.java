@@ -124,6 +124,10 @@ public final class Translator {
       case NOT_CUT_OFF ->
           new Reply.Problem(
               Code.INVALID, "only a site that is cut off can be fenced; stop its nodes first");
+      case SALE_IN_DOUBT ->
+          new Reply.Problem(
+              Code.UNAVAILABLE,
+              "a site that is lost may have credited this ID already; make a new purchase under a minted ID");
       case NO_MAJORITY ->
           new Reply.Problem(
               Code.INVALID,
