@@ -37,7 +37,7 @@ final class Bugs {
               "duplicate-kept",
               "An ID charged at two sites is paid for twice",
               "core/Claims",
-              "Math.max(cost, charged.units()) - cost",
+              "charged.units() - extra",
               "charged.units()",
               LOST),
           new Bug(
