@@ -10,7 +10,7 @@ two fences in either order and end the same. A new site joins by speaking, and t
 **Taking the lost site's column off the ceiling is wrong,** which was our first plan. Its charges come off the ceiling at once and
 off its column only when it reports, so those units would go twice, and the account be refused what it has. The true loss is the
 ceiling less what the others hold, at a moment when nothing is in flight, and a busy account never has one. A census makes one: its
-sites stop giving gifts and send each charge with its report, so new spending leaves that difference alone, and three markers flush out the old.
+sites stop giving gifts and send each charge with its report, so new spending leaves that difference alone, and markers flush out the old.
 A join runs the same census. It writes off nothing, which the tests check, and it saves a second protocol.
 
 **What an heir is told.** These were argued, and only the last was built.
@@ -21,6 +21,24 @@ A join runs the same census. It writes off nothing, which the tests check, and i
 | Each book now and then | The others go on spending for hours before a fence, and all of that would count as lost |
 | Hold a purchase's yes until the heir has it | It would forget no purchase, but add a round trip to each, and stop sales while the heir is cut off |
 | **The steward's own sales, spending and refunds** | Each holder keeps a tally of the rest in its row, and hands it in only at a census |
+
+**A purchase could be spent twice.** Bequests are paced and loans are not, so a site could hold a purchase's rights while the heir had never heard of it.
+After the fence a retry made them again: 125 units for 100 bought, in `FenceTest`. The last two of these were built.
+
+| Option | Why not |
+|---|---|
+| Lend and grant nothing until the heir has confirmed | A fourth hop for whoever spends a purchase at once, and no rights at all while the heir is cut off |
+| Tell every site of every sale | Eleven more messages for each, unpaced |
+| Take the census's surplus out of the account's next purchase | Free until the day, but the next purchase may be a new one, and its yes a lie |
+| Send the ID ahead of the rights, until the heir has confirmed it (the commit "core: a lost steward's sales travel ahead of their rights…") | The kindest, as a retry replays. But a loan after a burst of purchases grew from 19 bytes to 47, and a 50 kB/s link spread 13,507 of 20,000 accounts in 30 s. It took 170 lines, and failed when the heir was lost too |
+| **Credit no unknown own ID where the census finds a surplus** | It costs nothing until the day, and then holds up those few accounts' own-ID purchases for a retention period |
+
+That is enough. With no surplus, the survivors have had no more than the known purchases, so a forgotten one can safely be credited again, whoever's rights they were.
+`RosterInAnyOrderTest` now checks their holdings and spending against each purchase ID counted once: without the rule seed 1,382 fails, and with it none of 8,000.
+
+**Duplicates that the steward never heard of.** Each site reads back what the lost steward had not confirmed, and tells every member, since the other charge may have been
+confirmed, and then only its own site's store knows of it. That is the backlog once more on each link. The duplicate is listed, and not put in the pool: a steward whose receipt
+was lost may have returned it and spent it, and a fence must make no rights. Those that it did return were then listed twice, so a refund's bequest now names the ID and who paid.
 
 **What failed.**
 - Sent at once, 20,000 purchases' worth blocked a 50 kB/s link, and a waiting request was late (`BackgroundTrafficTest`). The bulk lane did
@@ -34,7 +52,7 @@ A join runs the same census. It writes off nothing, which the tests check, and i
   told their sum too, and uses whatever of it no surviving seller owns to. It also had the two sides of a cut fence each other, in silence.
   A fence now needs most of the sites, or the operator's word, and sites that have fenced each other raise an alarm.
 
-**Costs,** in the simulator, before that last change. It adds a byte to each message to an heir, and one message to each minted purchase.
+**Costs,** in the simulator, before those three changes. It adds a byte to each message to an heir, and one message to each minted purchase.
 
 | | Before | After |
 |---|---|---|

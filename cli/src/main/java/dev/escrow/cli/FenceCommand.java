@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Give up on a site that is lost for good. It takes the role admin, and cannot be undone.",
       "The other sites take over its duties, write off what it held, and are then connected again."
-          + " Nothing comes back to an account until you run ./escrow credit. A demo cannot be resumed after a fence."
+          + " Nothing comes back to an account until you run ./escrow credit."
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {

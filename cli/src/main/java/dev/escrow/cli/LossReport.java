@@ -11,10 +11,6 @@ import java.util.function.ToLongFunction;
 record LossReport(Collection<Loss> losses, Set<String> lostBooks) {
   private static final String LINE = "%-32s %16s %16s%n";
 
-  private static final String LOST_BOOKS =
-      "The books of %s are gone, and their accounts' losses are UNKNOWN, whatever is listed here."
-          + " To find those accounts, see ./escrow credit --unknown-among.%n";
-
   ObjectNode json() {
     return Output.object()
         .put("units", sum(Loss::units))
@@ -28,7 +24,10 @@ record LossReport(Collection<Loss> losses, Set<String> lostBooks) {
     losses.forEach(
         loss -> text.append(LINE.formatted(loss.account(), loss.units(), loss.credited())));
     if (!lostBooks.isEmpty()) {
-      text.append(LOST_BOOKS.formatted(String.join(" and ", lostBooks)));
+      text.append("The books of ")
+          .append(String.join(" and ", lostBooks))
+          .append(" are gone, so their accounts' losses are UNKNOWN, whatever is listed here.")
+          .append(" To find those accounts, see ./escrow credit --unknown-among.\n");
     }
     return text
         + "%d units of %d accounts were %s".formatted(sum(Loss::units), losses.size(), fate);

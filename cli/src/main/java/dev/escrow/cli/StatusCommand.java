@@ -1,6 +1,7 @@
 package dev.escrow.cli;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.escrow.api.Messages;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -30,11 +32,29 @@ import picocli.CommandLine.Mixin;
     footer = {"", "Example: ./escrow status --site iad"})
 final class StatusCommand implements Callable<Integer> {
   private static final String LINE = "%-12s %-22s %-10s %s";
+  private static final String DOWN = "down";
 
   @Mixin ClusterOptions cluster = new ClusterOptions();
   @Mixin Output output = new Output();
 
-  private record Row(ObjectNode json, String text, int exit) {}
+  /**
+   * @param fenced the sites that the node knows to be fenced
+   */
+  private record Row(
+      String site, String address, ObjectNode json, String text, int exit, List<String> fenced) {
+    /** Nothing is expected of a fenced site's node, except that it be switched off. */
+    Row asFenced() {
+      boolean off = json.path("state").asText().equals(DOWN);
+      String note = off ? "" : "it is still running; switch it off";
+      return new Row(
+          site,
+          address,
+          row(site, address, "fenced").put("detail", note),
+          LINE.formatted(site, address, "fenced", note),
+          off ? Exit.YES : Exit.NO,
+          fenced);
+    }
+  }
 
   @Override
   public Integer call() throws IOException {
@@ -54,7 +74,10 @@ final class StatusCommand implements Callable<Integer> {
         }
       }
     }
-    List<Row> rows = asked.stream().map(CompletableFuture::join).toList();
+    List<Row> seen = asked.stream().map(CompletableFuture::join).toList();
+    Set<String> fenced = seen.stream().flatMap(row -> row.fenced().stream()).collect(toSet());
+    List<Row> rows =
+        seen.stream().map(row -> fenced.contains(row.site()) ? row.asFenced() : row).toList();
     String heading = LINE.formatted("NODE", "ADDRESS", "STATE", "NOTES");
     output.print(
         Map.of("nodes", rows.stream().map(Row::json).toList()),
@@ -86,18 +109,24 @@ final class StatusCommand implements Callable<Integer> {
     json.putPOJO("alarms", List.copyOf(status.getAlarmsList()));
     json.putPOJO("counters", new TreeMap<>(status.getCountersMap()));
     return new Row(
+        status.getSite(),
+        address,
         json,
         LINE.formatted(status.getName(), address, state, String.join("; ", notes)),
-        status.getReady() && notes.isEmpty() ? Exit.YES : Exit.NO);
+        status.getReady() && notes.isEmpty() ? Exit.YES : Exit.NO,
+        status.getFencedList());
   }
 
   private static Row describe(String site, String address, Reply.Problem problem) {
     boolean silent = problem.code().unresolved();
-    String state = silent ? "down" : problem.code().text();
+    String state = silent ? DOWN : problem.code().text();
     return new Row(
+        site,
+        address,
         row(site, address, state).put("detail", problem.detail()),
         LINE.formatted(site, address, state, problem.detail()),
-        silent ? Exit.NO : Exit.BAD_INPUT);
+        silent ? Exit.NO : Exit.BAD_INPUT,
+        List.of());
   }
 
   private static ObjectNode row(String site, String address, String state) {

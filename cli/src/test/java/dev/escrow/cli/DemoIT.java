@@ -61,6 +61,21 @@ final class DemoIT {
     assertThat(dir.resolve("demo.json")).doesNotExist();
   }
 
+  @Test
+  void aFencedSiteIsShownAsSuchAndTheDemoResumesWithoutIt() throws Exception {
+    Process demo = startDemo();
+    run(0, "buy acme 1000 --site iad --timeout 60");
+    run(0, "fault kill fra all");
+    SharedDemo.await("fra is fenced", () -> escrow("fence fra --for-ever").waitFor() == 0);
+    assertThat(run(0, "status --timeout 2")).contains("fenced").doesNotContain("down");
+    demo.destroy();
+    demo.waitFor();
+
+    startDemo();
+    run(0, "credit --all");
+    run(0, "redeem acme 1000 --site iad --timeout 60");
+  }
+
   private Process startDemo() throws IOException {
     Process demo = escrow("demo --sites iad,fra");
     demos.add(demo);

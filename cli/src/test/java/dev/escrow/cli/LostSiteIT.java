@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
+import dev.escrow.node.Cluster;
+import dev.escrow.node.Translator;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import java.io.IOException;
@@ -60,6 +62,8 @@ class LostSiteIT {
         () -> !((Reply.Balance) client("iad").balance(ACCOUNTS.getFirst())).complete());
     assertThat(order("read", "fence", "sin", "--dry-run").out())
         .contains("were last held at sin", "iad would take over", "Nothing has changed");
+    JsonNode foretold = order("read", "fence", "sin", "--dry-run", "--json").json();
+    assertThat(foretold.path("accounts")).hasSameSizeAs(ACCOUNTS);
     assertThat(order("purchase", "fence", "sin", "--for-ever").err()).contains("role admin");
 
     JsonNode losses =
@@ -98,6 +102,31 @@ class LostSiteIT {
     launch("sin");
     SharedDemo.await(
         "sin stops", () -> Files.readString(dir.resolve("sin.log")).contains("has been fenced"));
+  }
+
+  @Test
+  void whenAStewardIsLostWithItsHeirTheOperatorIsToldWhichAccountsAreAffected() throws Exception {
+    init("--site=iad=127.0.0.1", "--site=fra=127.0.0.1", "--site=sin=127.0.0.1");
+    start("iad", "fra", "sin");
+    for (String site : List.of("iad", "fra")) {
+      requireNonNull(nodes.get(site)).destroyForcibly().onExit().join();
+    }
+    SharedDemo.await(
+        "iad is cut off",
+        () -> order("admin", "fence", "iad", "--for-ever").err().contains("minority"));
+    order("admin", "fence", "iad", "--for-ever", "--as-minority", "--wait=0");
+
+    assertThat(order("admin", "fence", "fra", "--for-ever", "--as-minority").out())
+        .contains("The books of iad are gone");
+    Path all = Files.write(dir.resolve("accounts.txt"), ACCOUNTS);
+    Cluster cluster = file().cluster();
+    assertThat(order("admin", "credit", "--unknown-among=" + all).out().lines())
+        .containsExactlyElementsOf(
+            ACCOUNTS.stream()
+                .filter(
+                    name ->
+                        cluster.topology().stewardOf(new Translator(cluster).account(name)) == 0)
+                .toList());
   }
 
   /** Runs the command, and moves any new site to free ports. */

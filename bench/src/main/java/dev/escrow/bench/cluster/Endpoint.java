@@ -26,6 +26,11 @@ public record Endpoint(String name, URI http, String grpc, Credentials credentia
     return get("/readyz").isPresent();
   }
 
+  /** Whether it has heard that its site is fenced, and so will never be ready again. */
+  public boolean isFenced() {
+    return metrics().getOrDefault("escrow_fenced", 0.0) > 0;
+  }
+
   /** Whether it believes that it leads its site. */
   public boolean leads() {
     return metrics().getOrDefault("escrow_leads", 0.0) > 0;

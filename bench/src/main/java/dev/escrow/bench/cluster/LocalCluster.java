@@ -217,11 +217,11 @@ public final class LocalCluster implements AutoCloseable {
         .findFirst();
   }
 
-  /** Waits until every node that has not been killed or paused says that it is ready. */
+  /** Waits until every node that has not been killed, paused or fenced says that it is ready. */
   public void awaitReady() throws InterruptedException {
     long limitNanos = System.nanoTime() + START_LIMIT.toNanos();
     for (NodeProcess node : nodes) {
-      while (node.isRunning() && !node.endpoint().isReady()) {
+      while (node.isRunning() && !node.endpoint().isReady() && !node.endpoint().isFenced()) {
         nodes.forEach(LocalCluster::requireAlive);
         if (System.nanoTime() - limitNanos > 0) {
           throw new SetupException(node.endpoint().name() + " is not ready; see " + node.log());

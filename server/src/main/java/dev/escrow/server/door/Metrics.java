@@ -169,6 +169,10 @@ public final class Metrics {
         reach.build(),
         gauge(
             "escrow_ready", "1 if this node has caught up and takes calls.", view.ready() ? 1 : 0),
+        gauge(
+            "escrow_fenced",
+            "1 if it has heard that its site is fenced.",
+            status.fenced().contains(view.site()) ? 1 : 0),
         gauge("escrow_leads", "1 if this node leads its site.", view.leads() ? 1 : 0),
         gauge("escrow_has_leader", "1 if it knows of a leader.", status.leader() >= 0 ? 1 : 0),
         gauge("escrow_term", "Rises with each election.", (double) status.term()),

@@ -87,6 +87,7 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
             .setReady(view.ready())
             .setLeader(view.status().leader())
             .setTerm(view.status().term())
+            .addAllFenced(view.status().fenced())
             .addAllAlarms(view.alarms())
             .putAllCounters(view.counters());
     view.status()
