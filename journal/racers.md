@@ -7,6 +7,9 @@ and the loser was told `insufficient` with the balance untouched. [The independe
 reach the loser. So the loser must be answered before it can know whether the winner got them. If a cut falls just then, either the loser's
 answer is wrong, or the winner must be charged anyway, which it cannot be told until the heal. We choose the second: it costs time, and no answer.
 
+No route is short enough. Even if every holder sent its units straight to the winner, and the winner told the loser itself, racers at gru and sin
+would need 338 + 169 ms of travel. **The contract names two physical limits, and this is a third.** The checks count these attempts as `late`, with the cause `race_cut_short`.
+
 | Option | Wrong | Late | Undecided through a cut |
 |---|---|---|---|
 | Refuse at once (the design's) | Any race, as a cut begins | No | None |
@@ -14,12 +17,12 @@ answer is wrong, or the winner must be charged anyway, which it cannot be told u
 | Always wait for it (argued) | No | Far racers, with no fault: up to 656 ms of travel | None |
 | Never withdraw an ask (argued) | No | No | Every ask in flight |
 | The winner vouches straight to the loser (argued) | No | No | Fewest, but 22 more messages for each loser on a hot account |
-| **A site binds its asks when it hears of a race** | No | No | The racers': 131 attempts in `racers`, of 216,000 requests; 27,842 in `faults`, of 116 million |
+| **A site binds its asks when it hears of a race** | No | No | The racers': 134 attempts in `racers`, of 216,000 requests |
 
 **How it works** (`Asks`, `LooseGrants`). Whatever gathers rights for one site also tells the others of the race: a call for help does for far
 sites, and the steward's `Race` for the rest. Each replies that its asks on that account are *bound*, and will not be given up unpaid. That word travels
 with the rights, so it costs no hop. The steward refuses nobody on the strength of a grant that is neither bound nor confirmed.
-A site cannot tell whether the balance is nearly gone, so any two sites that wait on one account at once count as racers.
+A site cannot tell whether the balance is nearly gone, so any two sites that wait on one account at once count as racers, except in a partition, where nobody is told `insufficient`.
 Spin finds the wrong refusal without the rule (`-DNO_BINDING`), and so does the simulator (`hasty-loser`), whose check no longer excuses it.
 
 **An empty account** hammered from many sites would have thousands of asks bound at every cut. So we tried not to bind the hopeless ones.
@@ -32,7 +35,14 @@ But a small top-up then makes winners of them, and a far loser waits for a far w
 | **Those too, where the two round trips to the steward add up to over 410 ms** | 2 of those 24 |
 
 What was left came of one ID being sent to two sites at once, where each attempt inherited the other's wait. The steward now refuses each attempt
-as soon as it is sure to lose, and gathers for one with other units while it waits its turn. Of seeds 2,001 to 3,000 without their faults, two are still late, by 3 and 11 ms.
+as soon as it is sure to lose, and gathers for one with other units while it waits its turn.
+
+**What we got wrong.** For a time our check excused these attempts, and reported 27,842 of them in `faults`. A trace at a hundredth of that scale showed that none of its 667
+was a racer: they were calls to sites without a majority, which the new excuse had claimed first. The excuse is gone.
+
+**Which sites are stewards.** Any that could gather a balance in 400 ms used to qualify, and in a small cluster that let in sites such as gru. A loser far from such a steward, waiting for a
+winner's word, was up to 65 ms late with no fault at all. Now no steward is over a quarter remoter than the best. Of seeds 1,001 to 5,000 without their faults, four were late in that way before and one is now, by 15 ms.
+The stewards of `wan-12.json` are the same.
 
 ## A request that chases purchases
 Of seeds 1 to 520, 13 had late answers with no fault at all. In the traces, a request waited for a recall of a minted purchase, lost those units to an
