@@ -10,7 +10,7 @@ public enum Cause {
   DELAY_STEP,
   /** Added delay had extended its time beyond its caller's timeout. */
   LONG_DELAY,
-  /** A majority of some site's disks was slow. */
+  /** One sync at some site, and the shortest trip there and back, took longer than it had. */
   SLOW_DISKS,
   /**
    * A packet that a fault had lost or delayed could, after its end, still be holding up its
@@ -26,6 +26,8 @@ public enum Cause {
 
   // A better service could.
 
+  /** Some site's disks were slow, but one sync there would have fitted. */
+  EXTRA_SYNC,
   /** Units had to make a further trip, on a route with no time for one. */
   EXTRA_HOP,
   /** A site took more than its second to replace a leader or a node, or did so for a slow disk. */

@@ -16,6 +16,9 @@ final class Causes {
   /** A smaller step is lost among the pauses between heartbeats. */
   private static final long SMALLEST_STEP_NANOS = 20_000_000;
 
+  /** Any service should have room for a few syncs that are faster than this. */
+  private static final long SLOW_SYNC_NANOS = 10_000_000;
+
   /** The step in delay that a service must sit out before it calls a silence a cut. */
   private static final long LARGEST_STEP_NANOS = 700_000_000;
 
@@ -37,8 +40,9 @@ final class Causes {
   }
 
   /** An attempt that ended {@code inTime} was late for want of an answer. */
-  Cause of(Attempt attempt, boolean inTime) {
+  Cause of(Attempt attempt, boolean inTime, long allowedNanos) {
     boolean unavailable = attempt.got(Code.UNAVAILABLE);
+    long leastNanos = leastWithSlowDisksNanos(attempt);
     if (unavailable && hasFarDecider(attempt)) {
       return Cause.FAR_DECIDER;
     } else if (unavailable && followsDelayStep(attempt)) {
@@ -51,8 +55,8 @@ final class Causes {
       return Cause.WIDER_CUT;
     } else if (unavailable && wasRacingAsCutBegan(attempt)) {
       return Cause.RACE_CUT_SHORT;
-    } else if (followsSlowDisks(attempt)) {
-      return Cause.SLOW_DISKS;
+    } else if (leastNanos > 0) {
+      return leastNanos > allowedNanos ? Cause.SLOW_DISKS : Cause.EXTRA_SYNC;
     } else if (followsStall(attempt)) {
       return Cause.STALL;
     } else if (tookOneTripMore(attempt)) {
@@ -122,18 +126,26 @@ final class Causes {
             != null;
   }
 
-  /** A sync that began slow stays slow. */
-  private boolean followsSlowDisks(Attempt attempt) {
-    return past.ever(attempt.sentNanos - CONNECTED_NANOS, attempt.endedNanos, this::hasSlowSite);
-  }
-
-  private boolean hasSlowSite(Era era) {
-    for (int site = 0; site < sites; site++) {
-      if (era.lacksMajority(site) && !Stretch.has(era.down(), site)) {
-        return true;
+  /**
+   * The least that any service needs if the attempt depends on the worst of the slow sites, or 0 if
+   * there is none. A sync that began slow stays slow, and holds up those behind it.
+   */
+  private long leastWithSlowDisksNanos(Attempt attempt) {
+    int decider = attempt.decidingSite();
+    long leastNanos = 0;
+    for (Stretch s = past.at(attempt.sentNanos - CONNECTED_NANOS);
+        s != null;
+        s = s.nextBy(attempt.endedNanos)) {
+      for (int slow = 0; slow < sites; slow++) {
+        long syncNanos = s.era.syncDelayNanos(slow);
+        if (syncNanos >= SLOW_SYNC_NANOS) {
+          long travelNanos =
+              roundTripNanos(s.era, attempt.site(), decider) + roundTripNanos(s.era, decider, slow);
+          leastNanos = Math.max(leastNanos, syncNanos + travelNanos);
+        }
       }
     }
-    return false;
+    return leastNanos;
   }
 
   private boolean followsStall(Attempt attempt) {

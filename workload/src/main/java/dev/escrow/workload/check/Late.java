@@ -52,7 +52,8 @@ final class Late {
     }
     if (excuse == null) {
       long limitMs = (deadlineNanos - attempt.sentNanos) / 1_000_000;
-      verdicts.late(causes.of(attempt, inTime), attempt, "no answer within " + limitMs + " ms");
+      verdicts.late(
+          causes.of(attempt, inTime, allowedNanos), attempt, "no answer within " + limitMs + " ms");
     } else {
       attempt.fetching = excuse == Excuse.FETCHING_RIGHTS;
       verdicts.excuse(excuse, attempt);

@@ -32,7 +32,8 @@ public final class Era {
     this.leadersFailed = leadersFailed;
     int sites = wan.size();
     down =
-        where(site -> !isMajority(site, Arrays.stream(health[site]).filter(h -> h.serves).count()));
+        where(
+            site -> !isMajority(site, Arrays.stream(health[site]).filter(Health::serves).count()));
     travelNanos = new long[sites][sites];
     for (int site = 0; site < sites; site++) {
       int from = site;
@@ -79,12 +80,23 @@ public final class Era {
   }
 
   public boolean isFaulty(int site, int node) {
-    return health[site][node].excused;
+    return health[site][node].excused();
   }
 
   /** Whether the nodes that are not faulty are too few to decide anything. */
   public boolean lacksMajority(int site) {
-    return !isMajority(site, Arrays.stream(health[site]).filter(h -> !h.excused).count());
+    return !isMajority(site, Arrays.stream(health[site]).filter(h -> !h.excused()).count());
+  }
+
+  /** What slow disks add to a sync by the fastest majority of a site that is not down. */
+  public long syncDelayNanos(int site) {
+    return Arrays.stream(health[site])
+        .filter(Health::serves)
+        .mapToLong(Health::syncDelayNanos)
+        .sorted()
+        .skip(health[site].length / 2)
+        .findFirst()
+        .orElse(0);
   }
 
   /** The sites that this one cannot exchange messages with, even through a third. */

@@ -1,20 +1,16 @@
 package dev.escrow.workload.faults;
 
 /** A node, as the contract's checks see it. */
-enum Health {
-  WELL(true, false),
-  /** Its disk is slow. */
-  SLOW(true, true),
+record Health(boolean serves, boolean excused, long syncDelayNanos) {
+  static final Health WELL = new Health(true, false, 0);
+
   /** Stopped, paused, unplugged, or restarted and not yet ready. */
-  FAILED(false, true),
+  static final Health FAILED = new Health(false, true, 0);
+
   /** Restarted, and still not ready when the contract's allowance for that ran out. */
-  OVERDUE(false, false);
+  static final Health OVERDUE = new Health(false, false, 0);
 
-  final boolean serves;
-  final boolean excused;
-
-  Health(boolean serves, boolean excused) {
-    this.serves = serves;
-    this.excused = excused;
+  static Health withSlowDisk(long syncDelayNanos) {
+    return new Health(true, true, syncDelayNanos);
   }
 }

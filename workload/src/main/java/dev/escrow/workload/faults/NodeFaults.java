@@ -85,7 +85,7 @@ final class NodeFaults {
     if (life == Life.STARTING) {
       return nowNanos - restartedNanos < LONGEST_START_NANOS ? Health.FAILED : Health.OVERDUE;
     }
-    return has(Fault.SlowDisk.class) ? Health.SLOW : Health.WELL;
+    return has(Fault.SlowDisk.class) ? Health.withSlowDisk(syncDelayNanos()) : Health.WELL;
   }
 
   private void adjust(Fault.OnNodes changed) {
@@ -98,8 +98,8 @@ final class NodeFaults {
         }
       }
       case Fault.SlowDisk slowDisk -> {
-        double delayMs = all(Fault.SlowDisk.class).mapToDouble(Fault.SlowDisk::delayMs).sum();
-        injections.add(() -> injector.setSyncDelay(node, Math.round(delayMs * 1e6)));
+        long delayNanos = syncDelayNanos();
+        injections.add(() -> injector.setSyncDelay(node, delayNanos));
       }
       case Fault.Clock clock -> {
         long offsetMs = all(Fault.Clock.class).mapToLong(Fault.Clock::offsetMs).sum();
@@ -108,6 +108,10 @@ final class NodeFaults {
       case Fault.Stop stop -> {}
       case Fault.Unplug unplug -> {}
     }
+  }
+
+  private long syncDelayNanos() {
+    return Math.round(all(Fault.SlowDisk.class).mapToDouble(Fault.SlowDisk::delayMs).sum() * 1e6);
   }
 
   private boolean has(Class<? extends Fault.OnNodes> kind) {

@@ -60,7 +60,7 @@ public final class Timeline {
     }
     for (int site = 0; site < health.length; site++) {
       for (int node = 0; node < health[site].length; node++) {
-        if (health[site][node].serves && !last.health(site, node).serves) {
+        if (health[site][node].serves() && !last.health(site, node).serves()) {
           note(atNanos, wan.sites().get(site) + "-" + node + " is ready");
         }
       }

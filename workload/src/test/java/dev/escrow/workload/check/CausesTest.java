@@ -44,6 +44,13 @@ class CausesTest {
   }
 
   @Test
+  void disksThatLeaveTimeForOneSyncAreNoLimit() {
+    var h = new History(during(new Fault.SlowDisk(Nodes.of(FAR, Pick.ALL), 100)));
+    h.redeem(1).at(EAST, 15_000).yes(900);
+    blames(h, Cause.EXTRA_SYNC);
+  }
+
+  @Test
   void inACutOnlyAFarDeciderExplainsUnavailable() {
     var h = new History(isolate(WEST));
     var minted = h.redeemMinted(FAR, 1).at(EAST, 12_000).gets(UNAVAILABLE, 150);
