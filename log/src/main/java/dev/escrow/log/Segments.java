@@ -75,7 +75,10 @@ final class Segments {
     if (!stretch.isEmpty()) {
       note(stretch.previous().index() + 1, stretch.last().index(), offset);
     }
-    target.sync(nameSynced ? synced : () -> disk.syncNames(synced));
+    if (!nameSynced) {
+      disk.syncNames(() -> {});
+    }
+    target.sync(synced);
     nameSynced = true;
   }
 
@@ -115,7 +118,7 @@ final class Segments {
 
   private void closeFile() {
     if (file != null) {
-      file.close();
+      file.sync(file::close);
       file = null;
     }
   }

@@ -2,6 +2,7 @@ package dev.escrow.log;
 
 import dev.escrow.host.Host;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -15,15 +16,21 @@ final class Syncer {
   private static final Logger LOG = LoggerFactory.getLogger(Syncer.class);
   private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
+  /** A sync that has taken this long holds up the next no longer. */
+  private static final long OVERLAP_NANOS = 10_000_000;
+
+  private static final int MOST_UNDER_WAY = 4;
+
   private final Host host;
   private final Replica replica;
   private final Segments segments;
   private final long reserveBytes;
   private final Runnable onSynced;
-  private final Runnable finish = this::finish;
-  private List<Runnable> awaitingThis = List.of();
+  private final ArrayDeque<List<Runnable>> underWay = new ArrayDeque<>();
   private final List<Runnable> awaitingNext = new ArrayList<>();
-  private boolean syncing;
+  private long begunNanos;
+  private long tookNanos;
+  private boolean retrySet;
   private boolean writeFailed;
   private boolean belowReserve;
   private boolean reportedFull;
@@ -38,22 +45,36 @@ final class Syncer {
 
   /** Starts to save what has changed, unless a sync is under way. */
   void flush() {
-    if (syncing || writeFailed || !replica.changed()) {
+    if (writeFailed || !replica.changed() || underWay.size() > MOST_UNDER_WAY) {
+      return;
+    }
+    long nowNanos = host.loop().nanos();
+    long waitNanos =
+        begunNanos + Math.max(OVERLAP_NANOS, tookNanos / MOST_UNDER_WAY) - host.loop().nanos();
+    if (!underWay.isEmpty() && waitNanos > 0) {
+      if (!retrySet) {
+        retrySet = true;
+        host.loop()
+            .schedule(
+                waitNanos,
+                () -> {
+                  retrySet = false;
+                  flush();
+                });
+      }
       return;
     }
     try {
-      segments.write(replica.nextFrame(), finish);
+      segments.write(replica.nextFrame(), () -> finish(nowNanos));
     } catch (UncheckedIOException e) {
       writeFailed = true;
       reportFull(String.valueOf(e.getMessage()));
       return;
     }
     replica.frameWritten();
-    syncing = true;
-    if (!awaitingNext.isEmpty()) {
-      awaitingThis = new ArrayList<>(awaitingNext);
-      awaitingNext.clear();
-    }
+    begunNanos = host.loop().nanos();
+    underWay.add(new ArrayList<>(awaitingNext));
+    awaitingNext.clear();
   }
 
   /** Runs the task once everything that has changed so far is durable. */
@@ -61,9 +82,8 @@ final class Syncer {
     if (replica.changed()) {
       awaitingNext.add(task);
       flush();
-    } else if (syncing) {
-      awaitingThis = new ArrayList<>(awaitingThis);
-      awaitingThis.add(task);
+    } else if (!underWay.isEmpty()) {
+      underWay.getLast().add(task);
     } else {
       task.run();
     }
@@ -94,10 +114,9 @@ final class Syncer {
     }
   }
 
-  private void finish() {
-    List<Runnable> tasks = awaitingThis;
-    awaitingThis = List.of();
-    syncing = false;
+  private void finish(long startNanos) {
+    tookNanos = host.loop().nanos() - startNanos;
+    List<Runnable> tasks = underWay.remove();
     replica.frameSynced();
     tasks.forEach(Runnable::run);
     onSynced.run();

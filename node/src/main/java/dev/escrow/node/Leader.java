@@ -303,7 +303,8 @@ final class Leader {
 
   private void proposeSoon() {
     int allowed = queue.size() >= entrySize.requests() ? MAX_ENTRIES_IN_FLIGHT : 1;
-    if (proposalScheduled || inFlight.size() >= allowed) {
+    if (proposalScheduled
+        || (inFlight.size() >= allowed && loop.nanos() - proposedNanos < Millis.toNanos(10))) {
       return;
     }
     proposalScheduled = true;
