@@ -27,7 +27,7 @@ final class Replica {
   private long unwrittenBytes;
   private boolean changed;
 
-  private final List<Long> syncingIndexes = new ArrayList<>();
+  private long syncingIndex;
   private long syncedIndex;
 
   Replica(Members founders, Consumer<Entry> applier) {
@@ -117,7 +117,7 @@ final class Replica {
     if (written.index() >= index) {
       written = last();
     }
-    syncingIndexes.replaceAll(syncing -> Math.min(syncing, index - 1));
+    syncingIndex = Math.min(syncingIndex, index - 1);
     syncedIndex = Math.min(syncedIndex, index - 1);
     members = committedMembers;
     for (Entry entry : tail) {
@@ -179,12 +179,12 @@ final class Replica {
     unwritten = new ArrayList<>();
     unwrittenBytes = 0;
     written = last();
-    syncingIndexes.add(written.index());
+    syncingIndex = written.index();
     changed = false;
   }
 
   void frameSynced() {
-    syncedIndex = syncingIndexes.removeFirst();
+    syncedIndex = syncingIndex;
   }
 
   /** Everything here was read from the disk. The ballot is saved again, for a new file to hold. */

@@ -75,10 +75,7 @@ final class Segments {
     if (!stretch.isEmpty()) {
       note(stretch.previous().index() + 1, stretch.last().index(), offset);
     }
-    if (!nameSynced) {
-      disk.syncNames(() -> {});
-    }
-    target.sync(synced);
+    target.sync(nameSynced ? synced : () -> disk.syncNames(synced));
     nameSynced = true;
   }
 
@@ -118,7 +115,7 @@ final class Segments {
 
   private void closeFile() {
     if (file != null) {
-      file.sync(file::close);
+      file.close();
       file = null;
     }
   }

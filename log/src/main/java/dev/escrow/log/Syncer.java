@@ -2,7 +2,6 @@ package dev.escrow.log;
 
 import dev.escrow.host.Host;
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -16,21 +15,15 @@ final class Syncer {
   private static final Logger LOG = LoggerFactory.getLogger(Syncer.class);
   private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
-  /** A sync that has taken this long holds up the next no longer. */
-  private static final long OVERLAP_NANOS = 10_000_000;
-
-  private static final int MOST_UNDER_WAY = 4;
-
   private final Host host;
   private final Replica replica;
   private final Segments segments;
   private final long reserveBytes;
   private final Runnable onSynced;
-  private final ArrayDeque<List<Runnable>> underWay = new ArrayDeque<>();
+  private final Runnable finish = this::finish;
+  private List<Runnable> awaitingThis = List.of();
   private final List<Runnable> awaitingNext = new ArrayList<>();
-  private long begunNanos;
-  private long tookNanos;
-  private boolean retrySet;
+  private boolean syncing;
   private boolean writeFailed;
   private boolean belowReserve;
   private boolean reportedFull;
@@ -45,36 +38,22 @@ final class Syncer {
 
   /** Starts to save what has changed, unless a sync is under way. */
   void flush() {
-    if (writeFailed || !replica.changed() || underWay.size() > MOST_UNDER_WAY) {
-      return;
-    }
-    long nowNanos = host.loop().nanos();
-    long waitNanos =
-        begunNanos + Math.max(OVERLAP_NANOS, tookNanos / MOST_UNDER_WAY) - host.loop().nanos();
-    if (!underWay.isEmpty() && waitNanos > 0) {
-      if (!retrySet) {
-        retrySet = true;
-        host.loop()
-            .schedule(
-                waitNanos,
-                () -> {
-                  retrySet = false;
-                  flush();
-                });
-      }
+    if (syncing || writeFailed || !replica.changed()) {
       return;
     }
     try {
-      segments.write(replica.nextFrame(), () -> finish(nowNanos));
+      segments.write(replica.nextFrame(), finish);
     } catch (UncheckedIOException e) {
       writeFailed = true;
       reportFull(String.valueOf(e.getMessage()));
       return;
     }
     replica.frameWritten();
-    begunNanos = host.loop().nanos();
-    underWay.add(new ArrayList<>(awaitingNext));
-    awaitingNext.clear();
+    syncing = true;
+    if (!awaitingNext.isEmpty()) {
+      awaitingThis = new ArrayList<>(awaitingNext);
+      awaitingNext.clear();
+    }
   }
 
   /** Runs the task once everything that has changed so far is durable. */
@@ -82,8 +61,9 @@ final class Syncer {
     if (replica.changed()) {
       awaitingNext.add(task);
       flush();
-    } else if (!underWay.isEmpty()) {
-      underWay.getLast().add(task);
+    } else if (syncing) {
+      awaitingThis = new ArrayList<>(awaitingThis);
+      awaitingThis.add(task);
     } else {
       task.run();
     }
@@ -114,9 +94,10 @@ final class Syncer {
     }
   }
 
-  private void finish(long startNanos) {
-    tookNanos = host.loop().nanos() - startNanos;
-    List<Runnable> tasks = underWay.remove();
+  private void finish() {
+    List<Runnable> tasks = awaitingThis;
+    awaitingThis = List.of();
+    syncing = false;
     replica.frameSynced();
     tasks.forEach(Runnable::run);
     onSynced.run();

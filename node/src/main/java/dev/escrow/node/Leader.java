@@ -303,8 +303,7 @@ final class Leader {
 
   private void proposeSoon() {
     int allowed = queue.size() >= entrySize.requests() ? MAX_ENTRIES_IN_FLIGHT : 1;
-    if (proposalScheduled
-        || (inFlight.size() >= allowed && loop.nanos() - proposedNanos < Millis.toNanos(10))) {
+    if (proposalScheduled || inFlight.size() >= allowed) {
       return;
     }
     proposalScheduled = true;
