@@ -29,6 +29,12 @@ final class Elections {
   private static final int RETRY_TICKS = 3;
   private static final int MAX_DOUBLINGS = 4;
 
+  /** The candidate's vote is synced, then each voter's, and either may wait for one before it. */
+  private static final int SYNCS_PER_ELECTION = 3;
+
+  private static final int LONGEST_SYNC_TICKS = 40;
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
   private final Peers peers;
   private final Replica replica;
   private final Syncer syncer;
@@ -45,6 +51,9 @@ final class Elections {
   private long ticks;
   private long heardTick;
   private long loyalUntilTick;
+
+  /** When its own straw poll began, unless it has given way to another's since. */
+  private long polledTick = NEVER;
 
   Elections(
       Peers peers,
@@ -87,14 +96,14 @@ final class Elections {
       patienceTicks = Math.max(patienceTicks - 1, jitterTicks);
     } else if (--patienceTicks <= 0) {
       awaitOutcome();
+      polledTick = ticks;
       consensus.campaign();
       peers.sendAll(replica.members().nodes(), consensus.canvass(Poll.STRAW, admission.run()));
     }
   }
 
   void consider(int candidate, Canvass canvass) {
-    if (!admission.mayVoteFor(canvass.last())
-        || (canvass.poll() == Poll.STRAW && ticks < loyalUntilTick)) {
+    if (!admission.mayVoteFor(canvass.last()) || ignores(candidate, canvass)) {
       return;
     }
     Vote vote = consensus.consider(candidate, canvass);
@@ -107,8 +116,18 @@ final class Elections {
       }
     }
     if (vote.granted()) {
+      polledTick = NEVER;
       awaitOutcome();
     }
+  }
+
+  /** Two that poll at once would split the vote, so the one with the higher number gives way. */
+  private boolean ignores(int candidate, Canvass canvass) {
+    boolean outranked =
+        ticks - polledTick <= 1
+            && candidate > peers.self()
+            && canvass.last().equals(replica.last());
+    return canvass.poll() == Poll.STRAW && (outranked || ticks < loyalUntilTick);
   }
 
   void count(int voter, Vote vote) {
@@ -118,7 +137,7 @@ final class Elections {
     if (vote.poll() == Poll.STRAW && !vote.granted() && vote.term() > replica.term() + 1) {
       // MicroRaft learns no term from a straw poll, so the best log could be refused for ever.
       consensus.standDown(vote.term());
-    } else if (consensus.count(voter, vote)) {
+    } else if ((vote.poll() != Poll.STRAW || polledTick != NEVER) && consensus.count(voter, vote)) {
       stand(Poll.ELECTION);
     }
   }
@@ -139,13 +158,17 @@ final class Elections {
     syncer.onceSynced(() -> peers.sendAll(replica.members().nodes(), canvass));
   }
 
-  /** Each term that ends without a leader doubles the wait, since slow disks may be the cause. */
+  /**
+   * Each term that ends without a leader doubles the wait, since the disks of others may be slow.
+   */
   private void awaitOutcome() {
     if (lastLeadersTerm == 0) {
       lastLeadersTerm = replica.term();
     }
     int doublings = Math.clamp(replica.term() - lastLeadersTerm - 1L, 0, MAX_DOUBLINGS);
     jitterTicks = random.nextInt(JITTER_TICKS);
-    patienceTicks = Math.max(patienceTicks, (RETRY_TICKS + jitterTicks) << doublings);
+    int syncTicks = Math.clamp(syncer.slownessNanos() / RaftLog.TICK_NANOS, 0, LONGEST_SYNC_TICKS);
+    int waitTicks = ((RETRY_TICKS + jitterTicks) << doublings) + SYNCS_PER_ELECTION * syncTicks;
+    patienceTicks = Math.max(patienceTicks, waitTicks);
   }
 }

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
-  private static final long TICK_NANOS = 25_000_000;
+  static final long TICK_NANOS = 25_000_000;
   private static final int CHECK_ROOM_EVERY_TICKS = 4;
   private static final int EXPLAIN_WAIT_EVERY_TICKS = 400;
 

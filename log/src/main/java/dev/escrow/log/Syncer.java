@@ -23,6 +23,8 @@ final class Syncer {
   private final Runnable finish = this::finish;
   private List<Runnable> awaitingThis = List.of();
   private final List<Runnable> awaitingNext = new ArrayList<>();
+  private long begunNanos;
+  private long tookNanos;
   private boolean syncing;
   private boolean writeFailed;
   private boolean belowReserve;
@@ -50,6 +52,7 @@ final class Syncer {
     }
     replica.frameWritten();
     syncing = true;
+    begunNanos = host.loop().nanos();
     if (!awaitingNext.isEmpty()) {
       awaitingThis = new ArrayList<>(awaitingNext);
       awaitingNext.clear();
@@ -67,6 +70,11 @@ final class Syncer {
     } else {
       task.run();
     }
+  }
+
+  /** How long a sync takes now, going by the last and by any that is under way. */
+  long slownessNanos() {
+    return Math.max(tookNanos, syncing ? host.loop().nanos() - begunNanos : 0);
   }
 
   /** Whether the node should take no more entries for now. */
@@ -98,6 +106,7 @@ final class Syncer {
     List<Runnable> tasks = awaitingThis;
     awaitingThis = List.of();
     syncing = false;
+    tookNanos = host.loop().nanos() - begunNanos;
     replica.frameSynced();
     tasks.forEach(Runnable::run);
     onSynced.run();

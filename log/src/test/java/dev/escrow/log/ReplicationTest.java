@@ -54,6 +54,30 @@ class ReplicationTest {
     assertThat(outagesMillis.getLast()).isLessThan(1000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void nodesThatMissTheirLeaderAtOnceDoNotSplitTheVote(int size) {
+    for (int seed = 0; seed < 100; seed++) {
+      Site site = Site.running(seed, size);
+      site.world.wires().degrade((_, _) -> true, 2_000_000, 0);
+      long term = site.log(site.leader()).term();
+      site.machine(site.leader()).kill();
+      site.awaitEntries(3);
+      assertThat(site.log(site.leader()).term()).as("seed %d", seed).isEqualTo(term + 1);
+    }
+  }
+
+  @Test
+  void anElectionOnSlowDisksIsGivenTimeToFinish() {
+    Site site = Site.running(15, 5);
+    site.founders.forEach(node -> site.disk(node).slowDown(300_000_000));
+    site.runMillis(1000);
+    long term = site.log(site.leader()).term();
+    site.machine(site.leader()).kill();
+    site.awaitMillis("there is a leader", () -> site.leader() != ReplicatedLog.NOBODY);
+    assertThat(site.log(site.leader()).term()).isEqualTo(term + 1);
+  }
+
   @Test
   void aLeaderThatDiesJustAfterItsElectionIsReplacedAsSoonAsAnyOther() {
     Site site = Site.running(11, 9);
