@@ -330,7 +330,7 @@ public final class Node {
       ledNanos = now;
     } else {
       long silenceNanos = log.leaderSilenceNanos();
-      if (hearsLeader()) {
+      if (hearsLeader(LEADER_DOUBTED_NANOS)) {
         if (attempts.isEmpty()) {
           // There is nothing to do until the leader could be in doubt, or a call comes.
           pauseNanos = Math.max(TICK_NANOS, LEADER_DOUBTED_NANOS - silenceNanos);
@@ -423,7 +423,8 @@ public final class Node {
   private void receiveFromOwnSite(int node, Envelope.Kind kind, Decoder in) {
     switch (kind) {
       case LEADERLESS -> {
-        if (serving() && leader == null && !hearsLeader()) {
+        // The first question may come before this node has quite as much reason to doubt.
+        if (serving() && leader == null && !hearsLeader(LEADER_DOUBTED_NANOS / 2)) {
           spokesman.answer(node, in.word());
         }
       }
@@ -433,10 +434,10 @@ public final class Node {
     }
   }
 
-  private boolean hearsLeader() {
+  private boolean hearsLeader(long withinNanos) {
     return log.leader() != ReplicatedLog.NOBODY
         && log.leader() != host.self().number()
-        && log.leaderSilenceNanos() < LEADER_DOUBTED_NANOS;
+        && log.leaderSilenceNanos() < withinNanos;
   }
 
   private void raise(String alarm) {
@@ -552,7 +553,7 @@ public final class Node {
       if (interregnum.begin(log.term()) || log.leads() != leads()) {
         changeLeader();
       }
-      if (leader != null || hearsLeader()) {
+      if (leader != null || hearsLeader(LEADER_DOUBTED_NANOS)) {
         interregnum.release();
       }
     }

@@ -18,9 +18,11 @@ import java.util.Map;
  * as old as its question, since either may have waited out a pause or a cut.
  */
 final class Spokesman {
-  private static final long ASK_EVERY_NANOS = Millis.toNanos(20);
+  private static final long ASK_EVERY_NANOS = Millis.toNanos(40);
 
-  /** An answer counts for this long. So does the old leader's word, while the first ones come. */
+  /** The old leader's word counts for this long, while the first answers come. */
+  private static final long BRIDGE_NANOS = Millis.toNanos(60);
+
   private static final long GOOD_FOR_NANOS = Millis.toNanos(120);
 
   /** A majority that cannot elect in this time is no better than none. */
@@ -41,7 +43,7 @@ final class Spokesman {
     site = host.self().site();
   }
 
-  /** Only a ready node that has lost its leader answers. */
+  /** Only a ready node that misses its leader answers. */
   void answer(int spokesman, long askedNanos) {
     send(site, List.of(spokesman), envelope(Envelope.Kind.ALIVE, site).word(askedNanos).take());
   }
@@ -67,7 +69,7 @@ final class Spokesman {
     long majorityAgeNanos = majorityAgeNanos(cluster.members().get(site));
     if (majorityAgeNanos < GOOD_FOR_NANOS) {
       sayAlive(cluster, Math.max(0, majorityAgeNanos - ASK_EVERY_NANOS));
-    } else if (leaderlessNanos < GOOD_FOR_NANOS) {
+    } else if (leaderlessNanos < BRIDGE_NANOS) {
       tellOtherSites(cluster, Envelope.Kind.LEADERLESS);
     }
   }

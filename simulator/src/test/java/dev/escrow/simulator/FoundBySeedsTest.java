@@ -100,6 +100,14 @@ class FoundBySeedsTest {
   }
 
   @Test
+  void aMinorityThatLosesItsLeaderSoonFallsSilent() {
+    var story = new Story(2, "iad", "ord");
+    story.cutPower(story.leader("iad"));
+    story.pass(280);
+    assertThat(story.ledger("ord").view().up(0)).isFalse();
+  }
+
+  @Test
   void aNodeThatWakesDoesNotSpeakForThoseWhoHaveDiedMeanwhile() {
     var story = new Story(3, "iad", "syd");
     NodeRef sleeper = story.follower("iad", 1);
