@@ -9,6 +9,9 @@ import java.util.List;
 public interface Network {
   int MAX_MESSAGE_BYTES = 8 << 20;
 
+  /** What any network carries in one packet, less the headers. A longer datagram is lost. */
+  int MAX_DATAGRAM_BYTES = 1_300;
+
   /**
    * How many of each site's first nodes every node keeps a connection to, so that it can reach
    * another site in an emergency without waiting for a handshake.
@@ -36,13 +39,20 @@ public interface Network {
     CATCH_UP,
     CALLS,
     SITES,
-    /** Tiny messages that are never resent, so that one that is lost holds up no other. */
+    /** Tiny datagrams, which need no connection, and so could be forged. */
     BEACON,
+    /** Datagrams that cannot be forged, between nodes that have been connected before. */
+    EXPRESS,
     /** See {@link Network#pulseWhileBusy}. Anyone can forge one. */
     PULSE;
 
+    /** Such a message is never resent, so one that is lost holds up no other. */
+    public boolean isDatagram() {
+      return this == BEACON || this == EXPRESS || this == PULSE;
+    }
+
     public boolean crossesSites() {
-      return this == SITES || this == BEACON;
+      return this == SITES || this == BEACON || this == EXPRESS;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.escrow.world;
 
+import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import java.util.ArrayList;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 
-/** One direction between two machines: a TCP connection for each channel, and UDP for beacons. */
+/** One direction between two machines: a TCP connection for each channel, and UDP for datagrams. */
 final class Link {
   private static final int MESSAGE_HEADER_BYTES = 10;
   private static final int TLS_RECORD_BYTES = 16_384;
@@ -17,6 +18,7 @@ final class Link {
   private static final int TCP_IP_HEADER_BYTES = 52;
 
   private static final int DATAGRAM_HEADER_BYTES = 38;
+  private static final int SEAL_BYTES = 24;
 
   private static final long MAX_JITTER_NANOS = 500_000;
   private static final long MIN_TIMEOUT_NANOS = 200_000_000;
@@ -88,17 +90,38 @@ final class Link {
   void send(Channel channel, byte[] message) {
     Incarnation receiver = to.process();
     if (receiver == null) return;
-    if (channel == Channel.BEACON || channel == Channel.PULSE) {
-      bytesSent += message.length + DATAGRAM_HEADER_BYTES;
-      if (!cut && (loss == 0 || random.nextDouble() >= loss)) {
-        receiver.deliver(oneWayNanos + addedNanos, from, channel, message);
-      }
+    if (channel.isDatagram()) {
+      sendDatagram(receiver, channel, message);
     } else if (!cut) {
       transmit(receiver, channel, message, 0);
     } else if (heldBytes < SEND_BUFFER_BYTES) {
       held.add(new Held(receiver, channel, message));
       heldBytes += message.length;
     }
+  }
+
+  private void sendDatagram(Incarnation receiver, Channel channel, byte[] message) {
+    if (message.length > Network.MAX_DATAGRAM_BYTES) return;
+    int bytes =
+        message.length + DATAGRAM_HEADER_BYTES + (channel == Channel.EXPRESS ? SEAL_BYTES : 0);
+    bytesSent += bytes;
+    if (cut || (loss > 0 && random.nextDouble() < loss) || isFull()) return;
+    receiver.deliver(oneWayNanos + addedNanos + queueNanos(bytes), from, channel, message);
+  }
+
+  private boolean isFull() {
+    for (int i = 0; i < bottlenecks.size(); i++) {
+      if (bottlenecks.get(i).isFull(world.nanos())) return true;
+    }
+    return false;
+  }
+
+  private long queueNanos(int bytes) {
+    long nanos = 0;
+    for (int i = 0; i < bottlenecks.size(); i++) {
+      nanos += bottlenecks.get(i).pass(world.nanos(), bytes);
+    }
+    return nanos;
   }
 
   /**
@@ -123,11 +146,8 @@ final class Link {
     bytes += packets * TCP_IP_HEADER_BYTES;
 
     long now = world.nanos();
-    long delayNanos = waitNanos + oneWayNanos + addedNanos + jitterNanos();
-    for (int i = 0; i < bottlenecks.size(); i++) {
-      if (bottlenecks.get(i).isFull(now)) return;
-      delayNanos += bottlenecks.get(i).pass(now, bytes);
-    }
+    if (isFull()) return;
+    long delayNanos = waitNanos + oneWayNanos + addedNanos + jitterNanos() + queueNanos(bytes);
     int losses = loss > 0 ? mostLosses(packets) : 0;
     long roundTripNanos = 2 * (oneWayNanos + addedNanos);
     if (losses == 1) delayNanos += roundTripNanos * 5 / 4;

@@ -66,7 +66,7 @@ public final class Wires {
   }
 
   public Fault blockUdp() {
-    return filter((_, _, channel, _) -> channel == Channel.BEACON || channel == Channel.PULSE);
+    return filter((_, _, channel, _) -> channel.isDatagram());
   }
 
   public Fault filter(Filter filter) {

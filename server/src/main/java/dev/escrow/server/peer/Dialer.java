@@ -35,6 +35,7 @@ final class Dialer {
 
   private final NodeId self;
   private final @Nullable Tls tls;
+  private final Seals seals;
   private final NettyLoop loop;
   private final Complaints complaints;
   private final long run;
@@ -42,10 +43,17 @@ final class Dialer {
   private long serial;
   private long wanSentBytes;
 
-  Dialer(ClusterFile file, NodeId self, @Nullable Tls tls, NettyLoop loop, Complaints complaints) {
+  Dialer(
+      ClusterFile file,
+      NodeId self,
+      @Nullable Tls tls,
+      Seals seals,
+      NettyLoop loop,
+      Complaints complaints) {
     this.file = file;
     this.self = self;
     this.tls = tls;
+    this.seals = seals;
     this.loop = loop;
     this.complaints = complaints;
     this.run = loop.random().nextLong();
@@ -98,7 +106,9 @@ final class Dialer {
         () -> {
           ByteBuf hello = socket.alloc().ioBuffer();
           Frames.write(
-              hello, Frames.HELLO, new Hello(cluster, self, to, bulk, run, ++serial).encode());
+              hello,
+              Frames.HELLO,
+              new Hello(cluster, self, to, bulk, run, ++serial, seals.keyFor(to)).encode());
           socket.write(hello);
           ready.run();
         };

@@ -3,7 +3,9 @@ package dev.escrow.server.peer;
 import dev.escrow.host.NodeId;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HexFormat;
+import javax.crypto.SecretKey;
 
 /**
  * The first frame of a connection. It gets no answer: messages follow it at once.
@@ -12,10 +14,12 @@ import java.util.HexFormat;
  * @param bulk whether this is the sender's second connection, for catching up
  * @param run tells one process of the sender from the next
  * @param serial counts the connections that this process has made
+ * @param key of its datagrams to this peer: see {@link Seals}
  */
-record Hello(String cluster, NodeId from, NodeId to, boolean bulk, long run, long serial) {
+record Hello(
+    String cluster, NodeId from, NodeId to, boolean bulk, long run, long serial, SecretKey key) {
   private static final int CLUSTER_BYTES = 16;
-  static final int BYTES = CLUSTER_BYTES + 5 + 2 * Long.BYTES;
+  static final int BYTES = CLUSTER_BYTES + 5 + 2 * Long.BYTES + Seals.KEY_BYTES;
 
   byte[] encode() {
     return ByteBuffer.allocate(BYTES)
@@ -27,6 +31,7 @@ record Hello(String cluster, NodeId from, NodeId to, boolean bulk, long run, lon
         .put((byte) (bulk ? 1 : 0))
         .putLong(run)
         .putLong(serial)
+        .put(key.getEncoded())
         .array();
   }
 
@@ -42,7 +47,8 @@ record Hello(String cluster, NodeId from, NodeId to, boolean bulk, long run, lon
         new NodeId(in.get(), in.get()),
         in.get() != 0,
         in.getLong(),
-        in.getLong());
+        in.getLong(),
+        Seals.key(Arrays.copyOfRange(bytes, in.position(), BYTES)));
   }
 
   boolean precedes(Hello other) {

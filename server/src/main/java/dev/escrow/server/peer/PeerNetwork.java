@@ -40,7 +40,8 @@ public final class PeerNetwork implements Network {
   private final Complaints complaints = new Complaints();
   private final ConnectionLimit limit = new ConnectionLimit(MAX_CONNECTIONS);
   private final Dialer dialer;
-  private final Beacons beacons;
+  private final Seals seals;
+  private final Datagrams datagrams;
   private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
   private final Map<Lane, Link> links = new HashMap<>();
   private final Map<Lane, Inlet> inlets = new HashMap<>();
@@ -54,8 +55,9 @@ public final class PeerNetwork implements Network {
     this.self = self;
     this.tls = tls;
     this.loop = loop;
-    this.dialer = new Dialer(file, self, tls, loop, complaints);
-    this.beacons = new Beacons(file.identityUpTo(0), self, loop, this::deliverBeacon);
+    this.seals = new Seals(self);
+    this.dialer = new Dialer(file, self, tls, seals, loop, complaints);
+    this.datagrams = new Datagrams(file.identityUpTo(0), self, loop, seals, this::deliverDatagram);
   }
 
   /** Opens the port and dials the usual peers. Not for the loop. It all closes with the loop. */
@@ -70,7 +72,7 @@ public final class PeerNetwork implements Network {
           }
           socket.pipeline().addLast(new Inlet(socket));
         });
-    beacons.open(file.member(self).peer());
+    datagrams.open(file.member(self).peer());
     loop.execute(() -> reconfigure(file));
   }
 
@@ -79,7 +81,7 @@ public final class PeerNetwork implements Network {
     file = changed;
     members = Set.copyOf(file.nodeIds());
     dialer.reconfigure(file);
-    beacons.learn(members.stream().map(peer -> file.member(peer).peer()).toList());
+    datagrams.learn(members.stream().map(peer -> file.member(peer).peer()).toList());
     Cluster layout = file.cluster();
     for (int site = 0; site < file.sites().size(); site++) {
       for (int number : site == self.site() ? layout.members().get(site) : layout.gateways(site)) {
@@ -97,8 +99,8 @@ public final class PeerNetwork implements Network {
     check(mayCarry(to, channel), "the channel may leave the site");
     if (to.equals(self)) {
       loop.execute(() -> deliver(self, channel, message));
-    } else if (channel == Channel.BEACON && members.contains(to)) {
-      beacons.send(file.member(to).peer(), message);
+    } else if (channel.isDatagram() && members.contains(to)) {
+      datagrams.send(to, file.member(to).peer(), channel, message);
     } else if (!members.contains(to)
         || !link(new Lane(to, channel == Channel.CATCH_UP)).send(channel.ordinal(), message)) {
       droppedMessages++;
@@ -112,7 +114,7 @@ public final class PeerNetwork implements Network {
 
   @Override
   public void pulseWhileBusy(List<NodeId> nodes) {
-    beacons.pulseWhileBusy(
+    datagrams.pulseWhileBusy(
         nodes.stream().filter(members::contains).map(to -> file.member(to).peer()));
   }
 
@@ -132,9 +134,9 @@ public final class PeerNetwork implements Network {
     return links.computeIfAbsent(lane, key -> new Link(key.peer(), key.bulk(), dialer, loop));
   }
 
-  private void deliverBeacon(NodeId from, byte[] message) {
-    if (members.contains(from)) {
-      deliver(from, message.length == 0 ? Channel.PULSE : Channel.BEACON, message);
+  private void deliverDatagram(NodeId from, Channel channel, byte[] message) {
+    if (members.contains(from) && mayCarry(from, channel)) {
+      deliver(from, channel, message);
     }
   }
 
@@ -198,6 +200,7 @@ public final class PeerNetwork implements Network {
         other.shut();
       }
       inlets.put(lane, this);
+      seals.learn(from, claim.key());
       loop.execute(() -> link(lane).dialNow());
     }
 

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerNetworkTest {
+  private static final SecretKey KEY = Seals.key(new byte[Seals.KEY_BYTES]);
   private static final NodeId IAD_0 = new NodeId(0, 0);
   private static final NodeId IAD_1 = new NodeId(0, 1);
   private static final NodeId FRA_0 = new NodeId(1, 0);
@@ -90,6 +92,12 @@ class PeerNetworkTest {
     await("it", () -> receiver.heard.contains(new Heard(IAD_0, Channel.SITES, "grant")));
     assertThat(sender.counter("escrow_wan_sent_bytes_total"))
         .isEqualTo(2 * Frames.HEADER_BYTES + Hello.BYTES + "grant".length());
+  }
+
+  @Test
+  void sealedDatagramsCrossSitesOnceTheNodesHaveMet() {
+    Peer receiver = new Peer(file, IAD_0, tls(IAD_0));
+    new Peer(file, FRA_0, tls(FRA_0)).sendUntilHeard(receiver, Channel.EXPRESS);
   }
 
   @Test
@@ -148,7 +156,7 @@ class PeerNetworkTest {
     Peer receiver = new Peer(file, IAD_0, null);
     String otherCluster = new ClusterFile("other", null, null, null, file.sites()).identity();
 
-    inject(new Hello(otherCluster, FRA_0, IAD_0, false, 1, 1), Channel.SITES);
+    inject(new Hello(otherCluster, FRA_0, IAD_0, false, 1, 1, KEY), Channel.SITES);
     inject(hello(new NodeId(7, 0), IAD_0), Channel.SITES);
     inject(hello(IAD_0, IAD_0), Channel.SITES);
     inject(hello(FRA_0, IAD_1), Channel.SITES);
@@ -187,6 +195,7 @@ class PeerNetworkTest {
     Peer forger = new Peer(file, FRA_0, Tls.load(forged, file, FRA_0));
 
     forger.send(IAD_0, Channel.SITES, "transfer");
+    forger.send(IAD_0, Channel.EXPRESS, "transfer");
     receiver.send(FRA_0, Channel.SITES, "transfer");
 
     assertNeitherHears(receiver, forger);
@@ -249,7 +258,7 @@ class PeerNetworkTest {
 
   private Hello hello(NodeId from, NodeId to) {
     int lastSite = Math.min(Math.max(from.site(), to.site()), file.sites().size() - 1);
-    return new Hello(file.identityUpTo(lastSite), from, to, false, 1, 1);
+    return new Hello(file.identityUpTo(lastSite), from, to, false, 1, 1, KEY);
   }
 
   /** After the hello, each channel's name on that channel. */

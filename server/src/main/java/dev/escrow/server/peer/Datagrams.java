@@ -1,6 +1,7 @@
 package dev.escrow.server.peer;
 
 import dev.escrow.host.Network;
+import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.machine.NettyLoop;
@@ -24,23 +25,30 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The beacon channel, as UDP on the peers' port. It has no TLS: forged beacons can only turn {@code
- * cut_off} into {@code unavailable}, and where UDP is blocked the node does without.
+ * The channels that are UDP, on the peers' port. Only {@link Channel#EXPRESS} is sealed: a forged
+ * beacon or pulse can only put off a verdict. Where UDP is blocked the node does without.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A datagram that cannot be sent is just lost.
-final class Beacons extends SimpleChannelInboundHandler<DatagramPacket> {
-  private static final byte VERSION = 2;
-  private static final int CLUSTER_BYTES = 7;
+final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
+  private static final byte VERSION = 3;
+  private static final int CLUSTER_BYTES = 6;
+  private static final Channel[] CHANNELS = Channel.values();
 
   private final NettyLoop loop;
-  private final Network.Receiver receiver;
+  private final Seals seals;
+  private final Receiver receiver;
   private final DatagramChannel socket = Sockets.datagrams();
   private final byte[] preamble;
   private final NodeId self;
   private final Pulse pulse;
   private final Map<Address, InetSocketAddress> resolved = new ConcurrentHashMap<>();
 
-  Beacons(String cluster, NodeId self, NettyLoop loop, Network.Receiver receiver) {
+  interface Receiver {
+    void receive(NodeId from, Channel channel, byte[] message);
+  }
+
+  Datagrams(String cluster, NodeId self, NettyLoop loop, Seals seals, Receiver receiver) {
+    this.seals = seals;
     this.self = self;
     this.loop = loop;
     this.receiver = receiver;
@@ -49,7 +57,7 @@ final class Beacons extends SimpleChannelInboundHandler<DatagramPacket> {
             .put(VERSION)
             .put(HexFormat.of().parseHex(cluster), 0, CLUSTER_BYTES)
             .array();
-    pulse = new Pulse(ByteBufUtil.getBytes(head(Unpooled.buffer())));
+    pulse = new Pulse(ByteBufUtil.getBytes(head(Unpooled.buffer(), Channel.PULSE)));
   }
 
   void open(Address own) {
@@ -64,15 +72,16 @@ final class Beacons extends SimpleChannelInboundHandler<DatagramPacket> {
     Thread.startVirtualThread(() -> peers.forEach(peer -> resolved.put(peer, peer.resolve())));
   }
 
-  void send(Address to, byte[] message) {
-    InetSocketAddress address = find(to);
-    if (address != null && socket.isActive() && socket.isWritable()) {
-      ByteBuf bytes = head(socket.alloc().ioBuffer()).writeBytes(message);
+  void send(NodeId to, Address at, Channel channel, byte[] message) {
+    InetSocketAddress address = find(at);
+    boolean fits = message.length <= Network.MAX_DATAGRAM_BYTES;
+    if (fits && address != null && socket.isActive() && socket.isWritable()) {
+      ByteBuf bytes = head(socket.alloc().ioBuffer(), channel);
+      bytes.writeBytes(channel == Channel.EXPRESS ? seals.seal(to, message) : message);
       socket.writeAndFlush(new DatagramPacket(bytes, address));
     }
   }
 
-  /** A pulse is a beacon with nothing in it. */
   void pulseWhileBusy(Stream<Address> peers) {
     if (socket.isActive()) {
       pulse.renew(peers.map(this::find).filter(Objects::nonNull).toList());
@@ -84,17 +93,27 @@ final class Beacons extends SimpleChannelInboundHandler<DatagramPacket> {
     return address == null || address.isUnresolved() ? null : address;
   }
 
-  private ByteBuf head(ByteBuf bytes) {
-    return bytes.writeBytes(preamble).writeByte(self.site()).writeByte(self.number());
+  private ByteBuf head(ByteBuf bytes, Channel channel) {
+    bytes.writeBytes(preamble).writeByte(self.site()).writeByte(self.number());
+    return bytes.writeByte(channel.ordinal());
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
     byte[] bytes = ByteBufUtil.getBytes(packet.content());
     int end = preamble.length;
-    if (bytes.length >= end + 2 && Arrays.equals(bytes, 0, end, preamble, 0, end)) {
-      var from = new NodeId(bytes[end], bytes[end + 1]);
-      loop.runNow(() -> receiver.receive(from, Arrays.copyOfRange(bytes, end + 2, bytes.length)));
+    if (bytes.length < end + 3 || !Arrays.equals(bytes, 0, end, preamble, 0, end)) {
+      return;
+    }
+    var from = new NodeId(bytes[end], bytes[end + 1]);
+    int type = Byte.toUnsignedInt(bytes[end + 2]);
+    if (type < CHANNELS.length && CHANNELS[type].isDatagram()) {
+      Channel channel = CHANNELS[type];
+      byte[] body = Arrays.copyOfRange(bytes, end + 3, bytes.length);
+      byte[] message = channel == Channel.EXPRESS ? seals.open(from, body) : body;
+      if (message != null) {
+        loop.runNow(() -> receiver.receive(from, channel, message));
+      }
     }
   }
 
