@@ -19,7 +19,8 @@ class OtherRulesTest {
             .wires()
             .filter(
                 (from, _, channel, packet) -> {
-                  if (from.site() == 1 && channel == Channel.SITES) {
+                  if (from.site() == 1
+                      && (channel == Channel.SITES || channel == Channel.EXPRESS)) {
                     packet[0] = Rules.VERSION + 1;
                   }
                   return false;

@@ -142,6 +142,10 @@ final class Story {
     cluster.stop(node, true);
   }
 
+  void overwork(NodeRef node, long millis) {
+    cluster.site(node.site()).get(node.node()).machine().overwork(millis * 1_000_000);
+  }
+
   /** Stops the leader as a rolling restart does. */
   void handOver(String site) {
     NodeRef leader = leader(site);
@@ -176,6 +180,8 @@ final class Story {
     Wires.Fault delay =
         world.wires().degrade((from, to) -> from.site() != to.site(), millis * 1_000_000, 0);
     world.schedule(30_000_000, delay::heal);
+    Wires.Fault noExpress = world.wires().filter((_, _, channel, _) -> channel == Channel.EXPRESS);
+    world.schedule(millis * 1_000_000, noExpress::heal);
   }
 
   /** Unlike a cut, which TCP may make up for, this loses all that the site sends meanwhile. */
