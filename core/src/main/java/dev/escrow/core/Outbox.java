@@ -32,17 +32,21 @@ public final class Outbox {
     return spool.end();
   }
 
-  /** The records from this one on, which must be here, until they reach about so many bytes. */
+  /** This record, which must be here, and as many of the next as fit in so many bytes. */
   public Frame frame(long first, int maxBytes) {
     List<byte[]> records = new ArrayList<>();
-    byte[] kept;
+    int lastChecksum = 0;
     long bytes = 0;
     do {
-      kept = spool.read(first + records.size());
-      records.add(Arrays.copyOf(kept, kept.length - Integer.BYTES));
-      bytes += records.getLast().length;
+      byte[] kept = spool.read(first + records.size());
+      int length = kept.length - Integer.BYTES;
+      bytes += length;
+      if (bytes <= maxBytes || records.isEmpty()) {
+        records.add(Arrays.copyOf(kept, length));
+        lastChecksum = checksumIn(kept);
+      }
     } while (bytes < maxBytes && first + records.size() < end());
-    return new Frame(self, lane, first, records, checksumIn(kept));
+    return new Frame(self, lane, first, records, lastChecksum);
   }
 
   void append(byte[] record) {

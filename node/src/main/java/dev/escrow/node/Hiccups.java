@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
  * is better left to wait.
  *
  * <p>Both begin as a gap in the heartbeats. After a break they come on time again, and after a step
- * in delay they stay as much behind as the gap was long.
+ * in delay they stay as much behind as the gap was long. A gap in which either leader was not
+ * running is neither.
  */
 final class Hiccups {
   private static final long GAP_NANOS = Millis.toNanos(50);
@@ -27,9 +28,9 @@ final class Hiccups {
   private static final long RECOVERY_NANOS = Millis.toNanos(750);
 
   /** One byte of these tells of any hiccup that can still matter. */
-  private static final long CALM_UNIT_NANOS = Millis.toNanos(20);
+  private static final long UNIT_NANOS = Millis.toNanos(20);
 
-  static final int MAX_CALM = 127;
+  static final int MAX_UNITS = 127;
 
   /** The link from one site. Its times are those at which the news arrived here. */
   private static final class Link {
@@ -39,8 +40,11 @@ final class Hiccups {
     /** To a new leader, a link that has long been cut or slow is no news. */
     boolean everHeard;
 
+    long term;
+    long clockNanos;
     long transitNanos;
-    long healedNanos;
+
+    /** When a link to that site last broke, as it tells. */
     long reportedNanos;
 
     /** The last gap, until it is known what it was. */
@@ -52,21 +56,26 @@ final class Hiccups {
     Link(long oneWayNanos, long nowNanos) {
       this.oneWayNanos = oneWayNanos;
       heardNanos = nowNanos + 2 * oneWayNanos + Reachability.FINDING_NANOS;
-      healedNanos = nowNanos - MAX_CALM * CALM_UNIT_NANOS;
-      reportedNanos = healedNanos;
+      reportedNanos = nowNanos - MAX_UNITS * UNIT_NANOS;
     }
 
-    long lastHiccupNanos(long nowNanos) {
-      boolean inDoubt = gapNanos > 0 || (everHeard && nowNanos - heardNanos >= GAP_NANOS);
-      return (inDoubt ? heardNanos : healedNanos) - oneWayNanos;
+    /** The length of a gap that may yet prove a break, or none. */
+    long doubtfulGapNanos(long nowNanos) {
+      return Math.max(gapNanos, everHeard ? nowNanos - heardNanos : 0);
     }
   }
 
-  private final int self;
   private final List<Link> links;
+  private long ranNanos;
+  private long runningSinceNanos;
+
+  /** When a link was last known to be broken. */
+  private long brokeNanos;
 
   Hiccups(Topology topology, int self, long nowNanos) {
-    this.self = self;
+    ranNanos = nowNanos;
+    runningSinceNanos = nowNanos;
+    brokeNanos = nowNanos - MAX_UNITS * UNIT_NANOS;
     links =
         IntStream.range(0, topology.size())
             .mapToObj(
@@ -75,16 +84,25 @@ final class Hiccups {
   }
 
   /** The two clocks differ by a constant, so only a change in the time of transit means much. */
-  void heardDirectly(int site, long theirClockNanos, long nowNanos) {
+  void heardDirectly(int site, Packet packet, long nowNanos) {
     Link link = links.get(site);
-    long transitNanos = nowNanos - theirClockNanos;
+    if (packet.term() == link.term && packet.clockNanos() - link.clockNanos <= 0) {
+      return;
+    }
+    if (packet.term() != link.term) {
+      link.gapNanos = 0; // The two leaders' clocks cannot be compared.
+    }
+    link.term = packet.term();
+    link.clockNanos = packet.clockNanos();
+    long transitNanos = nowNanos - packet.clockNanos();
     if (link.gapNanos > 0 && nowNanos - link.gapEndNanos >= BURST_NANOS) {
       if (Math.abs(transitNanos - link.transitBeforeGapNanos - link.gapNanos) > PAUSE_NANOS) {
-        link.healedNanos = link.gapEndNanos;
+        brokeNanos = later(brokeNanos, link.gapEndNanos - link.oneWayNanos);
       }
       link.gapNanos = 0;
     }
-    if (link.everHeard && nowNanos - link.heardNanos >= GAP_NANOS) {
+    long bothRanNanos = Math.min(packet.running(), running(nowNanos)) * UNIT_NANOS;
+    if (link.everHeard && Math.min(nowNanos - link.heardNanos, bothRanNanos) >= GAP_NANOS) {
       link.gapNanos = nowNanos - link.heardNanos;
       link.gapEndNanos = nowNanos;
       link.transitBeforeGapNanos = link.transitNanos;
@@ -92,6 +110,34 @@ final class Hiccups {
     link.heardNanos = later(link.heardNanos, nowNanos);
     link.everHeard = true;
     link.transitNanos = transitNanos;
+  }
+
+  /** Whether a datagram has come ahead of the packet, and by a quicker trip. */
+  boolean isOvertaken(int site, Packet packet, long nowNanos) {
+    Link link = links.get(site);
+    return packet.term() == link.term
+        && packet.clockNanos() - link.clockNanos < 0
+        && nowNanos - packet.clockNanos() - link.transitNanos >= GAP_NANOS;
+  }
+
+  /** A break may be too brief to leave a gap, and still cost a round trip. */
+  void lostFrame(long sentNanos) {
+    brokeNanos = later(brokeNanos, sentNanos);
+  }
+
+  /** Runs with every tick and packet. */
+  void keepTime(long nowNanos) {
+    long idleNanos = nowNanos - ranNanos;
+    ranNanos = nowNanos;
+    if (idleNanos >= GAP_NANOS / 2) {
+      runningSinceNanos = nowNanos;
+      links.forEach(link -> link.heardNanos += Math.min(idleNanos, nowNanos - link.heardNanos));
+    }
+  }
+
+  /** For how long this leader has run without a pause, as heartbeats tell the others. */
+  int running(long nowNanos) {
+    return units(nowNanos - runningSinceNanos);
   }
 
   /** The site is between leaders, so the gap in its heartbeats is not the link's doing. */
@@ -102,27 +148,42 @@ final class Hiccups {
     }
   }
 
-  /** For how long the links to this site have had no hiccup, as heartbeats tell the others. */
+  /** For how long the links to this site have not broken, as heartbeats tell the others. */
   int calm(long nowNanos) {
-    long calmNanos = Long.MAX_VALUE;
-    for (int site = 0; site < links.size(); site++) {
-      if (site != self) {
-        calmNanos = Math.min(calmNanos, nowNanos - links.get(site).lastHiccupNanos(nowNanos));
-      }
-    }
-    return Math.clamp(calmNanos / CALM_UNIT_NANOS, 0, MAX_CALM);
+    return units(nowNanos - lastBreakNanos(Reachability.SILENT_AFTER_NANOS, nowNanos));
+  }
+
+  private static int units(long nanos) {
+    return Math.clamp(nanos / UNIT_NANOS, 0, MAX_UNITS);
   }
 
   void told(int site, int calm, long nowNanos) {
-    links.get(site).reportedNanos = nowNanos - calm * CALM_UNIT_NANOS;
+    Link link = links.get(site);
+    link.reportedNanos = nowNanos - calm * UNIT_NANOS - link.oneWayNanos;
   }
 
-  /** Whether any link, here or elsewhere, has had one since shortly before that time. */
+  /** Whether any link, here or elsewhere, has broken since shortly before that time. */
   boolean anyAround(long nanos, long nowNanos) {
-    long lastNanos = nowNanos - calm(nowNanos) * CALM_UNIT_NANOS;
+    long lastNanos = lastBreakNanos(Reachability.SILENT_AFTER_NANOS, nowNanos);
     for (Link link : links) {
-      lastNanos = later(lastNanos, link.reportedNanos - link.oneWayNanos);
+      lastNanos = later(lastNanos, link.reportedNanos);
     }
     return nanos - lastNanos < RECOVERY_NANOS;
+  }
+
+  /** Whether one of this site's may have. A busy machine leaves such short gaps too. */
+  boolean suspectedAround(long nanos, long nowNanos) {
+    return nanos - lastBreakNanos(GAP_NANOS, nowNanos) < RECOVERY_NANOS;
+  }
+
+  /** A gap that is still in doubt counts as a break if it is at least so long. */
+  private long lastBreakNanos(long leastGapNanos, long nowNanos) {
+    long lastNanos = brokeNanos;
+    for (Link link : links) {
+      if (link.doubtfulGapNanos(nowNanos) >= leastGapNanos) {
+        lastNanos = later(lastNanos, link.heardNanos - link.oneWayNanos);
+      }
+    }
+    return lastNanos;
   }
 }

@@ -1,99 +1,98 @@
 package dev.escrow.node;
 
 import dev.escrow.core.Frame;
-import dev.escrow.core.Lane;
 import dev.escrow.core.Outbox;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 
 /** Sends one outbox in order, and goes back to the first missing record when one is lost. */
 final class LaneSender {
-  private static final int MIN_FRAME_BYTES = 2 << 10;
-  private static final int MAX_FRAME_BYTES = 64 << 10;
+  /** It bounds what the receiver holds in memory for its log. */
+  static final int MAX_UNAPPLIED_BYTES = 2 << 20;
 
-  /** A link is silent while a frame crosses it, so none may take much longer than a heartbeat. */
-  private static final long FRAME_NANOS = Millis.toNanos(30);
+  /**
+   * @param inFlightBytes what was on its way once it had left
+   */
+  private record Sent(long end, int bytes, int inFlightBytes, long nanos) {}
 
-  /** Both lanes share a connection, so on a full link IDs keep only this much queue in it. */
-  private static final long BULK_QUEUE_NANOS = Millis.toNanos(100);
-
-  private record Sent(long end, int bytes, boolean alone, long nanos) {}
-
-  private final Lane lane;
   private final Outbox outbox;
+  private final Window window;
+  private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
 
-  /** It also bounds what the receiver holds in memory for its log. */
-  private final int windowBytes;
+  /** Those that the receiver has taken, on their way into its log. */
+  private final ArrayDeque<Sent> queued = new ArrayDeque<>();
 
-  private final ArrayDeque<Sent> unapplied = new ArrayDeque<>();
-  private final Throughput throughput = new Throughput();
-  private int unappliedBytes;
+  private int inFlightBytes;
+  private int queuedBytes;
   private long next;
   private long taken;
 
-  LaneSender(Lane lane, Outbox outbox) {
-    this.lane = lane;
+  LaneSender(Outbox outbox, Window window) {
     this.outbox = outbox;
-    windowBytes = lane == Lane.URGENT ? 2 << 20 : 1 << 20;
+    this.window = window;
     next = outbox.start();
     taken = next;
   }
 
   boolean hasMore() {
-    return Math.max(next, outbox.start()) < outbox.end() && unappliedBytes < window();
+    return Math.max(next, outbox.start()) < outbox.end()
+        && inFlightBytes < window.bytes()
+        && inFlightBytes + queuedBytes < MAX_UNAPPLIED_BYTES;
   }
 
-  private long window() {
-    if (lane == Lane.URGENT || !throughput.full()) {
-      return windowBytes;
-    }
-    long bytes = throughput.bytesIn(throughput.fastestNanos() + BULK_QUEUE_NANOS);
-    return Math.clamp(bytes, MIN_FRAME_BYTES, windowBytes);
+  int inFlightBytes() {
+    return inFlightBytes;
   }
 
   Frame nextFrame(long nowNanos) {
     next = Math.max(next, outbox.start());
-    int frameBytes = Math.clamp(throughput.bytesIn(FRAME_NANOS), MIN_FRAME_BYTES, MAX_FRAME_BYTES);
-    Frame frame = outbox.frame(next, frameBytes);
+    Frame frame = outbox.frame(next, window.frameBytes());
     next = frame.end();
-    unapplied.add(new Sent(next, frame.bytes(), unapplied.isEmpty(), nowNanos));
-    unappliedBytes += unapplied.getLast().bytes;
+    int bytes = frame.bytes();
+    inFlightBytes += bytes;
+    inFlight.add(new Sent(next, bytes, inFlightBytes, nowNanos));
     return frame;
   }
 
   void heard(Packet.Position position, long usualRttNanos, long nowNanos) {
     taken = position.received() + position.queued();
     next = Math.max(next, taken);
-    while (!unapplied.isEmpty() && unapplied.getFirst().end <= position.received()) {
-      Sent sent = unapplied.removeFirst();
-      unappliedBytes -= sent.bytes;
+    window.forgetIfStale(nowNanos);
+    while (!inFlight.isEmpty() && inFlight.getFirst().end <= taken) {
+      Sent sent = inFlight.removeFirst();
+      inFlightBytes -= sent.bytes;
+      queued.add(sent);
+      queuedBytes += sent.bytes;
       // A resent frame may be confirmed for its earlier copy, sooner than any trip could take.
       long tookNanos = Math.max(nowNanos - sent.nanos, usualRttNanos);
-      throughput.confirmed(sent.bytes, sent.alone, tookNanos, nowNanos);
+      window.arrived(sent.inFlightBytes, sent.inFlightBytes == sent.bytes, tookNanos, nowNanos);
     }
-    if (next == outbox.end() && unappliedBytes < window()) {
-      throughput.backlogCleared();
+    while (!queued.isEmpty() && queued.getFirst().end <= position.received()) {
+      queuedBytes -= queued.removeFirst().bytes;
     }
   }
 
   /**
    * Packets arrive in order, so a frame that a later packet has overtaken is lost (as in TCP's
    * RACK, RFC 8985). No timeout has to guess, and a slow link is never sent the same frame twice.
+   *
+   * @return when the lost frame was sent
    */
-  void rewindIfOvertaken(long arrivedSentNanos) {
-    for (Sent sent : unapplied) {
-      if (sent.end > taken) {
-        if (arrivedSentNanos - sent.nanos > 0) {
-          rewind();
-        }
-        return;
-      }
+  OptionalLong rewindIfOvertaken(long arrivedSentNanos) {
+    if (inFlight.isEmpty() || arrivedSentNanos - inFlight.getFirst().nanos <= 0) {
+      return OptionalLong.empty();
     }
+    long lostNanos = inFlight.getFirst().nanos;
+    rewind();
+    return OptionalLong.of(lostNanos);
   }
 
   void rewind() {
     next = taken;
-    while (!unapplied.isEmpty() && unapplied.getLast().end > taken) {
-      unappliedBytes -= unapplied.removeLast().bytes;
+    inFlight.clear();
+    inFlightBytes = 0;
+    while (!queued.isEmpty() && queued.getLast().end > taken) {
+      queuedBytes -= queued.removeLast().bytes;
     }
   }
 }

@@ -76,6 +76,7 @@ final class Leader {
   private final ArrayDeque<Proposal> inFlight = new ArrayDeque<>();
   private List<Attempt> applying = List.of();
   private long firstTicket;
+  private boolean declaringCut;
 
   private View proposedView;
   private int seenNotUp;
@@ -268,15 +269,19 @@ final class Leader {
 
   /**
    * Whether trouble on some link is about to make the attempt late. Without trouble it waits on,
-   * since then only added travel can be the cause, which the promise allows for.
+   * since then only added travel can be the cause, which the promise allows for. After a break it
+   * allows for no forwarding.
    */
   boolean isHeldUp(Attempt attempt, long nowNanos) {
     Topology topology = ledger.topology();
     int decider = attempt.request.decidedBy(topology, self);
     boolean ownPurchase = attempt.request instanceof Request.Purchase p && !p.id().minted();
     long forwardingNanos = ownPurchase ? 0 : Millis.toNanos(topology.rttMillis(self, decider));
-    return nowNanos - attempt.arrivedNanos >= CONNECTED_PATIENCE_NANOS + forwardingNanos
-        && links.hiccups().anyAround(attempt.arrivedNanos, nowNanos);
+    long patienceNanos = CONNECTED_PATIENCE_NANOS + links.reachability().addedDelayNanos();
+    long overdueNanos = nowNanos - attempt.arrivedNanos - patienceNanos;
+    return (overdueNanos >= 0 && links.hiccups().anyAround(attempt.arrivedNanos, nowNanos))
+        || (overdueNanos >= forwardingNanos
+            && links.hiccups().suspectedAround(attempt.arrivedNanos, nowNanos));
   }
 
   private long noticeStall() {
@@ -374,6 +379,7 @@ final class Leader {
     mayBeDeserted = false;
     applying = proposal.attempts;
     firstTicket = ledger.nextTicket();
+    declaringCut = (proposal.entry.view().cut() & ~ledger.view().cut()) != 0;
     long startNanos = loop.nanos();
     ledger.apply(proposal.entry);
     entrySize.applied(applying.size(), loop.nanos() - startNanos);
@@ -394,10 +400,24 @@ final class Leader {
   void answered(long ticket, Answer answer) {
     Attempt attempt =
         ticket >= firstTicket ? applying.get((int) (ticket - firstTicket)) : parked.remove(ticket);
-    if (attempt != null) {
+    if (attempt != null && ticket < firstTicket && wasWithdrawn(attempt, answer)) {
+      attempt.ticket = Attempt.NO_TICKET;
+      enqueue(attempt);
+    } else if (attempt != null) {
       attempts.decided(attempt, answer);
     } else if (ticket < firstOwnTicket) {
       unclaimed.put(ticket, answer);
     }
+  }
+
+  /**
+   * A redemption gives up on a steward that is cut off. Its retry would be decided without one, and
+   * there may be time to spare the caller that.
+   */
+  private boolean wasWithdrawn(Attempt attempt, Answer answer) {
+    return declaringCut
+        && !attempt.done
+        && answer == Answer.No.UNDECIDED
+        && attempt.request instanceof Request.Redeem;
   }
 }

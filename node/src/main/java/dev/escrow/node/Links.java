@@ -15,6 +15,7 @@ import dev.escrow.host.Host;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Packet.Envelope;
+import dev.escrow.node.Packet.Load;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -28,7 +29,7 @@ import java.util.stream.IntStream;
  *
  * <p>Only what the log has committed is ever sent, so even a deposed leader tells no lies. Packets
  * go straight to the other site's leader. When that is in doubt they also go to its gateways, which
- * pass them on.
+ * pass them on. When a connection falls behind, copies go by {@link Express}.
  */
 final class Links {
   private static final long HEARTBEAT_NANOS = Millis.toNanos(20);
@@ -141,6 +142,7 @@ final class Links {
   void tick(long nowNanos, boolean backed, long doubtNanos) {
     Packet.Hearing before = hearing();
     this.backed = backed;
+    hiccups.keepTime(nowNanos);
     reachability.update(nowNanos);
     boolean news = !before.equals(hearing());
     for (Link link : links) {
@@ -201,6 +203,7 @@ final class Links {
 
   void receive(NodeId from, Envelope envelope, Decoder in) {
     long now = host.loop().nanos();
+    hiccups.keepTime(now);
     Link link = links.get(envelope.from());
     if (envelope.kind() == Envelope.Kind.ALIVE || envelope.kind() == Envelope.Kind.LEADERLESS) {
       reachability.heard(link.site, true, now);
@@ -212,14 +215,15 @@ final class Links {
     }
     Packet packet = Packet.decode(in);
     if (packet.term() >= link.theirTerm) {
-      // A node of this site that wakes from a pause passes on old copies, which prove nothing.
-      if (from.site() != self || link.isNewest(packet)) {
+      // Old copies prove nothing, such as those that a node passes on when it wakes from a pause.
+      if (link.lagNanos(packet) < 0
+          || (from.site() != self && !hiccups.isOvertaken(link.site, packet, now))) {
         reachability.heard(link.site, envelope.kind() == Envelope.Kind.DIRECT, now);
-        if (envelope.kind() == Envelope.Kind.DIRECT) {
-          hiccups.heardDirectly(link.site, packet.clockNanos(), now);
-        }
       }
-      link.receive(packet, now);
+      if (!envelope.kind().isRelayed()) {
+        hiccups.heardDirectly(link.site, packet, now);
+      }
+      link.receive(packet, envelope.kind().isExpress(), now);
       if (link.reach != Reach.UP) {
         // The log must learn that the link is up no later than it gets the link's frames.
         reachability.update(now);
@@ -228,12 +232,13 @@ final class Links {
   }
 
   void relay(Envelope envelope, byte[] packet) {
-    links.get(envelope.to()).transmit(packet, host.loop().nanos());
+    links.get(envelope.to()).transmit(envelope.kind(), packet, host.loop().nanos());
   }
 
   private final class Link {
     final int site;
     final List<LaneSender> lanes;
+    final Express express;
     final RemoteCalls calls;
 
     /** Attempts that wait to hear from the other site's leader. */
@@ -244,6 +249,10 @@ final class Links {
     long theirTerm = -1;
     int theirLeader;
     long theirClockNanos;
+
+    /** The same in the latest packet that came over a connection. */
+    long connectionClockNanos;
+
     long clockAheadNanos;
     long wallAheadMinutes;
     long introducedNanos;
@@ -258,7 +267,10 @@ final class Links {
     Link(int site, Streams streams) {
       this.site = site;
       lanes =
-          Lane.ALL.stream().map(lane -> new LaneSender(lane, streams.outbox(site, lane))).toList();
+          Lane.ALL.stream()
+              .map(lane -> new LaneSender(streams.outbox(site, lane), new Window.Probing(lane)))
+              .toList();
+      express = new Express(streams, site, host.loop().nanos());
       calls = new RemoteCalls(attempts, this::sendSoon);
       sentNanos = host.loop().nanos() - HEARTBEAT_NANOS;
       hurriedNanos = sentNanos;
@@ -368,92 +380,108 @@ final class Links {
       if (streams.isFenced(site)) {
         return; // It would take the dropped outbox for a sign that it had gone back in time.
       }
+      hiccups.keepTime(nowNanos);
       sentNanos = nowNanos;
       sendScheduled = false;
-      boolean loaded = reach != Reach.CUT;
-      if (relay != Reachability.NO_RELAY) {
+      boolean relayed = relay != Reachability.NO_RELAY;
+      if (relayed) {
         // The direct route is still tried, to find out when it is back.
-        transmit(
-            packet(nowNanos, false).encode(new Envelope(Envelope.Kind.DIRECT, self, site), out),
-            nowNanos);
+        send(Envelope.Kind.DIRECT, Load.NONE, nowNanos);
       }
-      boolean direct = relay == Reachability.NO_RELAY;
-      Envelope envelope =
-          new Envelope(direct ? Envelope.Kind.DIRECT : Envelope.Kind.RELAYED, self, site);
-      do {
-        (direct ? this : links.get(relay))
-            .transmit(packet(nowNanos, loaded).encode(envelope, out), nowNanos);
-      } while (loaded && (lanes.get(0).hasMore() || lanes.get(1).hasMore() || calls.hasMore()));
+      boolean loaded = reach != Reach.CUT;
+      Envelope.Kind kind = relayed ? Envelope.Kind.RELAYED : Envelope.Kind.DIRECT;
+      Load first = loaded ? nextLoad(nowNanos) : Load.NONE;
+      send(kind, first, nowNanos);
+      while (loaded && (lanes.get(0).hasMore() || lanes.get(1).hasMore() || calls.hasMore())) {
+        send(kind, nextLoad(nowNanos), nowNanos);
+      }
+      for (Load load : express.loadsBeside(first, !loaded, rttNanos(), nowNanos)) {
+        send(Envelope.Kind.DIRECT_EXPRESS, load, nowNanos);
+        if (relayed) {
+          send(Envelope.Kind.RELAYED_EXPRESS, load, nowNanos);
+        }
+      }
     }
 
-    private Packet packet(long nowNanos, boolean loaded) {
+    private Load nextLoad(long nowNanos) {
       List<Frame> frames = new ArrayList<>();
       for (LaneSender lane : lanes) {
-        if (loaded && lane.hasMore()) {
+        if (lane.hasMore()) {
           frames.add(lane.nextFrame(nowNanos));
         }
       }
-      return new Packet(
-          term,
-          host.self().number(),
-          nowNanos,
-          Packet.echoOf(theirClockNanos),
-          host.loop().wallMillis() / 60_000,
-          hearing(),
-          hiccups.calm(nowNanos),
-          List.of(inbox.position(site, Lane.BULK), inbox.position(site, Lane.URGENT)),
-          frames,
-          Math.max(0, theirTerm),
-          loaded ? calls.takeCalls(clockAheadNanos) : List.of(),
-          loaded ? calls.takeNews() : List.of());
+      return new Load(frames, calls.takeCalls(clockAheadNanos), calls.takeNews());
     }
 
-    void transmit(byte[] packet, long nowNanos) {
-      transmitTo(theirLeader, packet);
+    private void send(Envelope.Kind kind, Load load, long nowNanos) {
+      var packet =
+          new Packet(
+              term,
+              host.self().number(),
+              nowNanos,
+              Packet.echoOf(kind.isExpress() ? theirClockNanos : connectionClockNanos),
+              host.loop().wallMillis() / 60_000,
+              hearing(),
+              hiccups.running(nowNanos),
+              hiccups.calm(nowNanos),
+              List.of(inbox.position(site, Lane.BULK), inbox.position(site, Lane.URGENT)),
+              Math.max(0, theirTerm),
+              load);
+      byte[] bytes = packet.encode(new Envelope(kind, self, site), out);
+      (kind.isRelayed() ? links.get(relay) : this).transmit(kind, bytes, nowNanos);
+    }
+
+    void transmit(Envelope.Kind kind, byte[] packet, long nowNanos) {
+      Channel channel = kind.isExpress() ? Channel.EXPRESS : Channel.SITES;
+      host.network().send(new NodeId(site, theirLeader), channel, packet);
       if (theirTerm < 0
           || (nowNanos - introducedNanos < INTRODUCTION_NANOS
               && !cluster.gateways(site).contains(theirLeader))) {
-        cluster.gateways(site).forEach(gateway -> transmitToOther(gateway, packet));
+        cluster.gateways(site).forEach(gateway -> transmitToOther(gateway, channel, packet));
       }
       if (reach != Reach.UP || theirTerm < 0) {
         // Both sites may have changed leaders, and the gateways may all be down.
-        transmitToOther(nodeInTurn(++probes), packet);
+        transmitToOther(nodeInTurn(kind.isExpress() ? probes : ++probes), channel, packet);
       }
     }
 
-    private void transmitToOther(int node, byte[] packet) {
+    private void transmitToOther(int node, Channel channel, byte[] packet) {
       if (node != theirLeader) {
-        transmitTo(node, packet);
+        host.network().send(new NodeId(site, node), channel, packet);
       }
     }
 
-    private void transmitTo(int node, byte[] packet) {
-      host.network().send(new NodeId(site, node), Channel.SITES, packet);
+    /** How long before the site's latest packet this one left. */
+    long lagNanos(Packet packet) {
+      return packet.term() > theirTerm ? Long.MIN_VALUE : theirClockNanos - packet.clockNanos();
     }
 
-    boolean isNewest(Packet packet) {
-      return packet.term() > theirTerm || packet.clockNanos() - theirClockNanos > 0;
-    }
-
-    void receive(Packet packet, long nowNanos) {
+    void receive(Packet packet, boolean isExpress, long nowNanos) {
       boolean newLeader = packet.term() > theirTerm;
-      if (newLeader || packet.clockNanos() - theirClockNanos >= 0) {
+      if (lagNanos(packet) <= 0) {
         takeStatus(packet, nowNanos);
       }
       if (newLeader) {
         meet(packet, nowNanos);
       }
-      for (Frame frame : packet.frames()) {
+      OptionalLong echoedNanos = packet.echoedNanos(term, nowNanos);
+      if (isExpress) {
+        express.heardDatagram(packet.clockNanos() - connectionClockNanos, echoedNanos, nowNanos);
+      } else if (packet.clockNanos() - connectionClockNanos >= 0) {
+        connectionClockNanos = packet.clockNanos();
+        echoedNanos.ifPresent(this::echoedByConnection);
+      }
+      for (Frame frame : packet.load().frames()) {
         if (frame.from() != site) {
           throw new MalformedException("a frame from one site in a packet from another");
         }
         inbox.offer(frame);
       }
-      if (packet.callsTerm() != term) {
+      if (packet.receiversTerm() != term) {
         return; // A refusal that was meant for an earlier leader does not hold for this one's copy.
       }
-      packet.answers().forEach(news -> calls.receive(news, nowNanos));
-      for (Forwarded call : packet.calls()) {
+      packet.load().answers().forEach(news -> calls.receive(news, nowNanos));
+      for (Forwarded call : packet.load().calls()) {
         if (calls.isFirstCopy(call, nowNanos)) {
           Request request = call.request().forwardedFrom(site);
           Attempt attempt = Attempt.of(call, request, nowNanos, Attempt.Source.OTHER_SITE, calls);
@@ -468,17 +496,22 @@ final class Links {
       theirClockNanos = packet.clockNanos();
       clockAheadNanos = packet.clockNanos() - nowNanos;
       wallAheadMinutes = packet.wallMinutes() - host.loop().wallMillis() / 60_000;
-      OptionalLong echoedNanos = packet.echoedNanos(term, nowNanos);
-      reachability.says(site, packet.hearing(), echoedNanos);
+      reachability.says(site, packet.hearing(), packet.echoedNanos(term, nowNanos), nowNanos);
       hiccups.told(site, packet.calm(), nowNanos);
       for (Lane lane : Lane.ALL) {
         Packet.Position position = packet.lanes().get(lane.ordinal());
-        LaneSender sender = lanes.get(lane.ordinal());
-        sender.heard(position, rttNanos(), nowNanos);
-        echoedNanos.ifPresent(sender::rewindIfOvertaken);
+        lanes.get(lane.ordinal()).heard(position, rttNanos(), nowNanos);
+        express.lane(lane).heard(position, rttNanos(), nowNanos);
         inbox.offer(
             new Receipt(
                 site, lane, position.received(), position.checksum(), position.confirmed()));
+      }
+    }
+
+    private void echoedByConnection(long sentNanos) {
+      express.echoedByConnection(sentNanos);
+      for (LaneSender lane : lanes) {
+        lane.rewindIfOvertaken(sentNanos).ifPresent(hiccups::lostFrame);
       }
     }
 
@@ -490,6 +523,7 @@ final class Links {
       reachability.awaitNewLeader(site, nowNanos);
       theirTerm = packet.term();
       theirLeader = packet.leader();
+      connectionClockNanos = packet.clockNanos();
       introducedNanos = nowNanos;
       calls.senderChanged();
       for (Attempt attempt : calls.giveUp()) {

@@ -131,6 +131,7 @@ public final class Node {
   public void start() {
     listen(Channel.CALLS, forwarding::receive);
     listen(Channel.SITES, this::receivePacket);
+    listen(Channel.EXPRESS, this::receivePacket);
     listen(Channel.BEACON, this::receiveBeacon);
     reconfigure(cluster);
     log.start();
@@ -396,7 +397,7 @@ public final class Node {
       return;
     }
     boolean passedOn =
-        from.site() == site || (envelope.kind() == Envelope.Kind.RELAYED && envelope.to() == site);
+        from.site() == site || (envelope.kind().isRelayed() && envelope.to() == site);
     if (envelope.from() == site || (!passedOn && envelope.from() != from.site())) {
       throw new MalformedException("a packet that is not from the site that it names");
     }
@@ -415,7 +416,7 @@ public final class Node {
       leader.stopForGood();
     } else if (envelope.to() == site) {
       leader.receive(from, envelope, in);
-    } else if (envelope.kind() == Envelope.Kind.RELAYED) {
+    } else if (envelope.kind().isRelayed()) {
       leader.links().relay(envelope, packet);
     }
   }

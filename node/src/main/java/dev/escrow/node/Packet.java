@@ -14,11 +14,13 @@ import java.util.OptionalLong;
  *
  * @param leader the number of the node that sent it
  * @param clockNanos its monotonic clock
- * @param echo the clock in the latest packet that it has from the receiver, as by {@link #echoOf}
+ * @param echo the clock in the latest packet that it has from the receiver, as by {@link #echoOf}.
+ *     One that goes over a connection echoes only those that came over one.
  * @param wallMinutes its wall clock, only for raising an alarm
+ * @param running see {@link Hiccups#running}
  * @param calm see {@link Hiccups#calm}
  * @param lanes how far it has got with each {@link Lane}
- * @param calls attempts and answers that cross sites, for the receiver's term {@code callsTerm}
+ * @param receiversTerm as far as the sender knows. The echo, calls and answers are for it alone.
  */
 record Packet(
     long term,
@@ -27,12 +29,15 @@ record Packet(
     int echo,
     long wallMinutes,
     Hearing hearing,
+    int running,
     int calm,
     List<Position> lanes,
-    List<Frame> frames,
-    long callsTerm,
-    List<Forwarded> calls,
-    List<News> answers) {
+    long receiversTerm,
+    Load load) {
+
+  record Load(List<Frame> frames, List<Forwarded> calls, List<News> answers) {
+    static final Load NONE = new Load(List.of(), List.of(), List.of());
+  }
 
   /** Two bytes of milliseconds tell apart all the packets that can be on their way. */
   private static final int ECHO_MILLIS = 1 << 14;
@@ -42,8 +47,8 @@ record Packet(
   }
 
   /** When, or just before, that term's leader sent the packet that this one echoes, if it did. */
-  OptionalLong echoedNanos(long receiversTerm, long nowNanos) {
-    if (callsTerm != receiversTerm) {
+  OptionalLong echoedNanos(long ownTerm, long nowNanos) {
+    if (receiversTerm != ownTerm) {
       return OptionalLong.empty();
     }
     long agoMillis = Math.floorMod(echoOf(nowNanos) - echo, ECHO_MILLIS);
@@ -84,7 +89,18 @@ record Packet(
       /** The only reply that a fenced site gets. */
       FENCED,
       /** From a leader that has just been replaced to the rest of its site. */
-      BRIEFING
+      BRIEFING,
+      /** As the first two, in datagrams: see {@link Express}. */
+      DIRECT_EXPRESS,
+      RELAYED_EXPRESS;
+
+      boolean isRelayed() {
+        return this == RELAYED || this == RELAYED_EXPRESS;
+      }
+
+      boolean isExpress() {
+        return this == DIRECT_EXPRESS || this == RELAYED_EXPRESS;
+      }
     }
 
     Encoder encode(Encoder out) {
@@ -99,17 +115,18 @@ record Packet(
 
   byte[] encode(Envelope envelope, Encoder out) {
     envelope.encode(out).count(term).count(leader).word(clockNanos).count(echo).signed(wallMinutes);
-    out.count(hearing.direct).count(hearing.anyhow).count(hearing.heardBy).count(calm);
+    out.count(hearing.direct).count(hearing.anyhow).count(hearing.heardBy);
+    out.count(running).count(calm);
     lanes.forEach(
         lane ->
             out.count(lane.received)
                 .checksum(lane.checksum)
                 .count(lane.queued)
                 .count(lane.confirmed));
-    return out.all(frames, frame -> frame.encode(out))
-        .count(callsTerm)
-        .all(calls, call -> call.encode(out))
-        .all(answers, answer -> answer.encode(out))
+    return out.count(receiversTerm)
+        .all(load.frames, frame -> frame.encode(out))
+        .all(load.calls, call -> call.encode(out))
+        .all(load.answers, answer -> answer.encode(out))
         .take();
   }
 
@@ -122,12 +139,14 @@ record Packet(
         in.below(ECHO_MILLIS),
         in.signed(),
         new Hearing(in.below(sets), in.below(sets), in.below(sets)),
-        in.below(Hiccups.MAX_CALM + 1),
+        in.below(Hiccups.MAX_UNITS + 1),
+        in.below(Hiccups.MAX_UNITS + 1),
         List.of(decodePosition(in), decodePosition(in)),
-        in.all(() -> Frame.decode(in)),
         in.count(),
-        in.all(() -> Forwarded.decode(in)),
-        in.all(() -> News.decode(in)));
+        new Load(
+            in.all(() -> Frame.decode(in)),
+            in.all(() -> Forwarded.decode(in)),
+            in.all(() -> News.decode(in))));
   }
 
   private static Position decodePosition(Decoder in) {

@@ -49,6 +49,9 @@ final class Reachability {
   /** Heartbeats that outlast beacons by this much show that the network blocks UDP. */
   private static final long BLOCKED_AFTER_NANOS = Millis.toNanos(1_500);
 
+  /** An echo waits up to this long for the next packet back. */
+  private static final long ECHO_NANOS = Millis.toNanos(30);
+
   private static final long LONG_AGO_NANOS = Millis.toNanos(3_600_000);
 
   private final Topology topology;
@@ -58,6 +61,7 @@ final class Reachability {
   private Hearing hearing = Hearing.NONE;
   private View view;
   private int doubted;
+  private long addedDelayNanos;
 
   Reachability(Topology topology, int self, Lookout lookout, View inherited, long nowNanos) {
     this.topology = topology;
@@ -99,13 +103,14 @@ final class Reachability {
    * Packets from before a cut or a pause can turn up long after. So a site that was lost is
    * believed again only once it echoes something that was sent since.
    */
-  void says(int site, Hearing says, OptionalLong echoedNanos) {
+  void says(int site, Hearing says, OptionalLong echoedNanos, long nowNanos) {
     Peer peer = peers[site];
     if (peer.lostNanos.isEmpty()
         || (echoedNanos.isPresent() && echoedNanos.getAsLong() - peer.lostNanos.getAsLong() >= 0)) {
       peer.says = says;
-      if (echoedNanos.isPresent() && has(says.anyhow(), self)) {
-        peer.echoedNanos = later(peer.echoedNanos, echoedNanos.getAsLong());
+      if (has(says.anyhow(), self) && echoedNanos.orElse(peer.echoedNanos) - peer.echoedNanos > 0) {
+        peer.echoedNanos = echoedNanos.getAsLong();
+        peer.tripNanos = nowNanos - peer.echoedNanos;
       }
     }
   }
@@ -136,6 +141,7 @@ final class Reachability {
     int cut = 0;
     int watched = 0;
     doubted = 0;
+    addedDelayNanos = 0;
     for (Peer peer : peers) {
       Reach reach = peer.site == self ? Reach.UP : peer.judge(nowNanos);
       watched |= peer.watched ? 1 << peer.site : 0;
@@ -143,6 +149,9 @@ final class Reachability {
         notUp |= 1 << peer.site;
         cut |= reach == Reach.CUT ? 1 << peer.site : 0;
         doubted |= reach == Reach.CUT || !peer.isBrieflyStalled(nowNanos) ? 1 << peer.site : 0;
+      } else {
+        long usualNanos = Millis.toNanos(rttMillis(relayTo(peer.site), peer.site)) + ECHO_NANOS;
+        addedDelayNanos = Math.max(addedDelayNanos, peer.tripNanos - usualNanos);
       }
     }
     view = new View(notUp, cut, watched);
@@ -170,6 +179,11 @@ final class Reachability {
   /** Whether the site's heartbeats have been getting through without its beacons. */
   boolean blocksBeacons(int site) {
     return peers[site].blocked;
+  }
+
+  /** The most that a slow link now adds to a round trip from here. */
+  long addedDelayNanos() {
+    return addedDelayNanos;
   }
 
   View view() {
@@ -220,6 +234,9 @@ final class Reachability {
 
     /** When the latest packet was sent that it is known to have got. */
     long echoedNanos;
+
+    /** How long that packet took to get there and back. */
+    long tripNanos;
 
     /** When beacons last failed to get there and back. */
     long severedNanos;

@@ -1,0 +1,111 @@
+package dev.escrow.node;
+
+import dev.escrow.core.Lane;
+import dev.escrow.core.Streams;
+import dev.escrow.host.Network;
+import dev.escrow.node.Forwarded.News;
+import dev.escrow.node.Packet.Load;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Gatherers;
+
+/**
+ * A second way to another site, in datagrams. A connection holds everything back behind one lost
+ * packet, and takes round trips to come back after a cut.
+ *
+ * <p>It is idle while the connection is prompt. When that is slow, heartbeats race it. Only while
+ * they win does it carry copies of frames and calls, so it adds little to a link that is slow
+ * because it is full. The connection still carries everything.
+ */
+final class Express {
+  /** An echo waits for a heartbeat at each end, so it is half this late anyway. */
+  private static final long SLOW_NANOS = Millis.toNanos(80);
+
+  /** A lead of two heartbeats is no accident. */
+  private static final long LEAD_NANOS = Millis.toNanos(40);
+
+  /** A connection that has stalled will probably do so again. */
+  private static final long WARY_NANOS = Millis.toNanos(2_000);
+
+  /** It leaves room for a packet's other fields. */
+  private static final int FRAME_BYTES = Network.MAX_DATAGRAM_BYTES * 3 / 4;
+
+  /** Nothing else holds datagrams back, so a lane sends no more than this in a round trip. */
+  private static final int WINDOW_BYTES = 32 << 10;
+
+  /** So little is repeated in every packet, and then a lost one costs no round trip. */
+  private static final int REPEATED_BYTES = 2 * FRAME_BYTES;
+
+  private static final int CALLS_PER_DATAGRAM = 10;
+  private static final int MAX_CALLS_PER_PACKET = 4 * CALLS_PER_DATAGRAM;
+
+  private final List<LaneSender> lanes;
+
+  /** When the latest packet was sent that has got there and back over connections alone. */
+  private long echoedNanos;
+
+  private long racesUntilNanos;
+  private long leadsUntilNanos;
+
+  Express(Streams streams, int site, long nowNanos) {
+    var window = new Window.Fixed(WINDOW_BYTES, FRAME_BYTES);
+    lanes = Lane.ALL.stream().map(l -> new LaneSender(streams.outbox(site, l), window)).toList();
+    echoedNanos = nowNanos;
+    racesUntilNanos = nowNanos;
+    leadsUntilNanos = nowNanos;
+  }
+
+  void echoedByConnection(long sentNanos) {
+    echoedNanos = Reachability.later(echoedNanos, sentNanos);
+  }
+
+  /** The datagram left so long after the latest packet that the connection has brought. */
+  void heardDatagram(long leadNanos, OptionalLong echoed, long nowNanos) {
+    if (leadNanos >= LEAD_NANOS || echoed.orElse(echoedNanos) - echoedNanos >= LEAD_NANOS) {
+      leadsUntilNanos = nowNanos + WARY_NANOS;
+    }
+    lanes.forEach(lane -> echoed.ifPresent(lane::rewindIfOvertaken));
+  }
+
+  LaneSender lane(Lane lane) {
+    return lanes.get(lane.ordinal());
+  }
+
+  /**
+   * What to send beside a packet that took this load over the connection. Only heartbeats go to a
+   * site that is {@code cut}.
+   */
+  List<Load> loadsBeside(Load sent, boolean cut, long rttNanos, long nowNanos) {
+    if (nowNanos - echoedNanos > rttNanos + SLOW_NANOS) {
+      racesUntilNanos = nowNanos + WARY_NANOS;
+    }
+    if (cut || leadsUntilNanos - nowNanos <= 0) {
+      lanes.forEach(LaneSender::rewind);
+      return racesUntilNanos - nowNanos > 0 ? List.of(Load.NONE) : List.of();
+    }
+    List<Load> loads = new ArrayList<>();
+    for (LaneSender lane : lanes) {
+      if (lane.inFlightBytes() <= REPEATED_BYTES) {
+        lane.rewind();
+      }
+      while (lane.hasMore()) {
+        loads.add(new Load(List.of(lane.nextFrame(nowNanos)), List.of(), List.of()));
+      }
+    }
+    for (List<Forwarded> calls : pieces(sent.calls())) {
+      loads.add(new Load(List.of(), calls, List.of()));
+    }
+    for (List<News> answers : pieces(sent.answers())) {
+      loads.add(new Load(List.of(), List.of(), answers));
+    }
+    return loads.isEmpty() ? List.of(Load.NONE) : loads;
+  }
+
+  private static <T> List<List<T>> pieces(List<T> items) {
+    return items.stream()
+        .limit(MAX_CALLS_PER_PACKET)
+        .gather(Gatherers.windowFixed(CALLS_PER_DATAGRAM))
+        .toList();
+  }
+}

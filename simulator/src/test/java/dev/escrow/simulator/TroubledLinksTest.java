@@ -1,0 +1,79 @@
+package dev.escrow.simulator;
+
+import dev.escrow.host.Network.Channel;
+import dev.escrow.world.Wires;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Answers that stay on time while connections stall, links break, and leaders are busy. */
+class TroubledLinksTest {
+  @Test
+  void datagramsCarryWhatAStalledConnectionHoldsBack() {
+    var story = new Story(3, "iad", "syd");
+    stallEveryConnection(story);
+    story.pass(1000);
+    story.redeem("syd", story.ownId(), 1).gets("insufficient", 250);
+    story.buy("syd", story.mintedId("iad"), 1).gets("yes", 250);
+  }
+
+  @Test
+  void aHealedLinkIsUsedBeforeItsConnectionIsBack() {
+    var story = new Story(3, "iad", "syd");
+    Wires.Fault cut = story.isolate("syd");
+    story.pass(2000);
+    stallEveryConnection(story);
+    cut.heal();
+    story.pass(250);
+    story.buy("syd", story.mintedId("iad"), 1).gets("yes", 250);
+  }
+
+  @Test
+  void aForwardedCallThatABriefCutHoldsUpIsAnsweredIn500Millis() {
+    var story = new Story(3, "gru", "sin");
+    story.losePackets("sin", 80);
+    story.buy("sin", story.mintedId("gru"), 1).gets("unavailable", 500);
+  }
+
+  @Test
+  void aCutTooBriefToLeaveAGapIsNoticedByWhatItLost() {
+    var story = new Story(3, "gru", "jnb");
+    story.losePackets("jnb", 15);
+    story.redeem("jnb", story.ownId(), 1).gets("unavailable", 500);
+  }
+
+  @Test
+  void aBusyLeaderAtEitherEndIsNotTakenForABriefCut() {
+    for (String busy : List.of("gru", "sin")) {
+      var story = new Story(3, "gru", "sin");
+      story.overwork(story.leader(busy), 70);
+      story.pass(200);
+      story.redeem("gru", story.mintedId("sin"), 1).gets("insufficient", 500 + 338);
+    }
+  }
+
+  @Test
+  void aBriefCutDoesNotTakeAwayTheTimeThatAddedDelayGives() {
+    var story = new Story(3, "jnb", "gru");
+    story.delayOneWay("gru", "jnb", 100);
+    story.delayOneWay("jnb", "gru", 100);
+    story.pass(2000);
+    story.losePackets("gru", 80);
+    story.pass(500);
+    story.redeem("gru", story.ownId(), 1).gets("insufficient", 700);
+  }
+
+  @Test
+  void aRequestThatWaitsWhileAFarCutIsDeclaredIsRefusedInTime() {
+    var story = new Story(3, "gru", "sin");
+    story.cutOneWay("sin", "gru");
+    story.pass(1000);
+    story.redeem("sin", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  private static void stallEveryConnection(Story story) {
+    story
+        .world
+        .wires()
+        .filter((from, to, channel, _) -> from.site() != to.site() && channel == Channel.SITES);
+  }
+}
