@@ -82,6 +82,18 @@ class BackgroundTrafficTest implements Caller {
   @Test
   void onASlowLinkAWaitingRequestGoesBeforeABacklogOfIds() {
     slowTheLink();
+    chargeMoreIdsThanASlowLinkCarriesFor30Seconds();
+    askTheStewardEvery100MillisFor30Seconds();
+  }
+
+  @Test
+  void alsoOnALinkThatSlowsDownUnderThem() {
+    chargeMoreIdsThanASlowLinkCarriesFor30Seconds();
+    world.schedule(5_000_000_000L, this::slowTheLink);
+    askTheStewardEvery100MillisFor30Seconds();
+  }
+
+  private void chargeMoreIdsThanASlowLinkCarriesFor30Seconds() {
     submit(FAR, Call.purchase("busy", "order", 10_000_000));
     world.runFor(Duration.ofSeconds(3));
     for (int i = 0; i < 300; i++) {
@@ -90,8 +102,6 @@ class BackgroundTrafficTest implements Caller {
           i * 100_000_000L,
           () -> IntStream.range(0, 400).forEach(j -> submit(FAR, Call.redeem("busy", job + j, 1))));
     }
-    world.runFor(Duration.ofSeconds(5)); // Until the link is found full, requests are late.
-    askTheStewardEvery100MillisFor30Seconds();
   }
 
   private void slowTheLink() {
