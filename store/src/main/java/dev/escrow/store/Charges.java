@@ -20,6 +20,7 @@ final class Charges {
   private static final int FIRST_TABLE_CHARGES = 256;
 
   private static final int TABLE_GROWTH = 4;
+  private static final int MAX_EXPECTED = 64;
 
   record Snapshot(long horizonSecond, List<Run> runs) {
     void save(Manifest.Writer manifest) {
@@ -42,6 +43,8 @@ final class Charges {
   private @Nullable AwaitedSnapshot awaited;
   private long horizonSecond;
   private long latestSecond;
+  private final long[] expected = new long[MAX_EXPECTED];
+  private int expectedCount;
 
   /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
   @SuppressWarnings("UnusedVariable")
@@ -55,19 +58,29 @@ final class Charges {
     active = new Table(Math.min(FIRST_TABLE_CHARGES, maxTableCharges));
   }
 
-  /**
-   * Loads every cache line that a lookup will need. Nothing here waits for what it loads, so the
-   * misses overlap, with each other and with those of the next few keys.
-   */
-  void touch(long high) {
-    long sum = runs.touch(high) + cover.touch(high) + active.touch(high);
+  /** A hint that a key with this high half will soon be looked up. */
+  void expect(long high) {
+    if (expectedCount == expected.length) {
+      fetchExpected();
+    }
+    expected[expectedCount++] = high;
+  }
+
+  /** Loads the cache lines of those lookups. Each loop is short, so many misses overlap. */
+  private void fetchExpected() {
+    long sum = runs.touch(expected, expectedCount) + cover.touch(expected, expectedCount);
+    sum += active.touch(expected, expectedCount);
     for (int i = 0; i < sealed.size(); i++) {
-      sum += sealed.get(i).table().touch(high);
+      sum += sealed.get(i).table().touch(expected, expectedCount);
     }
     touched += sum;
+    expectedCount = 0;
   }
 
   @Nullable Charge get(long high, long low) {
+    if (expectedCount > 0) {
+      fetchExpected();
+    }
     Charge latest = active.get(high, low);
     for (int i = sealed.size() - 1; latest == null && i >= 0; i--) {
       latest = sealed.get(i).table().get(high, low);

@@ -25,8 +25,8 @@ final class Cover {
   }
 
   /** No lookup loads a new cover's lines, until a run lies under it. */
-  long touch(long high) {
-    return filter.touch(high);
+  long touch(long[] highs, int count) {
+    return filter.touch(highs, count);
   }
 
   void add(long high, long low) {

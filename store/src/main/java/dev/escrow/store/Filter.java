@@ -49,11 +49,15 @@ final class Filter {
     }
   }
 
-  /** Loads the key's block and returns some of it. Not every collector keeps it to one line. */
-  long touch(long high) {
-    long[] chunk = chunkOf(high);
-    int at = blockOf(high);
-    return chunk[at] + chunk[at + BLOCK_WORDS - 1];
+  /** Loads the keys' blocks and returns some of them. Not every collector keeps one to a line. */
+  long touch(long[] highs, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      long[] chunk = chunkOf(highs[i]);
+      int at = blockOf(highs[i]);
+      sum += chunk[at] + chunk[at + BLOCK_WORDS - 1];
+    }
+    return sum;
   }
 
   /** Half a block is tested with one branch, which nearly always goes the same way. */

@@ -48,10 +48,10 @@ final class Runs {
     this.filterBudgetBytes = filterBudgetBytes;
   }
 
-  long touch(long high) {
+  long touch(long[] highs, int count) {
     long sum = 0;
     for (Filter filter : filters) {
-      sum += filter.touch(high);
+      sum += filter.touch(highs, count);
     }
     return sum;
   }

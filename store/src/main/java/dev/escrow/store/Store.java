@@ -115,7 +115,7 @@ public final class Store {
 
     @Override
     public void expect(Key request) {
-      charges.touch(request.high());
+      charges.expect(request.high());
     }
 
     @Override

@@ -59,9 +59,13 @@ final class Table {
     return new Run.Extent(size, firstSecond, lastSecond);
   }
 
-  /** Loads the key's cache line, and returns some of it. */
-  long touch(long high) {
-    return index[homeSlot(high)];
+  /** Loads the keys' cache lines, and returns some of them. */
+  long touch(long[] highs, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += index[homeSlot(highs[i])];
+    }
+    return sum;
   }
 
   @Nullable Charge get(long high, long low) {
