@@ -89,6 +89,22 @@ final class Chunk {
     LONGS.set(chunk, at, value << spare | ((long) LONGS.get(chunk, at) & ((1L << spare) - 1)));
   }
 
+  /** A get and a set, for one reading of the layout. */
+  static boolean addIfItFits(byte[] chunk, int row, int column, long change) {
+    if (column >= columns(chunk)) {
+      return false;
+    }
+    int at = wordOf(chunk, row, column);
+    int spare = spareBits(chunk, column);
+    long word = (long) LONGS.get(chunk, at);
+    long value = Math.addExact(word >> spare, change);
+    if (value << spare >> spare != value) {
+      return false;
+    }
+    LONGS.set(chunk, at, word + (change << spare));
+    return true;
+  }
+
   /** A copy in which the value {@link #fits}. */
   static byte[] fitted(byte[] chunk, int column, long value) {
     byte[] wide = column < columns(chunk) ? chunk : withColumns(chunk, column + 1);

@@ -53,7 +53,7 @@ final class Claims {
   }
 
   boolean isOpen(Key id) {
-    return byId.containsKey(id);
+    return !byId.isEmpty() && byId.containsKey(id);
   }
 
   @Nullable Claim of(Asker asker) {

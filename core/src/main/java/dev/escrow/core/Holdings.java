@@ -36,7 +36,7 @@ final class Holdings {
   private static final int HELD = 0;
   // The next Report.
   private static final int CHANGE = 1;
-  private static final int SPENT_MINTED = 2;
+  private static final int SPENT_UNNAMED = 2;
   private static final int REQUESTS = 3;
 
   /** For the next Tally. An heir learns it only in a census, so until then it costs no message. */
@@ -61,11 +61,13 @@ final class Holdings {
 
   private final Site site;
   private final Placement placement;
+  private final Claims claims;
 
   /** What is still owed on each pledge that the steward has not released, oldest first. */
   private final Map<Key, List<Long>> pledges = new LinkedHashMap<>();
 
-  Holdings(Site site, Placement placement) {
+  Holdings(Site site, Placement placement, Claims claims) {
+    this.claims = claims;
     this.site = site;
     this.placement = placement;
   }
@@ -138,8 +140,8 @@ final class Holdings {
     row.add(SPENT, units);
     site.leaveTrace();
     int steward = site.topology.stewardOf(account);
-    if (request.id().minted()) {
-      row.add(SPENT_MINTED, units);
+    if (!needsNaming(request.id(), steward)) {
+      row.add(SPENT_UNNAMED, units);
       handInIfCounting(account);
     } else if (site.counting) {
       handIn(account, new Charged(account, request.id().key(), units));
@@ -151,6 +153,14 @@ final class Holdings {
       report(account);
     }
     return true;
+  }
+
+  /**
+   * Only a caller's own ID can be charged twice. A steward shares its records with the holder at
+   * its own site, so that one need speak up only if it has been asked for the same ID.
+   */
+  private boolean needsNaming(RequestId id, int steward) {
+    return !id.minted() && (steward != site.self || claims.isOpen(id.key()));
   }
 
   /** Brings the steward's books up to date with everything that this site has done. */
@@ -170,9 +180,9 @@ final class Holdings {
     if (row.get(CHANGE) == 0 && row.get(REQUESTS) == 0) {
       return null;
     }
-    var report = new Report(account, row.get(CHANGE), row.get(SPENT_MINTED), row.get(REQUESTS));
+    var report = new Report(account, row.get(CHANGE), row.get(SPENT_UNNAMED), row.get(REQUESTS));
     row.set(CHANGE, 0);
-    row.set(SPENT_MINTED, 0);
+    row.set(SPENT_UNNAMED, 0);
     row.set(REQUESTS, 0);
     return report;
   }

@@ -71,10 +71,10 @@ public final class Ledger {
     Streams streams = new Streams(topology.roster(), self, shelf, nicknames);
     site = new Site(topology, self, streams, observer);
     ids = new RequestIds(site, shelf);
-    holdings = new Holdings(site, placement);
+    claims = new Claims(site, ids);
+    holdings = new Holdings(site, placement, claims);
     Names names = new Names(shelf.spool(Streams.SPOOLS));
     estates = new Estates(site, ids, names, new Bequests(site, shelf.spool(Streams.SPOOLS + 1)));
-    claims = new Claims(site, ids);
     steward = new Steward(site, books, placement, claims, estates, names);
     asks = new Asks(site, holdings);
     purchases = new Purchases(site, ids, holdings, asks, steward, estates);

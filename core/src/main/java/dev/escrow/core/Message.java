@@ -29,9 +29,9 @@ sealed interface Message {
    * What has happened to a holder's rights since it last said.
    *
    * @param change the net change, leaving out loans and returns, which the steward knows
-   * @param spentMinted what went on minted IDs, which are never named to the steward
+   * @param spentUnnamed what went on IDs that no {@link Charged} names
    */
-  record Report(Key account, long change, long spentMinted, long requests)
+  record Report(Key account, long change, long spentUnnamed, long requests)
       implements About, Leisurely {}
 
   record Ask(Key account, long ticket, Key id, boolean minted, long units) implements About {}

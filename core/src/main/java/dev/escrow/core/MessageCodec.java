@@ -56,9 +56,9 @@ final class MessageCodec {
   /** Kinds are few, so the rare messages of a census share one. */
   private static final int CENSUS = 28;
 
-  private static final int NONE_MINTED = 0;
-  private static final int ALL_MINTED = 1;
-  private static final int SOME_MINTED = 2;
+  private static final int NONE_UNNAMED = 0;
+  private static final int ALL_UNNAMED = 1;
+  private static final int SOME_UNNAMED = 2;
   private static final Form[] FORMS = Form.values();
   private static final Key ANYONE = new Key(0, 1);
 
@@ -142,24 +142,24 @@ final class MessageCodec {
 
   /** Mostly nothing but spending has happened, and all of it on one sort of ID. */
   private void encodeReport(Report report) {
-    int minted = report.spentMinted() == 0 ? NONE_MINTED : SOME_MINTED;
-    minted = report.spentMinted() == -report.change() ? ALL_MINTED : minted;
-    begin(1, report).signed(report.change()).count(report.requests() << 2 | minted);
-    if (minted == SOME_MINTED) {
-      out.count(report.spentMinted());
+    int unnamed = report.spentUnnamed() == 0 ? NONE_UNNAMED : SOME_UNNAMED;
+    unnamed = report.spentUnnamed() == -report.change() ? ALL_UNNAMED : unnamed;
+    begin(1, report).signed(report.change()).count(report.requests() << 2 | unnamed);
+    if (unnamed == SOME_UNNAMED) {
+      out.count(report.spentUnnamed());
     }
   }
 
   private static Report decodeReport(Key account, Decoder in) {
     long change = in.signed();
     long requests = in.count();
-    long spentMinted =
+    long spentUnnamed =
         switch ((int) requests & 3) {
-          case NONE_MINTED -> 0;
-          case ALL_MINTED -> -change;
+          case NONE_UNNAMED -> 0;
+          case ALL_UNNAMED -> -change;
           default -> in.count();
         };
-    return new Report(account, change, spentMinted, requests >> 2);
+    return new Report(account, change, spentUnnamed, requests >> 2);
   }
 
   private void encodeReturn(Return returned) {

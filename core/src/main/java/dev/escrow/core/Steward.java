@@ -168,7 +168,7 @@ final class Steward {
     Book book = open(report.account());
     changed.add(report.account());
     book.addOut(from, report.change());
-    book.row.add(Book.CEILING, -report.spentMinted());
+    book.row.add(Book.CEILING, -report.spentUnnamed());
     if (report.requests() > 0) {
       placement.demanded(book, from, report.requests(), Math.max(0, -report.change()));
     }

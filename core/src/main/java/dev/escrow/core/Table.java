@@ -54,7 +54,18 @@ final class Table {
 
     @Override
     public void set(int column, long value) {
-      Chunk.set(table.readyFor(chunk, row, column, value), row, column, value);
+      byte[] bytes = table.chunks[chunk];
+      if (!Chunk.fits(bytes, column, value)) {
+        table.chunks[chunk] = Chunk.fitted(bytes, column, value);
+      }
+      Chunk.set(table.toChange(chunk, row), row, column, value);
+    }
+
+    @Override
+    public void add(int column, long change) {
+      if (!Chunk.addIfItFits(table.toChange(chunk, row), row, column, change)) {
+        Row.super.add(column, change);
+      }
     }
   }
 
@@ -65,6 +76,11 @@ final class Table {
 
   private @Nullable Moment[] unsaved = {};
   private int nextChunkToSave;
+
+  /** One message often needs its row several times, and a job array asks for one account. */
+  private @Nullable Key lastKey;
+
+  private Row lastRow = Blank.ZEROS;
 
   private final int[] expected = new int[MAX_EXPECTED];
   private int expectedCount;
@@ -78,9 +94,17 @@ final class Table {
   }
 
   @Nullable Row find(Key key) {
+    if (key.equals(lastKey)) {
+      return lastRow;
+    }
     fetchExpected();
     int number = index.find(key, keyOfRow);
-    return number == Index.ABSENT ? null : row(number);
+    if (number == Index.ABSENT) {
+      return null;
+    }
+    lastKey = key;
+    lastRow = row(number);
+    return lastRow;
   }
 
   /** A key that has no row gets one of zeros, which stay zeros. */
@@ -125,11 +149,8 @@ final class Table {
     chunks[size / Chunk.ROWS] = chunk;
   }
 
-  /** The array in which the value may now be set. */
-  private byte[] readyFor(int chunk, int row, int column, long value) {
-    if (!Chunk.fits(chunks[chunk], column, value)) {
-      chunks[chunk] = Chunk.fitted(chunks[chunk], column, value);
-    }
+  /** The array in which the row may now be changed. */
+  private byte[] toChange(int chunk, int row) {
     Moment moment = chunk < unsaved.length ? unsaved[chunk] : null;
     if (moment != null) {
       moment.beforeChange(chunks[chunk], row);
@@ -142,7 +163,9 @@ final class Table {
     if (expectedCount == MAX_EXPECTED) {
       fetchExpected();
     }
-    expected[expectedCount++] = prefix;
+    if (expectedCount == 0 || expected[expectedCount - 1] != prefix) {
+      expected[expectedCount++] = prefix;
+    }
   }
 
   /** No loop branches on a load that may miss the caches, so the misses of each overlap. */

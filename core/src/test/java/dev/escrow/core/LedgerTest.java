@@ -171,6 +171,17 @@ class LedgerTest {
   }
 
   @Test
+  void anIdThatTheStewardHasGrantedAndThenSpendsItselfCostsOnce() {
+    buy(100);
+    sites.send(EAST, redeem(own("all that is here"), 25));
+    sites.send(EAST, redeem(own("a"), 5));
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    assertThat(sites.send(STEWARD, redeem(own("a"), 5)).isYes()).isTrue();
+    sites.runUntilQuiet();
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(70);
+  }
+
+  @Test
   void aGrantCaughtByACutIsUndone() {
     buy(100);
     Pending caught = sites.send(WEST, redeem(own("a"), 30));
