@@ -38,6 +38,18 @@ changes came from profiles and were not timed: clearing a once large set in each
 - The single record changed timings, and seed 265 then found an older bug: a steward that discounted
   a late purchase could call a retry of a charged ID `insufficient`. The discount has since been [redone](racers.md#a-request-that-chases-purchases).
 
+## Inside the ledger
+Every replica applies every redemption, so this cost counts three times. It was timed alone, on the real store: entries of 4,000, 2 million accounts, up to 46 million IDs, on busy cores.
+
+| ns to decode and apply one | Skewed | One account |
+|---|--:|--:|
+| Before (three runs) | 810 to 1,210 | 620 to 950 |
+| A steward's own site names no ID to itself; IDs are fetched in short loops; a column is added to in one step | 470 to 620 | 350 to 385 |
+| **And a table remembers its last row** (two runs) | 490 to 640 | 320 to 380 |
+
+The message to itself cost a quarter of the time, for a second row and a check that only an open claim needs. The hints for IDs had been issued one by one, with so much code between them that few misses overlapped.
+Huge pages gave at most a tenth here. What is left is mostly four cache lines: two filters, the table of new IDs, and the row.
+
 ## Where the time is now
 
 At 705,000 a second, in ns per redemption: the leader's loop 1,220, its door 900, its ID files 225;
