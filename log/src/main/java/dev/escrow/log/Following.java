@@ -63,8 +63,10 @@ final class Following {
   /** Adds the entries to the replica if they fit. Nothing is applied yet. */
   void take(int sender, int broughtBy, Append append) {
     Stretch stretch = busy() ? Stretch.emptyAfter(append.stretch().previous()) : append.stretch();
-    long matched =
-        consensus.follow(sender, new Append(append.term(), append.commitIndex(), stretch));
+    // A new leader may know of fewer commits than this node, and MicroRaft ignores what starts
+    // there.
+    Stretch news = stretch.after(consensus.commitIndex());
+    long matched = consensus.follow(sender, new Append(append.term(), append.commitIndex(), news));
     matchedIndex = Math.max(append.term() == leaderTerm ? matchedIndex : 0, matched);
     adrift = matched == Consensus.MISMATCH;
     leader = sender;
