@@ -48,6 +48,8 @@ final class Leadership {
   private int slowDiskTicks;
   private int handOverTicksLeft;
   private long nextHandOverTick;
+  private long nextUrgeTick;
+  private int successor = ReplicatedLog.NOBODY;
 
   Leadership(
       Peers peers, Replica replica, Syncer syncer, Consensus consensus, RandomGenerator random) {
@@ -64,8 +66,10 @@ final class Leadership {
     sendTail();
   }
 
-  void end() {
+  /** Returns the node that it has called on to take over, or nobody. */
+  int end() {
     peers.pulseWhileBusy(List.of());
+    return handOverTicksLeft > 0 ? successor : ReplicatedLog.NOBODY;
   }
 
   /** Directly is surer, since nothing is known of the relays yet. But it must not take all day. */
@@ -183,13 +187,19 @@ final class Leadership {
     return true;
   }
 
-  /** Once every entry is committed, so that no caller is left in doubt. */
+  /**
+   * Once every entry is committed, so that no caller is left in doubt. One at a time, or two would
+   * stand.
+   */
   void urgeSuccessor() {
-    if (handOverTicksLeft == 0 || replica.committed().index() < replica.lastIndex()) {
+    if (handOverTicksLeft == 0
+        || followers.now() < nextUrgeTick
+        || replica.committed().index() < replica.lastIndex()) {
       return;
     }
-    int successor = followers.successor(wanted);
+    successor = followers.successor(wanted);
     if (successor != ReplicatedLog.NOBODY) {
+      nextUrgeTick = followers.now() + 2;
       peers.send(successor, new TakeOver(term(), replica.last()));
     }
   }

@@ -88,6 +88,7 @@ public final class RaftLog implements ReplicatedLog {
   private @Nullable Leadership leadership;
   private Members wanted = Members.NONE;
   private Reign announced = new Reign(NOBODY, 0, false);
+  private int successor = NOBODY;
   private boolean loading = true;
   private long ticks;
   private long handOverDeadlineTick;
@@ -146,6 +147,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public int leader() {
     return announced.leader();
+  }
+
+  @Override
+  public int successor() {
+    return successor;
   }
 
   @Override
@@ -342,7 +348,7 @@ public final class RaftLog implements ReplicatedLog {
       return;
     }
     if (leadership != null && !consensus.isLeader()) {
-      leadership.end();
+      successor = leadership.end();
       leadership = null;
     } else if (leadership == null && consensus.isLeader()) {
       leadership = new Leadership(peers, replica, syncer, consensus, host.loop().random());

@@ -22,6 +22,9 @@ public interface ReplicatedLog {
   /** The node believed to lead, or {@link #NOBODY}. */
   int leader();
 
+  /** The node to which this one handed over when it last led, or {@link #NOBODY}. */
+  int successor();
+
   long term();
 
   /** How long a follower has heard nothing from a leader; a healthy one speaks every 25 ms. */

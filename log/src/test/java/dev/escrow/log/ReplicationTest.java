@@ -196,6 +196,21 @@ class ReplicationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aHandOverNeverWaitsForATick(int size) {
+    Site site = Site.running(16, size);
+    for (int round = 0; round < 50; round++) {
+      int leader = site.leader();
+      site.runMillis(100 + round);
+      site.log(leader).handOver(() -> {});
+      assertThat(
+              site.awaitMillis(
+                  "another leads", () -> site.leader() >= 0 && site.leader() != leader))
+          .isLessThan(10);
+    }
+  }
+
   @Test
   void aLoneLeaderStepsDownWhenAskedToHandOver() {
     Site site = Site.running(9, 1);

@@ -36,13 +36,19 @@ final class Attempt {
   final Origin origin;
   final long tag;
 
+  /** Since when its caller has waited, as far as this node knows. */
+  long askedNanos;
+
   /** Whether a copy may already be in some log. */
   boolean passedOn;
 
   /** From when on, if such a copy was for an earlier leader. */
   OptionalLong firstSentNanos = OptionalLong.empty();
 
-  /** Under which the deciding site's ledger has parked it. */
+  /** When the deciding leader took this copy, by which time it had applied any earlier one. */
+  long queuedNanos;
+
+  /** Under which the deciding site's ledger has parked its first copy. */
   long ticket = NO_TICKET;
 
   /** Whether another site must decide it. */
@@ -61,6 +67,7 @@ final class Attempt {
     this.number = number;
     this.request = request;
     this.arrivedNanos = arrivedNanos;
+    askedNanos = arrivedNanos;
     this.deadlineNanos = deadlineNanos;
     this.source = source;
     this.origin = origin;
@@ -73,6 +80,7 @@ final class Attempt {
         new Attempt(number, request, nowNanos, copy.deadlineNanos(), source, origin, number);
     attempt.ticket = copy.ticket();
     attempt.firstSentNanos = copy.firstSentNanos();
+    attempt.askedNanos = copy.firstSentNanos().orElse(nowNanos);
     return attempt;
   }
 

@@ -65,7 +65,8 @@ final class Attempts {
             && !attempt.isRead()
             && answer instanceof Answer.Yes yes
             && yes.replayed()
-            && recent.mayHold(attempt.request, attempt.firstSentNanos.getAsLong());
+            && recent.mayHold(
+                attempt.request, attempt.firstSentNanos.getAsLong(), attempt.queuedNanos);
     answer(attempt, doubtful ? Answer.No.UNDECIDED : answer);
   }
 
@@ -81,7 +82,7 @@ final class Attempts {
   }
 
   void parked(Attempt attempt, long ticket) {
-    if (!attempt.isRead()) {
+    if (!attempt.isRead() && !attempt.isResent()) {
       attempt.ticket = ticket;
       attempt.origin.parked(attempt.tag, ticket);
       flushSoon(attempt.origin);
@@ -133,7 +134,7 @@ final class Attempts {
   void expire(long nowNanos, boolean partitioned, Predicate<Attempt> heldUp) {
     boolean backlog = backlogEndNanos - nowNanos > 0;
     for (Attempt attempt : oldestFirst) {
-      long waitedNanos = nowNanos - attempt.arrivedNanos;
+      long waitedNanos = nowNanos - attempt.askedNanos;
       boolean young = waitedNanos < PARTITIONED_PATIENCE_NANOS;
       if (attempt.done || (young && nowNanos - attempt.deadlineNanos < 0)) {
         continue;

@@ -41,6 +41,15 @@ record Forwarded(
   /** The answer will take a while. Should the leader change, the next can find it by the ticket. */
   record Parked(long number, long ticket) implements News {}
 
+  /** The same with its times on a clock that is so far behind. */
+  Forwarded onClockBehindBy(long nanos) {
+    OptionalLong sentNanos =
+        firstSentNanos.isEmpty()
+            ? firstSentNanos
+            : OptionalLong.of(firstSentNanos.getAsLong() - nanos);
+    return new Forwarded(number, deadlineNanos - nanos, sentNanos, ticket, request);
+  }
+
   void encode(Encoder out) {
     out.count(number).word(deadlineNanos).flag(firstSentNanos.isPresent());
     firstSentNanos.ifPresent(out::word);

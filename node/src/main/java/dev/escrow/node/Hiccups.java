@@ -3,6 +3,7 @@ package dev.escrow.node;
 import static dev.escrow.node.Reachability.later;
 
 import dev.escrow.core.Topology;
+import dev.escrow.core.bytes.Encoder;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -40,7 +41,7 @@ final class Hiccups {
     /** To a new leader, a link that has long been cut or slow is no news. */
     boolean everHeard;
 
-    long term;
+    long reign;
     long clockNanos;
     long transitNanos;
 
@@ -83,16 +84,24 @@ final class Hiccups {
             .toList();
   }
 
+  void brief(Encoder out, long nowNanos) {
+    out.signed(lastBreakNanos(Reachability.SILENT_AFTER_NANOS, nowNanos) - nowNanos);
+  }
+
+  void takeBriefing(Briefing briefing) {
+    brokeNanos = briefing.time();
+  }
+
   /** The two clocks differ by a constant, so only a change in the time of transit means much. */
   void heardDirectly(int site, Packet packet, long nowNanos) {
     Link link = links.get(site);
-    if (packet.term() == link.term && packet.clockNanos() - link.clockNanos <= 0) {
+    if (packet.reign() == link.reign && packet.clockNanos() - link.clockNanos <= 0) {
       return;
     }
-    if (packet.term() != link.term) {
+    if (packet.reign() != link.reign) {
       link.gapNanos = 0; // The two leaders' clocks cannot be compared.
     }
-    link.term = packet.term();
+    link.reign = packet.reign();
     link.clockNanos = packet.clockNanos();
     long transitNanos = nowNanos - packet.clockNanos();
     if (link.gapNanos > 0 && nowNanos - link.gapEndNanos >= BURST_NANOS) {
@@ -115,7 +124,7 @@ final class Hiccups {
   /** Whether a datagram has come ahead of the packet, and by a quicker trip. */
   boolean isOvertaken(int site, Packet packet, long nowNanos) {
     Link link = links.get(site);
-    return packet.term() == link.term
+    return packet.reign() == link.reign
         && packet.clockNanos() - link.clockNanos < 0
         && nowNanos - packet.clockNanos() - link.transitNanos >= GAP_NANOS;
   }

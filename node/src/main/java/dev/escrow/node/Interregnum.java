@@ -8,16 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a node keeps for its site's next leader, so that a handover costs callers only the few
- * milliseconds that it takes: the last leader's briefing, and the messages that come meanwhile.
- * Nothing is kept for long, since old news of the links would pass for new.
+ * milliseconds that it takes: the last leader's {@link Briefing}, and the messages that come
+ * meanwhile. Nothing is kept for long, since old news of the links would pass for new.
  */
 final class Interregnum {
   private static final long KEEP_NANOS = Millis.toNanos(60);
-
-  /**
-   * What the leader before {@code term} knew that its log does not: see {@link Leader#briefing}.
-   */
-  record Briefing(long term, Decoder contents, long arrivedNanos) {}
 
   private record Held(Runnable delivery, long nanos) {}
 
@@ -41,15 +36,21 @@ final class Interregnum {
     return true;
   }
 
-  void keep(Briefing latest) {
-    briefing = latest;
+  boolean isFromEarlierTerm(Attempt attempt) {
+    return attempt.arrivedNanos - termBeganNanos < 0;
   }
 
-  /** It was written after this node had stood for the term, which bounds its age. */
+  /** It was written after this node had stood for the term. */
+  void keep(long forTerm, Decoder contents) {
+    briefing = new Briefing(forTerm, contents, termBeganNanos, loop.nanos());
+  }
+
   @Nullable Briefing takeBriefing() {
     Briefing taken = briefing;
     briefing = null;
-    return taken != null && taken.term == term && loop.nanos() - termBeganNanos < KEEP_NANOS
+    return taken != null
+            && taken.term() == term
+            && loop.nanos() - taken.earliestNanos() < KEEP_NANOS
         ? taken
         : null;
   }

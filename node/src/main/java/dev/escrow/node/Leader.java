@@ -10,6 +10,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
+import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.log.ReplicatedLog;
 import java.util.ArrayDeque;
@@ -17,7 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
 
 /**
  * What a node does for one term as its site's leader: it gathers requests and frames into entries,
@@ -52,6 +53,7 @@ final class Leader {
 
   private record Proposal(Entry entry, List<Attempt> attempts) {}
 
+  private final Host host;
   private final Loop loop;
   private final Topology.Timing timing;
   private final int self;
@@ -87,7 +89,7 @@ final class Leader {
   /** After a long stall, only a commit shows that its majority is still there. */
   private boolean mayBeDeserted;
 
-  /** Whether its majority answered promptly at the last tick, so that it has missed no news. */
+  /** Whether its majority had answered promptly at the last tick. */
   private boolean inTouch;
 
   private long behindNanos;
@@ -111,6 +113,7 @@ final class Leader {
       Attempts attempts,
       Lookout lookout,
       boolean afterAbsence) {
+    this.host = host;
     this.log = log;
     this.ledger = ledger;
     this.attempts = attempts;
@@ -171,26 +174,29 @@ final class Leader {
   void depose() {
     deposed = true;
     links.close();
-  }
-
-  /** What its successor should know, if it has handed over in good order and can vouch for it. */
-  byte @Nullable [] briefing() {
-    if (!inTouch || !inFlight.isEmpty() || loop.nanos() - runningNanos >= STALL_NANOS) {
-      return null;
+    int successor = log.successor();
+    if (successor != ReplicatedLog.NOBODY && isInGoodOrder()) {
+      new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
+      out.count(term + 1).count(sites);
+      out.flag(wasAway || ((seenNotUp | view().notUp()) & ~proposedView.notUp()) != 0);
+      links.brief(out);
+      host.network().send(new NodeId(self, successor), Channel.SITES, out.take());
     }
-    new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
-    out.count(term + 1).count(sites);
-    out.flag(wasAway || ((seenNotUp | view().notUp()) & ~proposedView.notUp()) != 0);
-    links.brief(out);
-    return out.take();
   }
 
-  void takeBriefing(Interregnum.Briefing briefing) {
-    Decoder in = briefing.contents();
+  /** Whether it knows what became of all its entries, and has missed no news of the links. */
+  private boolean isInGoodOrder() {
+    return inTouch
+        && inFlight.isEmpty()
+        && loop.nanos() - runningNanos < STALL_NANOS
+        && links.canBrief();
+  }
+
+  void takeBriefing(Briefing briefing) {
     // The other node's cluster file may name more or fewer sites.
-    if (in.count() == sites) {
-      wasAway = in.flag();
-      links.takeBriefing(in, briefing.arrivedNanos());
+    if (briefing.in().count() == sites) {
+      wasAway = briefing.in().flag();
+      links.takeBriefing(briefing);
     }
   }
 
@@ -211,21 +217,24 @@ final class Leader {
         && attempt.arrivedNanos - queue.getFirst().arrivedNanos > MAX_QUEUE_NANOS) {
       attempts.answer(attempt, Answer.No.OVERLOADED);
     } else {
+      attempt.queuedNanos = loop.nanos();
       queue.add(attempt);
       proposeSoon();
     }
   }
 
-  /** Takes over an attempt that an earlier leader parked. A second copy would only replay it. */
+  /** Takes over an attempt whose first copy an earlier leader parked. A second would replay it. */
   private boolean adopt(Attempt attempt) {
     Answer answer = unclaimed.remove(attempt.ticket);
+    if (answer == null && !ledger.isParked(attempt.ticket, attempt.request)) {
+      return false;
+    }
+    attempt.firstSentNanos = OptionalLong.empty();
     if (answer != null) {
       attempts.decided(attempt, answer);
-    } else if (ledger.isParked(attempt.ticket, attempt.request)) {
+    } else {
       attempt.passedOn = true;
       parked.put(attempt.ticket, attempt);
-    } else {
-      return false;
     }
     return true;
   }
@@ -278,10 +287,10 @@ final class Leader {
     boolean ownPurchase = attempt.request instanceof Request.Purchase p && !p.id().minted();
     long forwardingNanos = ownPurchase ? 0 : Millis.toNanos(topology.rttMillis(self, decider));
     long patienceNanos = CONNECTED_PATIENCE_NANOS + links.reachability().addedDelayNanos();
-    long overdueNanos = nowNanos - attempt.arrivedNanos - patienceNanos;
-    return (overdueNanos >= 0 && links.hiccups().anyAround(attempt.arrivedNanos, nowNanos))
+    long overdueNanos = nowNanos - attempt.askedNanos - patienceNanos;
+    return (overdueNanos >= 0 && links.hiccups().anyAround(attempt.askedNanos, nowNanos))
         || (overdueNanos >= forwardingNanos
-            && links.hiccups().suspectedAround(attempt.arrivedNanos, nowNanos));
+            && links.hiccups().suspectedAround(attempt.askedNanos, nowNanos));
   }
 
   private long noticeStall() {

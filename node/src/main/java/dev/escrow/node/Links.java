@@ -5,7 +5,6 @@ import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Reach;
 import dev.escrow.core.Receipt;
-import dev.escrow.core.Request;
 import dev.escrow.core.Streams;
 import dev.escrow.core.View;
 import dev.escrow.core.bytes.Decoder;
@@ -43,12 +42,14 @@ final class Links {
   /** Long enough to open a connection to a new leader on the far side of the world. */
   private static final long INTRODUCTION_NANOS = Millis.toNanos(1_500);
 
+  /** A briefing with more calls would take longer than it saves. */
+  private static final int MAX_BRIEFED_CALLS = 50_000;
+
   private static final long MAX_CLOCK_ERROR_MINUTES = 61;
 
   private final Host host;
 
   private final int self;
-  private final long term;
   private final Attempts attempts;
   private final Consumer<Attempt> toLedger;
   private final Streams streams;
@@ -59,6 +60,11 @@ final class Links {
   private final Encoder out = new Encoder();
   private Cluster cluster;
   private Reachability reachability;
+  private long reign;
+
+  /** How far the clock that the reign began with is ahead of this node's. */
+  private long reignAheadNanos;
+
   private boolean backed = true;
   private boolean closed;
 
@@ -78,7 +84,7 @@ final class Links {
       Consumer<Attempt> toLedger) {
     this.host = host;
     this.cluster = cluster;
-    this.term = term;
+    reign = term;
     this.streams = streams;
     this.inbox = inbox;
     this.lookout = lookout;
@@ -106,7 +112,7 @@ final class Links {
     return hiccups;
   }
 
-  /** The answers that are ready still leave, since the next leader could not give them. */
+  /** The answers that are ready still leave, since the next leader may not be able to give them. */
   void close() {
     for (Link link : links) {
       if (link.calls.hasMore()) {
@@ -116,18 +122,31 @@ final class Links {
     closed = true;
   }
 
-  /** Writes what a successor would otherwise need a round trip to learn. */
-  void brief(Encoder out) {
-    long now = host.loop().nanos();
-    lookout.brief(out, now);
-    reachability.brief(out, now);
-    out.all(inbox.takeFrames(), frame -> frame.encode(out));
+  boolean canBrief() {
+    return links.stream().mapToInt(link -> link.calls.remembered()).sum() <= MAX_BRIEFED_CALLS;
   }
 
-  void takeBriefing(Decoder in, long briefedNanos) {
-    lookout.takeBriefing(in, briefedNanos);
-    reachability.takeBriefing(in, briefedNanos, host.loop().nanos());
+  void brief(Encoder out) {
+    long now = host.loop().nanos();
+    out.count(reign).word(now + reignAheadNanos);
+    lookout.brief(out, now);
+    reachability.brief(out, now);
+    hiccups.brief(out, now);
+    out.all(inbox.takeFrames(), frame -> frame.encode(out));
+    links.forEach(link -> link.brief(out, now));
+  }
+
+  void takeBriefing(Briefing briefing) {
+    long now = host.loop().nanos();
+    Decoder in = briefing.in();
+    reign = in.count();
+    // So the reign's clock never goes back, and a deadline on it is never put off.
+    reignAheadNanos = in.word() - briefing.earliestNanos();
+    lookout.takeBriefing(briefing);
+    reachability.takeBriefing(briefing, now);
+    hiccups.takeBriefing(briefing);
     in.all(() -> Frame.decode(in)).forEach(inbox::offer);
+    links.forEach(link -> link.takeBriefing(briefing, now));
   }
 
   /** After a long stall nothing that was known of the links can be trusted. */
@@ -181,7 +200,7 @@ final class Links {
   /** Whether every site that is not known to be cut off has said what it remembers of this one. */
   boolean heardFromAll() {
     return links.stream()
-        .allMatch(link -> link.site == self || link.theirTerm >= 0 || link.reach == Reach.CUT);
+        .allMatch(link -> link.site == self || link.theirReign >= 0 || link.reach == Reach.CUT);
   }
 
   List<String> alarms() {
@@ -214,7 +233,7 @@ final class Links {
       return;
     }
     Packet packet = Packet.decode(in);
-    if (packet.term() >= link.theirTerm) {
+    if (packet.reign() >= link.theirReign) {
       // Old copies prove nothing, such as those that a node passes on when it wakes from a pause.
       if (link.lagNanos(packet) < 0
           || (from.site() != self && !hiccups.isOvertaken(link.site, packet, now))) {
@@ -246,7 +265,7 @@ final class Links {
 
     Reach reach = Reach.UP;
     int relay = Reachability.NO_RELAY;
-    long theirTerm = -1;
+    long theirReign = -1;
     int theirLeader;
     long theirClockNanos;
 
@@ -277,10 +296,29 @@ final class Links {
       beaconNanos = sentNanos;
     }
 
+    void brief(Encoder out, long nowNanos) {
+      out.signed(theirReign).count(theirLeader).word(theirClockNanos).word(connectionClockNanos);
+      out.word(nowNanos + clockAheadNanos);
+      calls.brief(out, nowNanos);
+    }
+
+    void takeBriefing(Briefing briefing, long nowNanos) {
+      Decoder in = briefing.in();
+      theirReign = in.signed();
+      theirLeader = in.below(Cluster.MAX_NODES_PER_SITE);
+      theirClockNanos = in.word();
+      connectionClockNanos = in.word();
+      clockAheadNanos = in.word() - briefing.latestNanos();
+      introducedNanos = nowNanos;
+      reach = reachability.view().of(site);
+      relay = reachability.relayTo(site);
+      calls.takeBriefing(briefing, nowNanos).forEach(toLedger);
+    }
+
     /** An attempt sits out a silence. After a cut, a read gets what this site can say alone. */
     void forward(Attempt attempt) {
       Reach now = reachability.view().of(site);
-      if (now == Reach.UP && theirTerm >= 0) {
+      if (now == Reach.UP && theirReign >= 0) {
         calls.send(attempt, host.loop().nanos());
       } else if (now != Reach.CUT) {
         early.add(attempt);
@@ -331,7 +369,7 @@ final class Links {
     void signal(long nowNanos, long doubtNanos) {
       if (nowNanos - beaconNanos >= (reach == Reach.UP ? Lookout.BEACON_NANOS : HEARTBEAT_NANOS)) {
         beaconNanos = nowNanos;
-        int node = ++beacons % 2 == 0 && theirTerm >= 0 ? theirLeader : nodeInTurn(beacons / 2);
+        int node = ++beacons % 2 == 0 && theirReign >= 0 ? theirLeader : nodeInTurn(beacons / 2);
         byte[] beacon = lookout.beaconFor(site, doubtNanos, nowNanos).encode();
         host.network().send(new NodeId(site, node), Channel.BEACON, beacon);
       }
@@ -416,16 +454,16 @@ final class Links {
     private void send(Envelope.Kind kind, Load load, long nowNanos) {
       var packet =
           new Packet(
-              term,
+              reign,
               host.self().number(),
-              nowNanos,
+              nowNanos + reignAheadNanos,
               Packet.echoOf(kind.isExpress() ? theirClockNanos : connectionClockNanos),
               host.loop().wallMillis() / 60_000,
               hearing(),
               hiccups.running(nowNanos),
               hiccups.calm(nowNanos),
               List.of(inbox.position(site, Lane.BULK), inbox.position(site, Lane.URGENT)),
-              Math.max(0, theirTerm),
+              Math.max(0, theirReign),
               load);
       byte[] bytes = packet.encode(new Envelope(kind, self, site), out);
       (kind.isRelayed() ? links.get(relay) : this).transmit(kind, bytes, nowNanos);
@@ -434,12 +472,12 @@ final class Links {
     void transmit(Envelope.Kind kind, byte[] packet, long nowNanos) {
       Channel channel = kind.isExpress() ? Channel.EXPRESS : Channel.SITES;
       host.network().send(new NodeId(site, theirLeader), channel, packet);
-      if (theirTerm < 0
+      if (theirReign < 0
           || (nowNanos - introducedNanos < INTRODUCTION_NANOS
               && !cluster.gateways(site).contains(theirLeader))) {
         cluster.gateways(site).forEach(gateway -> transmitToOther(gateway, channel, packet));
       }
-      if (reach != Reach.UP || theirTerm < 0) {
+      if (reach != Reach.UP || theirReign < 0) {
         // Both sites may have changed leaders, and the gateways may all be down.
         transmitToOther(nodeInTurn(kind.isExpress() ? probes : ++probes), channel, packet);
       }
@@ -453,18 +491,18 @@ final class Links {
 
     /** How long before the site's latest packet this one left. */
     long lagNanos(Packet packet) {
-      return packet.term() > theirTerm ? Long.MIN_VALUE : theirClockNanos - packet.clockNanos();
+      return packet.reign() > theirReign ? Long.MIN_VALUE : theirClockNanos - packet.clockNanos();
     }
 
     void receive(Packet packet, boolean isExpress, long nowNanos) {
-      boolean newLeader = packet.term() > theirTerm;
+      boolean newLeader = packet.reign() > theirReign;
       if (lagNanos(packet) <= 0) {
         takeStatus(packet, nowNanos);
       }
       if (newLeader) {
         meet(packet, nowNanos);
       }
-      OptionalLong echoedNanos = packet.echoedNanos(term, nowNanos);
+      OptionalLong echoedNanos = echoedNanos(packet, nowNanos);
       if (isExpress) {
         express.heardDatagram(packet.clockNanos() - connectionClockNanos, echoedNanos, nowNanos);
       } else if (packet.clockNanos() - connectionClockNanos >= 0) {
@@ -477,26 +515,33 @@ final class Links {
         }
         inbox.offer(frame);
       }
-      if (packet.receiversTerm() != term) {
+      if (packet.receiversReign() != reign) {
         return; // A refusal that was meant for an earlier leader does not hold for this one's copy.
       }
       packet.load().answers().forEach(news -> calls.receive(news, nowNanos));
       for (Forwarded call : packet.load().calls()) {
-        if (calls.isFirstCopy(call, nowNanos)) {
-          Request request = call.request().forwardedFrom(site);
-          Attempt attempt = Attempt.of(call, request, nowNanos, Attempt.Source.OTHER_SITE, calls);
-          if (attempts.admit(attempt)) {
-            toLedger.accept(attempt);
-          }
+        Attempt attempt = calls.admit(call.onClockBehindBy(reignAheadNanos), site, nowNanos);
+        if (attempt != null) {
+          toLedger.accept(attempt);
         }
       }
     }
 
+    private OptionalLong echoedNanos(Packet packet, long nowNanos) {
+      return packet.receiversReign() == reign
+          ? OptionalLong.of(nowNanos - packet.echoAgeNanos(nowNanos + reignAheadNanos))
+          : OptionalLong.empty();
+    }
+
     private void takeStatus(Packet packet, long nowNanos) {
+      if (packet.leader() != theirLeader) {
+        theirLeader = packet.leader();
+        introducedNanos = nowNanos;
+      }
       theirClockNanos = packet.clockNanos();
       clockAheadNanos = packet.clockNanos() - nowNanos;
       wallAheadMinutes = packet.wallMinutes() - host.loop().wallMillis() / 60_000;
-      reachability.says(site, packet.hearing(), packet.echoedNanos(term, nowNanos), nowNanos);
+      reachability.says(site, packet.hearing(), echoedNanos(packet, nowNanos), nowNanos);
       hiccups.told(site, packet.calm(), nowNanos);
       for (Lane lane : Lane.ALL) {
         Packet.Position position = packet.lanes().get(lane.ordinal());
@@ -517,12 +562,11 @@ final class Links {
 
     /** Whatever was on its way to the old leader is in its log already, or is lost. */
     private void meet(Packet packet, long nowNanos) {
-      if (theirTerm >= 0) {
+      if (theirReign >= 0) {
         lanes.forEach(LaneSender::rewind);
       }
       reachability.awaitNewLeader(site, nowNanos);
-      theirTerm = packet.term();
-      theirLeader = packet.leader();
+      theirReign = packet.reign();
       connectionClockNanos = packet.clockNanos();
       introducedNanos = nowNanos;
       calls.senderChanged();

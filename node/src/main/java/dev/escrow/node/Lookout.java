@@ -4,7 +4,6 @@ import static dev.escrow.node.Reachability.has;
 import static dev.escrow.node.Reachability.later;
 
 import dev.escrow.core.Topology;
-import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Beacon.Sighting;
 import java.util.ArrayList;
@@ -49,12 +48,12 @@ final class Lookout {
       }
     }
 
-    void write(Encoder out, long nowNanos) {
-      out.count(nowNanos - arrivedNanos).count(travelNanos).count(hops);
+    void brief(Encoder out, long nowNanos) {
+      out.signed(arrivedNanos - nowNanos).count(travelNanos).count(hops);
     }
 
-    void read(Decoder in, long nowNanos) {
-      renew(nowNanos - in.count(), in.count(), in.below(Integer.MAX_VALUE));
+    void takeBriefing(Briefing briefing) {
+      renew(briefing.time(), briefing.in().count(), briefing.in().below(Integer.MAX_VALUE));
     }
 
     /**
@@ -126,17 +125,17 @@ final class Lookout {
   /** Most beacons go to the leader, so its successor has seen too few to judge by. */
   void brief(Encoder out, long nowNanos) {
     for (Peer peer : peers) {
-      peer.wayIn.write(out, nowNanos);
-      peer.wayOut.write(out, nowNanos);
-      out.count(nowNanos - peer.directNanos);
+      peer.wayIn.brief(out, nowNanos);
+      peer.wayOut.brief(out, nowNanos);
+      out.signed(peer.directNanos - nowNanos);
     }
   }
 
-  void takeBriefing(Decoder in, long briefedNanos) {
+  void takeBriefing(Briefing briefing) {
     for (Peer peer : peers) {
-      peer.wayIn.read(in, briefedNanos);
-      peer.wayOut.read(in, briefedNanos);
-      peer.directNanos = later(peer.directNanos, briefedNanos - in.count());
+      peer.wayIn.takeBriefing(briefing);
+      peer.wayOut.takeBriefing(briefing);
+      peer.directNanos = later(peer.directNanos, briefing.time());
     }
   }
 

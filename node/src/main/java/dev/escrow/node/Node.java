@@ -279,9 +279,9 @@ public final class Node {
    * first copy can enter a log after its second, since other sites too ignore a leader once they
    * have heard the next.
    */
-  private void reroute() {
+  private void reroute(List<Attempt> unanswered) {
     forwarding.forgetAll();
-    for (Attempt attempt : attempts.unanswered()) {
+    for (Attempt attempt : unanswered) {
       if (attempt.source != Attempt.Source.CALLER) {
         attempts.drop(attempt);
       } else {
@@ -346,8 +346,14 @@ public final class Node {
     dozing = pauseNanos > TICK_NANOS;
     setTick(pauseNanos);
     attempts.noteQueue(behindNanos());
-    attempts.expire(
-        now, mayBePartitioned(), attempt -> leader != null && leader.isHeldUp(attempt, now));
+    attempts.expire(now, mayBePartitioned(), attempt -> isHeldUp(attempt, now));
+  }
+
+  /** A new leader does not know how long a call had waited before it was first sent on. */
+  private boolean isHeldUp(Attempt attempt, long nowNanos) {
+    return leader != null
+        ? leader.isHeldUp(attempt, nowNanos)
+        : view().notUp() != 0 && interregnum.isFromEarlierTerm(attempt);
   }
 
   /** While a site is only silent, the leader knows best, and times its followers' attempts too. */
@@ -430,7 +436,7 @@ public final class Node {
         }
       }
       case ALIVE -> spokesman.heardAnswer(node, in.word());
-      case BRIEFING -> interregnum.keep(new Interregnum.Briefing(in.count(), in, loop.nanos()));
+      case BRIEFING -> interregnum.keep(in.count(), in);
       default -> throw new MalformedException("a packet from this site to itself");
     }
   }
@@ -560,12 +566,9 @@ public final class Node {
     }
 
     private void changeLeader() {
+      List<Attempt> unanswered = attempts.unanswered();
       if (leader != null) {
         leader.depose();
-        byte[] briefing = leader.briefing();
-        if (briefing != null) {
-          spokesman.tellOwnSite(cluster, briefing);
-        }
         leader = null;
       }
       if (log.leads()) {
@@ -578,12 +581,12 @@ public final class Node {
                 attempts,
                 lookout,
                 loop.nanos() - ledNanos >= Reachability.AWAY_NANOS);
-        Interregnum.Briefing briefing = interregnum.takeBriefing();
+        Briefing briefing = interregnum.takeBriefing();
         if (briefing != null) {
           leader.takeBriefing(briefing);
         }
       }
-      reroute();
+      reroute(unanswered);
     }
   }
 }

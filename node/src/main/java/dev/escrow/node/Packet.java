@@ -7,11 +7,12 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Forwarded.News;
 import java.util.List;
-import java.util.OptionalLong;
 
 /**
  * All that one site's leader has for another's at the moment. An empty one is a heartbeat.
  *
+ * @param reign the term of its sender, or of the first in a line of leaders that gave each other a
+ *     {@link Briefing}
  * @param leader the number of the node that sent it
  * @param clockNanos its monotonic clock
  * @param echo the clock in the latest packet that it has from the receiver, as by {@link #echoOf}.
@@ -20,10 +21,10 @@ import java.util.OptionalLong;
  * @param running see {@link Hiccups#running}
  * @param calm see {@link Hiccups#calm}
  * @param lanes how far it has got with each {@link Lane}
- * @param receiversTerm as far as the sender knows. The echo, calls and answers are for it alone.
+ * @param receiversReign as far as the sender knows. The echo, calls and answers are for it alone.
  */
 record Packet(
-    long term,
+    long reign,
     int leader,
     long clockNanos,
     int echo,
@@ -32,7 +33,7 @@ record Packet(
     int running,
     int calm,
     List<Position> lanes,
-    long receiversTerm,
+    long receiversReign,
     Load load) {
 
   record Load(List<Frame> frames, List<Forwarded> calls, List<News> answers) {
@@ -46,14 +47,10 @@ record Packet(
     return Math.floorMod(Math.floorDiv(clockNanos, Millis.toNanos(1)), ECHO_MILLIS);
   }
 
-  /** When, or just before, that term's leader sent the packet that this one echoes, if it did. */
-  OptionalLong echoedNanos(long ownTerm, long nowNanos) {
-    if (receiversTerm != ownTerm) {
-      return OptionalLong.empty();
-    }
-    long agoMillis = Math.floorMod(echoOf(nowNanos) - echo, ECHO_MILLIS);
-    return OptionalLong.of(
-        nowNanos - Math.floorMod(nowNanos, Millis.toNanos(1)) - Millis.toNanos(agoMillis));
+  /** How long ago, or a little more, its receiver sent the packet that it echoes. */
+  long echoAgeNanos(long receiversClockNanos) {
+    long agoMillis = Math.floorMod(echoOf(receiversClockNanos) - echo, ECHO_MILLIS);
+    return Math.floorMod(receiversClockNanos, Millis.toNanos(1)) + Millis.toNanos(agoMillis);
   }
 
   /**
@@ -65,6 +62,15 @@ record Packet(
    */
   record Hearing(int direct, int anyhow, int heardBy) {
     static final Hearing NONE = new Hearing(0, 0, 0);
+
+    Encoder encode(Encoder out) {
+      return out.count(direct).count(anyhow).count(heardBy);
+    }
+
+    static Hearing decode(Decoder in) {
+      int sets = 1 << Topology.MAX_SITES;
+      return new Hearing(in.below(sets), in.below(sets), in.below(sets));
+    }
   }
 
   /**
@@ -88,7 +94,7 @@ record Packet(
       LEADERLESS,
       /** The only reply that a fenced site gets. */
       FENCED,
-      /** From a leader that has just been replaced to the rest of its site. */
+      /** From a leader that has just been replaced to its successor: see {@link Briefing}. */
       BRIEFING,
       /** As the first two, in datagrams: see {@link Express}. */
       DIRECT_EXPRESS,
@@ -114,8 +120,14 @@ record Packet(
   }
 
   byte[] encode(Envelope envelope, Encoder out) {
-    envelope.encode(out).count(term).count(leader).word(clockNanos).count(echo).signed(wallMinutes);
-    out.count(hearing.direct).count(hearing.anyhow).count(hearing.heardBy);
+    envelope
+        .encode(out)
+        .count(reign)
+        .count(leader)
+        .word(clockNanos)
+        .count(echo)
+        .signed(wallMinutes);
+    hearing.encode(out);
     out.count(running).count(calm);
     lanes.forEach(
         lane ->
@@ -123,7 +135,7 @@ record Packet(
                 .checksum(lane.checksum)
                 .count(lane.queued)
                 .count(lane.confirmed));
-    return out.count(receiversTerm)
+    return out.count(receiversReign)
         .all(load.frames, frame -> frame.encode(out))
         .all(load.calls, call -> call.encode(out))
         .all(load.answers, answer -> answer.encode(out))
@@ -131,14 +143,13 @@ record Packet(
   }
 
   static Packet decode(Decoder in) {
-    int sets = 1 << Topology.MAX_SITES;
     return new Packet(
         in.count(),
         in.below(Cluster.MAX_NODES_PER_SITE),
         in.word(),
         in.below(ECHO_MILLIS),
         in.signed(),
-        new Hearing(in.below(sets), in.below(sets), in.below(sets)),
+        Hearing.decode(in),
         in.below(Hiccups.MAX_UNITS + 1),
         in.below(Hiccups.MAX_UNITS + 1),
         List.of(decodePosition(in), decodePosition(in)),

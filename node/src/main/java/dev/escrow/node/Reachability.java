@@ -3,11 +3,11 @@ package dev.escrow.node;
 import dev.escrow.core.Reach;
 import dev.escrow.core.Topology;
 import dev.escrow.core.View;
-import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Packet.Hearing;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /**
  * Works out which sites can be reached, and by which route.
@@ -73,21 +73,13 @@ final class Reachability {
     update(nowNanos);
   }
 
-  /** Tells a successor for how much longer each site has the benefit of the doubt. */
   void brief(Encoder out, long nowNanos) {
-    for (Peer peer : peers) {
-      long endNanos = later(peer.graceEndNanos, peer.echoedNanos + ECHO_GOOD_NANOS);
-      // The successor knows of no way round until it has heard the other sites itself.
-      long leastNanos = view.of(peer.site) == Reach.CUT ? 0 : SILENT_AFTER_NANOS;
-      out.count(Math.max(leastNanos, endNanos - nowNanos));
-    }
+    Arrays.stream(peers).forEach(peer -> peer.brief(out, nowNanos));
   }
 
-  /** Takes the place of a new leader's first look. */
-  void takeBriefing(Decoder in, long briefedNanos, long nowNanos) {
-    for (Peer peer : peers) {
-      peer.graceEndNanos = briefedNanos + in.count();
-    }
+  /** Takes the place of all that a new leader must otherwise assume. */
+  void takeBriefing(Briefing briefing, long nowNanos) {
+    Arrays.stream(peers).forEach(peer -> peer.takeBriefing(briefing));
     update(nowNanos);
   }
 
@@ -280,6 +272,26 @@ final class Reachability {
           inherited.of(site) == Reach.CUT
               ? foundNanos
               : nowNanos + (watched ? FIRST_LOOK_NANOS : LONGEST_STALL_NANOS);
+    }
+
+    void brief(Encoder out, long nowNanos) {
+      LongStream.of(heardDirectNanos, heardNanos, upNanos, echoedNanos, severedNanos, graceEndNanos)
+          .forEach(nanos -> out.signed(nanos - nowNanos));
+      says.encode(out.signed(tripNanos)).flag(hadWayIn).flag(lostNanos.isPresent());
+      lostNanos.ifPresent(nanos -> out.signed(nanos - nowNanos));
+    }
+
+    void takeBriefing(Briefing briefing) {
+      heardDirectNanos = briefing.time();
+      heardNanos = briefing.time();
+      upNanos = briefing.time();
+      echoedNanos = briefing.time();
+      severedNanos = briefing.time();
+      graceEndNanos = briefing.time();
+      tripNanos = briefing.in().signed();
+      says = Hearing.decode(briefing.in());
+      hadWayIn = briefing.in().flag();
+      lostNanos = briefing.in().flag() ? OptionalLong.of(briefing.time()) : OptionalLong.empty();
     }
 
     Reach judge(long nowNanos) {

@@ -53,10 +53,11 @@ final class RecentEntries {
     forgottenNanos = nowNanos;
   }
 
-  /** Whether the request may be in an entry that was made at or after that time. */
-  boolean mayHold(Request request, long sinceNanos) {
+  /** Whether the request may be in an entry that was applied between these times. */
+  boolean mayHold(Request request, long sinceNanos, long untilNanos) {
     return forgottenNanos - sinceNanos >= 0
         || newestFirst.stream()
+            .dropWhile(applied -> applied.nanos - untilNanos > 0)
             .takeWhile(applied -> applied.nanos - sinceNanos >= 0)
             .anyMatch(applied -> applied.holds(request));
   }

@@ -1,18 +1,24 @@
 package dev.escrow.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.escrow.core.Answer;
 import dev.escrow.core.Key;
 import dev.escrow.core.Request;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Forwarded.Answered;
 import dev.escrow.node.Forwarded.News;
 import dev.escrow.node.Forwarded.Parked;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +44,9 @@ final class RemoteCalls implements Attempt.Origin {
     long lastCopyNanos;
     boolean fromEarlierLeader;
     @Nullable Answer answer;
+
+    /** Until it is answered. */
+    @Nullable Attempt attempt;
   }
 
   private final Attempts attempts;
@@ -52,6 +61,11 @@ final class RemoteCalls implements Attempt.Origin {
    */
   private final Map<Key, LateYes> lateYeses = new LinkedHashMap<>();
 
+  /** Those that the last leader here had sent, with any answer that is ahead of the attempt. */
+  private final Map<Long, Optional<Answer>> inherited = new HashMap<>();
+
+  private long inheritedNanos;
+
   // Those that it receives.
   private final Map<Long, Received> received = new LinkedHashMap<>();
   private final ArrayDeque<News> news = new ArrayDeque<>();
@@ -62,6 +76,11 @@ final class RemoteCalls implements Attempt.Origin {
   }
 
   void send(Attempt attempt, long nowNanos) {
+    Optional<Answer> early = inherited.remove(attempt.number);
+    if (early != null && early.isPresent()) {
+      attempts.answer(attempt, early.get());
+      return;
+    }
     LateYes late = attempt.isRead() || attempt.isResent() ? null : lateYeses.get(idOf(attempt));
     if (late != null && late.yes.units() == unitsOf(attempt)) {
       attempts.answer(attempt, new Answer.Yes(late.yes.units(), late.yes.site(), true));
@@ -89,6 +108,9 @@ final class RemoteCalls implements Attempt.Origin {
   void receive(News news, long nowNanos) {
     Sent call = sent.get(news.number());
     if (call == null) {
+      if (news instanceof Answered(long number, Answer answer)) {
+        inherited.replace(number, Optional.of(answer));
+      }
       return;
     }
     Attempt attempt = call.attempt;
@@ -109,12 +131,13 @@ final class RemoteCalls implements Attempt.Origin {
     List<Attempt> lost =
         sent.values().stream().map(Sent::attempt).filter(attempt -> !attempt.done).toList();
     sent.clear();
+    inherited.clear();
     unsent.clear();
     return lost;
   }
 
-  /** Tells whether the call is new. If it has been answered, that answer is sent again. */
-  boolean isFirstCopy(Forwarded call, long nowNanos) {
+  /** Returns the attempt if the call is new. If it has been answered, that answer is sent again. */
+  @Nullable Attempt admit(Forwarded call, int fromSite, long nowNanos) {
     Received earlier = received.remove(call.number());
     Received latest = earlier == null ? new Received() : earlier;
     latest.lastCopyNanos = nowNanos;
@@ -123,7 +146,57 @@ final class RemoteCalls implements Attempt.Origin {
       news.add(new Answered(call.number(), latest.answer));
       hurry.run();
     }
-    return earlier == null;
+    if (earlier != null) {
+      return null;
+    }
+    Request request = call.request().forwardedFrom(fromSite);
+    Attempt attempt = Attempt.of(call, request, nowNanos, Attempt.Source.OTHER_SITE, this);
+    latest.attempt = attempt;
+    return attempts.admit(attempt) ? attempt : null;
+  }
+
+  int remembered() {
+    return sent.size() + received.size();
+  }
+
+  void brief(Encoder out, long nowNanos) {
+    out.all(List.copyOf(sent.keySet()), out::count);
+    out.count(received.size());
+    received.forEach(
+        (number, call) -> {
+          out.count(number)
+              .signed(call.lastCopyNanos - nowNanos)
+              .flag(call.fromEarlierLeader)
+              .flag(call.attempt != null);
+          if (call.attempt != null) {
+            call.attempt.noteResent();
+            call.attempt.copy(call.attempt.deadlineNanos, -nowNanos).encode(out);
+          } else {
+            requireNonNull(call.answer).encode(out);
+          }
+        });
+  }
+
+  /** Returns the attempts that the other site still waits for. */
+  List<Attempt> takeBriefing(Briefing briefing, long nowNanos) {
+    Decoder in = briefing.in();
+    in.all(in::count).forEach(number -> inherited.put(number, Optional.empty()));
+    inheritedNanos = nowNanos;
+    List<Attempt> open = new ArrayList<>();
+    for (long left = in.count(); left > 0; left--) {
+      var call = new Received();
+      received.put(in.count(), call);
+      call.lastCopyNanos = briefing.time();
+      call.fromEarlierLeader = in.flag();
+      if (in.flag()) {
+        Forwarded copy = Forwarded.decode(in).onClockBehindBy(-briefing.earliestNanos());
+        call.attempt = Attempt.of(copy, copy.request(), nowNanos, Attempt.Source.OTHER_SITE, this);
+        open.add(call.attempt);
+      } else {
+        call.answer = Answer.decode(in);
+      }
+    }
+    return open.stream().filter(attempts::admit).toList();
   }
 
   /**
@@ -143,6 +216,7 @@ final class RemoteCalls implements Attempt.Origin {
       received.remove(tag);
     } else {
       call.answer = answer;
+      call.attempt = null;
       news.add(new Answered(tag, answer));
     }
   }
@@ -184,6 +258,9 @@ final class RemoteCalls implements Attempt.Origin {
   }
 
   void forgetOld(long nowNanos) {
+    if (!inherited.isEmpty() && nowNanos - inheritedNanos > LONGEST_DEADLINE_NANOS) {
+      inherited.clear();
+    }
     dropWhile(sent.values(), call -> call.attempt.done && nowNanos - call.atNanos > REMEMBER_NANOS);
     dropWhile(lateYeses.values(), late -> nowNanos - late.atNanos > REMEMBER_NANOS);
     dropWhile(received.values(), call -> nowNanos - call.lastCopyNanos > REMEMBER_NANOS);

@@ -61,12 +61,13 @@ final class Spokesman {
     if (!cluster.spokesmen(site).contains(self) || leaderlessNanos >= LONGEST_ELECTION_NANOS) {
       return;
     }
+    List<Integer> members = cluster.members().get(site);
     if (ageNanos(self) >= ASK_EVERY_NANOS) {
       long now = host.loop().nanos();
       heardAnswer(self, now);
-      tellOwnSite(cluster, envelope(Envelope.Kind.LEADERLESS, site).word(now).take());
+      send(site, members, envelope(Envelope.Kind.LEADERLESS, site).word(now).take());
     }
-    long majorityAgeNanos = majorityAgeNanos(cluster.members().get(site));
+    long majorityAgeNanos = majorityAgeNanos(members);
     if (majorityAgeNanos < GOOD_FOR_NANOS) {
       sayAlive(cluster, Math.max(0, majorityAgeNanos - ASK_EVERY_NANOS));
     } else if (leaderlessNanos < BRIDGE_NANOS) {
@@ -102,10 +103,6 @@ final class Spokesman {
         }
       }
     }
-  }
-
-  void tellOwnSite(Cluster cluster, byte[] message) {
-    send(site, cluster.members().get(site), message);
   }
 
   private void tellOtherSites(Cluster cluster, Envelope.Kind kind) {

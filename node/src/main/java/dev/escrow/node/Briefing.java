@@ -1,0 +1,20 @@
+package dev.escrow.node;
+
+import dev.escrow.core.bytes.Decoder;
+
+/**
+ * What a leader that hands over tells its successor, which then carries on with the other sites
+ * where it left off: under the same reign, on the same clock, and with the same calls open. They
+ * notice only that another node speaks, so nothing has to be asked or sent again.
+ *
+ * <p>Each part writes and reads its own share, with times as distances from the moment of writing.
+ * The successor knows that moment only as lying between these two of its own.
+ *
+ * @param term the only term in which it may be used, so no reign has two heirs
+ */
+record Briefing(long term, Decoder in, long earliestNanos, long latestNanos) {
+  /** It errs on the late side, which never makes a silence seem longer than it was. */
+  long time() {
+    return latestNanos + in.signed();
+  }
+}
