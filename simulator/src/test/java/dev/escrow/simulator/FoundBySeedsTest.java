@@ -4,6 +4,7 @@ import static dev.escrow.simulator.Story.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.host.Network.Channel;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.workload.model.Fault;
 import dev.escrow.world.Wires;
@@ -134,6 +135,59 @@ class FoundBySeedsTest {
         story.ask(asker, Call.redeem(ACCOUNT, story.ownId(), 1)).gets("cut_off", 200);
       }
     }
+  }
+
+  @Test
+  void aHandOverAtEitherEndCostsAPurchaseFromAfarNoTrip() {
+    for (String site : List.of("gru", "sin")) {
+      var story = new Story(3, "gru", "sin");
+      NodeRef asker = story.follower("sin", 1);
+      story.world.schedule(400_000_000, () -> story.handOver(site));
+      List<Story.Asked> asked = new ArrayList<>();
+      for (int i = 0; i < 800; i++) {
+        asked.add(story.ask(asker, Call.purchase(ACCOUNT, story.ownId(), 1)));
+        story.pass(1);
+      }
+      asked.forEach(call -> call.gets("yes", 400));
+      assertThat(asked).noneMatch(Story.Asked::replayed);
+    }
+  }
+
+  @Test
+  void aHandOverDoesNotStartACallersWaitAgain() {
+    for (int nth : List.of(0, 1, 2)) {
+      var story = new Story(3, "iad", "ord");
+      story.isolate("iad");
+      story.pass(100);
+      Story.Asked asked =
+          story.ask(story.follower("ord", nth), Call.purchase(ACCOUNT, story.ownId(), 1));
+      story.pass(100);
+      story.handOver("ord");
+      asked.gets("unavailable", 200);
+    }
+  }
+
+  @Test
+  void aCutThatBeginsAtAHandOverIsNoticedAsSoonAsAnyOther() {
+    var story = new Story(3, "iad", "syd");
+    NodeRef asker = story.follower("syd", 1);
+    story.handOver("syd");
+    story.isolate("syd");
+    story.pass(100);
+    story.ask(asker, Call.redeem(ACCOUNT, story.ownId(), 1)).gets("unavailable", 200);
+  }
+
+  @Test
+  void aRetryThatWaitsBesideItsTwinThroughAHandOverIsReplayed() {
+    var story = new Story(3, "iad", "syd");
+    story.buy("iad", story.ownId(), 5).answer();
+    NodeRef asker = story.follower("syd", 1);
+    story.ask(asker, Call.redeem(ACCOUNT, "job", 5));
+    story.pass(20);
+    Story.Asked retry = story.ask(asker, Call.redeem(ACCOUNT, "job", 5));
+    story.pass(20);
+    story.handOver("syd");
+    retry.gets("yes", 500);
   }
 
   @Test
@@ -313,9 +367,28 @@ class FoundBySeedsTest {
     NodeRef follower = story.follower("syd", 1);
     Story.Asked asked = story.ask(follower, Call.redeem(ACCOUNT, story.mintedId("iad"), 1));
     story.pass(130);
+    Wires.Fault lostBriefing =
+        story
+            .world
+            .wires()
+            .filter((from, to, channel, _) -> from.site() == to.site() && channel == Channel.SITES);
+    story.world.schedule(10_000_000, lostBriefing::heal);
     story.handOver("syd");
     story.buy("iad", story.ownId(), 1).gets("yes", 50);
     asked.gets("yes", 500);
+  }
+
+  @Test
+  void aRefusalThatABriefedLeaderGivesIsNotThenCharged() {
+    var story = new Story(3, "iad", "syd");
+    NodeRef follower = story.follower("syd", 1);
+    Story.Asked asked = story.ask(follower, Call.redeem(ACCOUNT, story.mintedId("iad"), 1));
+    story.pass(130);
+    story.handOver("syd");
+    story.buy("iad", story.ownId(), 1).gets("yes", 50);
+    asked.gets("insufficient", 500);
+    story.pass(2000);
+    story.redeem("iad", story.ownId(), 1).gets("yes", 500);
   }
 
   @Test

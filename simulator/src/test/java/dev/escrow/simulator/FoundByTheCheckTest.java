@@ -16,8 +16,6 @@ import org.junit.jupiter.api.Test;
 
 /** What {@code check/run} found on real processes, retold in virtual time. */
 class FoundByTheCheckTest {
-  private static final int FRA_TO_SIN_AND_BACK = 168;
-
   @Test
   void anOnlyAttemptThatWasCommittingWhenItsLeaderDiedIsNotCalledAReplay() {
     var story = new Story(3, "iad");
@@ -181,7 +179,7 @@ class FoundByTheCheckTest {
           everyMilli(story, 800, () -> redeemOne(story, asker, story.mintedId("sin")));
 
       assertThat(story.leader(site)).isNotEqualTo(leader);
-      asked.forEach(call -> call.gets("yes", 500 + FRA_TO_SIN_AND_BACK));
+      asked.forEach(call -> call.gets("yes", 500));
       assertThat(asked).noneMatch(Asked::replayed);
     }
   }
