@@ -31,13 +31,6 @@ import java.util.OptionalLong;
 final class Leader {
   private static final int MAX_ENTRIES_IN_FLIGHT = 3;
 
-  /** Each entry costs every node a sync and some packets, so large sites make fewer. */
-  private static final long GAP_NANOS_PER_NODE = 200_000;
-
-  private static final long MAX_GAP_NANOS = Millis.toNanos(4);
-
-  private static final long MIN_GAP_NANOS = Millis.toNanos(2);
-
   /** How long receipts and IDs wait for an entry that is needed anyway. */
   private static final long LEISURE_NANOS = Millis.toNanos(50);
 
@@ -51,7 +44,7 @@ final class Leader {
    */
   private static final long CONNECTED_PATIENCE_NANOS = Millis.toNanos(460);
 
-  private record Proposal(Entry entry, List<Attempt> attempts) {}
+  private record Proposal(Entry entry, List<Attempt> attempts, long nanos) {}
 
   private final Host host;
   private final Loop loop;
@@ -64,7 +57,7 @@ final class Leader {
   private final Attempts attempts;
   private final Inbox inbox;
   private final Links links;
-  private final long gapNanos;
+  private final EntryGap entryGap;
   private final EntrySize entrySize = new EntrySize();
   private final Encoder out = new Encoder();
 
@@ -122,8 +115,7 @@ final class Leader {
     self = host.self().site();
     sites = cluster.topology().size();
     term = log.term();
-    int nodes = cluster.members().get(self).size();
-    gapNanos = Math.clamp(GAP_NANOS_PER_NODE * nodes, MIN_GAP_NANOS, MAX_GAP_NANOS);
+    entryGap = new EntryGap(cluster.members().get(self).size());
     inbox = new Inbox(sites, ledger.streams());
     firstOwnTicket = ledger.nextTicket();
     proposedView = ledger.view();
@@ -141,7 +133,7 @@ final class Leader {
             this::enqueue);
     runningNanos = loop.nanos();
     ledgerClockNanos = runningNanos;
-    proposedNanos = runningNanos - gapNanos;
+    proposedNanos = runningNanos - entryGap.nanos();
     // If the whole site has gone back in time, let the others say so before it spends anything.
     holdUntilNanos = runningNanos + (afterAbsence ? Reachability.AWAY_NANOS : 0);
   }
@@ -321,7 +313,7 @@ final class Leader {
       return;
     }
     proposalScheduled = true;
-    long waitNanos = proposedNanos + gapNanos - loop.nanos();
+    long waitNanos = proposedNanos + entryGap.nanos() - loop.nanos();
     if (waitNanos > 0) {
       loop.schedule(waitNanos, this::propose);
     } else {
@@ -360,7 +352,7 @@ final class Leader {
     seenNotUp = 0;
     wasAway = false;
     opened = true;
-    inFlight.add(new Proposal(entry, batch));
+    inFlight.add(new Proposal(entry, batch, now));
     log.append(entry.encode(out));
     if (!batch.isEmpty() && !queue.isEmpty()) {
       proposeSoon();
@@ -390,6 +382,7 @@ final class Leader {
     firstTicket = ledger.nextTicket();
     declaringCut = (proposal.entry.view().cut() & ~ledger.view().cut()) != 0;
     long startNanos = loop.nanos();
+    entryGap.committed(applying.size(), startNanos - proposal.nanos);
     ledger.apply(proposal.entry);
     entrySize.applied(applying.size(), loop.nanos() - startNanos);
     for (int i = 0; i < applying.size(); i++) {

@@ -1,0 +1,44 @@
+package dev.escrow.node;
+
+/**
+ * How far apart entries begin. However little it holds, an entry costs every node a sync, some
+ * packets and as many wake-ups, and entries that follow at once take whatever time the machines
+ * have. A burst then finds none to spare.
+ *
+ * <p>So large sites make fewer. And commits that take longer than they can show that processors or
+ * disks have queues, as in TCP Vegas. Entries then stand further apart, which shortens the queues.
+ */
+final class EntryGap {
+  private static final long NANOS_PER_NODE = 200_000;
+  private static final long SHORTEST_NANOS = Millis.toNanos(2);
+  private static final long LARGE_SITE_NANOS = Millis.toNanos(4);
+  private static final long LONGEST_NANOS = Millis.toNanos(8);
+  private static final int REST_PER_QUEUEING = 4;
+  private static final int SMOOTHED_ENTRIES = 8;
+
+  /** This many cost more than their entry does, so little is saved by waiting for more. */
+  private static final int WORTHY_REQUESTS = 512;
+
+  private final long calmNanos;
+  private long fastestNanos = Long.MAX_VALUE;
+  private long queueingNanos;
+  private long nanos;
+
+  EntryGap(int nodes) {
+    calmNanos = Math.clamp(NANOS_PER_NODE * nodes, SHORTEST_NANOS, LARGE_SITE_NANOS);
+    nanos = calmNanos;
+  }
+
+  long nanos() {
+    return nanos;
+  }
+
+  void committed(int requests, long tookNanos) {
+    fastestNanos = Math.min(fastestNanos, tookNanos);
+    long excessNanos = Math.min(tookNanos - fastestNanos, LONGEST_NANOS);
+    queueingNanos += (excessNanos - queueingNanos) / SMOOTHED_ENTRIES;
+    long restedNanos = calmNanos + REST_PER_QUEUEING * queueingNanos;
+    long worthyNanos = nanos * WORTHY_REQUESTS / Math.max(1, requests);
+    nanos = Math.clamp(Math.min(restedNanos, worthyNanos), calmNanos, LONGEST_NANOS);
+  }
+}
