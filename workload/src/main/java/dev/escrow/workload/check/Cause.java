@@ -4,19 +4,12 @@ package dev.escrow.workload.check;
 public enum Cause {
   // No service could be both right and on time in most of these.
 
-  /** While partitioned, its minted ID had to go to a far site and back. */
-  FAR_DECIDER,
-  /** A link's delay had just grown, and at first that looks like a cut. */
+  /** Every route to some site had just grown longer, and for 200 ms that looks like a cut. */
   DELAY_STEP,
   /** Added delay had extended its time beyond its caller's timeout. */
   LONG_DELAY,
   /** One sync at some site, and the shortest trip there and back, took longer than it had. */
   SLOW_DISKS,
-  /**
-   * A packet that a fault had lost or delayed could, after its end, still be holding up its
-   * connection.
-   */
-  STALL,
   /** News of the cut took so long that a step in delay could not yet be ruled out. */
   FAR_CUT,
   /** A one-way cut had just closed both ways, which looks like its heal and a step in delay. */
@@ -26,6 +19,10 @@ public enum Cause {
 
   // A better service could.
 
+  /** It would have been a delay step, a far cut or a wider cut, but for up to 80 ms. */
+  SLACK,
+  /** While partitioned, its minted ID had to go to a far site and back. */
+  FAR_DECIDER,
   /** Some site's disks were slow, but one sync there would have fitted. */
   EXTRA_SYNC,
   /** Units had to make a further trip, on a route with no time for one. */

@@ -10,20 +10,11 @@ import java.util.Arrays;
 
 /** Names the {@link Cause} of a late attempt from the fault timeline. */
 final class Causes {
-  /** With a longer round trip, too little of 200 ms is left for a commit and for slack. */
-  private static final long FAR_NANOS = 130_000_000;
-
-  /** A smaller step is lost among the pauses between heartbeats. */
-  private static final long SMALLEST_STEP_NANOS = 20_000_000;
+  /** With a longer round trip, too little of 200 ms is left for a commit and the caller. */
+  private static final long FAR_NANOS = 180_000_000;
 
   /** Any service should have room for a few syncs that are faster than this. */
   private static final long SLOW_SYNC_NANOS = 10_000_000;
-
-  /** The step in delay that a service must sit out before it calls a silence a cut. */
-  private static final long LARGEST_STEP_NANOS = 700_000_000;
-
-  /** A connection that loses a packet twice is given up, and opened again. */
-  private static final int STALL_TRIPS = 3;
 
   /** The promised 500 ms and one more hop. */
   private static final long LONGEST_GATHERING_NANOS = 700_000_000;
@@ -32,10 +23,12 @@ final class Causes {
   private static final long AFTERMATH_NANOS = 5 * ADJUST_NANOS;
 
   private final Past past;
+  private final Lookalikes lookalikes;
   private final int sites;
 
   Causes(Past past) {
     this.past = past;
+    lookalikes = new Lookalikes(past);
     sites = past.workload().wan().size();
   }
 
@@ -43,22 +36,17 @@ final class Causes {
   Cause of(Attempt attempt, boolean inTime, long allowedNanos) {
     boolean unavailable = attempt.got(Code.UNAVAILABLE);
     long leastNanos = leastWithSlowDisksNanos(attempt);
+    Cause lookalike = unavailable ? lookalikes.of(attempt) : null;
     if (unavailable && hasFarDecider(attempt)) {
       return Cause.FAR_DECIDER;
-    } else if (unavailable && followsDelayStep(attempt)) {
-      return Cause.DELAY_STEP;
+    } else if (lookalike != null) {
+      return lookalike;
     } else if (inTime && outlastedItsCaller(attempt)) {
       return Cause.LONG_DELAY;
-    } else if (unavailable && followsFarCut(attempt)) {
-      return Cause.FAR_CUT;
-    } else if (unavailable && followsWiderCut(attempt)) {
-      return Cause.WIDER_CUT;
     } else if (unavailable && wasRacingAsCutBegan(attempt)) {
       return Cause.RACE_CUT_SHORT;
     } else if (leastNanos > 0) {
       return leastNanos > allowedNanos ? Cause.SLOW_DISKS : Cause.EXTRA_SYNC;
-    } else if (followsStall(attempt)) {
-      return Cause.STALL;
     } else if (tookOneTripMore(attempt)) {
       return Cause.EXTRA_HOP;
     } else if (followsFailover(attempt)) {
@@ -78,39 +66,8 @@ final class Causes {
         && era.travelNanos(site, decider) + era.travelNanos(decider, site) > FAR_NANOS;
   }
 
-  /** The sender hears of the gap last, a round trip after it began. */
-  private boolean followsDelayStep(Attempt attempt) {
-    return anyChange(
-        attempt,
-        (before, after, from, to) -> {
-          long stepNanos =
-              after.link(from, to).addedDelayNanos() - before.link(from, to).addedDelayNanos();
-          return stepNanos >= SMALLEST_STEP_NANOS
-              && endedWithin(attempt, after, roundTripNanos(after, from, to) + PARTITIONED_NANOS);
-        });
-  }
-
   private boolean outlastedItsCaller(Attempt attempt) {
     return attempt.endedNanos - attempt.sentNanos >= past.workload().client().timeoutNanos();
-  }
-
-  private boolean followsFarCut(Attempt attempt) {
-    Stretch end = past.at(attempt.endedNanos);
-    int site = attempt.decidingSite();
-    return end.era.isPartitioned(site)
-        && attempt.sentNanos >= end.cutBeganNanos[site] + ADJUST_NANOS
-        && attempt.sentNanos < end.cutNoticeableNanos[site] + LARGEST_STEP_NANOS;
-  }
-
-  private boolean followsWiderCut(Attempt attempt) {
-    return anyChange(
-        attempt,
-        (before, after, from, to) ->
-            to == attempt.decidingSite()
-                && !before.carries(to, from)
-                && before.carries(from, to)
-                && !after.carries(from, to)
-                && attempt.sentNanos - after.fromNanos() < ADJUST_NANOS);
   }
 
   /** Its decider says at once that it cannot know, and has not known since the cut began. */
@@ -148,20 +105,6 @@ final class Causes {
     return leastNanos;
   }
 
-  private boolean followsStall(Attempt attempt) {
-    return anyChange(
-        attempt,
-        (before, after, from, to) -> {
-          long sinceNanos = attempt.sentNanos - after.fromNanos();
-          long tripNanos = roundTripNanos(before, from, to);
-          if (before.isLossy(from, to) && !after.isLossy(from, to)) {
-            return sinceNanos < STALL_TRIPS * tripNanos + 2 * PARTITIONED_NANOS;
-          }
-          return after.link(from, to).addedDelayNanos() < before.link(from, to).addedDelayNanos()
-              && sinceNanos < tripNanos;
-        });
-  }
-
   /** Either its answer came a little late, or it is a retry that found the fetch still going. */
   private boolean tookOneTripMore(Attempt attempt) {
     if (attempt.request.isPurchase()) {
@@ -185,10 +128,6 @@ final class Causes {
     return Arrays.stream(failoverNanos).anyMatch(nanos -> nanos > sinceNanos);
   }
 
-  private static boolean endedWithin(Attempt attempt, Era era, long nanos) {
-    return attempt.endedNanos - era.fromNanos() < nanos;
-  }
-
   private long roundTripNanos(Era era, int a, int b) {
     if (a == b) {
       return 0;
@@ -196,24 +135,5 @@ final class Causes {
     return 2 * past.workload().wan().oneWayNanos(a, b)
         + era.link(a, b).addedDelayNanos()
         + era.link(b, a).addedDelayNanos();
-  }
-
-  private interface Change {
-    boolean explains(Era before, Era after, int from, int to);
-  }
-
-  /** Whether some change to some link, shortly before the attempt ended, explains it. */
-  private boolean anyChange(Attempt attempt, Change change) {
-    Stretch before = past.at(attempt.sentNanos - AFTERMATH_NANOS);
-    for (Stretch after; (after = before.nextBy(attempt.endedNanos)) != null; before = after) {
-      for (int from = 0; from < sites; from++) {
-        for (int to = 0; to < sites; to++) {
-          if (change.explains(before.era, after.era, from, to)) {
-            return true;
-          }
-        }
-      }
-    }
-    return false;
   }
 }

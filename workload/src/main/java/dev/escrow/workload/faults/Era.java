@@ -127,6 +127,15 @@ public final class Era {
     return travelNanos[from][to];
   }
 
+  /** The same, if a detour is taken even when the direct link works but is slower. */
+  public long quickestNanos(int from, int to) {
+    long best = hop(from, to);
+    for (int third = 0; third < wan.size(); third++) {
+      best = Math.min(best, hop(from, third) + hop(third, to));
+    }
+    return best;
+  }
+
   /** The most that detours and delays add to asking one site, which in turn asks another. */
   public long addedTravelNanos(int site) {
     return addedTravelNanos[site];
@@ -170,13 +179,7 @@ public final class Era {
     if (from == to) {
       return 0;
     }
-    long best = hop(from, to);
-    if (best == NO_ROUTE) {
-      for (int third = 0; third < wan.size(); third++) {
-        best = Math.min(best, hop(from, third) + hop(third, to));
-      }
-    }
-    return best;
+    return hop(from, to) == NO_ROUTE ? quickestNanos(from, to) : hop(from, to);
   }
 
   private long hop(int from, int to) {

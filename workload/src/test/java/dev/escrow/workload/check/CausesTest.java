@@ -12,6 +12,7 @@ import dev.escrow.workload.model.Fault;
 import dev.escrow.workload.model.Fault.Links;
 import dev.escrow.workload.model.Fault.Nodes;
 import dev.escrow.workload.model.Fault.Pick;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Each history has an attempt that a cause explains, and one that it must not. */
@@ -30,6 +31,41 @@ class CausesTest {
     h.redeem(1).at(EAST, 10_100).gets(UNAVAILABLE, 150);
     h.redeem(1).at(EAST, 12_000).gets(UNAVAILABLE, 150);
     blames(h, Cause.DELAY_STEP, Cause.UNEXPLAINED);
+  }
+
+  @Test
+  void aStepThatIsOverWithin200MillisIsNoLimit() {
+    var h = new History(during(new Fault.Degrade(Links.around(WEST), 160, 0)));
+    h.redeem(1).at(EAST, 10_040).gets(UNAVAILABLE, 150);
+    blames(h, Cause.SLACK);
+  }
+
+  @Test
+  void norIsOneThatAThirdSiteCouldShowToBeNoCut() {
+    var link = new Links(List.of(WEST), List.of(FAR), false);
+    var h = new History(during(new Fault.Degrade(link, 500, 0)));
+    h.redeem(1).at(WEST, 10_150).gets(UNAVAILABLE, 150);
+    blames(h, Cause.UNEXPLAINED);
+  }
+
+  @Test
+  void aCutIsFarOnlyIfAStepCouldOutlastItsFirstSecondAnd200Millis() {
+    var slow = Fault.once(1, 30, new Fault.Degrade(Links.around(FAR), 450, 0));
+    var h = new History(slow, isolate(FAR));
+    h.redeem(1).at(FAR, 11_010).gets(UNAVAILABLE, 150);
+    h.redeem(1).at(FAR, 11_200).gets(UNAVAILABLE, 150);
+    blames(h, Cause.FAR_CUT, Cause.UNEXPLAINED);
+  }
+
+  @Test
+  void aOneWayCutThatClosesExplainsOnlyWhatAStepCouldHide() {
+    var h =
+        new History(
+            Fault.once(5, 20, new Fault.Cut(new Links(List.of(EAST), List.of(), true))),
+            isolate(EAST));
+    h.redeem(1).at(EAST, 10_400).gets(UNAVAILABLE, 150);
+    h.redeem(1).at(EAST, 10_700).gets(UNAVAILABLE, 150);
+    blames(h, Cause.WIDER_CUT, Cause.UNEXPLAINED);
   }
 
   @Test
