@@ -67,6 +67,10 @@ public final class Streams {
     }
   }
 
+  public int members() {
+    return roster.members();
+  }
+
   public boolean isFenced(int site) {
     return roster.isFenced(site);
   }

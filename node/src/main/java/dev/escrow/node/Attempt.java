@@ -54,6 +54,9 @@ final class Attempt {
   /** Whether another site must decide it. */
   boolean goesElsewhere;
 
+  /** Whether, in a partition, it waits until the last moment before it is told to retry. */
+  boolean patient;
+
   boolean done;
 
   Attempt(

@@ -14,6 +14,9 @@ final class Attempts {
   /** The promised 200 ms, less a tick, the trips to and from a caller, and a pause of either. */
   private static final long PARTITIONED_PATIENCE_NANOS = Millis.toNanos(150);
 
+  /** The same with no slack, for one that could never be answered otherwise. */
+  static final long LAST_MOMENT_NANOS = Millis.toNanos(186);
+
   /**
    * A write that may be in a log gets the promised 500 ms and some slack, however short its
    * deadline. Its retry could only start the same wide-area wait again.
@@ -143,10 +146,9 @@ final class Attempts {
       boolean timed = !attempt.isRead() && attempt.source != Attempt.Source.OTHER_SITE && !queued;
       boolean spared =
           attempt.passedOn && !attempt.isRead() && waitedNanos < ENTERED_PATIENCE_NANOS;
+      long patienceNanos = attempt.patient ? LAST_MOMENT_NANOS : PARTITIONED_PATIENCE_NANOS;
       if ((nowNanos - attempt.deadlineNanos >= 0 && !spared)
-          || (timed
-              && waitedNanos >= PARTITIONED_PATIENCE_NANOS
-              && (partitioned || heldUp.test(attempt)))) {
+          || (timed && waitedNanos >= patienceNanos && (partitioned || heldUp.test(attempt)))) {
         answer(attempt, Answer.No.UNDECIDED);
       }
     }

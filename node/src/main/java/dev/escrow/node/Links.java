@@ -97,7 +97,8 @@ final class Links {
             .mapToObj(site -> new Link(site, streams))
             .toList();
     reachability =
-        new Reachability(cluster.topology(), self, lookout, inherited, host.loop().nanos());
+        new Reachability(
+            cluster.topology(), self, streams::members, lookout, inherited, host.loop().nanos());
   }
 
   void reconfigure(Cluster changed) {
@@ -151,7 +152,8 @@ final class Links {
 
   /** After a long stall nothing that was known of the links can be trusted. */
   void startOver(View view, long nowNanos) {
-    reachability = new Reachability(cluster.topology(), self, lookout, view, nowNanos);
+    reachability =
+        new Reachability(cluster.topology(), self, streams::members, lookout, view, nowNanos);
   }
 
   /**
@@ -290,7 +292,7 @@ final class Links {
               .map(lane -> new LaneSender(streams.outbox(site, lane), new Window.Probing(lane)))
               .toList();
       express = new Express(streams, site, host.loop().nanos());
-      calls = new RemoteCalls(attempts, this::sendSoon);
+      calls = new RemoteCalls(attempts, this::sendSoon, () -> sendAfterGap(RUSH_GAP_NANOS));
       sentNanos = host.loop().nanos() - HEARTBEAT_NANOS;
       hurriedNanos = sentNanos;
       beaconNanos = sentNanos;
@@ -319,7 +321,7 @@ final class Links {
     void forward(Attempt attempt) {
       Reach now = reachability.view().of(site);
       if (now == Reach.UP && theirReign >= 0) {
-        calls.send(attempt, host.loop().nanos());
+        calls.send(attempt, rttNanos(), host.loop().nanos());
       } else if (now != Reach.CUT) {
         early.add(attempt);
       } else if (attempt.isRead()) {
@@ -574,7 +576,7 @@ final class Links {
         attempt.noteResent();
         early.add(attempt);
       }
-      takeEarly().forEach(attempt -> calls.send(attempt, nowNanos));
+      takeEarly().forEach(attempt -> calls.send(attempt, rttNanos(), nowNanos));
       sendSoon();
     }
   }

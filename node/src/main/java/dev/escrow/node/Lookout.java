@@ -58,12 +58,15 @@ final class Lookout {
 
     /**
      * The gap that makes a cut is as long as the promise allows, and never so short that a step in
-     * delay or a few lost packets could pass for it. At each stop on its way, news may wait for the
-     * next beacon.
+     * delay or a few lost packets could pass for it.
      */
     boolean holds(long nowNanos) {
-      long leastNanos = LONGEST_GAP_NANOS + (hops - 1) * BEACON_NANOS;
-      return nowNanos - arrivedNanos < Math.max(leastNanos, DECLARE_WITHIN_NANOS - travelNanos);
+      return mayBeDelayed(nowNanos) || nowNanos - arrivedNanos < DECLARE_WITHIN_NANOS - travelNanos;
+    }
+
+    /** At each stop on its way, news may wait for the next beacon. */
+    boolean mayBeDelayed(long nowNanos) {
+      return nowNanos - arrivedNanos < LONGEST_GAP_NANOS + (hops - 1) * BEACON_NANOS;
     }
   }
 
@@ -147,6 +150,17 @@ final class Lookout {
   /** Whether they are coming now. */
   boolean isWatching(int site, long nowNanos) {
     return nowNanos - peers.get(site).wayIn.arrivedNanos < Reachability.SILENT_AFTER_NANOS;
+  }
+
+  /** Whether they have stopped, but for no longer than a step in delay could explain. */
+  boolean mayBeDelayed(int site, long nowNanos) {
+    return !isWatching(site, nowNanos) && peers.get(site).wayIn.mayBeDelayed(nowNanos);
+  }
+
+  /** Whether the latest news of the site was that it had missed this one. */
+  boolean lastSawOneWayOnly(int site) {
+    Peer peer = peers.get(site);
+    return peer.wayIn.arrivedNanos - peer.wayOut.arrivedNanos >= Reachability.SILENT_AFTER_NANOS;
   }
 
   boolean seesOut(int site, long nowNanos) {

@@ -264,6 +264,8 @@ public final class Node {
   }
 
   private void route(Attempt attempt) {
+    // Only the leader knows how long another site will take, and it times the attempt too.
+    attempt.patient = leader == null && attempt.goesElsewhere;
     if (leader != null) {
       leader.accept(attempt);
     } else if (serving() || (hasServed && !ledger.stopped())) {

@@ -7,6 +7,7 @@ import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Packet.Hearing;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 
 /**
@@ -57,15 +58,24 @@ final class Reachability {
   private final Topology topology;
   private final int self;
   private final Peer[] peers;
+  private final IntSupplier members;
   private final Lookout lookout;
   private Hearing hearing = Hearing.NONE;
   private View view;
   private int doubted;
+  private boolean surelyPartitioned;
   private long addedDelayNanos;
 
-  Reachability(Topology topology, int self, Lookout lookout, View inherited, long nowNanos) {
+  Reachability(
+      Topology topology,
+      int self,
+      IntSupplier members,
+      Lookout lookout,
+      View inherited,
+      long nowNanos) {
     this.topology = topology;
     this.self = self;
+    this.members = members;
     this.lookout = lookout;
     view = inherited;
     peers = new Peer[topology.size()];
@@ -129,6 +139,12 @@ final class Reachability {
 
   void update(long nowNanos) {
     listen(nowNanos);
+    surelyPartitioned = false;
+    for (Peer peer : peers) {
+      surelyPartitioned |=
+          has(view.cut() & members.getAsInt(), peer.site)
+              && !lookout.mayBeDelayed(peer.site, nowNanos);
+    }
     int notUp = 0;
     int cut = 0;
     int watched = 0;
@@ -335,13 +351,21 @@ final class Reachability {
       }
     }
 
+    /**
+     * Only the site can say that the way out is still cut, and a step in delay may hold that up.
+     * That a heal goes unheard does no harm while this site is cut off from another anyway.
+     */
+    private boolean awaitsNews(long nowNanos) {
+      return lookout.lastSawOneWayOnly(site)
+          ? !surelyPartitioned && lookout.mayBeDelayed(site, nowNanos)
+          : lookout.seesIn(site, nowNanos) && !lookout.isWatching(site, nowNanos);
+    }
+
     private boolean isInDoubt(long nowNanos) {
-      // Only the site can say that the way out is still cut, and a step in delay may hold that up.
-      boolean newsIsLate = lookout.seesIn(site, nowNanos) && !lookout.isWatching(site, nowNanos);
       // A third site that talks to both shows a way round before beacons can have gone all of it.
       boolean wayRound = relayTo(site) != NO_RELAY && hasWayIn();
       // An overworked node loses beacons, and yet gets packets through now and then.
-      return newsIsLate
+      return awaitsNews(nowNanos)
           || (wayRound && nowNanos - upNanos < LONGEST_STALL_NANOS)
           || nowNanos - echoedNanos < ECHO_GOOD_NANOS
           || nowNanos - graceEndNanos < 0;

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ final class RemoteCalls implements Attempt.Origin {
 
   private record Sent(Attempt attempt, long atNanos, int repeats) {}
 
-  private record LateYes(Answer.Yes yes, long atNanos) {}
+  private record Late(Answer answer, long atNanos) {}
 
   private static final class Received {
     long lastCopyNanos;
@@ -51,15 +52,17 @@ final class RemoteCalls implements Attempt.Origin {
 
   private final Attempts attempts;
   private final Runnable hurry;
+  private final Runnable rush;
 
   // Those that this site sends.
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
   private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
 
   /**
-   * While partitioned, a caller is told to retry before a far site's yes can come. It waits here.
+   * While partitioned, a caller is told to retry before a far site's answer can come. A yes waits
+   * here for the retry. A refusal may not stay true, so the retry asks again, with all its time.
    */
-  private final Map<Key, LateYes> lateYeses = new LinkedHashMap<>();
+  private final SequencedMap<Key, Late> lateAnswers = new LinkedHashMap<>();
 
   /** Those that the last leader here had sent, with any answer that is ahead of the attempt. */
   private final Map<Long, Optional<Answer>> inherited = new HashMap<>();
@@ -70,26 +73,28 @@ final class RemoteCalls implements Attempt.Origin {
   private final Map<Long, Received> received = new LinkedHashMap<>();
   private final ArrayDeque<News> news = new ArrayDeque<>();
 
-  RemoteCalls(Attempts attempts, Runnable hurry) {
+  RemoteCalls(Attempts attempts, Runnable hurry, Runnable rush) {
     this.attempts = attempts;
     this.hurry = hurry;
+    this.rush = rush;
   }
 
-  void send(Attempt attempt, long nowNanos) {
+  void send(Attempt attempt, long rttNanos, long nowNanos) {
     Optional<Answer> early = inherited.remove(attempt.number);
     if (early != null && early.isPresent()) {
       attempts.answer(attempt, early.get());
       return;
     }
-    LateYes late = attempt.isRead() || attempt.isResent() ? null : lateYeses.get(idOf(attempt));
-    if (late != null && late.yes.units() == unitsOf(attempt)) {
-      attempts.answer(attempt, new Answer.Yes(late.yes.units(), late.yes.site(), true));
+    Late late = attempt.isRead() || attempt.isResent() ? null : lateAnswers.get(idOf(attempt));
+    if (late != null && late.answer instanceof Answer.Yes yes && yes.units() == unitsOf(attempt)) {
+      attempts.answer(attempt, new Answer.Yes(yes.units(), yes.site(), true));
       return;
     }
+    attempt.patient = late != null && rttNanos < Attempts.LAST_MOMENT_NANOS;
     attempt.passedOn = true;
     sent.put(attempt.number, new Sent(attempt, nowNanos, 0));
     unsent.add(attempt);
-    hurry.run();
+    (attempt.patient ? rush : hurry).run();
   }
 
   /** A call or its answer may be lost with its connection. Each wait is twice the last. */
@@ -118,11 +123,18 @@ final class RemoteCalls implements Attempt.Origin {
       case Parked parked -> attempt.ticket = parked.ticket();
       case Answered(long number, Answer answer) -> {
         sent.remove(number);
-        if (attempt.done && !attempt.isRead() && answer instanceof Answer.Yes yes) {
-          lateYeses.putIfAbsent(idOf(attempt), new LateYes(yes, nowNanos));
+        if (attempt.done && !attempt.isRead() && answer != Answer.No.UNDECIDED) {
+          keep(idOf(attempt), new Late(answer, nowNanos));
         }
         attempts.answer(attempt, answer);
       }
+    }
+  }
+
+  private void keep(Key id, Late late) {
+    Late earlier = lateAnswers.get(id);
+    if (earlier == null || !(earlier.answer instanceof Answer.Yes)) {
+      lateAnswers.putLast(id, late);
     }
   }
 
@@ -218,6 +230,9 @@ final class RemoteCalls implements Attempt.Origin {
       call.answer = answer;
       call.attempt = null;
       news.add(new Answered(tag, answer));
+      if (answer == Answer.No.CUT_OFF) {
+        rush.run();
+      }
     }
   }
 
@@ -262,7 +277,7 @@ final class RemoteCalls implements Attempt.Origin {
       inherited.clear();
     }
     dropWhile(sent.values(), call -> call.attempt.done && nowNanos - call.atNanos > REMEMBER_NANOS);
-    dropWhile(lateYeses.values(), late -> nowNanos - late.atNanos > REMEMBER_NANOS);
+    dropWhile(lateAnswers.values(), late -> nowNanos - late.atNanos > REMEMBER_NANOS);
     dropWhile(received.values(), call -> nowNanos - call.lastCopyNanos > REMEMBER_NANOS);
   }
 

@@ -185,6 +185,29 @@ class FoundByTheCheckTest {
   }
 
   @Test
+  void twinsThatWaitThroughAHandOverAreBothToldYes() {
+    var story = new Story(3, "iad", "fra", "sin");
+    String id = story.mintedId("sin");
+    Asked first = story.ask(story.follower("sin", 1), Call.purchase(ACCOUNT, id, 1));
+    Asked twin = story.buy("fra", id, 1);
+    story.pass(120);
+    story.handOver("sin");
+
+    first.gets("yes", 500);
+    twin.gets("yes", 500);
+    assertThat(List.of(first.replayed(), twin.replayed())).containsExactly(false, true);
+  }
+
+  @Test
+  void aForwardedCallIsNotRefusedTwiceOverForAHandOverAtItsOwnSite() {
+    var story = new Story(3, "iad", "fra", "sin");
+    Asked asked = redeemOne(story, story.follower("fra", 1), story.mintedId("sin"));
+    story.pass(60);
+    story.handOver("fra");
+    asked.gets("insufficient", 500 + 168);
+  }
+
+  @Test
   void aTrueRetryThatMeetsAHandOverIsReplayed() {
     for (String site : List.of("fra", "sin")) {
       for (String decider : List.of("fra", "sin")) {

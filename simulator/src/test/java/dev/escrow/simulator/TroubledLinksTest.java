@@ -1,5 +1,6 @@
 package dev.escrow.simulator;
 
+import dev.escrow.api.Call;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.world.Wires;
 import java.util.List;
@@ -68,6 +69,38 @@ class TroubledLinksTest {
     story.cutOneWay("sin", "gru");
     story.pass(1000);
     story.redeem("sin", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  @Test
+  void aRetryGetsAllOfItsTimeIfItsLastRefusalCameJustTooLate() {
+    var story = new Story(3, "iad", "fra", "sin");
+    story.isolate("iad");
+    story.pass(2000);
+    Call call = Call.redeem(Story.ACCOUNT, story.mintedId("sin"), 1);
+    story.ask(story.follower("fra", 1), call).gets("unavailable", 200);
+    story.pass(500);
+    story.ask(story.follower("fra", 1), call).gets("cut_off", 200);
+  }
+
+  @Test
+  void aOneWayCutThatClosesIsNotDoubtedWhileAnotherSiteIsSurelyCutOff() {
+    var story = new Story(1, "iad", "syd", "fra");
+    story.isolate("fra");
+    story.cutOneWay("syd", "iad");
+    story.pass(2000);
+    story.cutOneWay("iad", "syd");
+    story.pass(400);
+    story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  @Test
+  void otherwiseItIsDoubtedForNoLongerThanAStepInDelay() {
+    var story = new Story(1, "iad", "ord");
+    story.cutOneWay("ord", "iad");
+    story.pass(500);
+    story.cutOneWay("iad", "ord");
+    story.pass(600);
+    story.redeem("ord", story.ownId(), 1).gets("cut_off", 200);
   }
 
   private static void stallEveryConnection(Story story) {
