@@ -462,7 +462,6 @@ final class Links {
               Packet.echoOf(kind.isExpress() ? theirClockNanos : connectionClockNanos),
               host.loop().wallMillis() / 60_000,
               hearing(),
-              reachability.overdue(nowNanos),
               hiccups.running(nowNanos),
               hiccups.calm(nowNanos),
               List.of(inbox.position(site, Lane.BULK), inbox.position(site, Lane.URGENT)),
@@ -545,7 +544,6 @@ final class Links {
       clockAheadNanos = packet.clockNanos() - nowNanos;
       wallAheadMinutes = packet.wallMinutes() - host.loop().wallMillis() / 60_000;
       reachability.says(site, packet.hearing(), echoedNanos(packet, nowNanos), nowNanos);
-      reachability.vouches(site, packet.hearing().direct() & ~packet.overdue(), nowNanos);
       hiccups.told(site, packet.calm(), nowNanos);
       for (Lane lane : Lane.ALL) {
         Packet.Position position = packet.lanes().get(lane.ordinal());

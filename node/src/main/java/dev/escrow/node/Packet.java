@@ -18,7 +18,6 @@ import java.util.List;
  * @param echo the clock in the latest packet that it has from the receiver, as by {@link #echoOf}.
  *     One that goes over a connection echoes only those that came over one.
  * @param wallMinutes its wall clock, only for raising an alarm
- * @param overdue the sites whose next heartbeat it should have had by now
  * @param running see {@link Hiccups#running}
  * @param calm see {@link Hiccups#calm}
  * @param lanes how far it has got with each {@link Lane}
@@ -31,7 +30,6 @@ record Packet(
     int echo,
     long wallMinutes,
     Hearing hearing,
-    int overdue,
     int running,
     int calm,
     List<Position> lanes,
@@ -61,18 +59,17 @@ record Packet(
    * @param direct those that it hears directly
    * @param anyhow those that it hears directly or through a third
    * @param heardBy those that say that they hear it directly
-   * @param vouched those that it does not hear, but a third site has just heard
    */
-  record Hearing(int direct, int anyhow, int heardBy, int vouched) {
-    static final Hearing NONE = new Hearing(0, 0, 0, 0);
+  record Hearing(int direct, int anyhow, int heardBy) {
+    static final Hearing NONE = new Hearing(0, 0, 0);
 
     Encoder encode(Encoder out) {
-      return out.count(direct).count(anyhow).count(heardBy).count(vouched);
+      return out.count(direct).count(anyhow).count(heardBy);
     }
 
     static Hearing decode(Decoder in) {
       int sets = 1 << Topology.MAX_SITES;
-      return new Hearing(in.below(sets), in.below(sets), in.below(sets), in.below(sets));
+      return new Hearing(in.below(sets), in.below(sets), in.below(sets));
     }
   }
 
@@ -131,7 +128,7 @@ record Packet(
         .count(echo)
         .signed(wallMinutes);
     hearing.encode(out);
-    out.count(overdue).count(running).count(calm);
+    out.count(running).count(calm);
     lanes.forEach(
         lane ->
             out.count(lane.received)
@@ -153,7 +150,6 @@ record Packet(
         in.below(ECHO_MILLIS),
         in.signed(),
         Hearing.decode(in),
-        in.below(1 << Topology.MAX_SITES),
         in.below(Hiccups.MAX_UNITS + 1),
         in.below(Hiccups.MAX_UNITS + 1),
         List.of(decodePosition(in), decodePosition(in)),

@@ -53,8 +53,6 @@ final class Reachability {
   /** An echo waits up to this long for the next packet back. */
   private static final long ECHO_NANOS = Millis.toNanos(30);
 
-  private static final long OVERDUE_NANOS = Millis.toNanos(35);
-
   private static final long LONG_AGO_NANOS = Millis.toNanos(3_600_000);
 
   private final Topology topology;
@@ -119,24 +117,6 @@ final class Reachability {
     }
   }
 
-  int overdue(long nowNanos) {
-    int sites = 0;
-    for (Peer peer : peers) {
-      sites |= nowNanos - peer.heardDirectNanos >= OVERDUE_NANOS ? 1 << peer.site : 0;
-    }
-    return sites & hearing.direct();
-  }
-
-  /** The witness has just heard these sites, so they were not cut off when that left them. */
-  void vouches(int witness, int sites, long nowNanos) {
-    for (int rest = sites & ~(-1 << peers.length) & ~(1 << self); rest != 0; rest &= rest - 1) {
-      Peer peer = peers[Integer.numberOfTrailingZeros(rest)];
-      long detourNanos = (Millis.toNanos(rttMillis(witness, peer.site)) - peer.rttNanos) / 2;
-      peer.vouchedNanos =
-          later(peer.vouchedNanos, nowNanos - OVERDUE_NANOS - Math.max(0, detourNanos));
-    }
-  }
-
   /** Only beacons can tell whether a site that is changing leaders hears us. */
   void awaitNewLeader(int site, long nowNanos) {
     if (!peers[site].watched) {
@@ -196,11 +176,7 @@ final class Reachability {
         heardBy |= has(peer.says.direct(), self) ? 1 << peer.site : 0;
       }
     }
-    int vouched = 0;
-    for (Peer peer : peers) {
-      vouched |= nowNanos - peer.vouchedNanos < SILENT_AFTER_NANOS ? 1 << peer.site : 0;
-    }
-    hearing = new Hearing(direct, anyhow, heardBy, vouched & ~anyhow);
+    hearing = new Hearing(direct, anyhow, heardBy);
   }
 
   /** Whether callers may be owed an answer in 200 ms, on account of one of these sites. */
@@ -261,7 +237,6 @@ final class Reachability {
     final long rttNanos;
     long heardDirectNanos;
     long heardNanos;
-    long vouchedNanos;
     Hearing says = Hearing.NONE;
     long upNanos;
 
@@ -293,7 +268,6 @@ final class Reachability {
       long foundNanos = nowNanos + rttNanos + FINDING_NANOS;
       long neverNanos = nowNanos - LONG_AGO_NANOS;
       heardNanos = neverNanos;
-      vouchedNanos = neverNanos;
       heardDirectNanos = neverNanos;
       echoedNanos = neverNanos;
       cutNanos = nowNanos;
@@ -304,7 +278,7 @@ final class Reachability {
         boolean direct = !lookout.seesOnlyByDetour(site);
         heardNanos = foundNanos;
         heardDirectNanos = direct ? foundNanos : neverNanos;
-        says = new Hearing(direct ? 1 << self : 0, 1 << self, 0, 0);
+        says = new Hearing(direct ? 1 << self : 0, 1 << self, 0);
       } else {
         lostNanos = OptionalLong.of(nowNanos);
       }
@@ -411,11 +385,7 @@ final class Reachability {
     }
 
     boolean isBrieflyStalled(long nowNanos) {
-      boolean vouched =
-          has(hearing.anyhow(), site)
-              ? has(says.vouched(), self)
-              : has(hearing.vouched(), site) && relayTo(site) != NO_RELAY;
-      return (vouched || lookout.unprovenNanos(site, nowNanos) < SILENT_AFTER_NANOS)
+      return lookout.unprovenNanos(site, nowNanos) < SILENT_AFTER_NANOS
           && stalledNanos(nowNanos) < HOPELESS_STALL_NANOS;
     }
 
