@@ -121,6 +121,7 @@ public final class Ledger {
     steward.beginEntry();
     asks.beginEntry();
     entry.frames().forEach(this::receive);
+    reads.followTrails();
     Lookahead.over(entry.requests(), this::expect, request -> decide(nextTicket++, request));
     do {
       redemptions.flush();
@@ -345,7 +346,11 @@ public final class Ledger {
   }
 
   public boolean wantsTicks() {
-    return (steward.wantsTicks() || site.counting || estates.bequests.areDue()) && !stopped();
+    return (steward.wantsTicks()
+            || reads.wantsTicks()
+            || site.counting
+            || estates.bequests.areDue())
+        && !stopped();
   }
 
   /** Whether it has stopped for good, since the rights that it seems to hold are not its own. */

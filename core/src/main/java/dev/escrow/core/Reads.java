@@ -7,19 +7,28 @@ import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Balances and lookups. A steward hears of spending late, so it first polls every site: its answer
  * then reflects every yes that was given before the read began. A read is in no hurry, so it sits
- * out a silence, and does without a site only once that is cut off.
+ * out a silence, and does without a site only once that is cut off. It also waits a while for IDs
+ * that the site's answer has overtaken.
  */
 final class Reads {
   private static final int MAX_POLLING = 100_000;
+
+  /** IDs that take longer are a backlog, and the read does without them. */
+  private static final long TRAIL_MILLIS = 1_000;
+
+  /** A site has answered the read's poll, ahead of IDs that it had sent before. */
+  private record Trail(long ticket, long bulkEnd, long sinceMillis) {}
 
   private static final class Read {
     final Request request;
@@ -39,6 +48,9 @@ final class Reads {
   private final Claims claims;
   private final RequestIds ids;
   private final Map<Long, Read> polling = new LinkedHashMap<>();
+
+  /** By site, oldest first. None is empty. */
+  private final Map<Integer, ArrayDeque<Trail>> trails = new TreeMap<>();
 
   Reads(Site site, Holdings holdings, Steward steward, Claims claims, RequestIds ids) {
     this.site = site;
@@ -75,11 +87,41 @@ final class Reads {
   }
 
   void onPolled(int from, Polled polled) {
-    Read read = polling.get(polled.ticket());
-    if (read != null) {
-      read.complete &= site.streams.cursor(from, Lane.BULK) >= polled.bulkEnd();
-      stopAwaiting(polled.ticket(), read, 1 << from);
+    var trail = new Trail(polled.ticket(), polled.bulkEnd(), site.nowMillis);
+    if (!end(from, trail)) {
+      trails.computeIfAbsent(from, _ -> new ArrayDeque<>()).add(trail);
     }
+  }
+
+  boolean wantsTicks() {
+    return !trails.isEmpty();
+  }
+
+  /** Follows an entry's frames. */
+  void followTrails() {
+    if (!trails.isEmpty()) {
+      trails.forEach(
+          (from, waiting) -> {
+            while (!waiting.isEmpty() && end(from, waiting.getFirst())) {
+              waiting.removeFirst();
+            }
+          });
+      trails.values().removeIf(ArrayDeque::isEmpty);
+    }
+  }
+
+  /** Has the read stop waiting for the site, unless it is too soon for that. */
+  private boolean end(int from, Trail trail) {
+    boolean arrived = site.streams.cursor(from, Lane.BULK) >= trail.bulkEnd;
+    if (!arrived && site.nowMillis - trail.sinceMillis < TRAIL_MILLIS) {
+      return false;
+    }
+    Read read = polling.get(trail.ticket);
+    if (read != null) {
+      read.complete &= arrived;
+      stopAwaiting(trail.ticket, read, 1 << from);
+    }
+    return true;
   }
 
   void viewChanged() {
@@ -134,10 +176,22 @@ final class Reads {
           read.request.encode(out.count(entry.getKey()));
           out.count(read.awaitedSites).flag(read.complete);
         });
+    out.all(
+        trails.entrySet(),
+        entry ->
+            out.count(entry.getKey())
+                .all(
+                    entry.getValue(),
+                    t -> out.count(t.ticket).count(t.bulkEnd).count(t.sinceMillis)));
   }
 
   void load(Decoder in) {
     in.repeat(
         () -> polling.put(in.count(), new Read(Request.decode(in), (int) in.count(), in.flag())));
+    in.repeat(
+        () ->
+            trails.put(
+                in.below(Topology.MAX_SITES),
+                new ArrayDeque<>(in.all(() -> new Trail(in.count(), in.count(), in.count())))));
   }
 }

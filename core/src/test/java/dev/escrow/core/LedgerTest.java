@@ -297,6 +297,20 @@ class LedgerTest {
   }
 
   @Test
+  void aReadWaitsASecondForIdsThatItsPollHasOvertaken() {
+    buy(100);
+    for (long lagMillis : List.of(900L, 1100L)) {
+      sites.send(EAST, redeem(own("a" + lagMillis), 1));
+      Pending read = sites.send(STEWARD, new Request.Balance(ACME));
+      sites.runUntilQuiet(List.of(Lane.URGENT));
+      sites.reload(STEWARD);
+      sites.elapse(lagMillis);
+      sites.runUntilQuiet();
+      assertThat(read.answer).extracting("complete").isEqualTo(lagMillis < 1000);
+    }
+  }
+
+  @Test
   void aDuplicateThatReturnsDuringAReadDoesNotHideAnEarlierYes() {
     buy(100);
     sites.settle(WEST, redeem(own("a"), 5));
