@@ -459,7 +459,7 @@ class FoundBySeedsTest {
     story.pass(5000);
     story.isolate("syd");
     story.pass(1000);
-    assertThat(story.redeem("syd", story.ownId(), 1).tookMillis()).isLessThanOrEqualTo(200);
+    story.redeem("syd", story.ownId(), 1).gets("unavailable", 200);
     story.pass(9200);
     story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
   }
