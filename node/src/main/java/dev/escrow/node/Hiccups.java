@@ -28,6 +28,11 @@ final class Hiccups {
   /** The second that the contract gives a link to recover, less a connection's time to resume. */
   private static final long RECOVERY_NANOS = Millis.toNanos(750);
 
+  /**
+   * By then the longest link has been there and back, so a call that is made later leaves at once.
+   */
+  private static final long RESUMING_NANOS = Millis.toNanos(400);
+
   /** One byte of these tells of any hiccup that can still matter. */
   private static final long UNIT_NANOS = Millis.toNanos(20);
 
@@ -98,7 +103,8 @@ final class Hiccups {
     if (packet.reign() == link.reign && packet.clockNanos() - link.clockNanos <= 0) {
       return;
     }
-    if (packet.reign() != link.reign) {
+    boolean newLeader = packet.reign() != link.reign;
+    if (newLeader) {
       link.gapNanos = 0; // The two leaders' clocks cannot be compared.
     }
     link.reign = packet.reign();
@@ -111,7 +117,10 @@ final class Hiccups {
       link.gapNanos = 0;
     }
     long bothRanNanos = Math.min(packet.running(), running(nowNanos)) * UNIT_NANOS;
-    if (link.everHeard && Math.min(nowNanos - link.heardNanos, bothRanNanos) >= GAP_NANOS) {
+    // A new leader goes unheard until it has connected, and the contract gives it time for that.
+    if (link.everHeard
+        && nowNanos - link.heardNanos >= GAP_NANOS
+        && bothRanNanos >= (newLeader ? RECOVERY_NANOS : GAP_NANOS)) {
       link.gapNanos = nowNanos - link.heardNanos;
       link.gapEndNanos = nowNanos;
       link.transitBeforeGapNanos = link.transitNanos;
@@ -140,7 +149,11 @@ final class Hiccups {
     ranNanos = nowNanos;
     if (idleNanos >= GAP_NANOS / 2) {
       runningSinceNanos = nowNanos;
-      links.forEach(link -> link.heardNanos += Math.min(idleNanos, nowNanos - link.heardNanos));
+      for (Link link : links) {
+        if (nowNanos - idleNanos - link.heardNanos < GAP_NANOS) {
+          link.heardNanos = later(link.heardNanos, nowNanos);
+        }
+      }
     }
   }
 
@@ -171,18 +184,25 @@ final class Hiccups {
     link.reportedNanos = nowNanos - calm * UNIT_NANOS - link.oneWayNanos;
   }
 
-  /** Whether any link, here or elsewhere, has broken since shortly before that time. */
-  boolean anyAround(long nanos, long nowNanos) {
-    long lastNanos = lastBreakNanos(Reachability.SILENT_AFTER_NANOS, nowNanos);
+  /**
+   * Whether any link, here or elsewhere, was broken or not yet back in use at that time or since.
+   */
+  boolean brokenAround(long nanos, long nowNanos) {
+    return nanos - lastBreakAnywhereNanos(Reachability.SILENT_AFTER_NANOS, nowNanos)
+        < RESUMING_NANOS;
+  }
+
+  /** Whether one may have been, a little earlier too. A busy machine leaves such short gaps. */
+  boolean suspectedAround(long nanos, long nowNanos) {
+    return nanos - lastBreakAnywhereNanos(GAP_NANOS, nowNanos) < RECOVERY_NANOS;
+  }
+
+  private long lastBreakAnywhereNanos(long leastGapNanos, long nowNanos) {
+    long lastNanos = lastBreakNanos(leastGapNanos, nowNanos);
     for (Link link : links) {
       lastNanos = later(lastNanos, link.reportedNanos);
     }
-    return nanos - lastNanos < RECOVERY_NANOS;
-  }
-
-  /** Whether one of this site's may have. A busy machine leaves such short gaps too. */
-  boolean suspectedAround(long nanos, long nowNanos) {
-    return nanos - lastBreakNanos(GAP_NANOS, nowNanos) < RECOVERY_NANOS;
+    return lastNanos;
   }
 
   /** A gap that is still in doubt counts as a break if it is at least so long. */

@@ -280,7 +280,7 @@ final class Leader {
     long forwardingNanos = ownPurchase ? 0 : Millis.toNanos(topology.rttMillis(self, decider));
     long patienceNanos = CONNECTED_PATIENCE_NANOS + links.reachability().addedDelayNanos();
     long overdueNanos = nowNanos - attempt.askedNanos - patienceNanos;
-    return (overdueNanos >= 0 && links.hiccups().anyAround(attempt.askedNanos, nowNanos))
+    return (overdueNanos >= 0 && links.hiccups().brokenAround(attempt.askedNanos, nowNanos))
         || (overdueNanos >= forwardingNanos
             && links.hiccups().suspectedAround(attempt.askedNanos, nowNanos));
   }

@@ -558,7 +558,10 @@ final class Links {
     private void echoedByConnection(long sentNanos) {
       express.echoedByConnection(sentNanos);
       for (LaneSender lane : lanes) {
-        lane.rewindIfOvertaken(sentNanos).ifPresent(hiccups::lostFrame);
+        OptionalLong lostNanos = lane.rewindIfOvertaken(sentNanos);
+        if (sentNanos - introducedNanos >= INTRODUCTION_NANOS) {
+          lostNanos.ifPresent(hiccups::lostFrame);
+        }
       }
     }
 

@@ -36,6 +36,14 @@ class TroubledLinksTest {
   }
 
   @Test
+  void oneThatIsMadeOnceTheLinkIsBackKeepsItsTimeForForwarding() {
+    var story = new Story(3, "gru", "sin");
+    story.losePackets("sin", 80);
+    story.pass(700);
+    story.redeem("gru", story.mintedId("sin"), 1).gets("insufficient", 500 + 338);
+  }
+
+  @Test
   void aCutTooBriefToLeaveAGapIsNoticedByWhatItLost() {
     var story = new Story(3, "gru", "jnb");
     story.losePackets("jnb", 15);
