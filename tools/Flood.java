@@ -5,7 +5,7 @@ import dev.escrow.bench.demo.DemoFile;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.client.core.AttemptListener;
 import org.HdrHistogram.Histogram;
-import org.HdrHistogram.Recorder;
+import org.HdrHistogram.SingleWriterRecorder;
 
 /*
  * Loads a one-site demo the way databases are usually measured, which `escrow bench` will not: with
@@ -28,7 +28,8 @@ static final long WARMUP_MILLIS = 2_000;
 static final double SKEW = 0.99;
 
 final List<EscrowClient> clients = new ArrayList<>();
-final Recorder waitMicros = new Recorder(2);
+final List<SingleWriterRecorder> waitMicros =
+    Stream.generate(() -> new SingleWriterRecorder(2)).limit(CLIENTS).toList();
 final LongAdder yeses = new LongAdder();
 final LongAdder retries = new LongAdder();
 final LongAdder openCalls = new LongAdder();
@@ -78,12 +79,13 @@ void run(String phase) throws InterruptedException {
   }
   Thread.sleep(WARMUP_MILLIS);
 
-  waitMicros.reset();
+  waitMicros.forEach(SingleWriterRecorder::reset);
   retries.reset();
   long startNanos = System.nanoTime();
   double startCpuSeconds = cpuSeconds();
   awaitEnd(parts[3]);
-  Histogram waits = waitMicros.getIntervalHistogram();
+  var waits = new Histogram(2);
+  waitMicros.forEach(recorder -> waits.add(recorder.getIntervalHistogram()));
   System.out.printf(
       "%-22s %,9.0f/s  p50 %6.2f  p99 %6.2f  p99.9 %6.2f ms  %5.2f CPU-s/M  %,d retries  %,d M IDs%n",
       phase,
@@ -169,7 +171,7 @@ final class Redemption implements AttemptListener {
     spent[client][account] += call.units();
     yeses.increment();
     long nowNanos = System.nanoTime();
-    waitMicros.recordValue((nowNanos - dueNanos) / 1000);
+    waitMicros.get(client).recordValue((nowNanos - dueNanos) / 1000);
     if (refilling) {
       new Redemption(client, nowNanos).send();
     } else {
