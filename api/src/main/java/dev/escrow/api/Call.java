@@ -7,6 +7,9 @@ public record Call(Kind kind, String account, String id, long units) {
   /** The most that an account may ever buy, so that JSON readers keep every figure exact. */
   public static final long MAX_UNITS = (1L << 53) - 1;
 
+  /** By character. Comparing each with ranges would guess wrong at every other hex digit. */
+  private static final boolean[] IN_ACCOUNTS = accountCharacters();
+
   /** Kinds that take no ID have an empty one, and those that take no units have 0. */
   public enum Kind {
     PURCHASE,
@@ -54,17 +57,25 @@ public record Call(Kind kind, String account, String id, long units) {
   private static boolean isAccount(String text) {
     for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);
-      boolean letter = (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');
-      if (!letter && (c < '0' || c > '9') && c != '.' && c != '_' && c != '-') {
+      if (c >= IN_ACCOUNTS.length || !IN_ACCOUNTS[c]) {
         return false;
       }
     }
     return !text.isEmpty() && text.length() <= 64;
   }
 
+  private static boolean[] accountCharacters() {
+    var allowed = new boolean[128];
+    for (char c = 0; c < allowed.length; c++) {
+      allowed[c] = Character.isLetterOrDigit(c) || c == '.' || c == '_' || c == '-';
+    }
+    return allowed;
+  }
+
   private static boolean isId(String text) {
     for (int i = 0; i < text.length(); i++) {
-      if (text.charAt(i) <= ' ' || text.charAt(i) > '~') {
+      char c = text.charAt(i);
+      if (c <= ' ' || c > '~') {
         return false;
       }
     }

@@ -1,11 +1,13 @@
 package dev.escrow.node;
 
 import dev.escrow.core.Key;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
 
 /**
  * Keyed 128-bit fingerprints. Two requests that shared one would be charged once, so a caller must
@@ -13,51 +15,59 @@ import java.util.Arrays;
  * secret. Most inputs fit in one of its blocks.
  */
 final class Fingerprints {
-  private static final int SECRET_BYTES = 16;
   private static final byte ACCOUNT = 0;
   private static final byte PURCHASE = 1;
   private static final byte REDEMPTION = 2;
 
-  private static final class Scratch {
-    final MessageDigest sha256 = sha256();
-    final ByteBuffer input = ByteBuffer.allocate(512);
-  }
+  /** Where the kind goes in an input, between the secret and the text. */
+  private static final int KIND_AT = 2 * Long.BYTES;
 
-  private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private final byte[] secret;
+  private static final ThreadLocal<Hasher> HASHER = ThreadLocal.withInitial(Hasher::new);
+
+  private final Key secret;
 
   Fingerprints(String secret) {
-    this.secret =
-        Arrays.copyOf(sha256().digest(secret.getBytes(StandardCharsets.UTF_8)), SECRET_BYTES);
+    this.secret = firstHalf(sha256().digest(secret.getBytes(StandardCharsets.UTF_8)));
   }
 
   Key account(String name) {
-    Scratch scratch = SCRATCH.get();
-    scratch.input.clear().put(secret).put(ACCOUNT);
-    return finish(scratch, name);
-  }
-
-  Key purchase(Key account, String id) {
-    return request(PURCHASE, account, id);
-  }
-
-  Key redemption(Key account, String id) {
-    return request(REDEMPTION, account, id);
+    return HASHER.get().hash(secret, ACCOUNT, name);
   }
 
   /** The account's key never leaves the cluster, so it stands in for the secret. */
-  private static Key request(byte kind, Key account, String id) {
-    Scratch scratch = SCRATCH.get();
-    scratch.input.clear().putLong(account.high()).putLong(account.low()).put(kind);
-    return finish(scratch, id);
+  Key purchase(Key account, String id) {
+    return HASHER.get().hash(account, PURCHASE, id);
   }
 
-  private static Key finish(Scratch scratch, String ascii) {
-    scratch.input.put(ascii.getBytes(StandardCharsets.ISO_8859_1));
-    scratch.sha256.update(scratch.input.flip());
-    ByteBuffer digest = ByteBuffer.wrap(scratch.sha256.digest());
-    return new Key(digest.getLong(), digest.getLong());
+  Key redemption(Key account, String id) {
+    return HASHER.get().hash(account, REDEMPTION, id);
+  }
+
+  private static final class Hasher {
+    private final MessageDigest sha256 = sha256();
+    private final byte[] bytes = new byte[512];
+
+    @SuppressWarnings("deprecation") // That getBytes is right for ASCII, and makes no array.
+    Key hash(Key secret, byte kind, String ascii) {
+      WORDS.set(bytes, 0, secret.high());
+      WORDS.set(bytes, Long.BYTES, secret.low());
+      bytes[KIND_AT] = kind;
+      ascii.getBytes(0, ascii.length(), bytes, KIND_AT + 1);
+      sha256.update(bytes, 0, KIND_AT + 1 + ascii.length());
+      try {
+        sha256.digest(bytes, 0, bytes.length);
+      } catch (DigestException e) {
+        throw new AssertionError("there is room for a digest", e);
+      }
+      return firstHalf(bytes);
+    }
+  }
+
+  private static Key firstHalf(byte[] digest) {
+    return new Key((long) WORDS.get(digest, 0), (long) WORDS.get(digest, Long.BYTES));
   }
 
   private static MessageDigest sha256() {

@@ -1,7 +1,5 @@
 package dev.escrow.server.door;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
@@ -10,8 +8,8 @@ import dev.escrow.node.Caller;
 import dev.escrow.node.Orders;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Guard;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -104,10 +102,6 @@ public final class Lobby {
     closed = true;
   }
 
-  private record Ticket(long tag, Call.Kind kind, long arrivedNanos) {}
-
-  private record Answer(long serial, Reply reply) {}
-
   /** The calls of one connection or stream, for use on its thread. Each gets exactly one reply. */
   public final class Session {
     private final ScheduledExecutorService thread;
@@ -116,11 +110,8 @@ public final class Lobby {
     private final Listener listener;
     private final Outbox outbox = new Outbox();
 
-    /** Not open addressing, in which a run of serials makes each removal scan all the rest. */
-    private final Map<Long, Ticket> tickets = new HashMap<>();
-
+    private final Tickets tickets = new Tickets();
     private List<Runnable> submissions = new ArrayList<>();
-    private long nextSerial;
     private long waitedNanos;
 
     // Written on the loop.
@@ -151,9 +142,8 @@ public final class Lobby {
         return;
       }
       hotAccounts.notice(call, arrivedNanos);
-      long serial = nextSerial++;
-      tickets.put(serial, new Ticket(tag, call.kind(), arrivedNanos));
-      submissions.add(backend.prepare(call, deadlineNanos, outbox, serial));
+      int ticket = tickets.issue(tag, call.kind(), arrivedNanos);
+      submissions.add(backend.prepare(call, deadlineNanos, outbox, ticket));
     }
 
     private Reply.@Nullable Problem obstacle(long nowNanos) {
@@ -197,40 +187,59 @@ public final class Lobby {
     }
 
     public int openCalls() {
-      return tickets.size();
+      return tickets.open();
     }
 
-    private void deliver(List<Answer> answers) {
-      long now = loop.nanos();
+    private void deliver(IntArrayList answered, List<Reply> replies) {
       try {
-        for (Answer answer : answers) {
-          Ticket ticket = requireNonNull(tickets.remove(answer.serial()));
-          metrics.count(ticket.kind(), answer.reply());
-          metrics.waited(ticket.kind(), now - ticket.arrivedNanos());
-          listener.reply(ticket.tag(), answer.reply());
+        count(answered, replies);
+        for (int i = 0; i < replies.size(); i++) {
+          listener.reply(tickets.handIn(answered.getInt(i)), replies.get(i));
         }
         listener.flush();
       } finally {
-        openCalls.addAndGet(-answers.size());
+        openCalls.addAndGet(-replies.size());
+      }
+    }
+
+    /** Calls that came together mostly fare alike, and each such run is counted at once. */
+    private void count(IntArrayList answered, List<Reply> replies) {
+      long now = loop.nanos();
+      int end = 0;
+      for (int start = 0; start < replies.size(); start = end) {
+        Call.Kind kind = tickets.kind(answered.getInt(start));
+        long arrivedNanos = tickets.arrivedNanos(answered.getInt(start));
+        int result = Metrics.result(replies.get(start));
+        while (end < replies.size()
+            && tickets.kind(answered.getInt(end)) == kind
+            && tickets.arrivedNanos(answered.getInt(end)) == arrivedNanos
+            && Metrics.result(replies.get(end)) == result) {
+          end++;
+        }
+        metrics.count(kind, replies.get(start), now - arrivedNanos, end - start);
       }
     }
 
     /** The session's end on the loop. */
     private final class Outbox implements Caller {
-      private List<Answer> answers = new ArrayList<>();
+      private IntArrayList answered = new IntArrayList();
+      private List<Reply> replies = new ArrayList<>();
 
       @Override
-      public void reply(long serial, Reply reply) {
-        answers.add(new Answer(serial, reply));
+      public void reply(long ticket, Reply reply) {
+        answered.add((int) ticket);
+        replies.add(reply);
       }
 
       @Override
       public void flush() {
-        if (!answers.isEmpty()) {
-          List<Answer> batch = answers;
-          answers = new ArrayList<>();
+        if (!replies.isEmpty()) {
+          IntArrayList theirTickets = answered;
+          List<Reply> batch = replies;
+          answered = new IntArrayList();
+          replies = new ArrayList<>();
           nodeBehindNanos = backend.behindNanos();
-          thread.execute(() -> deliver(batch));
+          thread.execute(() -> deliver(theirTickets, batch));
         }
       }
     }

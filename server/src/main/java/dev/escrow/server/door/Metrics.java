@@ -7,15 +7,14 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.core.Reach;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
-import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
-import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -54,17 +53,8 @@ public final class Metrics {
           .labelNames("kind", "result")
           .withoutExemplars()
           .build();
-  private final Histogram waits =
-      Histogram.builder()
-          .name("escrow_request_wait_seconds")
-          .help("From reading a call to writing its reply, unless it was turned away at once.")
-          .labelNames("kind")
-          .classicOnly()
-          .classicUpperBounds(0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.5, 1, 2)
-          .withoutExemplars()
-          .build();
   private final List<List<CounterDataPoint>> requestsByKind = new ArrayList<>();
-  private final List<DistributionDataPoint> waitsByKind = new ArrayList<>();
+  private final List<Waits> waitsByKind = new ArrayList<>();
   private final List<Supplier<MetricSnapshot>> watched = new CopyOnWriteArrayList<>();
   private byte[] lastScrape = new byte[0];
   private int freshScrapes;
@@ -74,22 +64,30 @@ public final class Metrics {
     for (Call.Kind kind : Call.Kind.values()) {
       requestsByKind.add(
           RESULTS.stream().map(result -> requests.labelValues(label(kind), result)).toList());
-      waitsByKind.add(waits.labelValues(label(kind)));
+      waitsByKind.add(new Waits());
     }
   }
 
   public void count(Call.Kind kind, Reply reply) {
-    int result = OK;
-    if (reply instanceof Reply.Problem problem) {
-      result = problem.code().ordinal();
-    } else if (reply instanceof Reply.Yes yes && yes.replayed()) {
-      result = REPLAYED;
-    }
-    requestsByKind.get(kind.ordinal()).get(result).inc();
+    counter(kind, reply).inc();
   }
 
-  void waited(Call.Kind kind, long nanos) {
-    waitsByKind.get(kind.ordinal()).observe(nanos / 1e9);
+  /** Counts so many calls that got replies like this one, after the same wait. */
+  void count(Call.Kind kind, Reply reply, long waitedNanos, int calls) {
+    counter(kind, reply).inc(calls);
+    waitsByKind.get(kind.ordinal()).add(waitedNanos, calls);
+  }
+
+  private CounterDataPoint counter(Call.Kind kind, Reply reply) {
+    return requestsByKind.get(kind.ordinal()).get(result(reply));
+  }
+
+  /** Replies with the same result are counted together. */
+  static int result(Reply reply) {
+    if (reply instanceof Reply.Problem problem) {
+      return problem.code().ordinal();
+    }
+    return reply instanceof Reply.Yes yes && yes.replayed() ? REPLAYED : OK;
   }
 
   /** How many redemptions have had each result. */
@@ -104,11 +102,7 @@ public final class Metrics {
 
   /** How many redemptions have had each length of wait. */
   public ClassicHistogramBuckets redemptionWaits() {
-    return waits.collect().getDataPoints().stream()
-        .filter(point -> label(Call.Kind.REDEEM).equals(point.getLabels().get("kind")))
-        .findFirst()
-        .orElseThrow()
-        .getClassicBuckets();
+    return waitsByKind.get(Call.Kind.REDEEM.ordinal()).buckets();
   }
 
   /** Adds a gauge, which is read at each scrape. */
@@ -134,7 +128,7 @@ public final class Metrics {
   }
 
   private byte[] render(View view) {
-    var all = new ArrayList<MetricSnapshot>(List.of(requests.collect(), waits.collect()));
+    var all = new ArrayList<MetricSnapshot>(List.of(requests.collect(), waits()));
     watched.forEach(gauge -> all.add(gauge.get()));
     view.counters().forEach((name, value) -> all.add(counter(name, value.doubleValue())));
     all.addAll(describe(view));
@@ -145,6 +139,17 @@ public final class Metrics {
       throw new UncheckedIOException(e);
     }
     return text.toByteArray();
+  }
+
+  private MetricSnapshot waits() {
+    var histogram =
+        HistogramSnapshot.builder()
+            .name("escrow_request_wait_seconds")
+            .help("From reading a call to writing its reply, unless it was turned away at once.");
+    for (Call.Kind kind : Call.Kind.values()) {
+      histogram.dataPoint(waitsByKind.get(kind.ordinal()).snapshot(Labels.of("kind", label(kind))));
+    }
+    return histogram.build();
   }
 
   private static List<MetricSnapshot> describe(View view) {
