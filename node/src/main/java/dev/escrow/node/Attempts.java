@@ -2,7 +2,7 @@ package dev.escrow.node;
 
 import dev.escrow.core.Answer;
 import dev.escrow.host.Loop;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,17 +30,21 @@ final class Attempts {
 
   private final Loop loop;
   private final RecentEntries recent;
-  private final List<Attempt> oldestFirst = new ArrayList<>();
+  private final ArrayDeque<Attempt> oldestFirst = new ArrayDeque<>();
   private final Set<Attempt.Origin> unflushed = new LinkedHashSet<>();
   private Attempt.@Nullable Origin lastAnswered;
   private int waiting;
   private long nextNumber;
   private long backlogEndNanos;
 
+  /** No waiting attempt has an earlier one. */
+  private long soonestDeadlineNanos;
+
   Attempts(Loop loop, RecentEntries recent) {
     this.loop = loop;
     this.recent = recent;
     backlogEndNanos = loop.nanos();
+    soonestDeadlineNanos = backlogEndNanos;
     nextNumber = loop.random().nextLong(1L << 55);
   }
 
@@ -52,6 +56,7 @@ final class Attempts {
   /** Takes charge of the attempt, and tells whether there was room for it. */
   boolean admit(Attempt attempt) {
     oldestFirst.add(attempt);
+    noteDeadline(attempt);
     if (++waiting > MAX_WAITING) {
       answer(attempt, Answer.No.OVERLOADED);
     }
@@ -112,6 +117,10 @@ final class Attempts {
     unflushed.forEach(Attempt.Origin::flush);
     unflushed.clear();
     lastAnswered = null;
+    // Answers come mostly in order, and those just given are still in the cache.
+    while (!oldestFirst.isEmpty() && oldestFirst.getFirst().done) {
+      oldestFirst.removeFirst();
+    }
   }
 
   boolean isEmpty() {
@@ -135,6 +144,10 @@ final class Attempts {
    * were sent again the backlog would never clear.
    */
   void expire(long nowNanos, boolean partitioned, Predicate<Attempt> heldUp) {
+    if (!needsSweep(nowNanos)) {
+      return;
+    }
+    soonestDeadlineNanos = nowNanos + ENTERED_PATIENCE_NANOS;
     boolean backlog = backlogEndNanos - nowNanos > 0;
     for (Attempt attempt : oldestFirst) {
       long waitedNanos = nowNanos - attempt.askedNanos;
@@ -153,5 +166,20 @@ final class Attempts {
       }
     }
     oldestFirst.removeIf(attempt -> attempt.done);
+    oldestFirst.forEach(this::noteDeadline);
+  }
+
+  /** Whether any attempt may have waited too long, or most of those in the list are answered. */
+  private boolean needsSweep(long nowNanos) {
+    return !oldestFirst.isEmpty()
+        && (nowNanos - oldestFirst.getFirst().arrivedNanos >= PARTITIONED_PATIENCE_NANOS
+            || nowNanos - soonestDeadlineNanos >= 0
+            || oldestFirst.size() > 2 * waiting);
+  }
+
+  private void noteDeadline(Attempt attempt) {
+    if (attempt.deadlineNanos - soonestDeadlineNanos < 0) {
+      soonestDeadlineNanos = attempt.deadlineNanos;
+    }
   }
 }
