@@ -75,6 +75,7 @@ public final class RaftLog implements ReplicatedLog {
   private final Replica replica;
   private final Segments segments;
   private final Syncer syncer;
+  private final Applier applier;
   private final Checkpoints checkpoints;
   private final Consensus consensus;
   private final Admission admission;
@@ -109,6 +110,7 @@ public final class RaftLog implements ReplicatedLog {
     replica = new Replica(this.founders, this::apply);
     segments = new Segments(host.disk(), settings.segmentBytes());
     syncer = new Syncer(host, replica, segments, settings.reserveBytes(), this::synced);
+    applier = new Applier(host.loop(), replica, this::settle);
     checkpoints = new Checkpoints(host, machine, replica, segments, settings.checkpointBytes());
     consensus = new Consensus(peers.self(), replica, host.loop(), settings.recentBytes());
     admission = new Admission(peers, replica, random, this::spendVotesThrough);
@@ -323,6 +325,7 @@ public final class RaftLog implements ReplicatedLog {
     if (loading) {
       return;
     }
+    applier.tick(consensus.commitIndex());
     following.tick();
     admission.tick();
     catchUp.tick();
@@ -357,7 +360,11 @@ public final class RaftLog implements ReplicatedLog {
 
     announce();
     if (consensus.commitIndex() > replica.committed().index() && !acknowledgesFirst()) {
-      replica.commitThrough(consensus.commitIndex());
+      if (isSteady()) {
+        applier.applySome(consensus.commitIndex());
+      } else {
+        replica.commitThrough(consensus.commitIndex());
+      }
       if (leadership != null) {
         leadership.urgeSuccessor();
         noteCaughtUp();
@@ -379,10 +386,16 @@ public final class RaftLog implements ReplicatedLog {
    */
   private boolean acknowledgesFirst() {
     return leadership == null
-        && ready()
+        && isSteady()
         && following.awaitsSync()
-        && consensus.commitIndex() == replica.committed().index() + 1
-        && replica.members().equals(replica.committedMembers());
+        && consensus.commitIndex() == replica.committed().index() + 1;
+  }
+
+  /** Whether nothing but callers' answers waits for the committed entries to be applied. */
+  private boolean isSteady() {
+    return ready()
+        && replica.members().equals(replica.committedMembers())
+        && (leadership == null || leadership.established());
   }
 
   private void announce() {

@@ -29,8 +29,6 @@ import java.util.OptionalLong;
  * the nodes work on a backlog side by side instead of in turn.
  */
 final class Leader {
-  private static final int MAX_ENTRIES_IN_FLIGHT = 3;
-
   /** How long receipts and IDs wait for an entry that is needed anyway. */
   private static final long LEISURE_NANOS = Millis.toNanos(50);
 
@@ -205,7 +203,7 @@ final class Leader {
     if (attempt.ticket != Attempt.NO_TICKET && adopt(attempt)) {
       return;
     }
-    if (queue.size() >= EntrySize.LARGEST
+    if (queue.size() >= EntrySize.MOST_PER_SPELL
         && attempt.arrivedNanos - queue.getFirst().arrivedNanos > MAX_QUEUE_NANOS) {
       attempts.answer(attempt, Answer.No.OVERLOADED);
     } else {
@@ -308,13 +306,13 @@ final class Leader {
   }
 
   private void proposeSoon() {
-    int allowed = queue.size() >= entrySize.requests() ? MAX_ENTRIES_IN_FLIGHT : 1;
-    if (proposalScheduled || inFlight.size() >= allowed) {
+    boolean full = queue.size() >= entrySize.requests();
+    if (proposalScheduled || inFlight.size() >= (full ? entrySize.mostInFlight() : 1)) {
       return;
     }
     proposalScheduled = true;
     long waitNanos = proposedNanos + entryGap.nanos() - loop.nanos();
-    if (waitNanos > 0) {
+    if (waitNanos > 0 && !full) {
       loop.schedule(waitNanos, this::propose);
     } else {
       loop.execute(this::propose);
