@@ -37,14 +37,14 @@ final class Attempts {
   private long nextNumber;
   private long backlogEndNanos;
 
-  /** No waiting attempt has an earlier one. */
-  private long soonestDeadlineNanos;
+  /** No attempt can have waited too long before this. */
+  private long soonestDueNanos;
 
   Attempts(Loop loop, RecentEntries recent) {
     this.loop = loop;
     this.recent = recent;
     backlogEndNanos = loop.nanos();
-    soonestDeadlineNanos = backlogEndNanos;
+    soonestDueNanos = backlogEndNanos;
     nextNumber = loop.random().nextLong(1L << 55);
   }
 
@@ -56,7 +56,7 @@ final class Attempts {
   /** Takes charge of the attempt, and tells whether there was room for it. */
   boolean admit(Attempt attempt) {
     oldestFirst.add(attempt);
-    noteDeadline(attempt);
+    noteDue(attempt);
     if (++waiting > MAX_WAITING) {
       answer(attempt, Answer.No.OVERLOADED);
     }
@@ -144,10 +144,10 @@ final class Attempts {
    * were sent again the backlog would never clear.
    */
   void expire(long nowNanos, boolean partitioned, Predicate<Attempt> heldUp) {
-    if (!needsSweep(nowNanos)) {
+    if (nowNanos - soonestDueNanos < 0 && oldestFirst.size() <= 2 * waiting) {
       return;
     }
-    soonestDeadlineNanos = nowNanos + ENTERED_PATIENCE_NANOS;
+    soonestDueNanos = nowNanos + PARTITIONED_PATIENCE_NANOS;
     boolean backlog = backlogEndNanos - nowNanos > 0;
     for (Attempt attempt : oldestFirst) {
       long waitedNanos = nowNanos - attempt.askedNanos;
@@ -166,20 +166,14 @@ final class Attempts {
       }
     }
     oldestFirst.removeIf(attempt -> attempt.done);
-    oldestFirst.forEach(this::noteDeadline);
+    oldestFirst.forEach(this::noteDue);
   }
 
-  /** Whether any attempt may have waited too long, or most of those in the list are answered. */
-  private boolean needsSweep(long nowNanos) {
-    return !oldestFirst.isEmpty()
-        && (nowNanos - oldestFirst.getFirst().arrivedNanos >= PARTITIONED_PATIENCE_NANOS
-            || nowNanos - soonestDeadlineNanos >= 0
-            || oldestFirst.size() > 2 * waiting);
-  }
-
-  private void noteDeadline(Attempt attempt) {
-    if (attempt.deadlineNanos - soonestDeadlineNanos < 0) {
-      soonestDeadlineNanos = attempt.deadlineNanos;
+  private void noteDue(Attempt attempt) {
+    long impatientNanos = attempt.askedNanos + PARTITIONED_PATIENCE_NANOS;
+    long dueNanos = attempt.deadlineNanos - impatientNanos < 0 ? attempt.deadlineNanos : impatientNanos;
+    if (dueNanos - soonestDueNanos < 0) {
+      soonestDueNanos = dueNanos;
     }
   }
 }
