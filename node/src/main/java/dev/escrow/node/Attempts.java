@@ -5,6 +5,7 @@ import dev.escrow.host.Loop;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +99,7 @@ final class Attempts {
   }
 
   private void flushSoon(Attempt.Origin origin) {
-    if (!origin.equals(lastAnswered)) {
+    if (!Objects.equals(origin, lastAnswered)) {
       if (unflushed.isEmpty()) {
         loop.execute(this::flush);
       }
@@ -171,7 +172,8 @@ final class Attempts {
 
   private void noteDue(Attempt attempt) {
     long impatientNanos = attempt.askedNanos + PARTITIONED_PATIENCE_NANOS;
-    long dueNanos = attempt.deadlineNanos - impatientNanos < 0 ? attempt.deadlineNanos : impatientNanos;
+    long dueNanos =
+        attempt.deadlineNanos - impatientNanos < 0 ? attempt.deadlineNanos : impatientNanos;
     if (dueNanos - soonestDueNanos < 0) {
       soonestDueNanos = dueNanos;
     }

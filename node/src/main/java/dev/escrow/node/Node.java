@@ -42,7 +42,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One node: a replica of its site's log and ledger, and a way in for callers. It touches the world
- * only through its {@link Host}, and runs on that host's loop, except for {@link #prepare}.
+ * only through its {@link Host}, and runs on that host's loop, except for {@link #prepare} and
+ * {@link #intake}.
  */
 public final class Node {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
@@ -162,23 +163,32 @@ public final class Node {
     return new NodeOrders(this, loop, translator);
   }
 
-  /** The call gets exactly one reply, and does not enter the log after its deadline. */
+  /** For any thread. */
+  public Intake intake(Caller caller) {
+    return new Batch(caller);
+  }
+
+  /** An {@link Intake} of one. */
   public void submit(Submission submission, long deadlineNanos, Caller caller, long tag) {
-    switch (submission) {
+    submit(new Offer(submission, deadlineNanos, tag), new Replying(caller, this), loop.nanos());
+  }
+
+  private void submit(Offer offer, Replying origin, long nowNanos) {
+    switch (offer.submission) {
       case Submission.Invalid(String problem) -> {
-        caller.reply(tag, new Reply.Problem(Code.INVALID, problem));
-        caller.flush();
+        origin.caller.reply(offer.tag, new Reply.Problem(Code.INVALID, problem));
+        origin.flush();
       }
       case Submission.Valid(Request request) ->
           admit(
               new Attempt(
                   attempts.nextNumber(),
                   request,
-                  loop.nanos(),
-                  deadlineNanos,
+                  nowNanos,
+                  offer.deadlineNanos,
                   Attempt.Source.CALLER,
-                  new Replying(caller, this),
-                  tag));
+                  origin,
+                  offer.tag));
     }
   }
 
@@ -473,6 +483,30 @@ public final class Node {
 
   private Ledger emptyLedger() {
     return new Ledger(cluster.topology(), site, placement, store.shelf(), new Listener());
+  }
+
+  private record Offer(Submission submission, long deadlineNanos, long tag) {}
+
+  private final class Batch implements Intake {
+    private final Replying origin;
+    private final List<Offer> offers = new ArrayList<>();
+
+    Batch(Caller caller) {
+      origin = new Replying(caller, Node.this);
+    }
+
+    @Override
+    public void add(Call call, long deadlineNanos, long tag) {
+      offers.add(new Offer(prepare(call), deadlineNanos, tag));
+    }
+
+    @Override
+    public void submit() {
+      long now = loop.nanos();
+      for (Offer offer : offers) {
+        Node.this.submit(offer, origin, now);
+      }
+    }
   }
 
   private record Replying(Caller caller, Node node) implements Attempt.Origin {

@@ -1,12 +1,11 @@
 package dev.escrow.server;
 
-import dev.escrow.api.Call;
 import dev.escrow.node.Caller;
 import dev.escrow.node.Cluster;
+import dev.escrow.node.Intake;
 import dev.escrow.node.Node;
 import dev.escrow.node.NodeStatus;
 import dev.escrow.node.Orders;
-import dev.escrow.node.Submission;
 import dev.escrow.server.door.Backend;
 
 /** The real node. The doors' tests put one in its place whose replies they can hold back. */
@@ -18,9 +17,8 @@ public record NodeBackend(Node node) implements Backend {
   }
 
   @Override
-  public Runnable prepare(Call call, long deadlineNanos, Caller caller, long tag) {
-    Submission submission = node.prepare(call);
-    return () -> node.submit(submission, deadlineNanos, caller, tag);
+  public Intake intake(Caller caller) {
+    return node.intake(caller);
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.escrow.host.Loop;
 import dev.escrow.log.ReplicatedLog;
 import dev.escrow.node.Caller;
 import dev.escrow.node.Cluster;
+import dev.escrow.node.Intake;
 import dev.escrow.node.NodeStatus;
 import dev.escrow.node.Orders;
 import dev.escrow.server.door.Backend;
@@ -55,7 +56,22 @@ public final class ScriptedNode implements Backend, Orders {
   }
 
   @Override
-  public Runnable prepare(Call call, long deadlineNanos, Caller caller, long tag) {
+  public Intake intake(Caller caller) {
+    List<Runnable> calls = new ArrayList<>();
+    return new Intake() {
+      @Override
+      public void add(Call call, long deadlineNanos, long tag) {
+        calls.add(prepare(call, deadlineNanos, caller, tag));
+      }
+
+      @Override
+      public void submit() {
+        calls.forEach(Runnable::run);
+      }
+    };
+  }
+
+  private Runnable prepare(Call call, long deadlineNanos, Caller caller, long tag) {
     Runnable answer =
         () -> {
           caller.reply(tag, reply(call));

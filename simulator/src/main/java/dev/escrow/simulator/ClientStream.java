@@ -6,6 +6,7 @@ import dev.escrow.api.Reply;
 import dev.escrow.client.core.Connector;
 import dev.escrow.client.core.Connector.TimedCall;
 import dev.escrow.node.Caller;
+import dev.escrow.node.Intake;
 import dev.escrow.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,12 +71,10 @@ final class ClientStream implements Connector.Connection {
 
     void admit(long sentNanos, List<TimedCall> calls) {
       if (calls.isEmpty()) flush();
-      for (TimedCall timed : calls) {
-        long deadlineNanos = sentNanos + timed.timeoutNanos();
-        running
-            .node()
-            .submit(running.node().prepare(timed.call()), deadlineNanos, this, timed.tag());
-      }
+      Intake intake = running.node().intake(this);
+      calls.forEach(
+          timed -> intake.add(timed.call(), sentNanos + timed.timeoutNanos(), timed.tag()));
+      intake.submit();
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.host.Loop;
 import dev.escrow.node.Caller;
+import dev.escrow.node.Intake;
 import dev.escrow.node.Orders;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Guard;
@@ -111,7 +112,8 @@ public final class Lobby {
     private final Outbox outbox = new Outbox();
 
     private final Tickets tickets = new Tickets();
-    private List<Runnable> submissions = new ArrayList<>();
+    private Intake intake = backend.intake(outbox);
+    private int offered;
     private long waitedNanos;
 
     // Written on the loop.
@@ -142,8 +144,8 @@ public final class Lobby {
         return;
       }
       hotAccounts.notice(call, arrivedNanos);
-      int ticket = tickets.issue(tag, call.kind(), arrivedNanos);
-      submissions.add(backend.prepare(call, deadlineNanos, outbox, ticket));
+      intake.add(call, deadlineNanos, tickets.issue(tag, call.kind(), arrivedNanos));
+      offered++;
     }
 
     private Reply.@Nullable Problem obstacle(long nowNanos) {
@@ -153,16 +155,16 @@ public final class Lobby {
       if (laps.isFull(nowNanos) || backlog.turnsAway(waitedNanos, nowNanos)) {
         return BEHIND;
       }
-      return openCalls.get() + submissions.size() >= MAX_OPEN_CALLS ? FULL : null;
+      return openCalls.get() + offered >= MAX_OPEN_CALLS ? FULL : null;
     }
 
     /** Hands the node all that was offered since the last time. */
     public void submit() {
-      if (!submissions.isEmpty()) {
-        List<Runnable> batch = submissions;
-        submissions = new ArrayList<>();
-        openCalls.addAndGet(batch.size());
-        cross(() -> batch.forEach(Runnable::run));
+      if (offered > 0) {
+        openCalls.addAndGet(offered);
+        cross(intake::submit);
+        intake = backend.intake(outbox);
+        offered = 0;
       }
     }
 
@@ -236,8 +238,8 @@ public final class Lobby {
         if (!replies.isEmpty()) {
           IntArrayList theirTickets = answered;
           List<Reply> batch = replies;
-          answered = new IntArrayList();
-          replies = new ArrayList<>();
+          answered = new IntArrayList(batch.size());
+          replies = new ArrayList<>(batch.size());
           nodeBehindNanos = backend.behindNanos();
           thread.execute(() -> deliver(theirTickets, batch));
         }

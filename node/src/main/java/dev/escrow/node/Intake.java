@@ -1,0 +1,14 @@
+package dev.escrow.node;
+
+import dev.escrow.api.Call;
+
+/** Some calls of one caller, gathered on any one thread and then handed to the loop together. */
+public interface Intake {
+  /** Does what can be done for the call off the loop. */
+  void add(Call call, long deadlineNanos, long tag);
+
+  /**
+   * On the loop. Each call gets exactly one reply, and does not enter the log after its deadline.
+   */
+  void submit();
+}
