@@ -10,10 +10,7 @@ final class LaneSender {
   /** It bounds what the receiver holds in memory for its log. */
   static final int MAX_UNAPPLIED_BYTES = 2 << 20;
 
-  /**
-   * @param inFlightBytes what was on its way once it had left
-   */
-  private record Sent(long end, int bytes, int inFlightBytes, long nanos) {}
+  private record Sent(long end, int bytes, Window.Flight flight, long nanos) {}
 
   private final Outbox outbox;
   private final Window window;
@@ -50,14 +47,15 @@ final class LaneSender {
     next = frame.end();
     int bytes = frame.bytes();
     inFlightBytes += bytes;
-    inFlight.add(new Sent(next, bytes, inFlightBytes, nowNanos));
+    long spanNanos = inFlight.isEmpty() ? 0 : nowNanos - inFlight.getFirst().nanos;
+    var flight = new Window.Flight(inFlightBytes, spanNanos, inFlight.isEmpty());
+    inFlight.add(new Sent(next, bytes, flight, nowNanos));
     return frame;
   }
 
   void heard(Packet.Position position, long usualRttNanos, long nowNanos) {
     taken = position.received() + position.queued();
     next = Math.max(next, taken);
-    window.forgetIfStale(nowNanos);
     while (!inFlight.isEmpty() && inFlight.getFirst().end <= taken) {
       Sent sent = inFlight.removeFirst();
       inFlightBytes -= sent.bytes;
@@ -65,7 +63,7 @@ final class LaneSender {
       queuedBytes += sent.bytes;
       // A resent frame may be confirmed for its earlier copy, sooner than any trip could take.
       long tookNanos = Math.max(nowNanos - sent.nanos, usualRttNanos);
-      window.arrived(sent.inFlightBytes, sent.inFlightBytes == sent.bytes, tookNanos, nowNanos);
+      window.arrived(sent.flight, tookNanos);
     }
     while (!queued.isEmpty() && queued.getFirst().end <= position.received()) {
       queuedBytes -= queued.removeFirst().bytes;
@@ -85,6 +83,10 @@ final class LaneSender {
     long lostNanos = inFlight.getFirst().nanos;
     rewind();
     return OptionalLong.of(lostNanos);
+  }
+
+  void startOver() {
+    window.startOver();
   }
 
   void rewind() {

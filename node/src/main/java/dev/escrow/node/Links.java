@@ -352,6 +352,7 @@ final class Links {
       reach = newReach;
       relay = newRelay;
       if (reach == Reach.CUT) {
+        lanes.forEach(LaneSender::startOver);
         early.addAll(calls.giveUp());
       }
       if (!early.isEmpty()) {

@@ -8,17 +8,25 @@ sealed interface Window {
 
   int frameBytes();
 
-  /** A frame has arrived, which left with so many bytes on their way, its own included. */
-  default void arrived(int inFlightBytes, boolean alone, long tookNanos, long nowNanos) {}
+  /**
+   * What was on its way once a frame had left, that frame included.
+   *
+   * @param spanNanos how long before it the first of that had left
+   * @param alone whether there was nothing else
+   */
+  record Flight(int bytes, long spanNanos, boolean alone) {}
 
-  default void forgetIfStale(long nowNanos) {}
+  default void arrived(Flight flight, long tookNanos) {}
+
+  /** After a cut, it may be another link. */
+  default void startOver() {}
 
   record Fixed(int bytes, int frameBytes) implements Window {}
 
   /**
    * Keeps a short queue on a link of any speed, by the delay that its frames meet (as LEDBAT does,
-   * RFC 6817). It starts small, since a queue cannot be taken back, and doubles with each round
-   * trip that finds none.
+   * RFC 6817). It starts small, since a queue cannot be taken back, and at least doubles with each
+   * round trip that finds none.
    */
   final class Probing implements Window {
     private static final int FIRST_BYTES = 8 << 10;
@@ -33,13 +41,9 @@ sealed interface Window {
 
     private static final long QUEUE_NANOS = Millis.toNanos(100);
 
-    /** After a cut or a lull this long, it may be another link. */
-    private static final long GAP_NANOS = Millis.toNanos(1_000);
-
     private final Lane lane;
     private int bytes = FIRST_BYTES;
-    private long fastestNanos = GAP_NANOS;
-    private long arrivedNanos;
+    private long fastestNanos = Millis.toNanos(1_000);
 
     Probing(Lane lane) {
       this.lane = lane;
@@ -52,10 +56,8 @@ sealed interface Window {
     }
 
     @Override
-    public void forgetIfStale(long nowNanos) {
-      if (nowNanos - arrivedNanos > fastestNanos + GAP_NANOS) {
-        bytes = Math.min(bytes, FIRST_BYTES);
-      }
+    public void startOver() {
+      bytes = Math.min(bytes, FIRST_BYTES);
     }
 
     @Override
@@ -64,18 +66,24 @@ sealed interface Window {
       return Math.clamp(share, MIN_FRAME_BYTES, MAX_FRAME_BYTES);
     }
 
-    /** A frame sent {@code alone} queued behind no other, so it shows what the route takes now. */
+    /** A frame that flew alone queued behind no other, so it shows what the route takes now. */
     @Override
-    public void arrived(int inFlightBytes, boolean alone, long tookNanos, long nowNanos) {
-      arrivedNanos = nowNanos;
-      fastestNanos = alone ? tookNanos : Math.min(fastestNanos, tookNanos);
+    public void arrived(Flight flight, long tookNanos) {
+      fastestNanos = flight.alone ? tookNanos : Math.min(fastestNanos, tookNanos);
       long queueNanos = tookNanos - fastestNanos;
       if (queueNanos < NOISE_NANOS) {
-        bytes = Math.clamp(2L * inFlightBytes, bytes, LaneSender.MAX_UNAPPLIED_BYTES);
+        // The link carried the flight about as fast as it was sent, and may be faster still.
+        long shownBytes = fill(flight.bytes, flight.spanNanos + 2 * NOISE_NANOS);
+        long nextBytes = Math.max(shownBytes, 2L * flight.bytes);
+        bytes = Math.clamp(nextBytes, bytes, LaneSender.MAX_UNAPPLIED_BYTES);
       } else if (queueNanos > QUEUE_NANOS) {
-        long fittingBytes = inFlightBytes * (fastestNanos + QUEUE_NANOS) / tookNanos;
-        bytes = Math.clamp(fittingBytes, MIN_FRAME_BYTES, bytes);
+        bytes = Math.clamp(fill(flight.bytes, tookNanos), MIN_FRAME_BYTES, bytes);
       }
+    }
+
+    /** What fills the route and its short queue, if the link carries so much in that time. */
+    private long fill(int carriedBytes, long nanos) {
+      return carriedBytes * (fastestNanos + QUEUE_NANOS) / nanos;
     }
   }
 }

@@ -63,6 +63,10 @@ final class Story {
       return answer().equals("yes") && reply instanceof Reply.Yes yes && yes.replayed();
     }
 
+    boolean complete() {
+      return answer().equals("yes") && reply instanceof Reply.Balance read && read.complete();
+    }
+
     long tookMillis() {
       var _ = answer();
       return tookMillis;

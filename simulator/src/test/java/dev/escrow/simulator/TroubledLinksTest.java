@@ -1,9 +1,13 @@
 package dev.escrow.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.escrow.api.Call;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.world.Wires;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Answers that stay on time while connections stall, links break, and leaders are busy. */
@@ -109,6 +113,22 @@ class TroubledLinksTest {
     story.cutOneWay("iad", "ord");
     story.pass(600);
     story.redeem("ord", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  @Test
+  void readsStayCompleteWhenAQuietFarLinkGetsABurstOfIds() {
+    var story = new Story(1, "gru", "sin");
+    story.buy("sin", story.mintedId("sin"), 1_000_000).answer();
+    story.pass(10_000);
+    List<Story.Asked> reads = new ArrayList<>();
+    for (int tenth = 0; tenth < 20; tenth++) {
+      for (int millis = 0; millis < 100; millis++) {
+        IntStream.range(0, 30).forEach(_ -> story.redeem("sin", story.ownId(), 1));
+        story.pass(1);
+      }
+      reads.add(story.ask(story.leader("gru"), Call.balance(Story.ACCOUNT)));
+    }
+    assertThat(reads).allMatch(Story.Asked::complete);
   }
 
   private static void stallEveryConnection(Story story) {
