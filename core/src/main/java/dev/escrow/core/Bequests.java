@@ -23,6 +23,7 @@ final class Bequests {
 
   private final Site site;
   private final Shelf.Spool waiting;
+  private int heir;
   private long allowed = IDLE_PER_LAP;
   private long sent;
 
@@ -32,15 +33,19 @@ final class Bequests {
   Bequests(Site site, Shelf.Spool waiting) {
     this.site = site;
     this.waiting = waiting;
+    followRoster();
+  }
+
+  void followRoster() {
+    heir = site.topology.heirOf(site.self);
   }
 
   void add(Bequest bequest) {
-    int heir = site.topology.heirOf(site.self);
     if (heir == Topology.NOBODY) {
       return;
     }
-    if (isEmpty() && maySend(heir)) {
-      send(heir, bequest);
+    if (isEmpty() && maySend()) {
+      send(bequest);
     } else {
       Encoder out = new Encoder();
       bequest.account().encode(out);
@@ -61,13 +66,12 @@ final class Bequests {
     if (!areDue()) {
       return;
     }
-    int heir = site.topology.heirOf(site.self);
     long next = waiting.start();
     for (long end = Math.min(waiting.end(), next + MAX_PER_ENTRY);
-        next < end && maySend(heir);
+        next < end && maySend();
         next++) {
       Decoder in = new Decoder(waiting.read(next));
-      send(heir, Bequest.decode(Key.decode(in), in));
+      send(Bequest.decode(Key.decode(in), in));
     }
     waiting.trim(next);
     sayIfRestated();
@@ -84,7 +88,6 @@ final class Bequests {
   }
 
   private void sayIfRestated() {
-    int heir = site.topology.heirOf(site.self);
     if (restatedEnd != NONE && waiting.start() >= restatedEnd && heir != Topology.NOBODY) {
       restatedEnd = NONE;
       site.send(heir, new Restated(site.topology.succeededBy(site.self)));
@@ -93,22 +96,18 @@ final class Bequests {
 
   /** Whether some are waiting for an heir that is in reach. */
   boolean areDue() {
-    if (isEmpty()) {
-      return false;
-    }
-    int heir = site.topology.heirOf(site.self);
-    return heir != Topology.NOBODY && site.view.up(heir);
+    return !isEmpty() && heir != Topology.NOBODY && site.view.up(heir);
   }
 
   private boolean isEmpty() {
     return waiting.start() == waiting.end();
   }
 
-  private boolean maySend(int heir) {
+  private boolean maySend() {
     return sent < allowed && site.view.up(heir);
   }
 
-  private void send(int heir, Bequest bequest) {
+  private void send(Bequest bequest) {
     sent++;
 
     site.send(heir, bequest);

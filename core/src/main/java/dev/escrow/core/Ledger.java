@@ -227,6 +227,7 @@ public final class Ledger {
     site.topology = site.topology.with(roster);
     site.streams.follow(roster);
     steward.fitNotesToRoster();
+    estates.bequests.followRoster();
   }
 
   /** A read that another site should decide gets the best that this site can do without it. */

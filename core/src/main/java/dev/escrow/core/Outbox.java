@@ -32,6 +32,11 @@ public final class Outbox {
     return spool.end();
   }
 
+  /** Of the whole stream. */
+  public int checksum() {
+    return checksum;
+  }
+
   /** This record, which must be here, and as many of the next as fit in so many bytes. */
   public Frame frame(long first, int maxBytes) {
     List<byte[]> records = new ArrayList<>();

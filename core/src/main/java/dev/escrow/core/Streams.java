@@ -36,6 +36,7 @@ public final class Streams {
   private Roster roster;
   private boolean wentBack;
   private int hurriedSites;
+  private long writtenLanes;
 
   Streams(Roster roster, int self, Shelf shelf, Nicknames nicknames) {
     this.self = self;
@@ -111,6 +112,11 @@ public final class Streams {
     return hurriedSites;
   }
 
+  /** The outboxes that the last entry added to, as two bits for each site, in the lanes' order. */
+  public long writtenLanes() {
+    return writtenLanes;
+  }
+
   /** How long the most pressing of that could wait for a packet, and leave its caller on time. */
   public long spareMillis(int to) {
     return spareMillis[to];
@@ -122,6 +128,7 @@ public final class Streams {
 
   void beginEntry() {
     hurriedSites = 0;
+    writtenLanes = 0;
     Arrays.fill(spareMillis, Topology.JOURNEY_BUDGET_MILLIS);
   }
 
@@ -144,6 +151,7 @@ public final class Streams {
       toSelf.add(message);
     } else if (roster.has(to)) {
       codecs[index].encode(message);
+      writtenLanes |= 1L << index;
       hurriedSites |= message instanceof Message.Leisurely ? 0 : 1 << to;
     }
   }
@@ -201,8 +209,8 @@ public final class Streams {
   }
 
   void sealAll() {
-    for (int index = 0; index < 2 * roster.size(); index++) {
-      seal(index);
+    for (long rest = writtenLanes; rest != 0; rest &= rest - 1) {
+      seal(Long.numberOfTrailingZeros(rest));
     }
   }
 
