@@ -17,7 +17,11 @@ public record Frame(int from, Lane lane, long first, List<byte[]> records, int c
   }
 
   public int bytes() {
-    return records.stream().mapToInt(record -> record.length).sum();
+    int bytes = 0;
+    for (byte[] record : records) {
+      bytes += record.length;
+    }
+    return bytes;
   }
 
   /**
@@ -51,8 +55,15 @@ public record Frame(int from, Lane lane, long first, List<byte[]> records, int c
         in.below(Topology.MAX_SITES), Lane.decode(in), in.count(), in.all(in::blob), in.checksum());
   }
 
-  /** Throws a {@link MalformedException} now, so that a bad record never reaches the log. */
-  public void validate() {
-    records.forEach(MessageCodec::validate);
+  /**
+   * Whether a caller may be waiting for any of it. It throws a {@link MalformedException} now, so
+   * that a bad record never reaches the log.
+   */
+  public boolean isHurried() {
+    boolean[] hurried = {false};
+    for (byte[] record : records) {
+      MessageCodec.skim(record, message -> hurried[0] |= !(message instanceof Message.Leisurely));
+    }
+    return hurried[0];
   }
 }

@@ -230,8 +230,8 @@ final class MessageCodec {
   }
 
   /** Reads a record through without a ledger, and so without knowing whom its nicknames mean. */
-  static void validate(byte[] record) {
-    decode(record, new Memory() {}, _ -> {});
+  static void skim(byte[] record, Consumer<Message> viewer) {
+    decode(record, new Memory() {}, viewer);
   }
 
   private static void decode(byte[] record, Memory memory, Consumer<Message> receiver) {

@@ -20,6 +20,7 @@ final class Inbox {
   private final int[][] queuedChecksums;
   private final List<ArrayDeque<Frame>> lanes = List.of(new ArrayDeque<>(), new ArrayDeque<>());
   private final Receipt[] receipts;
+  private boolean hurried;
 
   Inbox(int sites, Streams streams) {
     this.streams = streams;
@@ -43,7 +44,7 @@ final class Inbox {
       queuedChecksums[from][lane] = streams.checksum(from, frame.lane());
     }
     if (frame.continues(queuedEnds[from][lane], queuedChecksums[from][lane])) {
-      frame.validate();
+      hurried |= frame.isHurried();
       lanes.get(lane).add(frame);
       queuedEnds[from][lane] = frame.end();
       queuedChecksums[from][lane] = frame.checksum();
@@ -58,8 +59,12 @@ final class Inbox {
 
   /** Whether something here should have an entry of its own, and not wait for the next. */
   boolean pressing() {
-    return !lanes.get(Lane.URGENT.ordinal()).isEmpty()
-        || lanes.get(Lane.BULK.ordinal()).size() > queuedEnds.length;
+    return hurried || lanes.get(Lane.BULK.ordinal()).size() > queuedEnds.length;
+  }
+
+  /** Loans and reports wait for the next tick, since a caller's request usually comes sooner. */
+  boolean isDueAtTick() {
+    return !lanes.get(Lane.URGENT.ordinal()).isEmpty();
   }
 
   boolean isEmpty() {
@@ -76,6 +81,7 @@ final class Inbox {
         bytes += frames.getLast().bytes();
       }
     }
+    hurried = isDueAtTick();
     return frames;
   }
 

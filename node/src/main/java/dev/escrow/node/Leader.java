@@ -260,6 +260,7 @@ final class Leader {
     }
     long idleNanos = now - proposedNanos;
     if (pressing()
+        || inbox.isDueAtTick()
         || (idleNanos >= LEISURE_NANOS && !inbox.isEmpty())
         || (idleNanos >= Millis.toNanos(Ledger.TICK_MILLIS) && ledger.wantsTicks())) {
       proposeSoon();
