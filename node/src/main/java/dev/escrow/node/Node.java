@@ -50,6 +50,9 @@ public final class Node {
 
   private static final long TICK_NANOS = Millis.toNanos(10);
 
+  /** A leader with neither callers nor other sites has only its ledger's clock to keep. */
+  private static final long LONE_TICK_NANOS = Millis.toNanos(100);
+
   /** Two missed heartbeats from the site's leader. */
   private static final long LEADER_DOUBTED_NANOS = Millis.toNanos(55);
 
@@ -340,7 +343,10 @@ public final class Node {
       if (!ledger.stopped()) {
         spokesman.remindFenced(cluster, ledger.topology().roster());
       }
-      ledNanos = now;
+      if (attempts.isEmpty() && cluster.topology().size() == 1) {
+        pauseNanos = LONE_TICK_NANOS;
+      }
+      ledNanos = now + pauseNanos - TICK_NANOS;
     } else {
       long silenceNanos = log.leaderSilenceNanos();
       if (hearsLeader(LEADER_DOUBTED_NANOS)) {
