@@ -81,8 +81,16 @@ final class Histories {
     private long number;
     private long digest;
 
+    /** A restore brings a new one. */
+    private @Nullable Ledger lastLedger;
+
     /** Null while it repeats what another replica has done. */
     private @Nullable Chapter writing;
+
+    /** That chapter's requests, each until it is answered. Most never reach the history's map. */
+    private @Nullable Request[] fresh = {};
+
+    private long firstTicket;
 
     Replica(NodeId id, Supplier<Ledger> ledger) {
       this.id = id;
@@ -91,15 +99,19 @@ final class Histories {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public void applying(long number, Entry entry) {
       if (number > history.chapters) throw broken("skips to entry " + number);
       this.number = number;
       digest = entry.wallMillis();
-      Arrays.setAll(outboxEnds, index -> outbox(index).end());
+      if (ledger.get() != lastLedger) {
+        lastLedger = ledger.get();
+        Arrays.setAll(outboxEnds, index -> outbox(index).end());
+      }
       if (number < history.chapters) return;
 
-      long ticket = ledger.get().nextTicket();
-      for (Request request : entry.requests()) history.unanswered.put(ticket++, request);
+      firstTicket = ledger.get().nextTicket();
+      fresh = entry.requests().toArray(Request[]::new);
       writing =
           new Chapter(
               id.site(),
@@ -115,9 +127,17 @@ final class Histories {
       digest(ticket);
       digest(answer instanceof Answer.No no ? no.ordinal() : answer.hashCode());
       if (writing == null) return;
-      Request request = history.unanswered.remove(ticket);
+      Request request = takeUnanswered(ticket);
       if (request == null) throw broken("answers ticket " + ticket + ", which is not waiting");
       writing.verdicts().add(new Chapter.Verdict(request, answer));
+    }
+
+    private @Nullable Request takeUnanswered(long ticket) {
+      long position = ticket - firstTicket;
+      if (position < 0 || position >= fresh.length) return history.unanswered.remove(ticket);
+      Request request = fresh[(int) position];
+      fresh[(int) position] = null;
+      return request;
     }
 
     @Override
@@ -144,6 +164,10 @@ final class Histories {
     }
 
     private void write(Chapter chapter) {
+      for (int position = 0; position < fresh.length; position++) {
+        Request waiting = fresh[position];
+        if (waiting != null) history.unanswered.put(firstTicket + position, waiting);
+      }
       if (history.chapters == history.digests.length) {
         history.digests = Arrays.copyOf(history.digests, 2 * history.chapters);
       }
@@ -153,13 +177,12 @@ final class Histories {
     }
 
     private void digestRecordsSent() {
-      for (int index = 0; index < outboxEnds.length; index++) {
-        Outbox outbox = outbox(index);
-        digest(outbox.end());
-        if (Math.max(outboxEnds[index], outbox.start()) < outbox.end()) {
-          digest(outbox.frame(outbox.end() - 1, 1).checksum());
-        }
+      for (long rest = ledger.get().streams().writtenLanes(); rest != 0; rest &= rest - 1) {
+        int index = Long.numberOfTrailingZeros(rest);
+        outboxEnds[index] = outbox(index).end();
+        digest(outbox(index).checksum());
       }
+      for (long end : outboxEnds) digest(end);
     }
 
     private Outbox outbox(int index) {

@@ -41,6 +41,9 @@ final class RightsConserved implements Histories.Reader {
     long held;
     long lastStirredTide;
 
+    /** Nothing changes between two chapters, so one look at each is enough. */
+    long checkedAtChapter = -1;
+
     Account(String name) {
       this.name = name;
     }
@@ -50,6 +53,7 @@ final class RightsConserved implements Histories.Reader {
   private final Map<Key, Account> watched = new LinkedHashMap<>();
   private final long[] tideMarks;
   private long tide;
+  private long chapters;
 
   RightsConserved(Histories histories) {
     this.histories = histories;
@@ -62,6 +66,7 @@ final class RightsConserved implements Histories.Reader {
 
   @Override
   public void read(Chapter chapter) {
+    chapters++;
     for (Request request : chapter.requests()) {
       if (request instanceof Request.Purchase purchase) count(purchase, chapter);
     }
@@ -118,7 +123,8 @@ final class RightsConserved implements Histories.Reader {
 
   private void checkBound(Key key) {
     Account account = watched.get(key);
-    if (account == null) return;
+    if (account == null || account.checkedAtChapter == chapters) return;
+    account.checkedAtChapter = chapters;
     long held = histories.held(key, ALL_SITES);
     if (held != account.held) account.lastStirredTide = tide;
     account.held = held;

@@ -14,8 +14,11 @@ import java.util.List;
 final class SyncedByMajority implements Histories.Reader {
   private static final String LOG_FOLDER = "log/";
 
-  /** A search is costly, so entries are passed over in proportion to what the last one read. */
+  /** A search is costly, so entries are passed over in proportion to the last one's files. */
   private static final int SEARCHED_BYTES_PER_ENTRY = 2048;
+
+  /** A new entry is mostly this near to a file's end, so that is searched first. */
+  private static final int TAIL_BYTES = 512 << 10;
 
   private final SimulatedCluster cluster;
   private long debtBytes;
@@ -42,10 +45,15 @@ final class SyncedByMajority implements Histories.Reader {
 
   private boolean keeps(MemoryDisk disk, String entry) {
     for (String path : disk.list(LOG_FOLDER).reversed()) {
-      byte[] file = disk.syncedBytes(path);
-      debtBytes += file.length;
-      if (new String(file, ISO_8859_1).contains(entry)) return true;
+      int size = disk.syncedSize(path);
+      debtBytes += size;
+      if (size > TAIL_BYTES && textOf(disk, path, size - TAIL_BYTES).contains(entry)) return true;
+      if (textOf(disk, path, 0).contains(entry)) return true;
     }
     return false;
+  }
+
+  private static String textOf(MemoryDisk disk, String path, int from) {
+    return new String(disk.syncedBytes(path, from), ISO_8859_1);
   }
 }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * with the number that are waiting.
  */
 final class EventQueue {
-  private static final int SLOT_NANOS_LOG2 = 14;
-  private static final int SLOTS = 1 << 15;
+  private static final int SLOT_NANOS_LOG2 = 16;
+  private static final int SLOTS = 1 << 13;
   private static final Comparator<Event> IN_ORDER = Event::compareWith;
 
   private final PriorityQueue<Event> due = new PriorityQueue<>(IN_ORDER);

@@ -4,43 +4,52 @@ import static dev.escrow.world.Pages.PAGE_BYTES;
 import static dev.escrow.world.Pages.ZEROS;
 
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
-/** A file's bytes, as readers see them and as they would survive a loss of power. */
+/**
+ * A file's bytes, as readers see them and as they would survive a loss of power. Writes are many
+ * and losses few, so only the first version is kept, with the means to undo what is not synced.
+ */
 @SuppressWarnings("ReferenceEquality") // Pages are shared, so identity tells what has changed.
 final class Inode {
   private static final int SECTOR_BYTES = 512;
 
-  private Pages live;
-  private Pages synced;
+  /** What part of a page held before a change. Its bytes may be {@link Pages#ZEROS}. */
+  private record Undo(int index, int offset, int length, byte[] old) {}
 
-  /** Pages changed since the last sync began. Only these, unless zeros, may change in place. */
-  private Map<Integer, byte[]> dirty = new HashMap<>();
+  private Pages live;
+  private long syncedSize;
+  private final ArrayDeque<Undo> unsynced = new ArrayDeque<>();
+  private long changes;
 
   int names;
 
   Inode(Pages content) {
     live = content.copy();
-    synced = content.copy();
+    syncedSize = live.size;
   }
 
   long size() {
     return live.size;
   }
 
+  long syncedSize() {
+    return syncedSize;
+  }
+
   Pages syncedCopy() {
-    return synced.copy();
+    Pages synced = live.copy();
+    for (Undo undo : unsynced.reversed()) {
+      System.arraycopy(undo.old, 0, synced.writable(undo.index), undo.offset, undo.length);
+    }
+    synced.size = syncedSize;
+    return synced;
   }
 
   void read(long position, ByteBuffer into) {
-    while (into.hasRemaining()) {
-      int offset = (int) (position % PAGE_BYTES);
-      int length = Math.min(into.remaining(), PAGE_BYTES - offset);
-      into.put(live.get((int) (position / PAGE_BYTES)), offset, length);
-      position += length;
-    }
+    live.read(position, into);
   }
 
   void write(long position, ByteBuffer from) {
@@ -49,10 +58,10 @@ final class Inode {
       int offset = (int) (position % PAGE_BYTES);
       int length = Math.min(from.remaining(), PAGE_BYTES - offset);
       if (length == PAGE_BYTES && startsWithZeroPage(from)) {
-        replace(index, ZEROS);
+        clear(index);
         from.position(from.position() + length);
       } else {
-        from.get(writable(index), offset, length);
+        from.get(change(index, offset, length), offset, length);
       }
       position += length;
       live.size = Math.max(live.size, position);
@@ -61,64 +70,67 @@ final class Inode {
 
   void truncate(long size) {
     if (size >= live.size) return;
-    for (int index = Pages.covering(size); index < Pages.covering(live.size); index++) {
-      replace(index, ZEROS);
-    }
+    for (int index = Pages.covering(size); index < Pages.covering(live.size); index++) clear(index);
     int offset = (int) (size % PAGE_BYTES);
     if (offset > 0) {
-      System.arraycopy(ZEROS, 0, writable((int) (size / PAGE_BYTES)), offset, PAGE_BYTES - offset);
+      byte[] page = change((int) (size / PAGE_BYTES), offset, PAGE_BYTES - offset);
+      Arrays.fill(page, offset, PAGE_BYTES, (byte) 0);
     }
     live.size = size;
   }
 
   /** Returns the step that makes the writes so far durable. Such steps must be taken in order. */
   Runnable beginSync() {
-    Map<Integer, byte[]> flushing = dirty;
+    long covered = changes;
     long size = live.size;
-    dirty = new HashMap<>();
     return () -> {
-      flushing.forEach(synced::set);
-      synced.size = size;
+      while (unsynced.size() > changes - covered) unsynced.remove();
+      syncedSize = size;
     };
   }
 
   /** Keeps none or all of the unsynced bytes, or those up to some point, or random sectors. */
   void losePower(RandomGenerator random) {
     switch (random.nextInt(4)) {
-      case 0 -> live = synced.copy();
+      case 0 -> live = syncedCopy();
       case 1 -> {}
       case 2 -> tear(random, false);
       default -> tear(random, true);
     }
-    synced = live.copy();
-    dirty = new HashMap<>();
+    unsynced.clear();
+    syncedSize = live.size;
   }
 
+  /** Damages the synced version too. */
   void flipBit(long position, int bit) {
     int index = (int) (position / PAGE_BYTES);
     int offset = (int) (position % PAGE_BYTES);
-    writable(index)[offset] ^= (byte) (1 << bit);
-    if (position < synced.size) {
-      byte[] page = synced.get(index).clone();
-      page[offset] ^= (byte) (1 << bit);
-      synced.set(index, page);
+    live.writable(index)[offset] ^= (byte) (1 << bit);
+    for (int left = unsynced.size(); left > 0 && position < syncedSize; left--) {
+      Undo undo = unsynced.remove();
+      if (undo.index == index && offset >= undo.offset && offset < undo.offset + undo.length) {
+        undo = new Undo(index, undo.offset, undo.length, undo.old.clone());
+        undo.old[offset - undo.offset] ^= (byte) (1 << bit);
+      }
+      unsynced.add(undo);
     }
   }
 
   private void tear(RandomGenerator random, boolean outOfOrder) {
+    Pages synced = syncedCopy();
     long shorter = Math.min(live.size, synced.size);
     long longer = Math.max(live.size, synced.size);
     boolean stopped = false;
     for (int index = 0; index < Pages.covering(longer); index++) {
       byte[] old = synced.get(index);
       if (live.get(index) == old) continue;
-      byte[] page = writable(index);
+      byte[] page = live.writable(index);
       if (outOfOrder) {
         for (int at = 0; at < PAGE_BYTES; at += SECTOR_BYTES) {
           if (random.nextBoolean()) System.arraycopy(old, at, page, at, SECTOR_BYTES);
         }
       } else if (stopped) {
-        replace(index, old.clone());
+        System.arraycopy(old, 0, page, 0, PAGE_BYTES);
       } else if (random.nextInt(4) > 0) {
         int at = pointWithinChange(old, page, random);
         System.arraycopy(old, at, page, at, PAGE_BYTES - at);
@@ -137,19 +149,19 @@ final class Inode {
     return random.nextInt(first, end + 1);
   }
 
-  private byte[] writable(int index) {
-    byte[] page = dirty.get(index);
-    if (page == null || page == ZEROS) {
-      page = live.get(index).clone();
-      replace(index, page);
-    }
-    return page;
+  /** The page, of which this part may now be overwritten. */
+  private byte[] change(int index, int offset, int length) {
+    byte[] page = live.get(index);
+    byte[] old = page == ZEROS ? ZEROS : Arrays.copyOfRange(page, offset, offset + length);
+    unsynced.add(new Undo(index, offset, length, old));
+    changes++;
+    return live.writable(index);
   }
 
-  private void replace(int index, byte[] page) {
-    if (live.get(index) == page) return;
-    live.set(index, page);
-    dirty.put(index, page);
+  private void clear(int index) {
+    if (live.get(index) == ZEROS) return;
+    var _ = change(index, 0, PAGE_BYTES);
+    live.clear(index);
   }
 
   private static boolean startsWithZeroPage(ByteBuffer bytes) {

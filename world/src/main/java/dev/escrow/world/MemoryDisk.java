@@ -66,13 +66,17 @@ public final class MemoryDisk implements Disk {
     return usedBytes;
   }
 
-  /** What a loss of power is sure to leave of the file. */
-  public byte[] syncedBytes(String path) {
+  /** How much of the file a loss of power is sure to leave. */
+  public int syncedSize(String path) {
     Inode inode = syncedNames.get(path);
-    if (inode == null) return new byte[0];
-    var synced = new Inode(inode.syncedCopy());
-    var bytes = ByteBuffer.allocate(Math.toIntExact(synced.size()));
-    synced.read(0, bytes);
+    return inode == null ? 0 : Math.toIntExact(inode.syncedSize());
+  }
+
+  /** Those bytes, from a position on. */
+  public byte[] syncedBytes(String path, int from) {
+    var bytes = ByteBuffer.allocate(syncedSize(path) - from);
+    Inode inode = syncedNames.get(path);
+    if (inode != null) inode.syncedCopy().read(from, bytes);
     return bytes.array();
   }
 
