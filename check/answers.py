@@ -17,8 +17,8 @@ class Total:
 
     def __init__(self, events):
         self.times, steps, largest = [], [], defaultdict(int)
-        self.by_key = defaultdict(list)
-        for time, key, units in sorted(events):
+        self.events, self.by_key = sorted(events), defaultdict(list)
+        for time, key, units in self.events:
             if units > largest[key]:
                 self.times.append(time)
                 steps.append(units - largest[key])
@@ -69,6 +69,17 @@ class Account:
         return ((attempt["op"] == "buy", attempt["id"]) in self.unknown
                 or any(attempt["units"] <= units for _, units in yeses.by_key.get(attempt["id"], [])))
 
+    # Only the loss of a site makes any of these three true: see loss.py.
+
+    def may_forget(self, earlier, call):
+        return False
+
+    def may_expire(self, call):
+        return False
+
+    def holds_back(self, call):
+        return False
+
     def findings(self):
         yield from self.overspent()
         for attempts in self.ids.values():
@@ -93,7 +104,7 @@ class Account:
 
     def remembered(self, attempts):
         for yes, call in itertools.product(filter(is_yes, attempts), attempts):
-            if call["sent"] <= yes["got"]:
+            if call["sent"] <= yes["got"] or self.may_forget(yes, call):
                 continue
             units = yes["reply"]["units"]
             must_know = (call["op"] == "buy" or minted_site(call["id"])
@@ -126,6 +137,7 @@ class Account:
             if one_decider and units != yeses[0]["reply"]["units"]:
                 yield "charged_twice", call, "one decider said yes to two amounts"
         for calls in fresh.values():
+            calls = [c for c in calls if not self.may_forget(c, calls[-1])]
             if len(calls) > 1:
                 yield "charged_twice", calls[1], "two fresh yeses from one decider"
         for call in (c for c in attempts if c["code"] == "id_reused"):
@@ -136,7 +148,7 @@ class Account:
         code, expect = call["code"], call.get("expect")
         if STATUS.get(code) != call["status"]:
             yield "malformed", call, "not a status and code of the contract"
-        elif code in ("invalid", "expired") and code != expect:
+        elif code in ("invalid", "expired") and code != expect and not (code == "expired" and self.may_expire(call)):
             yield "wrong_refusal", call, "a sound request was turned away"
         elif expect in ("invalid", "expired") and code != expect and code in ("yes", *REFUSALS):
             yield "malformed", call, f"should be {expect}"
@@ -161,7 +173,8 @@ class Account:
                 yield "cut_off_while_connected", call, "no partition in the last second"
         else:
             # No allowance for purchases unheard across a cut: `insufficient` claims to be proven.
-            left = self.bought.at(call["sent"]) - self.charged_sent.at(call["got"], without=call["id"])
+            is_new = any(self.may_forget(c, call) for c in self.ids[False, call["id"]] if may_charge(c))
+            left = self.bought.at(call["sent"]) - self.charged_sent.at(call["got"], None if is_new else call["id"])
             if left >= call["units"]:
                 yield "wrong_refusal", call, f"at least {left} units were left"
 
@@ -212,7 +225,7 @@ class Account:
             yield from self.books(call)
         local = {c["site"]: c for c in answers("settled", "local")}
         drains = {c["id"]: c for c in self.calls if c["phase"] == "drain"}
-        if len(views) < 2 or not drains or len(local) < len(self.timeline.sites):
+        if len(views) < 2 or not drains or len(local) < len(self.timeline.survivors):
             yield "unsettled", self.calls[-1], "the audit got no answer"
         else:
             yield from self.held_at_the_sites(list(local.values()), views[0])
@@ -221,7 +234,7 @@ class Account:
                 yield "unsettled", call, f"the audit expected {call['expect']}"
         replays = {(c["op"], c["id"]): c for c in self.calls if c["phase"] == "replay"}
         for call in (*self.unknown.values(), *replays.values()):
-            if call["code"] not in ANSWERS:
+            if call["code"] not in ANSWERS and not self.holds_back(call):
                 yield "unsettled", call, "an ID's fate is still unknown"
 
     def books(self, call):

@@ -37,9 +37,10 @@ class Demo:
         self.process.terminate()
         self.process.wait()
 
-    def fetch(self, url, body=None, timeout_s=1):
+    def fetch(self, url, body=None, timeout_s=1, method=None):
         headers = {"Authorization": "Bearer " + self.cluster["token"]}
-        with urllib.request.urlopen(urllib.request.Request(url, body, headers), timeout=timeout_s) as reply:
+        request = urllib.request.Request(url, body, headers, method=method)
+        with urllib.request.urlopen(request, timeout=timeout_s) as reply:
             return reply.read()
 
     def order(self, **order):
@@ -89,11 +90,16 @@ class Nemesis:
         return self.pick(site, (self.size - 1) // 2, with_leader=self.random.random() < 0.6)
 
     def cut(self, *cuts, least_s=2, most_s=5):
+        with self.severed(*cuts):
+            self.hold(least_s, most_s)
+
+    @contextmanager
+    def severed(self, *cuts):
         start = now()
         for a, b, one_way in cuts:
             self.demo.order(do="cut", a=",".join(a), b=",".join(b), one_way=one_way)
         sure_start = now()
-        self.hold(least_s, most_s)
+        yield
         sure_end = now()
         self.demo.order(do="heal")
         for a, b, one_way in cuts:

@@ -7,6 +7,7 @@ any number of recorders can run, on any machines, and their order of calls needs
 import asyncio
 import gc
 import itertools
+import multiprocessing
 import random
 from collections import defaultdict
 
@@ -16,20 +17,34 @@ SETTLE_S = 10
 PATIENCE_S = 40
 AUDIT_CALLS_AT_ONCE = 200
 STALL_S = 0.05
+TRIES_AT_AN_HEIR = 4  # It may be unable to decide an own ID for a whole retention period.
+
+
+class Omens:
+    """What the process that makes the faults tells the recorders. The last three concern the site to be lost."""
+
+    def __init__(self, lost_site=None):
+        self.lost_site = lost_site
+        self.over, self.doomed, self.gone, self.fenced = (multiprocessing.Event() for _ in range(4))
 
 
 class Recorder:
-    def __init__(self, cluster, record, name, seed):
+    def __init__(self, cluster, record, name, seed, omens):
+        self.omens = omens
         self.wire = Wire(cluster, record)
         self.random = random.Random(f"{seed}/{name}")
         self.name = name
-        self.sites = list(cluster["sites"])
         self.serial = itertools.count()
         self.attempts = defaultdict(lambda: defaultdict(list))
+        self.last_reads = {}
         self.ample = [self.account("ample") for _ in range(10)]
         self.scarce = [self.account("scarce") for _ in range(10)]
         self.private = [self.account("private") for _ in range(60)]
         self.give_up_at = now() + PATIENCE_S
+
+    @property
+    def sites(self):
+        return [s for s in self.wire.nodes if s != self.omens.lost_site or not self.omens.gone.is_set()]
 
     def account(self, kind):
         return f"{self.name}.{kind}{next(self.serial)}"
@@ -52,12 +67,15 @@ class Recorder:
 
     async def insist(self, op, site, account, request_id=None, units=None, roam=0.3, **labels):
         """Retries at other nodes, and with chance `roam` at other sites, until there is an answer."""
+        heir_decides = op in ("buy", "lookup") and not minted_site(request_id)
+        tries_left = TRIES_AT_AN_HEIR
         for retry in itertools.count():
             call = await self.once(op, site, account, request_id, units, **labels)
-            if call["code"] in ANSWERS or now() > self.give_up_at:
+            tries_left -= heir_decides and call["code"] == "unavailable" and self.omens.fenced.is_set()
+            if call["code"] in ANSWERS or now() > self.give_up_at or not tries_left:
                 return call
             await asyncio.sleep(min(1, 0.05 * 2 ** min(retry, 5)) * self.random.uniform(0.5, 1))
-            if self.random.random() < roam:
+            if self.random.random() < roam or site not in self.sites:
                 site = self.site(but=site)
 
     async def request(self, op, account, units, site=None):
@@ -153,6 +171,38 @@ class Recorder:
             await self.once("local", site, account)
         self.private.append(account)
 
+    async def until(self, omen):
+        while not omen.is_set():
+            await asyncio.sleep(0.1)
+
+    async def sold_as_a_site_is_lost(self):
+        """A purchase is partly spent at once, and sent again after the loss. Then callers take all they can."""
+        account, site = self.account("sold"), self.site()
+        if self.random.random() < 0.5:
+            await self.request("buy", account, 10)
+            await asyncio.sleep(self.random.uniform(0, 4))
+        order = await self.request("buy", account, 100, site if site in self.sites else None)
+        await asyncio.gather(*(self.request("redeem", account, self.random.choice([5, 40]), s)
+                               for s in self.sites if self.random.random() < 0.5))
+        await self.until(self.random.choice([self.omens.gone, self.omens.fenced]))
+        await asyncio.sleep(self.random.uniform(0, 5))
+        await self.insist("buy", self.site(), account, order["id"], 100)
+        await self.until(self.omens.fenced)
+        await asyncio.sleep(self.random.uniform(0, 5))
+        for units in 64, 32, 16:
+            await self.request("redeem", account, units)
+
+    async def duplicate_as_a_site_is_lost(self):
+        """One own ID at two sites, on either side of the loss or of the fence, and nothing else on its account."""
+        account, request_id = self.account("twice"), f"job/{next(self.serial)}"
+        await self.request("buy", account, 1000)
+        await asyncio.sleep(self.random.uniform(0, 8))
+        site = self.site()
+        first = asyncio.create_task(self.insist("redeem", site, account, request_id, 7, roam=0))
+        await asyncio.sleep(self.random.choice([0, 0, 0.1, 3, 15]) * self.random.random())
+        await self.insist("redeem", self.site(but=site), account, request_id, self.random.choice([7, 7, 7, 11]), roam=0)
+        await first
+
     async def misbehave(self):
         site, account = self.site(), self.random.choice(self.ample)
         units = self.random.choice([0, -1, 1.5, 2 ** 63, "1"])
@@ -165,17 +215,19 @@ class Recorder:
         amounts = [(self.ample, 10 ** 7), (self.scarce, 200), (self.private, 10 ** 5)]
         await asyncio.gather(*(self.request("buy", a, units) for group, units in amounts for a in group))
 
-    async def load(self, stories_per_s, is_over):
+    async def load(self, stories_per_s):
         stories = {self.spend: 76, self.top_up: 3, self.read: 8, self.race: 1.5,
                    self.scatter_then_take_all: 1, self.one_id_at_two_sites: 1.5,
                    self.refused_then_topped_up: 1, self.spend_local_rights: 7, self.misbehave: 0.5,
                    self.cut_off_then_topped_up: 1.5}
+        around_a_loss = {**stories, self.spend: 40, self.sold_as_a_site_is_lost: 14, self.duplicate_as_a_site_is_lost: 22}
         self.wire.phase, self.give_up_at = "load", float("inf")
         running, due = set(), now()
-        while not is_over():
+        while not self.omens.over.is_set():
+            mix = around_a_loss if self.omens.doomed.is_set() and not self.omens.fenced.is_set() else stories
             due += self.random.expovariate(stories_per_s)
             await asyncio.sleep(max(0, due - now()))
-            story = asyncio.create_task(self.random.choices(list(stories), stories.values())[0]())
+            story = asyncio.create_task(self.random.choices(list(mix), mix.values())[0]())
             running.add(story)
             story.add_done_callback(running.discard)
         stopped = now()
@@ -205,7 +257,7 @@ class Recorder:
 
     async def read_again(self, account):
         """With every ID's fate known, this read must be exact."""
-        await self.insist("read", self.site(), account)
+        self.last_reads[account] = await self.insist("read", self.site(), account)
 
     def yes_units(self, account, op, request_id):
         calls = self.attempts[account][op, request_id]
@@ -213,13 +265,16 @@ class Recorder:
 
     async def resolve(self, account, op, request_id):
         calls = self.attempts[account][op, request_id]
-        if max(c["units"] or 0 for c in calls) > self.yes_units(account, op, request_id):
+        may_be_forgotten = op == "buy" and self.omens.gone.is_set()
+        if may_be_forgotten or max(c["units"] or 0 for c in calls) > self.yes_units(account, op, request_id):
             units = calls[0]["units"] if op == "buy" else None
             await self.insist("buy" if op == "buy" else "lookup", self.site(), account, request_id, units)
 
     async def drain(self, account):
         rest = sum(self.yes_units(account, op, i) * (1 if op == "buy" else -1)
                    for op, i in list(self.attempts[account]))
+        if self.omens.gone.is_set():  # Callers no longer know what is left. The verdict bounds what this read says.
+            rest = self.last_reads[account].get("reply", {}).get("remaining", 0)
         for units, expect in [(rest, "yes")] * (rest > 0) + [(1, "insufficient")]:
             site = self.site()
             await self.insist("redeem", site, account, self.new_id(site), units, roam=0, expect=expect)
@@ -229,7 +284,7 @@ class Recorder:
         if yeses:
             yes = max(yeses, key=lambda c: c["units"])
             site = self.site() if self.random.random() < 0.2 else minted_site(request_id) or yes["site"]
-            await self.insist(op, site, account, request_id, yes["units"], roam=0)
+            await self.insist(op, site if site in self.sites else self.site(), account, request_id, yes["units"], roam=0)
 
     async def watch_own_stalls(self):
         """So that the recorder's own delays can be told from the cluster's."""
@@ -239,16 +294,16 @@ class Recorder:
             if now() - before > STALL_S:
                 self.wire.write(dict(op="stall", sent=before, got=now()))
 
-    async def run(self, stories_per_s, is_over):
+    async def run(self, stories_per_s):
         watch = asyncio.create_task(self.watch_own_stalls())
         await self.open()
-        await self.load(stories_per_s, is_over)
+        await self.load(stories_per_s)
         await self.audit()
         watch.cancel()
         self.wire.write(dict(op="end"))
 
 
-def record(cluster, path, name, seed, stories_per_s, is_over):
+def record(cluster, path, name, seed, stories_per_s, omens):
     gc.disable()  # Its pauses would pass for the cluster's.
     with open(path, "w") as out:
-        asyncio.run(Recorder(cluster, out, name, seed).run(stories_per_s, is_over))
+        asyncio.run(Recorder(cluster, out, name, seed, omens).run(stories_per_s))

@@ -1,5 +1,6 @@
 """An honest record passes, and each check fails on a copy with one lie in it."""
 
+import math
 import unittest
 
 from timeline import Timeline
@@ -7,7 +8,8 @@ from verdict import TIMING, examine
 
 CLUSTER = {"sites": {site: ["0", "1", "2", "3"] for site in "abc"}}
 MINTED = "req_a_01h455vb4pex5vsknk084sn02q"
-STATUS = dict(timeout=0, yes=200, insufficient=402, cut_off=503, unavailable=503, id_reused=422, not_found=404)
+STATUS = dict(timeout=0, yes=200, insufficient=402, cut_off=503, unavailable=503, id_reused=422, not_found=404,
+              expired=410)
 
 
 def call(sent, op, site, request_id=None, units=None, code="yes", phase="load", expect=None, **reply):
@@ -65,6 +67,34 @@ def unresolved():
     return calls, faults
 
 
+def bereft():
+    """The steward c is lost with 20 units and a sale of 8, of which it spent 3. Then a and b both accept an ID.
+
+    Of the 100 units before that, 20 and the duplicate's 2 are written off, and 10 are credited.
+    """
+    view = dict(purchased=118, redeemed=24, remaining=94, held={"a": 50, "b": 44}, complete=True)
+    calls = dict(
+        buy=call(1, "buy", "a", "p", 100),
+        last_sale=call(9.8, "buy", "c", "q", 8),
+        last_spend=call(9.9, "redeem", "c", "r", 3),
+        own=call(11, "redeem", "a", "job", 2),
+        own_again=call(12, "redeem", "b", "job", 2),
+        resold=call(20, "buy", "a", "q", 8),
+        replayed=call(21, "buy", "b", "p", 100, replayed=True),
+        old=call(22, "redeem", "a", MINTED.replace("_a_", "_c_"), 1, "expired"),
+        too_much=call(27, "redeem", "b", "big", 95, "insufficient"),
+        view=call(30, "read", "a", phase="settled", **view),
+        **{s: call(30, "local", s, phase="settled", held=n) for s, n in view["held"].items()},
+        last_view=call(30.8, "read", "b", phase="resolved", **view),
+        drain=call(31, "redeem", "b", "rest", 94, phase="drain", expect="yes"),
+        dry=call(32, "redeem", "a", "one", 1, "insufficient", "drain", "insufficient"),
+        replay=call(33, "redeem", "a", "job", 2, phase="replay", replayed=True))
+    return calls, [*down("c", 0, 1, 2, 3, start=10, end=math.inf),
+                   dict(do="lose", site="c", start=10, gone=10, fenced_from=15, counting_until=15.5, counted=16,
+                        inherited=["x"], written_off={"x": 22}),
+                   dict(do="credit", totals={"x": 10}, start=24, end=25)]
+
+
 def answer(code):
     return dict(code=code, status=STATUS[code])
 
@@ -118,6 +148,23 @@ LIES_AMONG_UNRESOLVED_CALLS = [
     ("unsettled", "last_view", answer("timeout"), {}),
 ]
 
+LIES_AFTER_A_LOSS = [
+    ("charged_twice", "view", {}, dict(purchased=128, remaining=104)),  # The credit counted twice.
+    ("lost", "view", {}, dict(purchased=108, remaining=84)),  # It did not count.
+    ("charged_twice", "view", {}, dict(redeemed=28, remaining=90)),  # Units vanished unlisted.
+    ("written_off_twice", "view", {}, dict(redeemed=22, remaining=96)),  # The fence made rights.
+    ("overspent", "drain", dict(units=117), dict(units=117)),
+    ("lost", "replayed", {}, dict(replayed=False)),
+    ("lost", "replay", {}, dict(replayed=False)),
+    ("wrong_refusal", "too_much", dict(units=91), {}),
+    ("wrong_refusal", "own", answer("expired"), {}),
+    ("cut_off_while_connected", "too_much", answer("cut_off"), {}),
+    ("malformed", "old", answer("yes"), dict(site="c", replayed=True)),
+    ("unsettled", "view", {}, dict(held={"a": 50, "b": 43, "c": 1})),
+    ("late_connected_undecided", "too_much", answer("unavailable"), {}),
+    ("late_purchase_held_back", "resold", answer("unavailable"), {}),
+]
+
 
 def broken(calls, faults):
     return set(examine(list(calls.values()), Timeline(faults, CLUSTER))[0])
@@ -130,9 +177,10 @@ def wrong(calls, faults):
 class DoctoredRecords(unittest.TestCase):
     def test_the_honest_record_passes(self):
         self.assertEqual(broken(*honest()), set())
+        self.assertEqual(broken(*bereft()), set())
 
     def test_each_lie_is_caught(self):
-        for record, lies in (honest, LIES), (unresolved, LIES + LIES_AMONG_UNRESOLVED_CALLS):
+        for record, lies in (honest, LIES), (unresolved, LIES + LIES_AMONG_UNRESOLVED_CALLS), (bereft, LIES_AFTER_A_LOSS):
             for promise, name, changes, reply_changes in lies:
                 with self.subTest(record=record.__name__, promise=promise, call=name):
                     calls, faults = record()

@@ -8,7 +8,8 @@ it was certainly in force from `sure_start` to `sure_end`, if those are given.
     {"do": "lossy", "start": 20.0, "end": 25.0}
 
 A node is down until it is ready again. `leader` is taken as true if left out. `lossy` only excuses
-lateness. Lines of `stuck` and `crashed` are findings of whoever made the faults.
+lateness. Lines of `stuck`, `crashed` and `broken` are findings of whoever made the faults.
+Those of `lose` and `credit` are undertaker.py's.
 """
 
 import bisect
@@ -37,7 +38,8 @@ class Moment:
             return link(a, b) or any(link(a, via) and link(via, b) for via in sizes)
 
         self.reach = {a: {b for b in sizes if b != a and path(a, b) and path(b, a)} for a in sizes}
-        self.partitioned = {s for s in sizes if len(self.reach[s]) < len(sizes) - 1}
+        members = set(sizes) - {f["site"] for f in faults if f["do"] == "lose"}
+        self.partitioned = {s for s in sizes if members - self.reach[s] - {s}}
 
 
 class History:
@@ -60,15 +62,29 @@ class Timeline:
         self.longest_rtt_s = max(map(max, self.rtt_ms)) / 1000
         self.faults = [f for f in lines if f["do"] in ("cut", "down", "lossy")]
         sizes = {site: len(urls) for site, urls in cluster["sites"].items()}
-        self.maybe = History([(f["start"] - skew_s, f["end"] + skew_s, f) for f in self.faults], sizes)
+        self.loss = next((f for f in lines if f["do"] == "lose"), None)
+        self.credits = [f for f in lines if f["do"] == "credit"]
+        self.inherited = set(self.loss["inherited"] if self.loss else ())
+        self.survivors = [s for s in self.sites if not self.loss or s != self.loss["site"]]
+
+        def fenced(since):
+            """From then on nobody counts as cut off for want of the lost site."""
+            return [(self.loss[since], math.inf, self.loss)] if self.loss else []
+
+        self.maybe = History([(f["start"] - skew_s, f["end"] + skew_s, f) for f in self.faults] + fenced("counted"), sizes)
         self.surely = History([(f["sure_start"] + skew_s, f["sure_end"] - skew_s, f)
-                               for f in self.faults if "sure_start" in f and "sure_end" in f], sizes)
+                               for f in self.faults if "sure_start" in f and "sure_end" in f] + fenced("fenced_from"),
+                              sizes)
 
     def rtt_s(self, a, b):
         return self.rtt_ms[self.sites.index(a)][self.sites.index(b)] / 1000
 
     def maybe_partitioned(self, site, start, end):
         return any(site in moment.partitioned for moment in self.maybe.during(start, end))
+
+    def census_is_ending(self, start, end):
+        """Each site counts as connected again from a moment of its own, which callers cannot see."""
+        return bool(self.loss) and end >= self.loss["counting_until"] and start <= self.loss["counted"]
 
     def leader_failed(self, start, end):
         return any(f["do"] == "down" and f.get("leader", True)

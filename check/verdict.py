@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 
 import lateness
 from answers import Account
+from loss import Bereft
 from timeline import Timeline
 
 TIMING = ("late_", "incomplete_", "stuck")
@@ -21,14 +22,16 @@ def examine(calls, timeline):
     accounts, found, excused = defaultdict(list), defaultdict(dict), Counter()
     for call in calls:
         accounts[call["account"]].append(call)
-        if call["op"] in ("buy", "redeem") and call["phase"] in ("load", "drain"):
+    for own_calls in accounts.values():
+        account = (Bereft if timeline.loss else Account)(own_calls, timeline)
+        for call in (c for c in own_calls if c["op"] in ("buy", "redeem") and c["phase"] in ("load", "drain")):
             outcome = lateness.judge(call, timeline)
             if outcome and outcome.startswith("excused"):
                 excused[outcome] += 1
             elif outcome:
+                outcome = "late_purchase_held_back" if account.holds_back(call) else outcome
                 found[outcome][id(call)] = call, f"{call['code']} after {1000 * (call['got'] - call['sent']):.0f} ms"
-    for account in accounts.values():
-        for promise, call, why in Account(account, timeline).findings():
+        for promise, call, why in account.findings():
             found[promise][id(call)] = call, why
     return {promise: list(cases.values()) for promise, cases in found.items()}, excused
 
@@ -45,6 +48,10 @@ def judge(folders, timeline_path, skew_s):
     found, excused = examine(calls, timeline)
 
     print(f"{len(calls)} calls on {len({c['account'] for c in calls})} accounts, {len(timeline.faults)} faults")
+    if timeline.loss:
+        loss = timeline.loss
+        print(f"{loss['site']} was lost, the steward of {len(loss['inherited'])} accounts: {sum(loss['written_off'].values())} units of {len(loss['written_off'])} accounts "
+              f"were written off, {loss['counted'] - loss['fenced_from']:.1f} s after the order")
     print("answers:", dict(Counter(c["code"] for c in calls).most_common()))
     print(f"the recorders stalled {len(stalls)} times, for at most {1000 * max(stalls, default=0):.0f} ms")
     for excuse, count in excused.most_common():
@@ -58,7 +65,7 @@ def judge(folders, timeline_path, skew_s):
                 if n % -(-len(cases) // EXAMPLES) == 0:
                     print(f"          {why}: {call['op']} {call['account']} {call['id']} "
                           f"at {call['site']}-{call['node']} ({faults})")
-    troubles = [line for line in lines if line["do"] in ("stuck", "crashed")]
+    troubles = [line for line in lines if line["do"] in ("stuck", "crashed", "broken")]
     for line in troubles:
         print(f"        {'TIMING' if line['do'] == 'stuck' else 'WRONG'} {line['site']}-{line['node']} {line['do']}: {line['why']}")
     broken = [*found, *(line["do"] for line in troubles)]

@@ -1,0 +1,124 @@
+"""What changes for an account when a site is lost and fenced: section 6 of docs/guarantees.md, and no more.
+
+Every check of answers.py still applies. Each limit of that section moves one bound, by the units and
+from the moment that it concerns, so an account that the loss did not touch is judged exactly as before.
+"""
+
+from answers import Account, Total, is_yes, may_charge
+from wire import minted_site
+
+UNHEARD_S = 2  # What the site did this long before it was cut off or killed must have reached the others.
+
+
+class Moved:
+    """A total that differs by so many units from some time on."""
+
+    def __init__(self, total, time, units):
+        self.total, self.time, self.units = total, time, units
+
+    def at(self, time, without=None):
+        return self.total.at(time, without) + self.units * (time >= self.time)
+
+
+class Bereft(Account):
+    def __init__(self, calls, timeline):
+        self.loss, name = timeline.loss, calls[0]["account"]
+        self.lost, self.fenced_from = self.loss["site"], self.loss["fenced_from"]
+        self.unheard_from = self.loss["start"] - UNHEARD_S
+        buys = [c for c in calls if c["op"] == "buy" and may_charge(c)]
+        known_to_heir = any(is_yes(c) and c["got"] < self.unheard_from for c in buys)
+        self.inherited = name in timeline.inherited or not known_to_heir
+        self.shaky = {c["id"]: c["units"] for c in buys if self.may_be_its_last_sale(c)}
+        for call in buys:
+            if is_yes(call) and call["got"] < self.unheard_from:
+                self.shaky.pop(call["id"], None)
+        super().__init__(calls, timeline)
+
+        self.written_off = self.loss["written_off"].get(name, 0)
+        credits = [(c["start"], c["end"], c["totals"].get(name, 0)) for c in timeline.credits]
+        kept = [c for c in buys if is_yes(c) and not self.may_be_forgotten(c)]
+        self.bought = Total([*((c["got"], c["id"], c["units"]) for c in kept), *((e, "", n) for _, e, n in credits)])
+        self.bought_sent, self.credited_sent = (
+            Total([*total.events, *((start, "", n) for start, _, n in credits)])
+            for total in (self.bought_sent, self.credited_sent))
+        sent_there = {c["id"] for c in calls if may_charge(c) and self.lost in (c["site"], minted_site(c["id"]))}
+        self.spent_by_survivors = Total(event for event in self.spent.events if event[1] not in sent_there)
+        self.spent = Moved(self.spent, self.fenced_from, -self.spent_of_forgotten_sales())
+        self.booked_sent = Moved(self.booked_sent, self.fenced_from, self.written_off)
+        self.charged_sent = Moved(self.charged_sent, self.fenced_from, self.written_off + self.paid_twice_unlisted())
+        self.unknown = {key: call for key, call in self.unknown.items() if not self.may_stay_unknown(call)}
+
+    def in_its_last_moments(self, call):
+        return call["got"] >= self.unheard_from and call["sent"] <= self.loss["gone"]
+
+    def may_be_its_last_sale(self, buy):
+        its = minted_site(buy["id"]) == self.lost or self.inherited and not minted_site(buy["id"])
+        return its and self.in_its_last_moments(buy)
+
+    def may_be_forgotten(self, yes):
+        return yes["op"] == "buy" and yes["id"] in self.shaky and yes["got"] < self.fenced_from
+
+    def spent_of_forgotten_sales(self):
+        """Only what the lost site itself spent of them may be spent again, or be missing from `redeemed`."""
+        own = {c["id"]: c["reply"]["units"] for c in self.receipts
+               if c["reply"]["site"] == self.lost and c["got"] >= self.unheard_from}
+        return min(sum(own.values()), sum(self.shaky.values()))
+
+    def paid_twice_unlisted(self):
+        """The three kinds. A duplicate between survivors that the steward never heard of is not among them."""
+        units = 0
+        for (is_buy, request_id), attempts in self.ids.items():
+            charges = [c for c in attempts if may_charge(c)]
+            if is_buy or minted_site(request_id) or not self.inherited or not charges:
+                continue
+            first = min(c["sent"] for c in charges)
+            heard = {c["site"] for c in charges if c["sent"] <= self.loss["gone"]}
+            late = {c["site"] for c in charges if c["got"] >= self.fenced_from}
+            sites = {c["site"] for c in charges}
+            just_returned = len(heard) > 1 and any(map(self.in_its_last_moments, charges))
+            its_own = self.lost in sites and max(c["got"] for c in charges) >= self.unheard_from
+            retried = first <= self.loss["gone"] and late
+            if just_returned or its_own or retried:
+                units += (len(sites) - 1) * max(c["units"] for c in charges)
+        return units
+
+    def may_stay_unknown(self, call):
+        if call["code"] != "unavailable" or minted_site(call["id"]) or not self.inherited:
+            return False
+        return call["op"] == "lookup" or self.holds_back(call)
+
+    def holds_back(self, call):
+        return (call["op"] == "buy" and call["code"] == "unavailable" and not minted_site(call["id"])
+                and self.inherited and bool(self.shaky) and call["got"] >= self.fenced_from)
+
+    def counted(self, attempt, yeses):
+        """Nobody can tell what became of an ID that was minted for it."""
+        return minted_site(attempt["id"]) == self.lost or super().counted(attempt, yeses)
+
+    def may_expire(self, call):
+        return minted_site(call["id"]) == self.lost and call["got"] >= self.fenced_from
+
+    def may_forget(self, earlier, call):
+        """Whether this call may be answered as if the earlier one had not counted."""
+        if call["got"] < self.fenced_from or earlier["got"] >= self.fenced_from:
+            return False
+        if earlier["op"] == "buy" or minted_site(earlier["id"]):
+            return self.may_expire(call) and call["code"] == "expired" or self.may_be_forgotten(earlier)
+        decider = earlier.get("reply", earlier)["site"]
+        only_it_knew = decider == self.lost and earlier["got"] >= self.unheard_from
+        it_knew = self.inherited and earlier["sent"] <= self.loss["gone"]
+        return only_it_knew or it_knew and call["op"] == "redeem" and call["site"] != decider
+
+    def findings(self):
+        yield from super().findings()
+        for call in self.calls:
+            if minted_site(call["id"]) == self.lost and call["sent"] > self.loss["counted"] and is_yes(call):
+                yield "malformed", call, "should be expired"
+
+    def books(self, call):
+        yield from super().books(call)
+        view, spent = call["reply"], self.spent_by_survivors.at(call["sent"])
+        if self.lost in view["held"]:
+            yield "unsettled", call, "a fenced site still holds rights"
+        if view["complete"] and view["redeemed"] < spent + self.written_off:
+            yield "written_off_twice", call, f"the others spent {spent}, and {self.written_off} were written off"
