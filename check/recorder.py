@@ -142,6 +142,11 @@ class Recorder:
         await self.request("buy", account, 1)
         await self.insist("redeem", refused["site"], account, refused["id"], units + 1)
 
+    async def one_id_for_everything(self):
+        account, units = self.account("small"), self.random.randint(2, 9)
+        await self.insist("buy", self.site(), account, "same", units)
+        await self.insist("redeem", self.site(), account, "same", self.random.randint(1, units))
+
     async def spend_local_rights(self):
         """Alone on its account, so that local reads on both sides show what the site held."""
         if not self.private:
@@ -219,7 +224,7 @@ class Recorder:
         stories = {self.spend: 76, self.top_up: 3, self.read: 8, self.race: 1.5,
                    self.scatter_then_take_all: 1, self.one_id_at_two_sites: 1.5,
                    self.refused_then_topped_up: 1, self.spend_local_rights: 7, self.misbehave: 0.5,
-                   self.cut_off_then_topped_up: 1.5}
+                   self.cut_off_then_topped_up: 1.5, self.one_id_for_everything: 0.5}
         around_a_loss = {**stories, self.spend: 40, self.sold_as_a_site_is_lost: 14, self.duplicate_as_a_site_is_lost: 22}
         self.wire.phase, self.give_up_at = "load", float("inf")
         running, due = set(), now()
