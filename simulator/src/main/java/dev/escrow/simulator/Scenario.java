@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
  * Everything that decides a run.
  *
  * @param stragglers whether some records fall behind: see {@link Stragglers}
+ * @param handOvers whether leaders hand over now and then: see {@link HandOvers}
  * @param udpBlocked whether the network drops every datagram, as a firewall may
  */
 public record Scenario(
@@ -26,6 +27,7 @@ public record Scenario(
     Node.Settings settings,
     List<Ambush> ambushes,
     boolean stragglers,
+    boolean handOvers,
     boolean udpBlocked) {
   /** A node's default depends on its heap, and a run must not. */
   private static final long FILTER_BYTES = 256 << 20;
@@ -37,7 +39,7 @@ public record Scenario(
         new Store.Settings(
             usual.tableCharges(), FILTER_BYTES, usual.spoolBytes(), usual.scrubBytes());
     var settings = new Node.Settings(placement, RaftLog.Settings.DEFAULT, store);
-    return new Scenario(workload, settings, List.of(), false, false);
+    return new Scenario(workload, settings, List.of(), false, false, false);
   }
 
   /** A random cluster on some of the network's sites, with a random load and random faults. */
@@ -73,11 +75,16 @@ public record Scenario(
             .mapToObj(i -> Ambush.random(dice, durationS))
             .toList();
     return new Scenario(
-        workload, crampedSettings(dice, placement), ambushes, dice.chance(0.25), false);
+        workload,
+        crampedSettings(dice, placement),
+        ambushes,
+        dice.chance(0.25),
+        dice.chance(0.2),
+        false);
   }
 
   public Scenario withUdpBlocked(boolean blocked) {
-    return new Scenario(workload, settings, ambushes, stragglers, blocked);
+    return new Scenario(workload, settings, ambushes, stragglers, handOvers, blocked);
   }
 
   /** A few lines for people. */
@@ -90,6 +97,7 @@ public record Scenario(
     workload.groups().forEach(group -> lines.add(group.count() + " accounts " + group.name()));
     ambushes.forEach(ambush -> lines.add(ambush.toString()));
     if (stragglers) lines.add("some records straggle");
+    if (handOvers) lines.add("leaders hand over");
     return String.join("\n", lines);
   }
 

@@ -132,6 +132,7 @@ public final class Simulation {
     if (scenario.stragglers()) {
       histories.addReader(new Stragglers(world, workload, startNanos, strike));
     }
+    if (scenario.handOvers()) HandOvers.schedule(world, cluster, workload, waitNanos);
     var ambushes = new Ambushes(world, workload.wan(), strike);
     histories.addReader(ambushes);
     for (Ambush ambush : scenario.ambushes()) {
