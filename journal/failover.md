@@ -18,6 +18,20 @@ is 25 s of this load, however little there was to save. Now the interval is the 
 costs about the same share whatever the size. The log kept for peers is still 64 MiB or more; otherwise a node that was
 away for seconds would have to copy a day's IDs. **A site with a large ledger still replays up to 96 MiB**, and was not tried with kills 8 s apart.
 
+**Busy or dead.** [Overworked leaders on one core](one-core.md) were deposed without end, each successor colder than the last. Three ways to wait longer for them:
+
+| Who gets 750 ms more | Outcome |
+|---|---|
+| Every new leader | It broke the 500 ms when leaders were killed in quick succession |
+| The successor of a brief reign (`6836501`) | Two deaths in a row still took over the contract's second |
+| **Any leader with a pulse** | When a leader's loop is 50 ms late, another thread sends its followers empty datagrams. A process that is dead, frozen or unplugged sends none |
+
+A pulse costs nothing while the loop keeps time, and a forged one can only put an election off by those 750 ms. A collector's pause stops that thread too, so a long one still costs the lead.
+A closed connection would have shown only a kill, and not a loss of power.
+
+**Elections** had two more flaws, which seeds found. Two nodes that polled at once gave each other their straw votes and then split the real one; now the higher number gives way.
+And on slow disks each candidate gave up before its votes were synced; now it waits for three of its own syncs.
+
 **Catching up.** `./escrow bench workloads/catch-up.json`: 2 million accounts, 80,000 a second, load
 25. A node with an empty disk was ready 8.2 s after it started. Over 9 million redemptions, through
 that copy and the nodes' checkpoints, p99.9 was 38 ms and the

@@ -46,4 +46,4 @@ for a moment, or a small site's leader had no idle time. We saw no stall of our 
   wrong cure: it shrank, grew again inside a pause, and stopped nodes for up to 2.5 s.
 - It rests after each step of background work. That is argued from profiles, in which writing a table of IDs doubled the time of a commit; its gain was lost in the noise.
 
-Giving *every* new leader more patience broke the 500 ms failover when leaders were killed in quick succession. Only the successor of a brief reign gets it.
+Followers wait longer for a leader that is overworked, which they tell from a dead one by [its pulse](failover.md).

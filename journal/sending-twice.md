@@ -15,6 +15,8 @@ A second copy finds the first in two ways. An attempt keeps one number on every 
 number for 10 s. That covers lost packets and a new leader at the asking site. And a leader that parks an attempt tells its sender the ledger's
 ticket, by which the next leader takes it over. That covers a new leader at the deciding site.
 
+After a [handover](handing-over.md) the next leader is given those numbers too, and nothing crosses the network twice.
+
 **True retries.** A second copy that replays may be replaying some earlier attempt, and then the yes is true. At first those too got `unavailable`, in every rolling restart.
 The old leader could tell its followers which calls it never logged, but not another site in time, and not after a crash. So a second copy says when the first was sent,
 and the deciding leader looks for it in the entries of the last second, which it keeps as bytes (`RecentEntries`). A follower also takes a yes from a leader
