@@ -56,6 +56,7 @@ final class Leader {
   private final Inbox inbox;
   private final Links links;
   private final EntryGap entryGap;
+  private final LastPassedOn lastPassedOn;
   private final EntrySize entrySize = new EntrySize();
   private final Encoder out = new Encoder();
 
@@ -131,6 +132,7 @@ final class Leader {
             this::enqueue);
     runningNanos = loop.nanos();
     ledgerClockNanos = runningNanos;
+    lastPassedOn = new LastPassedOn(runningNanos);
     proposedNanos = runningNanos - entryGap.nanos();
     // If the whole site has gone back in time, let the others say so before it spends anything.
     holdUntilNanos = runningNanos + (afterAbsence ? Reachability.AWAY_NANOS : 0);
@@ -169,6 +171,7 @@ final class Leader {
       new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
       out.count(term + 1).count(sites);
       out.flag(wasAway || ((seenNotUp | view().notUp()) & ~proposedView.notUp()) != 0);
+      lastPassedOn.brief(out, loop.nanos());
       links.brief(out);
       host.network().send(new NodeId(self, successor), Channel.SITES, out.take());
     }
@@ -186,15 +189,20 @@ final class Leader {
     // The other node's cluster file may name more or fewer sites.
     if (briefing.in().count() == sites) {
       wasAway = briefing.in().flag();
+      lastPassedOn.takeBriefing(briefing);
       links.takeBriefing(briefing);
     }
   }
 
   void accept(Attempt attempt) {
+    if (attempt.isResent() && lastPassedOn.wentNowhere(attempt)) {
+      attempt.firstSentNanos = OptionalLong.empty();
+    }
     int decider = attempt.request.decidedBy(ledger.topology(), self);
     if (decider == self) {
       enqueue(attempt);
     } else {
+      lastPassedOn.add(List.of(attempt), loop.nanos());
       links.forward(decider, attempt);
     }
   }
@@ -352,6 +360,7 @@ final class Leader {
     wasAway = false;
     opened = true;
     inFlight.add(new Proposal(entry, batch, now));
+    lastPassedOn.add(batch, now);
     log.append(entry.encode(out));
     if (!batch.isEmpty() && !queue.isEmpty()) {
       proposeSoon();

@@ -191,6 +191,22 @@ class FoundBySeedsTest {
   }
 
   @Test
+  void twinsThatMeetAHandOverAreAllToldYesAndOnlyOneOfThemFirst() {
+    var story = new Story(3, "iad", "syd");
+    story.buy("iad", story.ownId(), 1000).answer();
+    List<NodeRef> askers = List.of(story.follower("iad", 1), story.follower("iad", 2));
+    story.world.schedule(50_000_000, () -> story.handOver("iad"));
+    List<Story.Asked> asked = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      Call call = Call.redeem(ACCOUNT, "job-" + i / 4, 1);
+      asked.add(story.ask(askers.get(i % 2), call));
+      story.pass(1);
+    }
+    asked.forEach(call -> call.gets("yes", 50));
+    assertThat(asked).filteredOn(call -> !call.replayed()).hasSize(25);
+  }
+
+  @Test
   void aHandOverLosesNothingThatIsOnItsWayFromAnotherSite() {
     for (String site : List.of("gru", "sin")) {
       var story = new Story(3, "gru", "sin");
