@@ -104,6 +104,14 @@ class CausesTest {
   }
 
   @Test
+  void aRequestFirstSentOnceTheCutWasNoticeableIsNoRacer() {
+    var h = new History(isolate(FAR));
+    h.redeem(10).at(EAST, 9800).yes(300);
+    h.redeem(60).at(FAR, 10_400).gets(UNAVAILABLE, 180).at(FAR, 16_000).gets(UNAVAILABLE, 5);
+    blames(h, Cause.UNEXPLAINED);
+  }
+
+  @Test
   void aRequestElsewhereLongAfterTheCutBeganMakesNoRacer() {
     var h = new History(isolate(FAR));
     h.redeem(10).at(EAST, 14_000).yes(5);
