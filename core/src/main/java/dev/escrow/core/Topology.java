@@ -7,6 +7,7 @@ import dev.escrow.core.bytes.Encoder;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -52,22 +53,34 @@ public record Topology(
     this(sites, stewards, rttMillis, retentionSeconds, new Roster(sites.size(), 0));
   }
 
-  /** Makes stewards of the few sites that can gather a scattered balance fastest. */
+  /**
+   * Makes stewards of the few sites that can gather a scattered balance fastest. A loser may have
+   * to wait for two round trips to the steward, so none is much remoter than the best of them.
+   */
   public static Topology withCentralStewards(
       List<String> sites, int[][] rttMillis, long retentionSeconds) {
-    List<Integer> ranked =
-        IntStream.range(0, sites.size())
-            .boxed()
-            .sorted(Comparator.comparingInt(site -> slowestGatherMillis(rttMillis, site)))
-            .toList();
-    int limit = Math.max(TRAVEL_BUDGET_MILLIS, slowestGatherMillis(rttMillis, ranked.getFirst()));
+    List<Integer> quick =
+        best(
+            IntStream.range(0, sites.size()).boxed().toList(),
+            site -> slowestGatherMillis(rttMillis, site),
+            least -> Math.max(TRAVEL_BUDGET_MILLIS, least));
+    List<Integer> central =
+        best(
+            quick,
+            site -> Arrays.stream(rttMillis[site]).max().orElseThrow(),
+            least -> Math.max(CONFIRMATION_BUDGET_MILLIS / 2, least * 5 / 4));
     List<Integer> stewards =
-        ranked.stream()
-            .filter(site -> slowestGatherMillis(rttMillis, site) <= limit)
-            .limit(MAX_CENTRAL_SITES)
-            .sorted()
-            .toList();
+        quick.stream().filter(central::contains).limit(MAX_CENTRAL_SITES).sorted().toList();
     return new Topology(sites, stewards, rttMillis, retentionSeconds);
+  }
+
+  /** The sites whose cost is within a limit that depends on the least cost, cheapest first. */
+  private static List<Integer> best(
+      List<Integer> sites, IntUnaryOperator cost, IntUnaryOperator limit) {
+    List<Integer> ranked =
+        sites.stream().sorted(Comparator.comparingInt(cost::applyAsInt)).toList();
+    int most = limit.applyAsInt(cost.applyAsInt(ranked.getFirst()));
+    return ranked.stream().filter(site -> cost.applyAsInt(site) <= most).toList();
   }
 
   /** The longest trip from an asker to a holder, on to the steward, and back to the asker. */
