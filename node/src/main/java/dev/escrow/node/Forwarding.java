@@ -211,11 +211,9 @@ final class Forwarding {
 
   private void receiveAnswers(
       long leaderNanos, long behindNanos, long nextGapNanos, List<News> answers) {
-    // The message took time to come, so this errs towards earlier deadlines.
-    clockTerm = log.term();
-    clockReadNanos = host.loop().nanos();
-    leaderAheadNanos = leaderNanos - clockReadNanos;
-    window.steer(behindNanos, sent.size(), clockReadNanos);
+    long now = host.loop().nanos();
+    readClock(leaderNanos, now);
+    window.steer(behindNanos, sent.size(), now);
     attempts.noteQueue(behindNanos);
     gapNanos = nextGapNanos;
     for (News news : answers) {
@@ -230,6 +228,21 @@ final class Forwarding {
     }
     attempts.flush();
     flushSoon();
+  }
+
+  /**
+   * The message took time to come, so this errs towards earlier deadlines. One that waited out a
+   * pause errs by all of it, so the best reading stands for a while.
+   */
+  private void readClock(long leaderNanos, long nowNanos) {
+    long aheadNanos = leaderNanos - nowNanos;
+    if (clockTerm != log.term()
+        || aheadNanos - leaderAheadNanos > 0
+        || nowNanos - clockReadNanos >= CLOCK_GOOD_NANOS / 2) {
+      clockTerm = log.term();
+      clockReadNanos = nowNanos;
+      leaderAheadNanos = aheadNanos;
+    }
   }
 
   /** A refusal no longer holds, since the next copy may be charged. */

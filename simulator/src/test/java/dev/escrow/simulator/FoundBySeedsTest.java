@@ -222,6 +222,19 @@ class FoundBySeedsTest {
   }
 
   @Test
+  void anAnswerThatWasLongOnItsWayDoesNotBringLaterDeadlinesForward() {
+    var story = new Story(3, "iad", "syd");
+    NodeRef sleeper = story.follower("syd", 1);
+    story.ask(sleeper, Call.redeem(ACCOUNT, story.ownId(), 1));
+    story.pass(100);
+    story.cluster.setPaused(sleeper, true);
+    story.pass(3000);
+    story.cluster.setPaused(sleeper, false);
+    story.pass(100);
+    story.ask(sleeper, Call.purchase(ACCOUNT, story.mintedId("syd"), 1)).gets("yes", 500);
+  }
+
+  @Test
   void aNodeThatIsPluggedBackInServesAtOnce() {
     var story = new Story(3, "iad", "fra");
     NodeRef stray = story.follower("iad", 1);
