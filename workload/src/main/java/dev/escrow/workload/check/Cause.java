@@ -27,8 +27,6 @@ public enum Cause {
   EXTRA_SYNC,
   /** Units had to make a further trip, on a route with no time for one. */
   EXTRA_HOP,
-  /** A site took more than its second to replace a leader or a node, or did so for a slow disk. */
-  SLOW_FAILOVER,
   /** Some fault was near, but none of the above fits. */
   UNEXPLAINED,
   /** Nothing was wrong at all. */

@@ -6,7 +6,6 @@ import static dev.escrow.workload.check.Limits.PARTITIONED_NANOS;
 
 import dev.escrow.api.Code;
 import dev.escrow.workload.faults.Era;
-import java.util.Arrays;
 
 /** Names the {@link Cause} of a late attempt from the fault timeline. */
 final class Causes {
@@ -49,8 +48,6 @@ final class Causes {
       return leastNanos > allowedNanos ? Cause.SLOW_DISKS : Cause.EXTRA_SYNC;
     } else if (tookOneTripMore(attempt)) {
       return Cause.EXTRA_HOP;
-    } else if (followsFailover(attempt)) {
-      return Cause.SLOW_FAILOVER;
     }
     boolean faulty =
         past.ever(attempt.sentNanos - AFTERMATH_NANOS, attempt.endedNanos, Era::hasFault);
@@ -120,12 +117,6 @@ final class Causes {
     return attempt.got(Code.UNAVAILABLE)
         && first != null
         && attempt.sentNanos - first.sentNanos < LONGEST_GATHERING_NANOS;
-  }
-
-  private boolean followsFailover(Attempt attempt) {
-    long sinceNanos = attempt.sentNanos - 2 * ADJUST_NANOS;
-    long[] failoverNanos = past.at(attempt.endedNanos).failoverNanos;
-    return Arrays.stream(failoverNanos).anyMatch(nanos -> nanos > sinceNanos);
   }
 
   private long roundTripNanos(Era era, int a, int b) {
