@@ -14,16 +14,16 @@ import java.util.stream.Gatherers;
  * A second way to another site, in datagrams. A connection holds everything back behind one lost
  * packet, and takes round trips to come back after a cut.
  *
- * <p>It is idle while the connection is prompt. When that is slow, heartbeats race it. Only while
- * they win does it carry copies of frames and calls, so it adds little to a link that is slow
- * because it is full. The connection still carries everything.
+ * <p>It is idle while the connection is prompt. While that is slow, a few heartbeats race it. Only
+ * once they get through where it does not are frames and calls copied. So it adds little to a link
+ * that is full or a node that is busy. The connection still carries everything.
  */
 final class Express {
   /** An echo waits for a heartbeat at each end, so it is half this late anyway. */
   private static final long SLOW_NANOS = Millis.toNanos(80);
 
-  /** A lead of two heartbeats is no accident. */
-  private static final long LEAD_NANOS = Millis.toNanos(40);
+  /** Two of these can be lost before the site falls silent. */
+  private static final long RACE_NANOS = Millis.toNanos(40);
 
   /** A connection that has stalled will probably do so again. */
   private static final long WARY_NANOS = Millis.toNanos(2_000);
@@ -45,14 +45,16 @@ final class Express {
   /** When the latest packet was sent that has got there and back over connections alone. */
   private long echoedNanos;
 
-  private long racesUntilNanos;
+  private long racedNanos;
+  private long heardNanos;
   private long leadsUntilNanos;
 
   Express(Streams streams, int site, long nowNanos) {
     var window = new Window.Fixed(WINDOW_BYTES, FRAME_BYTES);
     lanes = Lane.ALL.stream().map(l -> new LaneSender(streams.outbox(site, l), window)).toList();
     echoedNanos = nowNanos;
-    racesUntilNanos = nowNanos;
+    racedNanos = nowNanos;
+    heardNanos = nowNanos - Reachability.SILENT_AFTER_NANOS;
     leadsUntilNanos = nowNanos;
   }
 
@@ -60,12 +62,16 @@ final class Express {
     echoedNanos = Reachability.later(echoedNanos, sentNanos);
   }
 
-  /** The datagram left so long after the latest packet that the connection has brought. */
-  void heardDatagram(long leadNanos, OptionalLong echoed, long nowNanos) {
-    if (leadNanos >= LEAD_NANOS || echoed.orElse(echoedNanos) - echoedNanos >= LEAD_NANOS) {
+  void heardDatagram(OptionalLong echoed, long nowNanos) {
+    heardNanos = nowNanos;
+    lanes.forEach(lane -> echoed.ifPresent(lane::rewindIfOvertaken));
+  }
+
+  /** Either end has just gone without the other's connection for as long as makes a silence. */
+  void connectionIsSilent(long nowNanos) {
+    if (nowNanos - heardNanos < Reachability.SILENT_AFTER_NANOS) {
       leadsUntilNanos = nowNanos + WARY_NANOS;
     }
-    lanes.forEach(lane -> echoed.ifPresent(lane::rewindIfOvertaken));
   }
 
   LaneSender lane(Lane lane) {
@@ -77,12 +83,13 @@ final class Express {
    * site that is {@code cut}.
    */
   List<Load> loadsBeside(Load sent, boolean cut, long rttNanos, long nowNanos) {
-    if (nowNanos - echoedNanos > rttNanos + SLOW_NANOS) {
-      racesUntilNanos = nowNanos + WARY_NANOS;
-    }
     if (cut || leadsUntilNanos - nowNanos <= 0) {
       lanes.forEach(LaneSender::rewind);
-      return racesUntilNanos - nowNanos > 0 ? List.of(Load.NONE) : List.of();
+      if (nowNanos - echoedNanos <= rttNanos + SLOW_NANOS || nowNanos - racedNanos < RACE_NANOS) {
+        return List.of();
+      }
+      racedNanos = nowNanos;
+      return List.of(Load.NONE);
     }
     List<Load> loads = new ArrayList<>();
     for (LaneSender lane : lanes) {

@@ -241,10 +241,10 @@ final class Links {
           || (from.site() != self && !hiccups.isOvertaken(link.site, packet, now))) {
         reachability.heard(link.site, envelope.kind() == Envelope.Kind.DIRECT, now);
       }
-      if (!envelope.kind().isRelayed()) {
+      if (envelope.kind() != Envelope.Kind.RELAYED) {
         hiccups.heardDirectly(link.site, packet, now);
       }
-      link.receive(packet, envelope.kind().isExpress(), now);
+      link.receive(packet, envelope.kind() == Envelope.Kind.EXPRESS, now);
       if (link.reach != Reach.UP) {
         // The log must learn that the link is up no later than it gets the link's frames.
         reachability.update(now);
@@ -349,6 +349,10 @@ final class Links {
       if (newRelay != relay || (newReach == Reach.UP && reach != Reach.UP)) {
         lanes.forEach(LaneSender::rewind);
       }
+      if (!Reachability.has(
+          reachability.hearing().heardBy() & reachability.hearing().direct(), site)) {
+        express.connectionIsSilent(nowNanos);
+      }
       reach = newReach;
       relay = newRelay;
       if (reach == Reach.CUT) {
@@ -437,10 +441,7 @@ final class Links {
         send(kind, nextLoad(nowNanos), nowNanos);
       }
       for (Load load : express.loadsBeside(first, !loaded, rttNanos(), nowNanos)) {
-        send(Envelope.Kind.DIRECT_EXPRESS, load, nowNanos);
-        if (relayed) {
-          send(Envelope.Kind.RELAYED_EXPRESS, load, nowNanos);
-        }
+        send(Envelope.Kind.EXPRESS, load, nowNanos);
       }
     }
 
@@ -460,7 +461,7 @@ final class Links {
               reign,
               host.self().number(),
               nowNanos + reignAheadNanos,
-              Packet.echoOf(kind.isExpress() ? theirClockNanos : connectionClockNanos),
+              Packet.echoOf(kind == Envelope.Kind.EXPRESS ? theirClockNanos : connectionClockNanos),
               host.loop().wallMillis() / 60_000,
               hearing(),
               hiccups.running(nowNanos),
@@ -469,11 +470,11 @@ final class Links {
               Math.max(0, theirReign),
               load);
       byte[] bytes = packet.encode(new Envelope(kind, self, site), out);
-      (kind.isRelayed() ? links.get(relay) : this).transmit(kind, bytes, nowNanos);
+      (kind == Envelope.Kind.RELAYED ? links.get(relay) : this).transmit(kind, bytes, nowNanos);
     }
 
     void transmit(Envelope.Kind kind, byte[] packet, long nowNanos) {
-      Channel channel = kind.isExpress() ? Channel.EXPRESS : Channel.SITES;
+      Channel channel = kind == Envelope.Kind.EXPRESS ? Channel.EXPRESS : Channel.SITES;
       host.network().send(new NodeId(site, theirLeader), channel, packet);
       if (theirReign < 0
           || (nowNanos - introducedNanos < INTRODUCTION_NANOS
@@ -482,7 +483,7 @@ final class Links {
       }
       if (reach != Reach.UP || theirReign < 0) {
         // Both sites may have changed leaders, and the gateways may all be down.
-        transmitToOther(nodeInTurn(kind.isExpress() ? probes : ++probes), channel, packet);
+        transmitToOther(nodeInTurn(channel == Channel.SITES ? ++probes : probes), channel, packet);
       }
     }
 
@@ -507,7 +508,7 @@ final class Links {
       }
       OptionalLong echoedNanos = echoedNanos(packet, nowNanos);
       if (isExpress) {
-        express.heardDatagram(packet.clockNanos() - connectionClockNanos, echoedNanos, nowNanos);
+        express.heardDatagram(echoedNanos, nowNanos);
       } else if (packet.clockNanos() - connectionClockNanos >= 0) {
         connectionClockNanos = packet.clockNanos();
         echoedNanos.ifPresent(this::echoedByConnection);

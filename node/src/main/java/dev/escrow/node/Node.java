@@ -421,7 +421,7 @@ public final class Node {
       return;
     }
     boolean passedOn =
-        from.site() == site || (envelope.kind().isRelayed() && envelope.to() == site);
+        from.site() == site || (envelope.kind() == Envelope.Kind.RELAYED && envelope.to() == site);
     if (envelope.from() == site || (!passedOn && envelope.from() != from.site())) {
       throw new MalformedException("a packet that is not from the site that it names");
     }
@@ -440,7 +440,7 @@ public final class Node {
       leader.stopForGood();
     } else if (envelope.to() == site) {
       leader.receive(from, envelope, in);
-    } else if (envelope.kind().isRelayed()) {
+    } else if (envelope.kind() == Envelope.Kind.RELAYED) {
       leader.links().relay(envelope, packet);
     }
   }

@@ -96,17 +96,8 @@ record Packet(
       FENCED,
       /** From a leader that has just been replaced to its successor: see {@link Briefing}. */
       BRIEFING,
-      /** As the first two, in datagrams: see {@link Express}. */
-      DIRECT_EXPRESS,
-      RELAYED_EXPRESS;
-
-      boolean isRelayed() {
-        return this == RELAYED || this == RELAYED_EXPRESS;
-      }
-
-      boolean isExpress() {
-        return this == DIRECT_EXPRESS || this == RELAYED_EXPRESS;
-      }
+      /** Direct, in a datagram. */
+      EXPRESS
     }
 
     Encoder encode(Encoder out) {

@@ -7,6 +7,7 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +63,22 @@ class TroubledLinksTest {
       story.pass(200);
       story.redeem("gru", story.mintedId("sin"), 1).gets("insufficient", 500 + 338);
     }
+  }
+
+  @Test
+  void norDoesItDrawMoreThanAFewDatagrams() {
+    var story = new Story(1, "gru", "sin");
+    var datagrams = new AtomicInteger();
+    story
+        .world
+        .wires()
+        .filter(
+            (_, _, channel, _) -> channel == Channel.EXPRESS && datagrams.incrementAndGet() < 0);
+    for (int second = 0; second < 10; second++) {
+      story.overwork(story.leader("sin"), 100);
+      story.pass(1000);
+    }
+    assertThat(datagrams).hasValueLessThanOrEqualTo(50);
   }
 
   @Test
