@@ -570,6 +570,8 @@ public final class Node {
     public void apply(byte[] entry) {
       if (leader != null) {
         leader.applyCommitted();
+      } else {
+        ledger.apply(Entry.decode(entry));
       }
       recent.add(entry, loop.nanos());
     }
