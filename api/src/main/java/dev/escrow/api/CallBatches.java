@@ -11,6 +11,9 @@ public final class CallBatches {
 
   public static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  /** How far apart a stream's batches leave, unless its node asks for another pace. */
+  public static final long DEFAULT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private CallBatches() {}
 
   /** Takes the calls of a batch, in order. Deadlines are on the node's clock. */

@@ -8,6 +8,13 @@ package dev.escrow.api;
  * @param ready false while it catches up or is about to stop
  * @param nanos its monotonic clock, on which the client states its deadlines
  * @param behindNanos how long this stream's calls now wait in its queues; see {@link Window}
+ * @param batchGapNanos how close together it would have this stream's batches, at the least
  */
 public record NodeHint(
-    String site, int number, int leader, boolean ready, long nanos, long behindNanos) {}
+    String site,
+    int number,
+    int leader,
+    boolean ready,
+    long nanos,
+    long behindNanos,
+    long batchGapNanos) {}

@@ -53,6 +53,11 @@ public final class ReplyBatches {
       return lastEncoded;
     }
 
+    /** Has the next batch invite the caller to send at this pace. */
+    public void invite(long batchGapNanos) {
+      batch.setBatchGapNanos(batchGapNanos);
+    }
+
     public int size() {
       return batch.getYesTagsCount() + batch.getRepliesCount();
     }
@@ -73,7 +78,8 @@ public final class ReplyBatches {
         batch.getLeader(),
         batch.getReady(),
         batch.getNodeNanos(),
-        batch.getBehindNanos());
+        batch.getBehindNanos(),
+        batch.getBatchGapNanos() > 0 ? batch.getBatchGapNanos() : CallBatches.DEFAULT_GAP_NANOS);
   }
 
   public static void read(ReplyBatch batch, Receiver receiver) {

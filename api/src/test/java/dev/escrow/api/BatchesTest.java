@@ -67,7 +67,8 @@ class BatchesTest {
     var read = new HashMap<Long, Reply>();
     ReplyBatches.read(batch, read::put);
     assertThat(read).isEqualTo(replies);
-    assertThat(ReplyBatches.hint(batch)).isEqualTo(new NodeHint("iad", 2, -1, true, -5, 7));
+    assertThat(ReplyBatches.hint(batch))
+        .isEqualTo(new NodeHint("iad", 2, -1, true, -5, 7, CallBatches.DEFAULT_GAP_NANOS));
     assertThat(writer.size()).isZero();
   }
 

@@ -61,13 +61,13 @@ public final class EscrowClient implements AutoCloseable {
     nodeCount = settings.addresses.size();
     timeout = settings.timeout;
     thread = new ClientThread("escrow-client-" + site);
-    inbox = new Inbox(thread, settings.maxUnfinished);
     connector = new GrpcConnector(settings.addresses, settings.credentials, settings.token, thread);
     var random = new SplittableRandom(idRandom.nextLong());
     dispatcher =
         CompletableFuture.supplyAsync(
                 () -> new Dispatcher(site, nodeCount, connector, thread, random), thread)
             .join();
+    inbox = new Inbox(thread, settings.maxUnfinished, dispatcher::batchGapNanos);
     retrier = new Retrier(dispatcher, thread, random);
   }
 

@@ -1,9 +1,9 @@
 package dev.escrow.client;
 
-import dev.escrow.client.core.Dispatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Hands work from callers' threads to the client's, and bounds how much is unfinished.
@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Inbox {
   private final ClientThread thread;
   private final int maxUnfinished;
+  private final LongSupplier batchGapNanos;
   private final AtomicLong finished = new AtomicLong();
 
   private List<Runnable> queued = new ArrayList<>();
@@ -21,7 +22,8 @@ final class Inbox {
   private boolean watched;
   private boolean closed;
 
-  Inbox(ClientThread thread, int maxUnfinished) {
+  Inbox(ClientThread thread, int maxUnfinished, LongSupplier batchGapNanos) {
+    this.batchGapNanos = batchGapNanos;
     this.thread = thread;
     this.maxUnfinished = maxUnfinished;
   }
@@ -70,7 +72,11 @@ final class Inbox {
       taken = queued;
       queued = new ArrayList<>(taken.size());
     }
-    thread.schedule(Dispatcher.BATCH_GAP_NANOS, this::drain);
-    taken.forEach(Runnable::run);
+    // The wait begins once this batch has left, so that the next need not wait a second time.
+    try {
+      taken.forEach(Runnable::run);
+    } finally {
+      thread.execute(() -> thread.schedule(batchGapNanos.getAsLong(), this::drain));
+    }
   }
 }

@@ -16,6 +16,9 @@ public interface Loop {
 
   RandomGenerator random();
 
+  /** Whether the machine has more processors than a node can keep busy at an ordinary load. */
+  boolean hasSpareProcessors();
+
   /** Runs the task after those already queued. */
   void execute(Runnable task);
 

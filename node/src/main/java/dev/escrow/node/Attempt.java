@@ -45,7 +45,7 @@ final class Attempt {
   /** From when on, if such a copy was for an earlier leader. */
   OptionalLong firstSentNanos = OptionalLong.empty();
 
-  /** When the deciding leader took this copy, by which time it had applied any earlier one. */
+  /** When the deciding leader took a resent copy, by which time it had applied any earlier one. */
   long queuedNanos;
 
   /** Under which the deciding site's ledger has parked its first copy. */

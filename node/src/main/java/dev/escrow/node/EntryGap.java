@@ -7,9 +7,13 @@ package dev.escrow.node;
  *
  * <p>So large sites make fewer. And commits that take longer than they can show that processors or
  * disks have queues, as in TCP Vegas. Entries then stand further apart, which shortens the queues.
+ *
+ * <p>Processors that would only idle are better spent on short waits, so a node with some to spare
+ * keeps a small, fixed gap.
  */
 final class EntryGap {
   private static final long NANOS_PER_NODE = 200_000;
+  private static final long BRISK_NANOS_PER_NODE = 80_000;
   private static final long SHORTEST_NANOS = Millis.toNanos(2);
   private static final long LARGE_SITE_NANOS = Millis.toNanos(4);
   private static final long LONGEST_NANOS = Millis.toNanos(8);
@@ -20,12 +24,17 @@ final class EntryGap {
   private static final int WORTHY_REQUESTS = 512;
 
   private final long calmNanos;
+  private final long longestNanos;
   private long fastestNanos = Long.MAX_VALUE;
   private long queueingNanos;
   private long nanos;
 
-  EntryGap(int nodes) {
-    calmNanos = Math.clamp(NANOS_PER_NODE * nodes, SHORTEST_NANOS, LARGE_SITE_NANOS);
+  EntryGap(int nodes, boolean spareProcessors) {
+    calmNanos =
+        spareProcessors
+            ? Math.min(BRISK_NANOS_PER_NODE * nodes, LARGE_SITE_NANOS)
+            : Math.clamp(NANOS_PER_NODE * nodes, SHORTEST_NANOS, LARGE_SITE_NANOS);
+    longestNanos = spareProcessors ? calmNanos : LONGEST_NANOS;
     nanos = calmNanos;
   }
 
@@ -39,6 +48,6 @@ final class EntryGap {
     queueingNanos += (excessNanos - queueingNanos) / SMOOTHED_ENTRIES;
     long restedNanos = calmNanos + REST_PER_QUEUEING * queueingNanos;
     long worthyNanos = nanos * WORTHY_REQUESTS / Math.max(1, requests);
-    nanos = Math.clamp(Math.min(restedNanos, worthyNanos), calmNanos, LONGEST_NANOS);
+    nanos = Math.clamp(Math.min(restedNanos, worthyNanos), calmNanos, longestNanos);
   }
 }

@@ -114,7 +114,7 @@ final class Leader {
     self = host.self().site();
     sites = cluster.topology().size();
     term = log.term();
-    entryGap = new EntryGap(cluster.members().get(self).size());
+    entryGap = new EntryGap(cluster.members().get(self).size(), loop.hasSpareProcessors());
     inbox = new Inbox(sites, ledger.streams());
     firstOwnTicket = ledger.nextTicket();
     proposedView = ledger.view();
@@ -215,7 +215,9 @@ final class Leader {
         && attempt.arrivedNanos - queue.getFirst().arrivedNanos > MAX_QUEUE_NANOS) {
       attempts.answer(attempt, Answer.No.OVERLOADED);
     } else {
-      attempt.queuedNanos = loop.nanos();
+      if (attempt.isResent()) {
+        attempt.queuedNanos = loop.nanos();
+      }
       queue.add(attempt);
       proposeSoon();
     }

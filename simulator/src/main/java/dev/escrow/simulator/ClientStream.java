@@ -1,5 +1,6 @@
 package dev.escrow.simulator;
 
+import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
 import dev.escrow.api.NodeHint;
 import dev.escrow.api.Reply;
@@ -91,7 +92,8 @@ final class ClientStream implements Connector.Connection {
               running.node().leaderNumber(),
               running.node().serving(),
               running.loop().nanos(),
-              running.node().behindNanos());
+              running.node().behindNanos(),
+              CallBatches.DEFAULT_GAP_NANOS);
       List<Tagged> batch = replies;
       replies = new ArrayList<>();
       world.schedule(

@@ -50,6 +50,11 @@ final class Incarnation implements Loop, Network {
   }
 
   @Override
+  public boolean hasSpareProcessors() {
+    return false;
+  }
+
+  @Override
   public void execute(Runnable task) {
     schedule(0, task);
   }

@@ -3,7 +3,9 @@ package dev.escrow.client.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
+import dev.escrow.api.NodeHint;
 import dev.escrow.api.Reply;
 import dev.escrow.api.Window;
 import dev.escrow.client.core.AttemptListener.Silence;
@@ -21,12 +23,6 @@ import java.util.random.RandomGenerator;
 public final class Dispatcher {
   /** In place of a node: let the dispatcher pick. */
   public static final int ANY_NODE = -1;
-
-  /**
-   * Batches leave no closer together than this, since a message costs both ends as much as dozens
-   * of the calls in it. A call that follows a quiet spell does not wait.
-   */
-  public static final long BATCH_GAP_NANOS = MILLISECONDS.toNanos(1);
 
   private static final int MAX_BATCH_CALLS = 1024;
   private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
@@ -96,6 +92,16 @@ public final class Dispatcher {
     open.all().forEach(attempt -> abandon(attempt, Silence.BROKEN));
   }
 
+  /**
+   * Batches leave no closer together than this, since a message costs both ends as much as dozens
+   * of the calls in it. A call that follows a quiet spell does not wait.
+   */
+  public long batchGapNanos() {
+    Link choice = router.choice();
+    NodeHint hint = choice == null ? null : choice.hint();
+    return hint == null ? CallBatches.DEFAULT_GAP_NANOS : hint.batchGapNanos();
+  }
+
   /** For people: why a node was last found unreachable. */
   String lastFailure() {
     return lastFailure;
@@ -130,7 +136,7 @@ public final class Dispatcher {
   private void flush() {
     flushScheduled = false;
     long nowNanos = timers.nanos();
-    nextFlushNanos = nowNanos + BATCH_GAP_NANOS;
+    nextFlushNanos = nowNanos + batchGapNanos();
     sendPinned(nowNanos);
     Link choice = router.choice();
     while (!unpinned.isEmpty() && choice != null && choice.takesCalls()) {

@@ -56,6 +56,18 @@ class DispatcherTest {
   }
 
   @Test
+  void sendsBatchesAsOftenAsTheNodeInvites() {
+    site.batchGapNanos = 250_000;
+    site.runMillis(100);
+    attempt(ANY_NODE, 100);
+    for (int i = 0; i < 10; i++) {
+      site.schedule(10_000 + i * 100_000L, () -> attempt(ANY_NODE, 100));
+    }
+    site.runMillis(5);
+    assertThat(site.batchSizes).containsExactly(1, 3, 2, 3, 2);
+  }
+
+  @Test
   void sendsALoneCallAtOnceAndABusyStreamInPacedBatches() {
     site.runMillis(100);
     attempt(ANY_NODE, 100);

@@ -1,6 +1,7 @@
 package dev.escrow.client.core;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
 import dev.escrow.api.NodeHint;
 import dev.escrow.api.Reply;
@@ -32,6 +33,8 @@ final class FakeSite implements Connector, Timers {
 
   /** Each call that a node reads takes this much of its one core, whatever the answer. */
   long callNanos;
+
+  long batchGapNanos = CallBatches.DEFAULT_GAP_NANOS;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
@@ -171,7 +174,7 @@ final class FakeSite implements Connector, Timers {
       long busyNanos = behindNanos + calls.size() * callNanos;
       busyUntilNanos = nowNanos + busyNanos;
       long clockNanos = nowNanos + busyNanos + clockOffsetNanos;
-      var hint = new NodeHint(site, number, leader, ready, clockNanos, behindNanos);
+      var hint = new NodeHint(site, number, leader, ready, clockNanos, behindNanos, batchGapNanos);
       schedule(busyNanos + MS, () -> stream.hint(hint));
       for (TimedCall timed : calls) {
         long deadlineNanos = sentNodeNanos + timed.timeoutNanos() - clockOffsetNanos;

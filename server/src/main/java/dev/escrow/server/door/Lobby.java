@@ -78,6 +78,10 @@ public final class Lobby {
     return loop.nanos();
   }
 
+  public boolean hasSpareProcessors() {
+    return loop.hasSpareProcessors();
+  }
+
   public Guard guard() {
     return guard;
   }

@@ -15,6 +15,7 @@ import dev.escrow.server.security.Access;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -30,6 +31,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private final Lobby lobby;
   private final ScheduledExecutorService thread;
   private final Supplier<Access> access;
+  private final LongSupplier batchGapNanos;
   private final ServerCallStreamObserver<ReplyBatch> out;
   private final Lobby.Session session;
   private final ReplyBatches.Writer replies;
@@ -43,10 +45,12 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
       Lobby lobby,
       ScheduledExecutorService thread,
       Supplier<Access> access,
+      LongSupplier batchGapNanos,
       ServerCallStreamObserver<ReplyBatch> out) {
     this.lobby = lobby;
     this.thread = thread;
     this.access = access;
+    this.batchGapNanos = batchGapNanos;
     this.out = out;
     this.session = lobby.open(thread, this);
     this.replies = new ReplyBatches.Writer(lobby.view().site(), lobby.view().number());
@@ -172,6 +176,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
 
   private void send() {
     View view = lobby.view();
+    replies.invite(batchGapNanos.getAsLong());
     ReplyBatch batch =
         replies.take(view.status().leader(), view.ready(), lobby.nanos(), session.behindNanos());
     if (!ended) {

@@ -30,12 +30,16 @@ import java.util.random.RandomGenerator;
 @SuppressWarnings("FutureReturnValueIgnored") // Every task reports its own failure.
 public final class NettyLoop implements Loop, AutoCloseable {
   private static final long TURN_NANOS = 1_000_000;
+  private static final int PROCESSORS = Runtime.getRuntime().availableProcessors();
+
+  /** One each for the loop, a door and the syncs, and one to spare. */
+  private static final int AMPLE_PROCESSORS = 4;
 
   /**
    * Long work comes in steps, each begun when the last is done. With one core they would take half
    * of it, and callers would queue for as long as that lasted, so a rest follows each.
    */
-  private static final int REST_PER_WORK = Runtime.getRuntime().availableProcessors() > 1 ? 0 : 3;
+  private static final int REST_PER_WORK = PROCESSORS > 1 ? 0 : 3;
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -70,6 +74,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public boolean hasSpareProcessors() {
+    return PROCESSORS >= AMPLE_PROCESSORS;
   }
 
   @Override
