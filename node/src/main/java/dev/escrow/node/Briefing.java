@@ -13,6 +13,9 @@ import dev.escrow.core.bytes.Decoder;
  * @param term the only term in which it may be used, so no reign has two heirs
  */
 record Briefing(long term, Decoder in, long earliestNanos, long latestNanos) {
+  /** Handovers are how a site is upgraded, so this must change whenever any share does. */
+  static final int FORMAT = 1;
+
   /** It errs on the late side, which never makes a silence seem longer than it was. */
   long time() {
     return latestNanos + in.signed();

@@ -169,7 +169,7 @@ final class Leader {
     int successor = log.successor();
     if (successor != ReplicatedLog.NOBODY && isInGoodOrder()) {
       new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
-      out.count(term + 1).count(sites);
+      out.count(term + 1).count(Briefing.FORMAT).count(sites);
       out.flag(wasAway || ((seenNotUp | view().notUp()) & ~proposedView.notUp()) != 0);
       lastPassedOn.brief(out, loop.nanos());
       links.brief(out);
@@ -186,8 +186,8 @@ final class Leader {
   }
 
   void takeBriefing(Briefing briefing) {
-    // The other node's cluster file may name more or fewer sites.
-    if (briefing.in().count() == sites) {
+    // The other node may run another release, or its cluster file name more or fewer sites.
+    if (briefing.in().count() == Briefing.FORMAT && briefing.in().count() == sites) {
       wasAway = briefing.in().flag();
       lastPassedOn.takeBriefing(briefing);
       links.takeBriefing(briefing);
