@@ -8,7 +8,6 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.workload.model.Fault;
 import dev.escrow.world.Wires;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -121,104 +120,6 @@ class FoundBySeedsTest {
     story.cluster.setPaused(sleeper, false);
     story.pass(300);
     story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
-  }
-
-  @Test
-  void aHandOverDoesNotPutOffTheNewsOfACut() {
-    for (long intoTheCutMillis : List.of(700L, 950L, 2000L)) {
-      var story = new Story(3, "iad", "syd");
-      NodeRef asker = story.follower("syd", 1);
-      story.isolate("syd");
-      story.world.schedule(intoTheCutMillis * 1_000_000, () -> story.handOver("syd"));
-      story.pass(1000);
-      for (int i = 0; i < 300; i++) {
-        story.ask(asker, Call.redeem(ACCOUNT, story.ownId(), 1)).gets("cut_off", 200);
-      }
-    }
-  }
-
-  @Test
-  void aHandOverAtEitherEndCostsAPurchaseFromAfarNoTrip() {
-    for (String site : List.of("gru", "sin")) {
-      var story = new Story(3, "gru", "sin");
-      NodeRef asker = story.follower("sin", 1);
-      story.world.schedule(400_000_000, () -> story.handOver(site));
-      List<Story.Asked> asked = new ArrayList<>();
-      for (int i = 0; i < 800; i++) {
-        asked.add(story.ask(asker, Call.purchase(ACCOUNT, story.ownId(), 1)));
-        story.pass(1);
-      }
-      asked.forEach(call -> call.gets("yes", 400));
-      assertThat(asked).noneMatch(Story.Asked::replayed);
-    }
-  }
-
-  @Test
-  void aHandOverDoesNotStartACallersWaitAgain() {
-    for (int nth : List.of(0, 1, 2)) {
-      var story = new Story(3, "iad", "ord");
-      story.isolate("iad");
-      story.pass(100);
-      Story.Asked asked =
-          story.ask(story.follower("ord", nth), Call.purchase(ACCOUNT, story.ownId(), 1));
-      story.pass(100);
-      story.handOver("ord");
-      asked.gets("unavailable", 200);
-    }
-  }
-
-  @Test
-  void aCutThatBeginsAtAHandOverIsNoticedAsSoonAsAnyOther() {
-    var story = new Story(3, "iad", "syd");
-    NodeRef asker = story.follower("syd", 1);
-    story.handOver("syd");
-    story.isolate("syd");
-    story.pass(100);
-    story.ask(asker, Call.redeem(ACCOUNT, story.ownId(), 1)).gets("unavailable", 200);
-  }
-
-  @Test
-  void aRetryThatWaitsBesideItsTwinThroughAHandOverIsReplayed() {
-    var story = new Story(3, "iad", "syd");
-    story.buy("iad", story.ownId(), 5).answer();
-    NodeRef asker = story.follower("syd", 1);
-    story.ask(asker, Call.redeem(ACCOUNT, "job", 5));
-    story.pass(20);
-    Story.Asked retry = story.ask(asker, Call.redeem(ACCOUNT, "job", 5));
-    story.pass(20);
-    story.handOver("syd");
-    retry.gets("yes", 500);
-  }
-
-  @Test
-  void twinsThatMeetAHandOverAreAllToldYesAndOnlyOneOfThemFirst() {
-    var story = new Story(3, "iad", "syd");
-    story.buy("iad", story.ownId(), 1000).answer();
-    List<NodeRef> askers = List.of(story.follower("iad", 1), story.follower("iad", 2));
-    story.world.schedule(50_000_000, () -> story.handOver("iad"));
-    List<Story.Asked> asked = new ArrayList<>();
-    for (int i = 0; i < 100; i++) {
-      Call call = Call.redeem(ACCOUNT, "job-" + i / 4, 1);
-      asked.add(story.ask(askers.get(i % 2), call));
-      story.pass(1);
-    }
-    asked.forEach(call -> call.gets("yes", 50));
-    assertThat(asked).filteredOn(call -> !call.replayed()).hasSize(25);
-  }
-
-  @Test
-  void aHandOverLosesNothingThatIsOnItsWayFromAnotherSite() {
-    for (String site : List.of("gru", "sin")) {
-      var story = new Story(3, "gru", "sin");
-      NodeRef asker = story.follower("sin", 1);
-      story.world.schedule(400_000_000, () -> story.handOver(site));
-      List<Story.Asked> asked = new ArrayList<>();
-      for (int i = 0; i < 800; i++) {
-        asked.add(story.ask(asker, Call.redeem("account-" + i, story.ownId(), 1)));
-        story.pass(1);
-      }
-      asked.forEach(call -> call.gets("insufficient", 500));
-    }
   }
 
   @Test

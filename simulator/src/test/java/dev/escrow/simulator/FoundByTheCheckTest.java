@@ -7,10 +7,8 @@ import dev.escrow.api.Call;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Wires;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +19,7 @@ class FoundByTheCheckTest {
     var story = new Story(3, "iad");
     story.buy("iad", story.ownId(), 1000).answer();
     NodeRef follower = story.follower("iad", 1);
-    List<Asked> asked = everyMilli(story, 50, () -> redeemOne(story, follower, story.ownId()));
+    List<Asked> asked = story.everyMilli(50, _ -> redeemOne(story, follower, story.ownId()));
     story.cutPower(story.leader("iad"));
 
     assertThat(asked).noneMatch(Asked::replayed);
@@ -135,8 +133,8 @@ class FoundByTheCheckTest {
         .forEach(node -> story.cluster.setPaused(node, true));
     story.pass(118); // The last packet has now crossed.
     NodeRef far = story.follower("sin", 1);
-    List<Asked> early = everyMilli(story, 882, () -> redeemOne(story, far, story.ownId()));
-    List<Asked> later = everyMilli(story, 2000, () -> redeemOne(story, far, story.ownId()));
+    List<Asked> early = story.everyMilli(882, _ -> redeemOne(story, far, story.ownId()));
+    List<Asked> later = story.everyMilli(2000, _ -> redeemOne(story, far, story.ownId()));
 
     early.forEach(asked -> assertThat(asked.tookMillis()).isLessThanOrEqualTo(200));
     later.forEach(asked -> asked.gets("cut_off", 200));
@@ -147,7 +145,7 @@ class FoundByTheCheckTest {
     var story = new Story(4, "iad", "sin");
     NodeRef far = story.follower("sin", 1);
     story.cutPower(story.leader("iad"));
-    List<Asked> asked = everyMilli(story, 2000, () -> redeemOne(story, far, story.ownId()));
+    List<Asked> asked = story.everyMilli(2000, _ -> redeemOne(story, far, story.ownId()));
 
     assertThat(asked).extracting(Asked::answer).doesNotContain("cut_off");
   }
@@ -176,7 +174,7 @@ class FoundByTheCheckTest {
       story.world.schedule(400_000_000, () -> story.handOver(site));
       NodeRef leader = story.leader(site);
       List<Asked> asked =
-          everyMilli(story, 800, () -> redeemOne(story, asker, story.mintedId("sin")));
+          story.everyMilli(800, _ -> redeemOne(story, asker, story.mintedId("sin")));
 
       assertThat(story.leader(site)).isNotEqualTo(leader);
       asked.forEach(call -> call.gets("yes", 500));
@@ -219,7 +217,7 @@ class FoundByTheCheckTest {
         story.pass(2000);
         story.world.schedule(400_000_000, () -> story.handOver(site));
         Iterator<String> retries = ids.iterator();
-        List<Asked> asked = everyMilli(story, 800, () -> redeemOne(story, asker, retries.next()));
+        List<Asked> asked = story.everyMilli(800, _ -> redeemOne(story, asker, retries.next()));
 
         asked.forEach(call -> call.gets("yes", 500));
         assertThat(asked).allMatch(Asked::replayed);
@@ -243,14 +241,5 @@ class FoundByTheCheckTest {
 
   private static Asked redeemOne(Story story, NodeRef at, String id) {
     return story.ask(at, Call.redeem(ACCOUNT, id, 1));
-  }
-
-  private static List<Asked> everyMilli(Story story, int millis, Supplier<Asked> call) {
-    List<Asked> asked = new ArrayList<>();
-    for (int i = 0; i < millis; i++) {
-      asked.add(call.get());
-      story.pass(1);
-    }
-    return asked;
   }
 }

@@ -22,9 +22,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A running cluster for a scripted test. The first site is every account's steward. */
@@ -116,6 +118,15 @@ final class Story {
     var asked = new Asked();
     long deadlineNanos = running.loop().nanos() + Duration.ofSeconds(2).toNanos();
     running.loop().execute(() -> node.submit(node.prepare(call), deadlineNanos, asked, 0));
+    return asked;
+  }
+
+  List<Asked> everyMilli(int millis, IntFunction<Asked> call) {
+    List<Asked> asked = new ArrayList<>();
+    for (int i = 0; i < millis; i++) {
+      asked.add(call.apply(i));
+      pass(1);
+    }
     return asked;
   }
 
