@@ -12,7 +12,7 @@ import dev.escrow.host.Loop;
  */
 final class Applier {
   /** About a millisecond's work. */
-  private static final int LARGE_BYTES = 32 << 10;
+  static final int LARGE_BYTES = 32 << 10;
 
   private final Loop loop;
   private final Replica replica;

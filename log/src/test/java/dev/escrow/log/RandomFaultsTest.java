@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,14 +26,26 @@ class RandomFaultsTest {
     LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(RandomFaultsTest::run);
   }
 
+  /** These are applied one at a time, between other events: see {@link Applier}. */
+  @Test
+  void everyPromiseHoldsWithLargeEntries() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 10))
+        .parallel()
+        .forEach(seed -> run(seed, storm -> storm.withEntriesOf(Applier.LARGE_BYTES)));
+  }
+
   @Test
   void aSeedAlwaysGivesTheSameRun() {
     LongStream.range(0, 10).forEach(seed -> assertThat(run(seed)).isEqualTo(run(seed)));
   }
 
   private static long run(long seed) {
+    return run(seed, storm -> storm);
+  }
+
+  private static long run(long seed, UnaryOperator<Storm> variation) {
     try {
-      return new Storm(seed).blow();
+      return variation.apply(new Storm(seed)).blow();
     } catch (RuntimeException | AssertionError e) {
       String replay = "mvn -pl log -am test -Dseed=" + seed + " -Dseeds=1";
       throw new AssertionError("replay with: " + replay, e);
@@ -64,6 +77,12 @@ class RandomFaultsTest {
       for (int node = 0; node < machines; node++) {
         site.disk(node).setSyncNanos(random.nextLong(100_000, 5_000_000));
       }
+    }
+
+    Storm withEntriesOf(int bytes) {
+      site.entryBytes = bytes;
+      site.settings = RaftLog.Settings.DEFAULT.checkpointingEvery(64L * bytes);
+      return this;
     }
 
     long blow() {
