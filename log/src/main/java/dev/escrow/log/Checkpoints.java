@@ -5,7 +5,6 @@ import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.host.Disk;
 import dev.escrow.host.Host;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -197,7 +196,7 @@ final class Checkpoints {
     Disk disk = host.disk();
     String draft = folder(number) + ".draft";
     try (Disk.File file = disk.open(draft)) {
-      file.write(0, ByteBuffer.wrap(Seal.around(manifest::write, new Encoder(), 0)));
+      file.write(0, Seal.around(manifest::write, new Encoder(), 0));
     } catch (UncheckedIOException e) {
       LOG.error("{} cannot save a checkpoint: {}", host.self(), e.getMessage());
       diskFull.run();

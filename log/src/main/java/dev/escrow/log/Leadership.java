@@ -119,7 +119,7 @@ final class Leadership {
   void propose(Content content) {
     Append append = consensus.propose(content);
     fanOut.send(append, committedAMomentAgo());
-    syncer.flush();
+    syncer.flushSoon(); // The followers' way is longer, so their messages leave first.
   }
 
   void hear(int node, Standing standing) {

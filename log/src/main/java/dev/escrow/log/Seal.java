@@ -23,15 +23,16 @@ final class Seal {
 
   private Seal() {}
 
-  static byte[] around(Consumer<Encoder> body, Encoder scratch, int offset) {
+  /** The record is {@linkplain Encoder#lend lent} by the scratch. */
+  @SuppressWarnings("ByteBufferBackingArray") // It starts where its array does.
+  static ByteBuffer around(Consumer<Encoder> body, Encoder scratch, int offset) {
     body.accept(scratch.word(0).word(0));
-    byte[] record = scratch.take();
-    ByteBuffer.wrap(record)
-        .putInt(LENGTH_AT, record.length)
+    ByteBuffer record = scratch.lend();
+    return record
+        .putInt(LENGTH_AT, record.limit())
         .putInt(OFFSET_AT, offset)
         .putInt(VERSION_AT, VERSION)
-        .putInt(0, checksum(record, 0, record.length));
-    return record;
+        .putInt(0, checksum(record.array(), 0, record.limit()));
   }
 
   /**

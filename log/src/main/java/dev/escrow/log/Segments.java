@@ -62,10 +62,10 @@ final class Segments {
     Disk.File target = requireNonNull(file);
     Segment segment = segments.getLast();
     int offset = segment.endOffset;
-    byte[] record = Seal.around(frame::write, scratch, offset);
-    int end = offset + record.length;
-    target.write(offset, ByteBuffer.wrap(record));
-    if (end > fileBytes && record.length < ZEROS.length / 4) {
+    ByteBuffer record = Seal.around(frame::write, scratch, offset);
+    int end = offset + record.remaining();
+    target.write(offset, record);
+    if (end > fileBytes && end - offset < ZEROS.length / 4) {
       int ahead = Math.min(end, ZEROS.length);
       target.write(end, ByteBuffer.wrap(ZEROS, 0, ahead));
       fileBytes = (long) end + ahead;

@@ -59,6 +59,11 @@ final class Syncer {
     }
   }
 
+  /** The same, after the tasks that are already queued. */
+  void flushSoon() {
+    host.loop().execute(this::flush);
+  }
+
   /** Runs the task once everything that has changed so far is durable. */
   void onceSynced(Runnable task) {
     if (replica.changed()) {

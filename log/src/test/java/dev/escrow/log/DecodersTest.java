@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -66,12 +67,19 @@ class DecodersTest {
     fuzz(out.take(), bytes -> Frame.read(new Decoder(bytes)));
     MANIFEST.write(out);
     fuzz(out.take(), bytes -> Manifest.read(new Decoder(bytes)));
-    fuzz(Seal.around(FRAME::write, out, 0), bytes -> Frame.read(Seal.open(bytes, 0, 0)));
+    fuzz(sealedFrameAt(0), bytes -> Frame.read(Seal.open(bytes, 0, 0)));
+  }
+
+  private static byte[] sealedFrameAt(int offset) {
+    ByteBuffer record = Seal.around(FRAME::write, new Encoder(), offset);
+    byte[] bytes = new byte[record.remaining()];
+    record.get(bytes);
+    return bytes;
   }
 
   @Test
   void aSealExposesEveryFlippedBitAndAMisplacedRecord() {
-    byte[] record = Seal.around(FRAME::write, new Encoder(), 4096);
+    byte[] record = sealedFrameAt(4096);
     assertThat(Frame.read(Seal.open(record, 4096, 4096)))
         .usingRecursiveComparison()
         .isEqualTo(FRAME);

@@ -4,6 +4,7 @@ import static dev.escrow.core.Invariants.check;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -93,6 +94,13 @@ public final class Encoder {
   /** Returns what was written, and starts again. */
   public byte[] take() {
     byte[] written = Arrays.copyOf(bytes, size);
+    size = 0;
+    return written;
+  }
+
+  /** Like {@link #take}, but copies nothing, so the result is good only until the next write. */
+  public ByteBuffer lend() {
+    ByteBuffer written = ByteBuffer.wrap(bytes, 0, size);
     size = 0;
     return written;
   }
