@@ -298,7 +298,7 @@ final class Leadership {
         wanted.nodes().stream().filter(node -> !members.contains(node)).toList();
     for (int node : newcomers) {
       if (followers.get(node).counts && near(node)) {
-        propose(new Content.Change(members.with(node)));
+        changeTo(members.with(node));
         return;
       }
     }
@@ -310,12 +310,20 @@ final class Leadership {
     for (int node : leavers) {
       Members rest = members.without(node);
       if (rest.nodes().stream().filter(followers::healthy).count() >= rest.majority()) {
-        propose(new Content.Change(rest));
+        changeTo(rest);
         return;
       }
     }
     if (newcomers.isEmpty() && !wanted.contains(peers.self())) {
       tryHandOver();
     }
+  }
+
+  /**
+   * What the {@link Applier} has put off goes first, while those who committed it are the members.
+   */
+  private void changeTo(Members next) {
+    replica.commitThrough(consensus.commitIndex());
+    propose(new Content.Change(next));
   }
 }
