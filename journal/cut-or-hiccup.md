@@ -38,10 +38,13 @@ since a node that starts during a cut could not tell. Few seeds have a cut of 10
   So each packet echoes the last one heard, and no site is cut within 800 ms of an echo.
 - Packets from before a cut or a pause turn up long after, and made a site up for a moment. Now only an echo of something sent since does.
 
-**A stall is no reason to hurry.** While beacons get there and back the site is connected, so for the first 500 ms of a stall nobody is told to retry.
+**A stall is no reason to hurry.** While beacons get there and back the site is connected, so for the first 500 ms of a stall nobody is told to retry. By then [datagrams have gone round it](round-a-stall.md).
 
 **Brief cuts** (`Hiccups`). A request that a brief cut holds up must still be answered in 500 ms, so it gets `unavailable` at 460. One that added delay
-holds up has longer, and should wait. Both begin as a gap; after a step in delay the heartbeats stay behind by its length.
+holds up has longer, and should wait. Both begin as a gap; after a step in delay the heartbeats stay behind by its length. A frame that was lost shows a cut too brief to leave a gap.
+- A busy leader leaves gaps too, and on real processes they were nine in ten of all late answers. So heartbeats say for how long their sender has run without a pause.
+- The contract gives a healing link 500 ms, with nothing for forwarding. We allowed for it, and `check/run` found those calls late. Taking it away for all of the 750 ms after a break
+  then made 820 calls late in `wipe`, so only those made within 400 ms lose it.
 
 **Elections.** The design had several nodes of each site send heartbeats all the time. Here followers
 speak only when their own leader has missed two beats, and only while a majority of them is there
@@ -57,4 +60,4 @@ then replays. A refusal is not remembered, so each retry would time out in turn,
 site therefore [keeps a late refusal](racers.md) for the retry. A late yes from another site is kept the same way.
 
 **One link.** Its two ends cannot tell its failure from a one-way cut until news has been round the detour and back, which takes longer than the 200 ms that a cut would allow.
-Until then their waiting callers are told to retry, including those who did not need that link.
+Until then their waiting callers are told to retry, including those who did not need that link. Asking a third site [gained little](lookalikes.md).

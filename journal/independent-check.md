@@ -89,7 +89,7 @@ Changes to tests that followed failures:
 
 | Change | As strict? | Now |
 |---|---|---|
-| `86618eb`, a backlog of IDs on a slow link | **No.** It skips the first 5 s, in which 13 requests are late, by up to 951 ms. Its last four were never judged | Those four are. The 5 s stand, as a known miss |
+| `86618eb`, a backlog of IDs on a slow link | **No.** It skips the first 5 s, in which 13 requests are late, by up to 951 ms. Its last four were never judged | All are judged, and [on time](round-a-stall.md) |
 | `a8a4356`, time passes before looking for leftovers | Yes: what it waits for expires by the ledger's clock | Unchanged |
 | `a7b79ab`, a parked request whose leader dies | Moved from a far site to a near one. The far one gets `unavailable` at 460 ms, which the contract excuses | Both are tested, the far one with its retry |
 | `a7b79ab`, a handover | **No.** It allows 1,000 ms for the contract's 668, and 4 calls of 800 take up to 672 | It allows 500, which [a briefing](handing-over.md) now meets |

@@ -78,4 +78,4 @@ Argued only: refusing locally under a lease on "this account is dry" would remov
 ## Not done
 - Learning how often buyers are spenders, and the sizes of a new account's requests. It assumes four in five, and single units.
 - A purchase that settles while a site is cut off is not spread to it after the heal, until the account is next used.
-- Beyond 40,000 purchases waiting at one steward, spreading stops yielding to a slow link. The first megabyte of a backlog of IDs does not yield either.
+- Beyond 40,000 purchases waiting at one steward, spreading stops yielding to a slow link.

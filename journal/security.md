@@ -23,7 +23,10 @@ not reach a cut-off site either, and operators already have a way to copy files.
 ## Peers
 Nodes speak TLS 1.3 on BoringSSL, both ends with a certificate from the cluster's own authority that names `spiffe://escrow/SITE/NODE`. The dialler checks that name before
 it sends anything, and the listener checks it against the node that the first frame claims to be. Host names would not do, since nodes' files may give different addresses for the same peer.
-From another site only the channel `SITES` is accepted, so a stolen node cannot vote or forward calls elsewhere. The same certificate carries the node's hosts, for callers.
+From another site only the channels between sites are accepted, so a stolen node cannot vote or forward calls elsewhere. The same certificate carries the node's hosts, for callers.
+
+Copies of those packets [may go by UDP](round-a-stall.md), sealed with AES-GCM and numbered. Each process draws a key for each peer and tells it over TLS. A key made from the cluster's secret would need no connection first,
+but that secret can never change, so a stolen node could never be shut out. DTLS or QUIC would need a handshake of their own, just when handshakes are the trouble. Beacons and pulses are not sealed: a forged one only puts off a verdict.
 
 With TLS on every link, pipelined HTTP cost the leader 8.6 µs a call against 8.1 without (`front-door.md`).
 
