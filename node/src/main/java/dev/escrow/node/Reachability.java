@@ -112,7 +112,7 @@ final class Reachability {
       peer.says = says;
       if (has(says.anyhow(), self) && echoedNanos.orElse(peer.echoedNanos) - peer.echoedNanos > 0) {
         peer.echoedNanos = echoedNanos.getAsLong();
-        peer.tripNanos = nowNanos - peer.echoedNanos;
+        peer.noteTrip(nowNanos - peer.echoedNanos);
       }
     }
   }
@@ -243,7 +243,7 @@ final class Reachability {
     /** When the latest packet was sent that it is known to have got. */
     long echoedNanos;
 
-    /** How long that packet took to get there and back. */
+    /** How long packets take to get there and back. */
     long tripNanos;
 
     /** When beacons last failed to get there and back. */
@@ -338,6 +338,11 @@ final class Reachability {
       }
       cutNanos = nowNanos;
       return Reach.CUT;
+    }
+
+    /** It rises slowly, since a packet that a brief cut has held is no sign of added delay. */
+    void noteTrip(long tookNanos) {
+      tripNanos = Math.min(tookNanos, tripNanos + (tookNanos - tripNanos) / 8);
     }
 
     private void noteUp(long nowNanos) {

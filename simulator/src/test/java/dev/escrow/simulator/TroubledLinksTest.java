@@ -93,6 +93,20 @@ class TroubledLinksTest {
   }
 
   @Test
+  void norDoPacketsThatBriefCutsHaveHeldPassForAddedDelay() {
+    var story = new Story(1, "jnb", "gru");
+    List<Story.Asked> asked = new ArrayList<>();
+    for (int millis = 0; millis < 3000; millis += 10) {
+      if (millis % 150 == 0) {
+        story.world.schedule(70_000_000, story.isolate("gru")::heal);
+      }
+      asked.add(story.redeem("gru", story.ownId(), 1));
+      story.pass(10);
+    }
+    assertThat(asked).map(Story.Asked::tookMillis).allMatch(took -> took <= 500);
+  }
+
+  @Test
   void aRequestThatWaitsWhileAFarCutIsDeclaredIsRefusedInTime() {
     var story = new Story(3, "gru", "sin");
     story.cutOneWay("sin", "gru");
