@@ -9,6 +9,7 @@ import dev.escrow.server.security.Tls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -19,7 +20,7 @@ import io.netty.util.NetUtil;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Makes this node's outgoing connections, which carry messages one way only. */
+/** Makes this node's outgoing connections. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close.
 final class Dialer {
   private static final int CONNECT_MILLIS = 1_000;
@@ -70,10 +71,7 @@ final class Dialer {
   /** Starts an attempt. If it fails, the socket closes; if not, it is passed on in a later task. */
   Channel dial(NodeId to, Consumer<Channel> connected) {
     Channel socket = Sockets.connecting();
-    socket
-        .config()
-        .setConnectTimeoutMillis(CONNECT_MILLIS)
-        .setWriteBufferWaterMark(new WriteBufferWaterMark(Link.BACKLOG_BYTES, Link.BACKLOG_BYTES));
+    socket.config().setConnectTimeoutMillis(CONNECT_MILLIS);
     socket.pipeline().addLast(new Deaf());
     loop.thread().register(socket);
     Address address = file.member(to).peer();
@@ -99,8 +97,7 @@ final class Dialer {
     if (!socket.isActive()) {
       return;
     }
-    int silenceMillis = to.site() == self.site() ? SITE_SILENCE_MILLIS : SILENCE_MILLIS;
-    Sockets.giveUpAfter(socket, roundTripMillis + (bulk ? BULK_SILENCE_MILLIS : silenceMillis));
+    prepareToSend(socket, to, bulk, roundTripMillis);
     String cluster = file.identityUpTo(Math.max(self.site(), to.site()));
     Runnable greet =
         () -> {
@@ -134,6 +131,22 @@ final class Dialer {
                 socket.close();
               }
             });
+  }
+
+  /** Limits what may wait in a connection, and for how long. */
+  void prepareToSend(Channel socket, NodeId to, boolean bulk, int roundTripMillis) {
+    int silenceMillis = to.site() == self.site() ? SITE_SILENCE_MILLIS : SILENCE_MILLIS;
+    Sockets.giveUpAfter(socket, roundTripMillis + (bulk ? BULK_SILENCE_MILLIS : silenceMillis));
+    socket
+        .config()
+        .setWriteBufferWaterMark(new WriteBufferWaterMark(Link.BACKLOG_BYTES, Link.BACKLOG_BYTES));
+  }
+
+  /** Has the reader take what comes back on a connection that has been introduced. */
+  static void listen(Channel socket, ChannelHandler reader) {
+    if (socket.isActive()) {
+      socket.pipeline().replace(Deaf.class, null, reader);
+    }
   }
 
   /** Next to the socket, so that it counts our framing and TLS's too. */

@@ -11,10 +11,12 @@ import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way out to one peer: at most one connection, and the messages that wait for it.
+ * The way out to one peer: the connection to send on, and the messages that wait for it. That is
+ * the one that it dialled, unless it is given the peer's to {@link #share}.
  *
  * <p>TCP alone is slow to notice that a cut has healed, since it doubles the pause between its
  * retries. So the kernel is told to give a silent connection up, and the link then dials afresh
@@ -40,9 +42,11 @@ final class Link {
 
   private final Dialer dialer;
   private final Loop loop;
+  private final Consumer<Channel> onIntroduced;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final List<Channel> attempts = new ArrayList<>();
   private @Nullable Channel connection;
+  private @Nullable Channel outlet;
   private boolean eager;
   private boolean introduced;
   private long waitingBytes;
@@ -50,7 +54,8 @@ final class Link {
   private boolean flushComing;
   private boolean tickComing;
 
-  Link(NodeId to, boolean bulk, Dialer dialer, Loop loop) {
+  Link(NodeId to, boolean bulk, Dialer dialer, Loop loop, Consumer<Channel> onIntroduced) {
+    this.onIntroduced = onIntroduced;
     this.to = to;
     this.bulk = bulk;
 
@@ -61,13 +66,13 @@ final class Link {
 
   /** Returns false if the message is dropped for want of room. */
   boolean send(int type, byte[] message) {
-    long room = connection == null ? BACKLOG_BYTES : connection.bytesBeforeUnwritable();
+    long room = outlet == null ? BACKLOG_BYTES : outlet.bytesBeforeUnwritable();
     if (waitingBytes >= room) {
       return false;
     }
     waiting.add(new Waiting(type, message, loop.nanos()));
     waitingBytes += Frames.HEADER_BYTES + message.length;
-    if (!introduced) {
+    if (outlet == null) {
       keepDialing();
     } else if (!flushComing) {
       flushComing = true;
@@ -88,8 +93,17 @@ final class Link {
     keepDialing();
   }
 
+  /** Sends on this connection from now on, for as long as it lasts. */
+  void share(Channel socket) {
+    if (!socket.equals(outlet) && socket.isActive()) {
+      outlet = socket;
+      attempts.forEach(Channel::close);
+      flush();
+    }
+  }
+
   private void keepDialing() {
-    if (introduced) {
+    if (outlet != null) {
       return;
     }
     long now = loop.nanos();
@@ -118,7 +132,7 @@ final class Link {
   }
 
   private void connected(Channel socket, long dialedAtNanos) {
-    if (connection != null) {
+    if (connection != null || outlet != null) {
       socket.close();
       return;
     }
@@ -132,34 +146,41 @@ final class Link {
         bulk,
         roundTripMillis,
         () -> {
-          introduced = socket.equals(connection);
-          flush();
+          if (socket.equals(connection)) {
+            introduced = true;
+            outlet = socket;
+            onIntroduced.accept(socket);
+            flush();
+          }
         });
   }
 
-  private void closed(Channel socket) {
+  void closed(Channel socket) {
     attempts.remove(socket);
     if (socket.equals(connection)) {
       connection = null;
       introduced = false;
-      keepDialing();
     }
+    if (socket.equals(outlet)) {
+      outlet = introduced ? connection : null;
+    }
+    keepDialing();
   }
 
   private void flush() {
     flushComing = false;
-    if (connection == null || !introduced) {
+    if (outlet == null) {
       return;
     }
     while (!waiting.isEmpty()) {
-      ByteBuf frames = connection.alloc().ioBuffer((int) Math.min(waitingBytes, WRITE_BYTES));
+      ByteBuf frames = outlet.alloc().ioBuffer((int) Math.min(waitingBytes, WRITE_BYTES));
       while (!waiting.isEmpty() && frames.readableBytes() < WRITE_BYTES) {
         Waiting next = takeWaiting();
         Frames.write(frames, next.type(), next.message());
       }
-      connection.write(frames);
+      outlet.write(frames);
     }
-    connection.flush();
+    outlet.flush();
   }
 
   private Waiting takeWaiting() {

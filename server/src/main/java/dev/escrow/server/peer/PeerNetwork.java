@@ -23,8 +23,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Messages between nodes over TCP, all on the node's loop. A node sends only on connections that it
- * made, and never waits for an answer on them, so each direction fails and heals by itself.
+ * Messages between nodes over TCP, all on the node's loop. To another site a node sends only on
+ * connections that it made, so each direction fails and heals by itself.
+ *
+ * <p>Two nodes of one site share a connection. Answers then carry TCP's acknowledgements, which
+ * would otherwise be half of all packets. Both take up the newest, and if two cross, the node with
+ * the higher number answers on the one that the other has chosen.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class PeerNetwork implements Network {
@@ -70,7 +74,7 @@ public final class PeerNetwork implements Network {
           if (tls != null) {
             socket.pipeline().addLast(tls.fromPeer(socket.alloc()));
           }
-          socket.pipeline().addLast(new Inlet(socket));
+          socket.pipeline().addLast(new Inlet(socket, null));
         });
     datagrams.open(file.member(self).peer());
     loop.execute(() -> reconfigure(file));
@@ -131,7 +135,19 @@ public final class PeerNetwork implements Network {
   }
 
   private Link link(Lane lane) {
-    return links.computeIfAbsent(lane, key -> new Link(key.peer(), key.bulk(), dialer, loop));
+    return links.computeIfAbsent(
+        lane,
+        key -> new Link(key.peer(), key.bulk(), dialer, loop, socket -> introduced(key, socket)));
+  }
+
+  private void introduced(Lane lane, io.netty.channel.Channel socket) {
+    if (isShared(lane)) {
+      Dialer.listen(socket, new Inlet(socket, lane));
+    }
+  }
+
+  private boolean isShared(Lane lane) {
+    return lane.peer().site() == self.site() && !lane.bulk();
   }
 
   private void deliverDatagram(NodeId from, Channel channel, byte[] message) {
@@ -147,13 +163,16 @@ public final class PeerNetwork implements Network {
     }
   }
 
-  /** An incoming connection. Anything amiss closes it, and nothing more is taken from it. */
+  /** What comes in on a connection. Anything amiss closes it, and nothing more is taken from it. */
   private final class Inlet extends ByteToMessageDecoder {
     private final io.netty.channel.Channel socket;
     private @Nullable Hello hello;
+    private @Nullable Lane lane;
     private boolean shut;
 
-    Inlet(io.netty.channel.Channel socket) {
+    /** The lane is known already if this node dialled. */
+    Inlet(io.netty.channel.Channel socket, @Nullable Lane lane) {
+      this.lane = lane;
       this.socket = socket;
     }
 
@@ -163,17 +182,20 @@ public final class PeerNetwork implements Network {
         in.skipBytes(in.readableBytes());
         return;
       }
-      Frames.Frame frame = Frames.read(in, hello == null ? Hello.BYTES : MAX_MESSAGE_BYTES);
+      Frames.Frame frame = Frames.read(in, lane == null ? Hello.BYTES : MAX_MESSAGE_BYTES);
       if (frame == null) {
         return;
       }
-      if (hello == null) {
+      if (lane == null) {
         welcome(Hello.decode(frame));
         return;
       }
-      NodeId from = hello.from();
+      NodeId from = lane.peer();
       int type = frame.type();
       require(type < CHANNELS.length && mayCarry(from, CHANNELS[type]), "it used a wrong channel");
+      if (isShared(lane) && from.number() < self.number()) {
+        link(lane).share(socket);
+      }
       loop.runNow(() -> deliver(from, CHANNELS[type], frame.message()));
     }
 
@@ -190,7 +212,7 @@ public final class PeerNetwork implements Network {
       limit.trust(socket.remoteAddress());
 
       // The sender has given its older connection up, though we may never be told.
-      var lane = new Lane(from, claim.bulk());
+      lane = new Lane(from, claim.bulk());
       Inlet other = inlets.get(lane);
       if (other != null && other.hello != null && claim.precedes(other.hello)) {
         shut();
@@ -201,7 +223,14 @@ public final class PeerNetwork implements Network {
       }
       inlets.put(lane, this);
       seals.learn(from, claim.key());
-      loop.execute(() -> link(lane).dialNow());
+      Link link = link(lane);
+      if (isShared(lane)) {
+        dialer.prepareToSend(socket, from, /* bulk= */ false, /* roundTripMillis= */ 0);
+        socket.closeFuture().addListener(_ -> loop.execute(() -> link.closed(socket)));
+        link.share(socket);
+      } else {
+        loop.execute(link::dialNow);
+      }
     }
 
     private void require(boolean holds, String complaint) {
