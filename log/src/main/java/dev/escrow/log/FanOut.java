@@ -106,6 +106,10 @@ final class FanOut {
     peers.sendAll(waiting, new Append(term, replica.committed().index(), Stretch.emptyAfter(due)));
   }
 
+  boolean relays(int node) {
+    return relayByGroup.containsValue(node);
+  }
+
   private boolean relayed() {
     return replica.members().size() - 1 > MAX_DIRECT;
   }

@@ -23,6 +23,9 @@ final class Leadership {
   private static final int BACKED_TICKS = 6;
   private static final int NEAR_TICKS = 8;
 
+  /** Until a new leader has heard its followers, it would send all who are behind to the first. */
+  private static final int ACQUAINTED_TICKS = 4;
+
   /** A change of leader delays some callers, which is allowed only in a fault's first second. */
   private static final int SLOW_DISK_TICKS = 24;
 
@@ -35,7 +38,6 @@ final class Leadership {
   private final Replica replica;
   private final Syncer syncer;
   private final Consensus consensus;
-  private final RandomGenerator random;
   private final Followers followers;
   private final FanOut fanOut;
   private final Position opening;
@@ -45,6 +47,7 @@ final class Leadership {
   private final long[] recentCommits = new long[NEAR_TICKS];
 
   private long resendAllowanceBytes = RESEND_BYTES_PER_TICK;
+  private int turn;
   private int slowDiskTicks;
   private int handOverTicksLeft;
   private long nextHandOverTick;
@@ -57,7 +60,7 @@ final class Leadership {
     this.replica = replica;
     this.syncer = syncer;
     this.consensus = consensus;
-    this.random = random;
+    turn = random.nextInt();
     followers = new Followers(peers.self(), replica);
     fanOut = new FanOut(peers, replica, followers);
     opening = replica.last();
@@ -244,14 +247,25 @@ final class Leadership {
       return;
     }
     follower.footing = Footing.ADRIFT;
-    // Bulk copies are kept off the leader's own link where possible.
+    if (established() || followers.now() >= ACQUAINTED_TICKS) {
+      peers.send(node, new Behind(sourceFor(follower)));
+    }
+  }
+
+  /**
+   * Commits wait for a node that serves many copies, so the sources take turns. The leader and its
+   * relays, whose links are the busiest, are spared where possible.
+   */
+  private int sourceFor(Follower follower) {
     List<Integer> sources =
         followers.members(
             other ->
                 followers.streaming(other)
                     && followers.get(other).commitIndex > follower.commitIndex);
-    int source = sources.isEmpty() ? peers.self() : sources.get(random.nextInt(sources.size()));
-    peers.send(node, new Behind(source));
+    if (!sources.stream().allMatch(fanOut::relays)) {
+      sources.removeIf(fanOut::relays);
+    }
+    return sources.isEmpty() ? peers.self() : sources.get(Math.floorMod(++turn, sources.size()));
   }
 
   private void offerRejoin(Follower follower) {
