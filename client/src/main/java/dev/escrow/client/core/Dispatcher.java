@@ -24,6 +24,14 @@ public final class Dispatcher {
   /** In place of a node: let the dispatcher pick. */
   public static final int ANY_NODE = -1;
 
+  /**
+   * A site that takes longer to answer has slower machines or makes fewer entries, so it is sent
+   * fewer batches: this many in the time of its quickest answer.
+   */
+  private static final int BATCHES_PER_ANSWER = 8;
+
+  private static final long MAX_BATCH_GAP_NANOS = MILLISECONDS.toNanos(8);
+
   private static final int MAX_BATCH_CALLS = 1024;
   private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
   private static final Reply NO_ROOM =
@@ -38,6 +46,8 @@ public final class Dispatcher {
 
   private boolean flushScheduled;
   private long nextFlushNanos;
+  private long paceNanos;
+  private long quickestThisTickNanos = Long.MAX_VALUE;
   private int lastTurn;
   private boolean closed;
   private String lastFailure = "none responds";
@@ -99,7 +109,7 @@ public final class Dispatcher {
   public long batchGapNanos() {
     Link choice = router.choice();
     NodeHint hint = choice == null ? null : choice.hint();
-    return hint == null ? CallBatches.DEFAULT_GAP_NANOS : hint.batchGapNanos();
+    return Math.max(paceNanos, hint == null ? CallBatches.DEFAULT_GAP_NANOS : hint.batchGapNanos());
   }
 
   /** For people: why a node was last found unreachable. */
@@ -112,6 +122,7 @@ public final class Dispatcher {
       return;
     }
     timers.schedule(TICK_NANOS, this::tick);
+    adjustPace();
     unpinned.removeIf(attempt -> attempt.ended);
     router.maintain(!unpinned.isEmpty());
     for (Link link : links) {
@@ -123,6 +134,15 @@ public final class Dispatcher {
     }
     if (!unpinned.isEmpty()) {
       scheduleFlush();
+    }
+  }
+
+  /** It widens slowly, so that the answers that follow a pause delay no more calls. */
+  private void adjustPace() {
+    if (quickestThisTickNanos != Long.MAX_VALUE) {
+      long fittingNanos = Math.min(quickestThisTickNanos / BATCHES_PER_ANSWER, MAX_BATCH_GAP_NANOS);
+      paceNanos = Math.min(fittingNanos, batchGapNanos() * 5 / 4);
+      quickestThisTickNanos = Long.MAX_VALUE;
     }
   }
 
@@ -246,6 +266,8 @@ public final class Dispatcher {
     public void replied(Link link, long tag, Reply reply) {
       Attempt attempt = open.find(tag);
       if (attempt != null && attempt.link == link) {
+        quickestThisTickNanos =
+            Math.min(quickestThisTickNanos, link.heardNanos() - attempt.startedNanos);
         answer(attempt, link, reply);
       }
       if (link.window.isHolding()) {

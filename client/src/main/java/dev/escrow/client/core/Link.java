@@ -56,6 +56,7 @@ final class Link {
   private @Nullable Stream stream;
   private int number;
   private long usedNanos;
+  private long heardNanos;
   private long failedNanos;
   private long reopenAtNanos;
   private long reopenDelayNanos = MIN_REOPEN_NANOS;
@@ -77,6 +78,10 @@ final class Link {
   /** The node's number in its site. Until it has spoken, its place in our list is the guess. */
   int number() {
     return number;
+  }
+
+  long heardNanos() {
+    return heardNanos;
   }
 
   boolean isOpen() {
@@ -144,7 +149,7 @@ final class Link {
     }
     long nowNanos = timers.nanos();
     if (!watched.awaited) {
-      if (watched.clock != null && nowNanos - watched.heardNanos >= quietNanos) {
+      if (watched.clock != null && nowNanos - heardNanos >= quietNanos) {
         watched.awaited = true;
         watched.askedNanos = nowNanos;
         watched.connection.send(watched.clock.atLeast(nowNanos), List.of());
@@ -178,7 +183,6 @@ final class Link {
     boolean awaited = true;
     boolean stalled;
     long askedNanos = timers.nanos();
-    long heardNanos;
 
     @Override
     public void hint(NodeHint next) {
