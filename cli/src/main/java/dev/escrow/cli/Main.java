@@ -2,6 +2,7 @@ package dev.escrow.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -12,25 +13,26 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "escrow",
     description = "Prepaid units that can be spent at any site, even one that is cut off.",
-    footer = {"", "Start with: ./escrow demo"},
-    subcommands = {
-      DemoCommand.class,
-      FaultCommand.class,
-      BuyCommand.class,
-      RedeemCommand.class,
-      BalanceCommand.class,
-      StatusCommand.class,
-      AuditCommand.class,
-      FenceCommand.class,
-      CreditCommand.class,
-      SimulateCommand.class,
-      InitCommand.class,
-      NodeCommand.class,
-      TrainCommand.class,
-      TokenCommand.class,
-      BenchCommand.class,
-    })
+    footer = {"", "Start with: ./escrow demo"})
 public final class Main {
+  static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          FaultCommand.class,
+          BuyCommand.class,
+          RedeemCommand.class,
+          BalanceCommand.class,
+          StatusCommand.class,
+          AuditCommand.class,
+          FenceCommand.class,
+          CreditCommand.class,
+          SimulateCommand.class,
+          InitCommand.class,
+          NodeCommand.class,
+          TrainCommand.class,
+          TokenCommand.class,
+          BenchCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -41,11 +43,16 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(
-        new CommandLine(new Main())
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setExecutionExceptionHandler(Main::explain)
-            .execute(args));
+    // Reading every command's options would add a fifth to the time that a node takes to start.
+    boolean node = args.length > 0 && args[0].equals("node");
+    System.exit(lineOf(node ? List.of(NodeCommand.class) : COMMANDS).execute(args));
+  }
+
+  static CommandLine lineOf(List<Class<?>> commands) {
+    var line = new CommandLine(new Main());
+    commands.forEach(line::addSubcommand);
+    return line.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(Main::explain);
   }
 
   /** What the user can mend gets one line. Anything else is our bug, and keeps its trace. */

@@ -8,7 +8,7 @@ import picocli.CommandLine;
 final class HelpTest {
   @Test
   void everyCommandHasHelpWithAnExample() {
-    assertHelps(new CommandLine(Main.class));
+    assertHelps(Main.lineOf(Main.COMMANDS));
   }
 
   private static void assertHelps(CommandLine command) {
