@@ -159,7 +159,7 @@ final class Charges {
       writeOldestSealed();
     }
     // Tables are large and live long: reusing them spares the loop and the garbage collector.
-    int capacity = capacityAfter(table);
+    int capacity = Math.max(capacityAfter(table), active.capacity());
     workspace.compute(() -> table.recycle(capacity), empty -> spare = empty);
 
     if (awaited != null && awaited.lastTable() == table) {
