@@ -115,6 +115,38 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aNodeAnswersOneOfItsSiteOnTheConnectionThatItWasCalledOn() throws IOException {
+    Peer node = new Peer(file, IAD_0, null);
+    Address address = file.member(IAD_0).peer();
+    try (var socket = new Socket(address.host(), address.port())) {
+      socket.setSoTimeout(20_000);
+      socket.getOutputStream().write(stream(hello(IAD_1, IAD_0), Channel.LOG));
+      await("the question", () -> !node.heard.isEmpty());
+
+      node.send(IAD_1, Channel.LOG, "answer");
+
+      byte[] frame = socket.getInputStream().readNBytes(Frames.HEADER_BYTES + "answer".length());
+      assertThat(new String(frame, UTF_8)).endsWith("answer");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void eitherEndOfASharedConnectionCanRestart(int number) {
+    var restarting = new NodeId(0, number);
+    var staying = new NodeId(0, 1 - number);
+    Peer other = new Peer(file, staying, tls(staying));
+    Peer first = new Peer(file, restarting, tls(restarting));
+    other.sendUntilHeard(first, Channel.LOG);
+
+    first.loop.close();
+    Peer second = new Peer(file, restarting, tls(restarting));
+
+    other.sendUntilHeard(second, Channel.CALLS);
+    second.sendUntilHeard(other, Channel.CALLS);
+  }
+
+  @Test
   void aRestartedPeerIsReachedAgain() {
     Peer sender = new Peer(file, IAD_0, tls(IAD_0));
     Peer first = new Peer(file, FRA_0, tls(FRA_0));
