@@ -15,12 +15,19 @@ final class Inbox {
   /** A backlog is taken a little at a time, so that local requests do not wait behind it. */
   private static final int BYTES_PER_LANE_PER_ENTRY = 128 << 10;
 
+  /**
+   * An ID costs as much to apply as a request, and nobody is waiting for it. While callers queue,
+   * IDs get about half as much of each entry as they do.
+   */
+  private static final int BULK_BYTES_PER_REQUEST = 8;
+
   private final Streams streams;
   private final long[][] queuedEnds;
   private final int[][] queuedChecksums;
   private final List<ArrayDeque<Frame>> lanes = List.of(new ArrayDeque<>(), new ArrayDeque<>());
   private final Receipt[] receipts;
   private boolean hurried;
+  private int bulkOverdraftBytes;
 
   Inbox(int sites, Streams streams) {
     this.streams = streams;
@@ -73,16 +80,31 @@ final class Inbox {
   }
 
   List<Frame> takeFrames() {
+    return takeFrames(BYTES_PER_LANE_PER_ENTRY);
+  }
+
+  /** For an entry that has room for only so many of the requests that wait. */
+  List<Frame> takeFramesBeside(int requests) {
+    return takeFrames(requests * BULK_BYTES_PER_REQUEST);
+  }
+
+  private List<Frame> takeFrames(int bulkBytes) {
     List<Frame> frames = new ArrayList<>();
-    for (ArrayDeque<Frame> lane : lanes) {
-      int bytes = 0;
-      while (!lane.isEmpty() && bytes < BYTES_PER_LANE_PER_ENTRY) {
-        frames.add(lane.remove());
-        bytes += frames.getLast().bytes();
-      }
-    }
+    take(Lane.URGENT, BYTES_PER_LANE_PER_ENTRY, frames);
+    bulkOverdraftBytes = take(Lane.BULK, bulkBytes - bulkOverdraftBytes, frames);
     hurried = isDueAtTick();
     return frames;
+  }
+
+  /** Frames are taken whole. Returns by how much they exceed the allowance. */
+  private int take(Lane lane, int allowedBytes, List<Frame> into) {
+    ArrayDeque<Frame> queue = lanes.get(lane.ordinal());
+    int leftBytes = allowedBytes;
+    while (!queue.isEmpty() && leftBytes > 0) {
+      into.add(queue.remove());
+      leftBytes -= into.getLast().bytes();
+    }
+    return Math.max(0, -leftBytes);
   }
 
   List<Receipt> takeReceipts() {

@@ -353,7 +353,7 @@ final class Leader {
             fenced,
             opened ? null : timing,
             inbox.takeReceipts(),
-            inbox.takeFrames(),
+            batch.isEmpty() || queue.isEmpty() ? inbox.takeFrames() : inbox.takeFramesBeside(batch.size()),
             requests);
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
