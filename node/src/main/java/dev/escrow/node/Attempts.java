@@ -36,6 +36,7 @@ final class Attempts {
   private Attempt.@Nullable Origin lastAnswered;
   private int waiting;
   private long nextNumber;
+  private long behindNanos;
   private long backlogEndNanos;
 
   /** No attempt can have waited too long before this. */
@@ -132,8 +133,13 @@ final class Attempts {
     return oldestFirst.stream().filter(attempt -> !attempt.done).toList();
   }
 
+  long behindNanos() {
+    return behindNanos;
+  }
+
   /** Takes word, from this node or its leader, of how long calls are waiting for their turn. */
   void noteQueue(long behindNanos) {
+    this.behindNanos = behindNanos;
     if (behindNanos > 0) {
       backlogEndNanos = loop.nanos() + BACKLOG_NANOS;
     }

@@ -97,14 +97,14 @@ final class Express {
         lane.rewind();
       }
       while (lane.hasMore()) {
-        loads.add(new Load(List.of(lane.nextFrame(nowNanos)), List.of(), List.of()));
+        loads.add(new Load(List.of(lane.nextFrame(nowNanos)), List.of(), List.of(), 0));
       }
     }
     for (List<Forwarded> calls : pieces(sent.calls())) {
-      loads.add(new Load(List.of(), calls, List.of()));
+      loads.add(new Load(List.of(), calls, List.of(), 0));
     }
     for (List<News> answers : pieces(sent.answers())) {
-      loads.add(new Load(List.of(), List.of(), answers));
+      loads.add(new Load(List.of(), List.of(), answers, sent.behindMillis()));
     }
     return loads.isEmpty() ? List.of(Load.NONE) : loads;
   }

@@ -292,7 +292,7 @@ final class Links {
               .map(lane -> new LaneSender(streams.outbox(site, lane), new Window.Probing(lane)))
               .toList();
       express = new Express(streams, site, host.loop().nanos());
-      calls = new RemoteCalls(attempts, this::sendSoon, () -> sendAfterGap(RUSH_GAP_NANOS));
+      calls = new RemoteCalls(attempts, this::sendSoon, () -> sendAfterGap(RUSH_GAP_NANOS), host.loop().nanos());
       sentNanos = host.loop().nanos() - HEARTBEAT_NANOS;
       hurriedNanos = sentNanos;
       beaconNanos = sentNanos;
@@ -452,7 +452,7 @@ final class Links {
           frames.add(lane.nextFrame(nowNanos));
         }
       }
-      return new Load(frames, calls.takeCalls(clockAheadNanos), calls.takeNews());
+      return calls.nextLoad(frames, clockAheadNanos);
     }
 
     private void send(Envelope.Kind kind, Load load, long nowNanos) {
@@ -522,7 +522,7 @@ final class Links {
       if (packet.receiversReign() != reign) {
         return; // A refusal that was meant for an earlier leader does not hold for this one's copy.
       }
-      packet.load().answers().forEach(news -> calls.receive(news, nowNanos));
+      calls.receiveAnswers(packet.load(), nowNanos);
       for (Forwarded call : packet.load().calls()) {
         Attempt attempt = calls.admit(call.onClockBehindBy(reignAheadNanos), site, nowNanos);
         if (attempt != null) {
@@ -576,7 +576,7 @@ final class Links {
       theirReign = packet.reign();
       connectionClockNanos = packet.clockNanos();
       introducedNanos = nowNanos;
-      calls.senderChanged();
+      calls.leaderChanged(nowNanos);
       for (Attempt attempt : calls.giveUp()) {
         attempt.noteResent();
         early.add(attempt);

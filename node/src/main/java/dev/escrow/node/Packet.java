@@ -36,8 +36,28 @@ record Packet(
     long receiversReign,
     Load load) {
 
-  record Load(List<Frame> frames, List<Forwarded> calls, List<News> answers) {
-    static final Load NONE = new Load(List.of(), List.of(), List.of());
+  /**
+   * @param behindMillis how long calls wait for their turn at the sender. It goes only with answers
+   */
+  record Load(List<Frame> frames, List<Forwarded> calls, List<News> answers, int behindMillis) {
+    static final int MAX_BEHIND_MILLIS = 1_000;
+    static final Load NONE = new Load(List.of(), List.of(), List.of(), 0);
+
+    void encode(Encoder out) {
+      out.all(frames, frame -> frame.encode(out))
+          .all(calls, call -> call.encode(out))
+          .all(answers, answer -> answer.encode(out));
+      if (!answers.isEmpty()) {
+        out.count(behindMillis);
+      }
+    }
+
+    static Load decode(Decoder in) {
+      List<Frame> frames = in.all(() -> Frame.decode(in));
+      List<Forwarded> calls = in.all(() -> Forwarded.decode(in));
+      List<News> answers = in.all(() -> News.decode(in));
+      return new Load(frames, calls, answers, answers.isEmpty() ? 0 : in.below(MAX_BEHIND_MILLIS + 1));
+    }
   }
 
   /** Two bytes of milliseconds tell apart all the packets that can be on their way. */
@@ -126,11 +146,8 @@ record Packet(
                 .checksum(lane.checksum)
                 .count(lane.queued)
                 .count(lane.confirmed));
-    return out.count(receiversReign)
-        .all(load.frames, frame -> frame.encode(out))
-        .all(load.calls, call -> call.encode(out))
-        .all(load.answers, answer -> answer.encode(out))
-        .take();
+    load.encode(out.count(receiversReign));
+    return out.take();
   }
 
   static Packet decode(Decoder in) {
@@ -145,10 +162,7 @@ record Packet(
         in.below(Hiccups.MAX_UNITS + 1),
         List.of(decodePosition(in), decodePosition(in)),
         in.count(),
-        new Load(
-            in.all(() -> Frame.decode(in)),
-            in.all(() -> Forwarded.decode(in)),
-            in.all(() -> News.decode(in))));
+        Load.decode(in));
   }
 
   private static Position decodePosition(Decoder in) {

@@ -2,7 +2,11 @@ package dev.escrow.node;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.escrow.api.Window;
 import dev.escrow.core.Answer;
+import dev.escrow.core.Frame;
+import dev.escrow.node.Packet.Load;
+import java.util.stream.Stream;
 import dev.escrow.core.Key;
 import dev.escrow.core.Request;
 import dev.escrow.core.bytes.Decoder;
@@ -28,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The sender repeats each until it is answered. The receiver decides only the first copy, since
  * a second could be charged after the first's refusal, and gives later ones the same answer.
+ *
+ * <p>The sender keeps to a {@link Window}, as the receiver's own followers do. Or a site that has
+ * just come back would spend its time refusing the retries that the others pass on.
  */
 final class RemoteCalls implements Attempt.Origin {
   /** No copy may enter a log later than this, so none outlives the memory of the others. */
@@ -57,6 +64,10 @@ final class RemoteCalls implements Attempt.Origin {
   // Those that this site sends.
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
   private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
+  private final ArrayDeque<Attempt> held = new ArrayDeque<>();
+  private Window window;
+  private int open;
+  private long theyAreBehindNanos;
 
   /**
    * While partitioned, a caller is told to retry before a far site's answer can come. A yes waits
@@ -73,7 +84,8 @@ final class RemoteCalls implements Attempt.Origin {
   private final Map<Long, Received> received = new LinkedHashMap<>();
   private final ArrayDeque<News> news = new ArrayDeque<>();
 
-  RemoteCalls(Attempts attempts, Runnable hurry, Runnable rush) {
+  RemoteCalls(Attempts attempts, Runnable hurry, Runnable rush, long nowNanos) {
+    window = new Window(nowNanos);
     this.attempts = attempts;
     this.hurry = hurry;
     this.rush = rush;
@@ -91,26 +103,62 @@ final class RemoteCalls implements Attempt.Origin {
       return;
     }
     attempt.patient = late != null && rttNanos < Attempts.LAST_MOMENT_NANOS;
+    if (early != null) {
+      dispatch(attempt, nowNanos); // It is over there already, so it cannot be turned away here.
+    } else {
+      held.add(attempt);
+      release(nowNanos);
+    }
+  }
+
+  private void dispatch(Attempt attempt, long nowNanos) {
     attempt.passedOn = true;
     sent.put(attempt.number, new Sent(attempt, nowNanos, 0));
     unsent.add(attempt);
+    open++;
     (attempt.patient ? rush : hurry).run();
+  }
+
+  private void release(long nowNanos) {
+    while (!held.isEmpty() && window.hasRoom(open)) {
+      Attempt attempt = held.remove();
+      if (!attempt.done) {
+        dispatch(attempt, nowNanos);
+      }
+    }
+
+    window.noteHolding(!held.isEmpty(), nowNanos);
+    while (!held.isEmpty() && window.turnsAway(held.getFirst().arrivedNanos, nowNanos)) {
+      attempts.answer(held.remove(), Answer.No.OVERLOADED);
+    }
   }
 
   /** A call or its answer may be lost with its connection. Each wait is twice the last. */
   void resendOverdue(long nowNanos, long rttNanos) {
+    long patienceNanos = rttNanos + 2 * theyAreBehindNanos + RESEND_SLACK_NANOS;
+    open = 0;
     for (Map.Entry<Long, Sent> entry : sent.entrySet()) {
       Sent last = entry.getValue();
-      if (!last.attempt.done
-          && nowNanos - last.atNanos > (rttNanos + RESEND_SLACK_NANOS) << last.repeats) {
+      open += last.attempt.done ? 0 : 1;
+      if (!last.attempt.done && nowNanos - last.atNanos > patienceNanos << last.repeats) {
         entry.setValue(new Sent(last.attempt, nowNanos, last.repeats + 1));
         unsent.add(last.attempt);
         hurry.run();
       }
     }
+    release(nowNanos);
   }
 
-  void receive(News news, long nowNanos) {
+  void receiveAnswers(Load load, long nowNanos) {
+    if (!load.answers().isEmpty()) {
+      theyAreBehindNanos = Millis.toNanos(load.behindMillis());
+      window.steer(theyAreBehindNanos, open, nowNanos);
+      load.answers().forEach(news -> receive(news, nowNanos));
+      release(nowNanos);
+    }
+  }
+
+  private void receive(News news, long nowNanos) {
     Sent call = sent.get(news.number());
     if (call == null) {
       if (news instanceof Answered(long number, Answer answer)) {
@@ -123,6 +171,7 @@ final class RemoteCalls implements Attempt.Origin {
       case Parked parked -> attempt.ticket = parked.ticket();
       case Answered(long number, Answer answer) -> {
         sent.remove(number);
+        open -= attempt.done ? 0 : 1;
         if (attempt.done && !attempt.isRead() && answer != Answer.No.UNDECIDED) {
           keep(idOf(attempt), new Late(answer, nowNanos));
         }
@@ -141,10 +190,12 @@ final class RemoteCalls implements Attempt.Origin {
   /** Returns the attempts whose answers will not come now. */
   List<Attempt> giveUp() {
     List<Attempt> lost =
-        sent.values().stream().map(Sent::attempt).filter(attempt -> !attempt.done).toList();
+        Stream.concat(sent.values().stream().map(Sent::attempt), held.stream()).filter(attempt -> !attempt.done).toList();
     sent.clear();
     inherited.clear();
     unsent.clear();
+    held.clear();
+    open = 0;
     return lost;
   }
 
@@ -215,7 +266,9 @@ final class RemoteCalls implements Attempt.Origin {
    * The other site's new leader is told only of yeses. For all that it knows, the old one also sent
    * a refused call to a successor of this node, which charged it.
    */
-  void senderChanged() {
+  void leaderChanged(long nowNanos) {
+    window = new Window(nowNanos);
+    theyAreBehindNanos = 0;
     news.clear();
     received.values().removeIf(call -> call.answer != null && !(call.answer instanceof Answer.Yes));
     received.values().forEach(call -> call.fromEarlierLeader = true);
@@ -250,18 +303,15 @@ final class RemoteCalls implements Attempt.Origin {
     return !unsent.isEmpty() || !news.isEmpty();
   }
 
-  List<Forwarded> takeCalls(long theirClockAheadNanos) {
+  Load nextLoad(List<Frame> frames, long theirClockAheadNanos) {
     List<Forwarded> calls = new ArrayList<>();
     for (Attempt attempt : take(unsent)) {
       long lifeNanos =
           Math.min(attempt.deadlineNanos - attempt.arrivedNanos, LONGEST_DEADLINE_NANOS);
       calls.add(attempt.copy(attempt.arrivedNanos + lifeNanos, theirClockAheadNanos));
     }
-    return calls;
-  }
-
-  List<News> takeNews() {
-    return take(news);
+    long behindMillis = attempts.behindNanos() / Millis.toNanos(1);
+    return new Load(frames, calls, take(news), Math.clamp(behindMillis, 0, Load.MAX_BEHIND_MILLIS));
   }
 
   private static <T> List<T> take(ArrayDeque<T> queue) {
