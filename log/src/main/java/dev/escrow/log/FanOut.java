@@ -11,8 +11,8 @@ import java.util.TreeMap;
 
 /**
  * How a leader's new entries reach its followers. In a large site its own link and core could not
- * serve them all, so they form about as many groups as each has members, and one of each group is
- * its {@link Relay} (after PigPaxos, Charapko et al., 2021).
+ * serve them all, so they form groups, and one of each group is its {@link Relay} (after PigPaxos,
+ * Charapko et al., 2021). A relay has less else to do, so it sends twice as many copies.
  *
  * <p>A relay that fails only delays its group. Whoever has not been heard from gets heartbeats
  * directly, which show the leader what it lacks.
@@ -20,6 +20,9 @@ import java.util.TreeMap;
 final class FanOut {
   /** Up to this many followers, the extra hop costs more than it saves. */
   private static final int MAX_DIRECT = 6;
+
+  /** A majority must not hang on any one relay. */
+  private static final int MIN_GROUPS = 3;
 
   private static final int SILENT_TICKS = 3;
 
@@ -63,7 +66,7 @@ final class FanOut {
       passages.clear();
       return;
     }
-    int groups = (int) Math.sqrt(replica.members().size());
+    int groups = Math.max(MIN_GROUPS, (int) Math.sqrt(replica.members().size() / 2.0));
     Map<Integer, List<Integer>> nodesByGroup = new TreeMap<>();
     streaming.forEach(
         node -> nodesByGroup.computeIfAbsent(node % groups, _ -> new ArrayList<>()).add(node));
@@ -80,8 +83,9 @@ final class FanOut {
           }
           peers.send(relay, new Message.Relayed(peers.self(), Members.of(nodes), append));
         });
+    long copies = Math.ceilDiv(streaming.size(), groups);
     delayTicks =
-        Math.min(MAX_DELAY_TICKS, groups * append.stretch().bytes() / RELAYED_BYTES_PER_TICK);
+        Math.min(MAX_DELAY_TICKS, copies * append.stretch().bytes() / RELAYED_BYTES_PER_TICK);
     passages.add(new Passage(append.stretch().last(), followers.now() + 2 + delayTicks));
   }
 
@@ -98,9 +102,10 @@ final class FanOut {
       due = replica.last();
     } else {
       // Entries have served those who answered them, and may still be on their way to the others.
+      long usualTicks = Math.min(1 + delayTicks, SILENT_TICKS);
       waiting =
           nodes.stream()
-              .filter(node -> !followers.streaming(node) || silentTicks(node) > 1)
+              .filter(node -> !followers.streaming(node) || silentTicks(node) > usualTicks)
               .toList();
     }
     peers.sendAll(waiting, new Append(term, replica.committed().index(), Stretch.emptyAfter(due)));
