@@ -12,16 +12,18 @@ package dev.escrow.node;
  * keeps a small, fixed gap.
  */
 final class EntryGap {
-  private static final long NANOS_PER_NODE = 200_000;
+  private static final long NANOS_PER_NODE = 300_000;
   private static final long BRISK_NANOS_PER_NODE = 80_000;
   private static final long SHORTEST_NANOS = Millis.toNanos(2);
-  private static final long LARGE_SITE_NANOS = Millis.toNanos(4);
+  private static final long LARGE_SITE_NANOS = Millis.toNanos(6);
   private static final long LONGEST_NANOS = Millis.toNanos(8);
   private static final int REST_PER_QUEUEING = 4;
   private static final int SMOOTHED_ENTRIES = 8;
 
   /** This many cost more than their entry does, so little is saved by waiting for more. */
   private static final int WORTHY_REQUESTS = 512;
+
+  private static final int OVERLAPPING_REQUESTS = 128;
 
   private final long calmNanos;
   private final long longestNanos;
@@ -40,6 +42,14 @@ final class EntryGap {
 
   long nanos() {
     return nanos;
+  }
+
+  /**
+   * Whether so many requests should have an entry while the last is still out. A large site's commit
+   * is mostly travel through its relays, which they need not sit out.
+   */
+  boolean overlaps(int requests) {
+    return calmNanos == LARGE_SITE_NANOS && requests >= OVERLAPPING_REQUESTS;
   }
 
   void committed(int requests, long tookNanos) {

@@ -25,8 +25,9 @@ import java.util.OptionalLong;
  * and hands the ledger's answers to the attempts that wait for them.
  *
  * <p>One entry is in flight at a time, and whatever arrives meanwhile shares the next. So batches
- * grow with the load, and a light load waits for nothing. Only a full entry goes at once, so that
- * the nodes work on a backlog side by side instead of in turn.
+ * grow with the load, and a light load waits for nothing. A full entry goes at once, so that the
+ * nodes work on a backlog side by side instead of in turn, and a large site {@linkplain
+ * EntryGap#overlaps overlaps} two.
  */
 final class Leader {
   /** How long receipts and IDs wait for an entry that is needed anyway. */
@@ -318,7 +319,8 @@ final class Leader {
 
   private void proposeSoon() {
     boolean full = queue.size() >= entrySize.requests();
-    if (proposalScheduled || inFlight.size() >= (full ? entrySize.mostInFlight() : 1)) {
+    int unhurried = entryGap.overlaps(queue.size()) ? 2 : 1;
+    if (proposalScheduled || inFlight.size() >= (full ? entrySize.mostInFlight() : unhurried)) {
       return;
     }
     proposalScheduled = true;
