@@ -36,6 +36,29 @@ class FloodedSiteTest {
   }
 
   @Test
+  void anotherSiteKeepsItsExcessToo() {
+    story = new Story(3, "iad", "fra");
+    story.buy("iad", story.ownId(), 10_000_000).gets("yes", 100);
+    for (int node = 0; node < 3; node++) {
+      story.cluster.setSyncDelay(new NodeRef(0, node), 48_000_000);
+    }
+    List<Story.Asked> asked = new ArrayList<>();
+    for (int milli = 0; milli < 2000; milli++) {
+      for (int i = 0; i < 320; i++) {
+        asked.add(story.ask(story.leader("fra"), Call.redeem(Story.ACCOUNT, story.mintedId("iad"), 1)));
+      }
+      story.pass(1);
+    }
+
+    Map<String, List<Story.Asked>> byAnswer =
+        asked.subList(asked.size() / 2, asked.size()).stream().collect(groupingBy(Story.Asked::answer));
+    assertThat(byAnswer).containsOnlyKeys("yes", "overloaded");
+    assertThat(byAnswer.get("yes")).hasSizeGreaterThan(100_000);
+    // The far leader would refuse within a round trip. The sender first waits for room.
+    assertThat(byAnswer.get("overloaded")).allMatch(no -> no.tookMillis() >= 120);
+  }
+
+  @Test
   void aPartitionDoesNotMakeItThrowAwayItsWork() {
     story = new Story(3, "iad", "fra");
     story.buy("iad", story.ownId(), 10_000_000).gets("yes", 100);
