@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class FrameFile {
   static final int HEADER_BYTES = 9;
 
-  /** Writers flush this often, so that the log's own syncs never queue behind much of ours. */
-  static final int FLUSH_BYTES = 2 << 20;
+  /** Writers flush this often, so that the log's own syncs never queue behind much of ours, and no step of theirs keeps a core for long. */
+  static final int FLUSH_BYTES = 256 << 10;
 
   private static final byte VERSION = 1;
   private static final int VERSION_AT = 4;
