@@ -35,8 +35,8 @@ final class Forwarding {
   private static final int ANSWERS = 2;
   private static final int MAX_BATCH = 8192;
 
-  /** A message costs the leader as much as dozens of calls. All followers share this pace. */
-  private static final long GAP_NANOS_PER_SENDER = 500_000;
+  /** A message costs the leader as much as dozens of calls. All followers share this many. */
+  private static final int MESSAGES_PER_ENTRY = 6;
 
   private static final long MAX_EXTRA_GAP_NANOS = Millis.toNanos(40);
 
@@ -48,6 +48,7 @@ final class Forwarding {
   private final Attempts attempts;
   private final Consumer<Attempt> toLeader;
   private final LongSupplier leaderBehindNanos;
+  private final LongSupplier entryGapNanos;
   private final Encoder out = new Encoder();
 
   // As a follower.
@@ -75,12 +76,13 @@ final class Forwarding {
       ReplicatedLog log,
       Attempts attempts,
       Consumer<Attempt> toLeader,
-      LongSupplier leaderBehindNanos) {
+      LongSupplier leaderBehindNanos, LongSupplier entryGapNanos) {
     this.host = host;
     this.log = log;
     this.attempts = attempts;
     this.toLeader = toLeader;
     this.leaderBehindNanos = leaderBehindNanos;
+    this.entryGapNanos = entryGapNanos;
     flushedNanos = host.loop().nanos();
     window = new Window(flushedNanos);
   }
@@ -283,9 +285,10 @@ final class Forwarding {
     public void flush() {
       out.tag(ANSWERS).count(term).word(host.loop().nanos());
       long behindNanos = leaderBehindNanos.getAsLong();
+      long sharedGapNanos = entryGapNanos.getAsLong() * senders / MESSAGES_PER_ENTRY;
       // Calls that would only join a queue may as well come in fewer messages.
       out.count(behindNanos)
-          .count(GAP_NANOS_PER_SENDER * senders + Math.min(behindNanos / 2, MAX_EXTRA_GAP_NANOS));
+          .count(sharedGapNanos + Math.min(behindNanos / 2, MAX_EXTRA_GAP_NANOS));
       send(number, out.all(answers, answered -> answered.encode(out)));
       answers.clear();
     }

@@ -159,6 +159,10 @@ final class Leader {
     return queue.isEmpty() ? 0 : behindNanos;
   }
 
+  long entryGapNanos() {
+    return entryGap.nanos();
+  }
+
   boolean mayBePartitioned() {
     return view().cut() != 0
         || links.reachability().mayBePartitioned(ledger.topology().roster().members());

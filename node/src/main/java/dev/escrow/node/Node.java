@@ -122,7 +122,7 @@ public final class Node {
     log = new RaftLog(host, founders, new Replica(), settings.log());
     recent = new RecentEntries(loop.nanos());
     attempts = new Attempts(loop, recent);
-    forwarding = new Forwarding(host, log, attempts, this::admit, this::behindNanos);
+    forwarding = new Forwarding(host, log, attempts, this::admit, this::behindNanos, this::entryGapNanos);
     lookout = new Lookout(cluster.topology(), site, loop.nanos());
     spokesman = new Spokesman(host, lookout);
     interregnum = new Interregnum(loop);
@@ -202,6 +202,10 @@ public final class Node {
   /** How long calls now wait here for their turn, which tells their senders to hold back. */
   public long behindNanos() {
     return leader != null ? leader.behindNanos() : forwarding.behindNanos();
+  }
+
+  private long entryGapNanos() {
+    return leader != null ? leader.entryGapNanos() : 0;
   }
 
   public void handOver(Runnable done) {
