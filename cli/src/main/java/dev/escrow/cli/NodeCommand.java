@@ -79,7 +79,8 @@ final class NodeCommand implements Callable<Void> {
     // A cut may take DNS with it. Peers' last known addresses must do until it is back.
     Security.setProperty("networkaddress.cache.stale.ttl", "604800");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
-    // Netty keeps the node's key in a store in memory, where stretching its password only takes time.
+    // Netty keeps the node's key in a store in memory, where stretching its password only takes
+    // time.
     Security.setProperty("keystore.pkcs12.keyPbeIterationCount", "1");
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
 

@@ -45,8 +45,8 @@ final class EntryGap {
   }
 
   /**
-   * Whether so many requests should have an entry while the last is still out. A large site's commit
-   * is mostly travel through its relays, which they need not sit out.
+   * Whether so many requests should have an entry while the last is still out. A large site's
+   * commit is mostly travel through its relays, which they need not sit out.
    */
   boolean overlaps(int requests) {
     return calmNanos == LARGE_SITE_NANOS && requests >= OVERLAPPING_REQUESTS;

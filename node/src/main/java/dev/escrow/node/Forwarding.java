@@ -76,7 +76,8 @@ final class Forwarding {
       ReplicatedLog log,
       Attempts attempts,
       Consumer<Attempt> toLeader,
-      LongSupplier leaderBehindNanos, LongSupplier entryGapNanos) {
+      LongSupplier leaderBehindNanos,
+      LongSupplier entryGapNanos) {
     this.host = host;
     this.log = log;
     this.attempts = attempts;
@@ -287,8 +288,7 @@ final class Forwarding {
       long behindNanos = leaderBehindNanos.getAsLong();
       long sharedGapNanos = entryGapNanos.getAsLong() * senders / MESSAGES_PER_ENTRY;
       // Calls that would only join a queue may as well come in fewer messages.
-      out.count(behindNanos)
-          .count(sharedGapNanos + Math.min(behindNanos / 2, MAX_EXTRA_GAP_NANOS));
+      out.count(behindNanos).count(sharedGapNanos + Math.min(behindNanos / 2, MAX_EXTRA_GAP_NANOS));
       send(number, out.all(answers, answered -> answered.encode(out)));
       answers.clear();
     }

@@ -359,7 +359,9 @@ final class Leader {
             fenced,
             opened ? null : timing,
             inbox.takeReceipts(),
-            batch.isEmpty() || queue.isEmpty() ? inbox.takeFrames() : inbox.takeFramesBeside(batch.size()),
+            batch.isEmpty() || queue.isEmpty()
+                ? inbox.takeFrames()
+                : inbox.takeFramesBeside(batch.size()),
             requests);
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;

@@ -292,7 +292,9 @@ final class Links {
               .map(lane -> new LaneSender(streams.outbox(site, lane), new Window.Probing(lane)))
               .toList();
       express = new Express(streams, site, host.loop().nanos());
-      calls = new RemoteCalls(attempts, this::sendSoon, () -> sendAfterGap(RUSH_GAP_NANOS), host.loop().nanos());
+      calls =
+          new RemoteCalls(
+              attempts, this::sendSoon, () -> sendAfterGap(RUSH_GAP_NANOS), host.loop().nanos());
       sentNanos = host.loop().nanos() - HEARTBEAT_NANOS;
       hurriedNanos = sentNanos;
       beaconNanos = sentNanos;

@@ -122,7 +122,8 @@ public final class Node {
     log = new RaftLog(host, founders, new Replica(), settings.log());
     recent = new RecentEntries(loop.nanos());
     attempts = new Attempts(loop, recent);
-    forwarding = new Forwarding(host, log, attempts, this::admit, this::behindNanos, this::entryGapNanos);
+    forwarding =
+        new Forwarding(host, log, attempts, this::admit, this::behindNanos, this::entryGapNanos);
     lookout = new Lookout(cluster.topology(), site, loop.nanos());
     spokesman = new Spokesman(host, lookout);
     interregnum = new Interregnum(loop);

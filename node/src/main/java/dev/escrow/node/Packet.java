@@ -56,7 +56,8 @@ record Packet(
       List<Frame> frames = in.all(() -> Frame.decode(in));
       List<Forwarded> calls = in.all(() -> Forwarded.decode(in));
       List<News> answers = in.all(() -> News.decode(in));
-      return new Load(frames, calls, answers, answers.isEmpty() ? 0 : in.below(MAX_BEHIND_MILLIS + 1));
+      return new Load(
+          frames, calls, answers, answers.isEmpty() ? 0 : in.below(MAX_BEHIND_MILLIS + 1));
     }
   }
 

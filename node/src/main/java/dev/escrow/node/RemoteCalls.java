@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.escrow.api.Window;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Frame;
-import dev.escrow.node.Packet.Load;
-import java.util.stream.Stream;
 import dev.escrow.core.Key;
 import dev.escrow.core.Request;
 import dev.escrow.core.bytes.Decoder;
@@ -14,6 +12,7 @@ import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Forwarded.Answered;
 import dev.escrow.node.Forwarded.News;
 import dev.escrow.node.Forwarded.Parked;
+import dev.escrow.node.Packet.Load;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,7 +190,9 @@ final class RemoteCalls implements Attempt.Origin {
   /** Returns the attempts whose answers will not come now. */
   List<Attempt> giveUp() {
     List<Attempt> lost =
-        Stream.concat(sent.values().stream().map(Sent::attempt), held.stream()).filter(attempt -> !attempt.done).toList();
+        Stream.concat(sent.values().stream().map(Sent::attempt), held.stream())
+            .filter(attempt -> !attempt.done)
+            .toList();
     sent.clear();
     inherited.clear();
     unsent.clear();

@@ -45,13 +45,15 @@ class FloodedSiteTest {
     List<Story.Asked> asked = new ArrayList<>();
     for (int milli = 0; milli < 2000; milli++) {
       for (int i = 0; i < 320; i++) {
-        asked.add(story.ask(story.leader("fra"), Call.redeem(Story.ACCOUNT, story.mintedId("iad"), 1)));
+        asked.add(
+            story.ask(story.leader("fra"), Call.redeem(Story.ACCOUNT, story.mintedId("iad"), 1)));
       }
       story.pass(1);
     }
 
     Map<String, List<Story.Asked>> byAnswer =
-        asked.subList(asked.size() / 2, asked.size()).stream().collect(groupingBy(Story.Asked::answer));
+        asked.subList(asked.size() / 2, asked.size()).stream()
+            .collect(groupingBy(Story.Asked::answer));
     assertThat(byAnswer).containsOnlyKeys("yes", "overloaded");
     assertThat(byAnswer.get("yes")).hasSizeGreaterThan(100_000);
     // The far leader would refuse within a round trip. The sender first waits for room.

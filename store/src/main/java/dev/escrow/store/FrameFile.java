@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class FrameFile {
   static final int HEADER_BYTES = 9;
 
-  /** Writers flush this often, so that the log's own syncs never queue behind much of ours, and no step of theirs keeps a core for long. */
+  /**
+   * Writers flush this often, so that the log's own syncs never queue behind much of ours, and no
+   * step of theirs keeps a core for long.
+   */
   static final int FLUSH_BYTES = 256 << 10;
 
   private static final byte VERSION = 1;
