@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class FrameFile {
   static final int HEADER_BYTES = 9;
 
-  /**
-   * Writers flush this often, so that the log's own syncs never queue behind much of ours, and no
-   * step of theirs keeps a core for long.
-   */
-  static final int FLUSH_BYTES = 256 << 10;
+  /** Writers sync this often, so that the log's own syncs never queue behind much of ours. */
+  static final int FLUSH_BYTES = 2 << 20;
+
+  /** They write in smaller steps, so that none keeps a core for long or needs a huge buffer. */
+  static final int STEP_BYTES = 256 << 10;
 
   private static final byte VERSION = 1;
   private static final int VERSION_AT = 4;
@@ -41,6 +41,7 @@ final class FrameFile {
   private Disk.@Nullable File handle;
   private ByteBuffer unflushed = buffer(0);
   private long size;
+  private long syncedBytes;
   private boolean unsynced;
   private int users = 1;
 
@@ -86,17 +87,28 @@ final class FrameFile {
   }
 
   boolean wantsFlush() {
-    return unflushed.position() + HEADER_BYTES >= FLUSH_BYTES;
+    return unflushed.position() + HEADER_BYTES >= STEP_BYTES;
   }
 
-  /** Makes the frames added so far durable, in the background. */
+  /** Writes the frames added so far, in the background. Only {@link #finish} is sure to sync. */
   void flush(Runnable done) {
+    write(
+        () -> {
+          if (size - syncedBytes >= FLUSH_BYTES) {
+            sync(done);
+          } else {
+            done.run();
+          }
+        });
+  }
+
+  private void write(Runnable done) {
     workspace.write(
         this::writeUnflushed,
         () -> {
           size += unflushed.position();
           unflushed.clear();
-          sync(done);
+          done.run();
         });
   }
 
@@ -117,6 +129,7 @@ final class FrameFile {
 
   void sync(Runnable done) {
     unsynced = false;
+    syncedBytes = size;
     handle().sync(workspace.unlessAbandoned(done));
   }
 
@@ -129,10 +142,10 @@ final class FrameFile {
 
   /** The last flush. */
   void finish(Runnable done) {
-    flush(
+    write(
         () -> {
           unflushed = buffer(0);
-          done.run();
+          sync(done);
         });
   }
 

@@ -29,7 +29,7 @@ final class SpillingSpool implements Shelf.Spool {
   record Snapshot(int number, long start, long end, List<Block> blocks, List<byte[]> tail) {
     /** Moves one flush's worth of the tail into blocks. */
     Snapshot withSomeTailIn(FrameFile file) {
-      List<byte[]> moved = firstRecords(tail, FrameFile.FLUSH_BYTES);
+      List<byte[]> moved = firstRecords(tail, FrameFile.STEP_BYTES);
       List<Block> all = new ArrayList<>(blocks);
       all.addAll(pack(moved, end - tail.size(), file));
       return new Snapshot(number, start, end, all, tail.subList(moved.size(), tail.size()));
