@@ -25,6 +25,7 @@ final class EntryGap {
 
   private static final int OVERLAPPING_REQUESTS = 128;
 
+  private final boolean large;
   private final long calmNanos;
   private final long longestNanos;
   private long fastestNanos = Long.MAX_VALUE;
@@ -37,6 +38,7 @@ final class EntryGap {
             ? Math.min(BRISK_NANOS_PER_NODE * nodes, LARGE_SITE_NANOS)
             : Math.clamp(NANOS_PER_NODE * nodes, SHORTEST_NANOS, LARGE_SITE_NANOS);
     longestNanos = spareProcessors ? calmNanos : LONGEST_NANOS;
+    large = NANOS_PER_NODE * nodes >= LARGE_SITE_NANOS;
     nanos = calmNanos;
   }
 
@@ -49,7 +51,7 @@ final class EntryGap {
    * commit is mostly travel through its relays, which they need not sit out.
    */
   boolean overlaps(int requests) {
-    return calmNanos == LARGE_SITE_NANOS && requests >= OVERLAPPING_REQUESTS;
+    return large && requests >= OVERLAPPING_REQUESTS;
   }
 
   void committed(int requests, long tookNanos) {
