@@ -36,6 +36,8 @@ since a node that starts during a cut could not tell. Few seeds have a cut of 10
   so **no run on one machine had ever used a beacon**. The proxy now carries them.
 - With the clock left to beacons alone, a node that had lost them for 700 ms was cut at its next hiccup. An overworked node does lose them.
   So each packet echoes the last one heard, and no site is cut within 800 ms of an echo.
+- One of 1,272 seeds chosen for loss or delay said `cut_off` while connected: a link was cut, and 80 ms later its only detour slowed by 590 ms. The two gaps added up.
+  Now a third site that falls silent while it still sees the far end stands in for it. Of 1,000 seeds, 91 were late after that, and 93 before.
 - Packets from before a cut or a pause turn up long after, and made a site up for a moment. Now only an echo of something sent since does.
 
 **A stall is no reason to hurry.** While beacons get there and back the site is connected, so for the first 500 ms of a stall nobody is told to retry. By then [datagrams have gone round it](round-a-stall.md).

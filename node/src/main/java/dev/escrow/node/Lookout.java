@@ -108,8 +108,10 @@ final class Lookout {
     sender.wayIn.renew(vouchedNanos, lastLegNanos, 1);
     sender.misses = 0;
     Arrays.fill(sender.sawNanos, nowNanos - BEACON_NANOS / 2);
+    int unnamed = ~(1 << self | 1 << from);
     for (Sighting sighting : beacon.sightings()) {
       int site = sighting.site();
+      unnamed &= ~(1 << site);
       sender.sawNanos[site] = nowNanos - Millis.toNanos(sighting.anyhowMillis());
       sender.misses |= sighting.directMillis() >= MISSED_MILLIS ? 1 << site : 0;
       if (site != self) {
@@ -123,6 +125,13 @@ final class Lookout {
       }
     }
     sender.wayOut.renew(sender.sawNanos[self], 2 * lastLegNanos, 2);
+    // The sender has just seen the rest. On a slow route it hears late that they are missed here.
+    for (int site = 0; site < peers.size(); site++) {
+      if (has(unnamed, site)) {
+        long detourNanos = oneWayNanos(site, from) + lastLegNanos;
+        peers.get(site).wayIn.renew(nowNanos - Millis.toNanos(MISSED_MILLIS), detourNanos, 2);
+      }
+    }
   }
 
   /** Most beacons go to the leader, so its successor has seen too few to judge by. */
@@ -144,7 +153,24 @@ final class Lookout {
 
   /** Whether the site's beacons have come lately enough that the way from there is not cut. */
   boolean seesIn(int site, long nowNanos) {
-    return peers.get(site).wayIn.holds(nowNanos);
+    return lastWitness(site, nowNanos).holds(nowNanos);
+  }
+
+  /**
+   * A link may be cut, and the way round it slow down before it has been used. So a third site that
+   * fell silent later, and while it still saw this one, stands in for it.
+   */
+  private Proof lastWitness(int site, long nowNanos) {
+    Proof last = peers.get(site).wayIn;
+    for (int third = 0; third < peers.size(); third++) {
+      Peer peer = peers.get(third);
+      if (!isWatching(third, nowNanos)
+          && !has(peer.misses, site)
+          && peer.directNanos - last.arrivedNanos > 0) {
+        last = peer.wayIn;
+      }
+    }
+    return last;
   }
 
   /** Whether they are coming now. */
@@ -200,7 +226,7 @@ final class Lookout {
             new Sighting(
                 site,
                 age(peer.directNanos, nowNanos),
-                age(peer.wayIn.arrivedNanos, nowNanos),
+                age(lastWitness(site, nowNanos).arrivedNanos, nowNanos),
                 age(peer.sawNanos[receiver], nowNanos)));
       }
     }

@@ -115,6 +115,27 @@ class TroubledLinksTest {
   }
 
   @Test
+  void aDetourThatSlowsOnBothLegsJustAsItIsNeededIsNoCut() {
+    for (int afterMillis = 0; afterMillis <= 300; afterMillis += 20) {
+      for (int phaseMillis = 0; phaseMillis < 50; phaseMillis += 10) {
+        var story = new Story(1, "dxb", "dub", "nrt");
+        story.pass(phaseMillis);
+        story.cutOneWay("dxb", "dub");
+        story.cutOneWay("dub", "dxb");
+        story.pass(afterMillis);
+        story.world.wires().degrade((a, b) -> (a.site() == 2) != (b.site() == 2), 590_000_000, 0);
+        story.stallConnections("nrt", "dxb");
+        for (int millis = 0; millis < 4000; millis += 5) {
+          story.pass(5);
+          assertThat(story.ledger("dxb").view().cut())
+              .as("slowed after %d ms, and %d ms on", afterMillis, millis)
+              .isZero();
+        }
+      }
+    }
+  }
+
+  @Test
   void aRetryGetsAllOfItsTimeIfItsLastRefusalCameJustTooLate() {
     var story = new Story(3, "iad", "fra", "sin");
     story.isolate("iad");
