@@ -14,8 +14,8 @@ final class EntrySize {
   private static final int SPELLS_IN_FLIGHT = 3;
   private static final int SMALLEST = 1024;
 
-  /** Larger entries save next to nothing, and each stage of the way would wait longer for one. */
-  private static final int LARGEST = 2048;
+  /** Larger entries would cost a little less, but leave each stage idle while it waits for one. */
+  private static final int LARGEST = 4096;
 
   private int perSpell = 2 * SMALLEST;
 
