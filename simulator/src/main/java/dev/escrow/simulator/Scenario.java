@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  *
  * @param stragglers whether some records fall behind: see {@link Stragglers}
  * @param handOvers whether leaders hand over now and then: see {@link HandOvers}
+ * @param spareProcessors whether the machines have some, so that entries follow at once
  * @param udpBlocked whether the network drops every datagram, as a firewall may
  */
 public record Scenario(
@@ -28,6 +29,7 @@ public record Scenario(
     List<Ambush> ambushes,
     boolean stragglers,
     boolean handOvers,
+    boolean spareProcessors,
     boolean udpBlocked) {
   /** A node's default depends on its heap, and a run must not. */
   private static final long FILTER_BYTES = 256 << 20;
@@ -39,7 +41,7 @@ public record Scenario(
         new Store.Settings(
             usual.tableCharges(), FILTER_BYTES, usual.spoolBytes(), usual.scrubBytes());
     var settings = new Node.Settings(placement, RaftLog.Settings.DEFAULT, store);
-    return new Scenario(workload, settings, List.of(), false, false, false);
+    return new Scenario(workload, settings, List.of(), false, false, false, false);
   }
 
   /** A random cluster on some of the network's sites, with a random load and random faults. */
@@ -80,11 +82,13 @@ public record Scenario(
         ambushes,
         dice.chance(0.25),
         dice.chance(0.2),
+        dice.chance(0.1),
         false);
   }
 
   public Scenario withUdpBlocked(boolean blocked) {
-    return new Scenario(workload, settings, ambushes, stragglers, handOvers, blocked);
+    return new Scenario(
+        workload, settings, ambushes, stragglers, handOvers, spareProcessors, blocked);
   }
 
   /** A few lines for people. */
@@ -98,6 +102,7 @@ public record Scenario(
     ambushes.forEach(ambush -> lines.add(ambush.toString()));
     if (stragglers) lines.add("some records straggle");
     if (handOvers) lines.add("leaders hand over");
+    if (spareProcessors) lines.add("machines have processors to spare");
     return String.join("\n", lines);
   }
 

@@ -52,6 +52,7 @@ public final class Simulation {
     this.scenario = scenario;
     workload = scenario.workload();
     world = new World(workload.seed());
+    if (scenario.spareProcessors()) world.giveSpareProcessors();
     if (scenario.udpBlocked()) world.wires().blockUdp();
     var layout = Cluster.of(scenario.topology(), "secret " + workload.seed(), workload.nodes());
     translator = new Translator(layout);

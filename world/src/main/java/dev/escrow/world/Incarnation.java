@@ -51,7 +51,7 @@ final class Incarnation implements Loop, Network {
 
   @Override
   public boolean hasSpareProcessors() {
-    return false;
+    return world.hasSpareProcessors();
   }
 
   @Override

@@ -30,6 +30,7 @@ public final class World {
   private long nowNanos;
   private long events;
   private long trace;
+  private boolean spareProcessors;
 
   public World(long seed) {
     random = new SplittableRandom(seed);
@@ -39,6 +40,15 @@ public final class World {
   /** Adds a machine that is switched off. Each of its starts calls {@code boot} on a new loop. */
   public Machine addMachine(NodeId id, Consumer<Host> boot) {
     return wires.connect(index -> new Machine(this, id, index, random.split(), boot));
+  }
+
+  /** Every machine then says so: see {@link dev.escrow.host.Loop#hasSpareProcessors}. */
+  public void giveSpareProcessors() {
+    spareProcessors = true;
+  }
+
+  boolean hasSpareProcessors() {
+    return spareProcessors;
   }
 
   public Wires wires() {
