@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /**
  * This node's copy of the log as it stands in memory: a ballot, a committed position, and the tail
- * of entries after it. An entry is applied the moment that it is known to be committed.
+ * of entries after it. An entry is applied once it is known to be committed.
  *
  * <p>It outlives each {@link Consensus}, which is built from it and reports its changes to it.
  */

@@ -37,7 +37,7 @@ final class Fingerprints {
     return HASHER.get().hash(secret, ACCOUNT, name);
   }
 
-  /** The account's key never leaves the cluster, so it stands in for the secret. */
+  /** No caller ever sees the account's key, so it stands in for the secret. */
   Key purchase(Key account, String id) {
     return HASHER.get().hash(account, PURCHASE, id);
   }

@@ -55,6 +55,9 @@ final class LaneSender {
 
   void heard(Packet.Position position, long usualRttNanos, long nowNanos) {
     taken = position.received() + position.queued();
+    if (!queued.isEmpty() && queued.getLast().end > taken) {
+      rewind(); // The far site has let go of frames that it had taken, as in a handover.
+    }
     next = Math.max(next, taken);
     while (!inFlight.isEmpty() && inFlight.getFirst().end <= taken) {
       Sent sent = inFlight.removeFirst();

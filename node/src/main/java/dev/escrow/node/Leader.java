@@ -263,6 +263,8 @@ final class Leader {
     boolean backed = log.backed() && !mayBeDeserted;
     long overdueNanos = log.majorityOverdueNanos();
     inTouch = backed && overdueNanos == 0;
+    // It then says nothing to the others, who may take it for cut off although it hears them.
+    wasAway |= !backed;
     if (!ledger.stopped()) {
       links.tick(now, backed, overdueNanos);
     }

@@ -1,0 +1,18 @@
+package dev.escrow.node;
+
+import dev.escrow.core.bytes.Decoder;
+
+/** Lets a test of whole clusters reach this package's decoders. */
+public final class Decoders {
+  private Decoders() {}
+
+  public static void packet(byte[] bytes, int sites) {
+    var in = new Decoder(bytes);
+    var _ = Packet.Envelope.decode(in, sites);
+    var _ = Packet.decode(in);
+  }
+
+  public static void beacon(byte[] bytes, int sites) {
+    var _ = Beacon.decode(bytes, sites);
+  }
+}
