@@ -38,6 +38,8 @@ since a node that starts during a cut could not tell. Few seeds have a cut of 10
   So each packet echoes the last one heard, and no site is cut within 800 ms of an echo.
 - One of 1,272 seeds chosen for loss or delay said `cut_off` while connected: a link was cut, and 80 ms later its only detour slowed by 590 ms. The two gaps added up.
   Now a third site that falls silent while it still sees the far end stands in for it. Of 1,000 seeds, 91 were late after that, and 93 before.
+- Two of the next 4,374 did too. A new leader that had seen no beacon gave up after 550 ms, which is less than a step that we promise to sit out. It now waits 800; at 850 a cut missed its first second.
+  A restarted node also no longer says that it has missed a site for longer than it has run.
 - Packets from before a cut or a pause turn up long after, and made a site up for a moment. Now only an echo of something sent since does.
 
 **A stall is no reason to hurry.** While beacons get there and back the site is connected, so for the first 500 ms of a stall nobody is told to retry. By then [datagrams have gone round it](round-a-stall.md).

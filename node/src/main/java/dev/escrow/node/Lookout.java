@@ -90,11 +90,13 @@ final class Lookout {
 
   private final Topology topology;
   private final int self;
+  private final long startedNanos;
   private final List<Peer> peers;
 
   Lookout(Topology topology, int self, long nowNanos) {
     this.topology = topology;
     this.self = self;
+    startedNanos = nowNanos;
     long neverNanos = nowNanos - Millis.toNanos(Beacon.OLDEST_MILLIS);
     peers = Stream.generate(() -> new Peer(neverNanos)).limit(topology.size()).toList();
   }
@@ -222,11 +224,13 @@ final class Lookout {
     for (int site = 0; site < peers.size(); site++) {
       if (site != self && has(wanted, site)) {
         Peer peer = peers.get(site);
+        // A node that has just started has missed no site for longer than it has looked.
+        long seenNanos = later(lastWitness(site, nowNanos).arrivedNanos, startedNanos);
         sightings.add(
             new Sighting(
                 site,
                 age(peer.directNanos, nowNanos),
-                age(lastWitness(site, nowNanos).arrivedNanos, nowNanos),
+                age(seenNanos, nowNanos),
                 age(peer.sawNanos[receiver], nowNanos)));
       }
     }

@@ -30,8 +30,8 @@ final class Reachability {
   /** A new leader may hear nothing for a round trip and this long, until the others know of it. */
   static final long FINDING_NANOS = Millis.toNanos(100);
 
-  /** How long a node that has only begun to look gives beacons to get there and back. */
-  private static final long FIRST_LOOK_NANOS = Millis.toNanos(550);
+  /** A node that has only begun to look may wait for its first beacon, and then meet a step. */
+  private static final long FIRST_LOOK_NANOS = Millis.toNanos(800);
 
   /** What a proof may take beyond its round trip, when a few of its beacons are lost. */
   private static final long PROOF_SLACK_NANOS = Millis.toNanos(200);

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.host.Network.Channel;
+import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.workload.model.Fault;
 import dev.escrow.world.Wires;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -132,6 +135,24 @@ class TroubledLinksTest {
               .isZero();
         }
       }
+    }
+  }
+
+  @Test
+  void aSiteThatRestartsBehindASlowLinkIsNotCutAtEitherEnd() {
+    var story = new Story(1, "iad", "dxb");
+    story.delayOneWay("iad", "dxb", 550);
+    story.delayOneWay("dxb", "iad", 550);
+    story.pass(5000);
+    NodeRef only = story.leader("dxb");
+    story.cutPower(only);
+    story.pass(300);
+    story.cluster.restart(only, Fault.Disk.INTACT, 0);
+    story.world.runUntil(() -> story.cluster.leader(1).isPresent(), Duration.ofSeconds(1));
+    for (int millis = 0; millis < 3000; millis += 5) {
+      story.pass(5);
+      assertThat(story.ledger("dxb").view().cut()).as("at dxb, %d ms on", millis).isZero();
+      assertThat(story.ledger("iad").view().cut()).as("at iad, %d ms on", millis).isZero();
     }
   }
 
