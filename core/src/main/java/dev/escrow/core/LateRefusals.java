@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * a partitioned site could never say no within 200 ms to a request that needs a far site.
  */
 final class LateRefusals {
-  /** Longer than a client's longest pause between retries. */
-  private static final long KEEP_MILLIS = 5_000;
+  /** Longer than two of a client's longest pauses, since one retry may go to another site. */
+  private static final long KEEP_MILLIS = 12_000;
 
   private static final int MAX_KEPT = 100_000;
 

@@ -40,8 +40,11 @@ final class Redemptions {
    */
   private static final int MAX_PARKED_PER_ID = 100;
 
-  /** While partitioned, a caller who has waited this long may have been told to retry instead. */
-  private static final long PATIENCE_MILLIS = 130;
+  /**
+   * While partitioned, the caller of one that has been parked this long may have been told to
+   * retry. That is done at 150 ms, which include the way into the log and two commits.
+   */
+  private static final long PATIENCE_MILLIS = 100;
 
   private record Attempt(long ticket, Redeem request, long sinceMillis) {
     Key id() {
