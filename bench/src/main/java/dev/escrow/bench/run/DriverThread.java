@@ -26,6 +26,7 @@ final class DriverThread implements AutoCloseable {
   private static final Reply TOO_MANY = new Reply.Problem(Code.OVERLOADED, "the client is full");
 
   private final Workload workload;
+  private final Shard shard;
   private final List<EscrowClient> clients;
   private final List<Silences> silences;
   private final long timeoutNanos;
@@ -48,11 +49,16 @@ final class DriverThread implements AutoCloseable {
       List<EscrowClient> clients,
       List<Silences> silences) {
     this.workload = workload;
+    this.shard = shard;
     this.clients = clients;
     this.silences = silences;
     timeoutNanos = workload.client().timeoutNanos();
     driver = new Driver(workload, shard, timeline, this::send);
     Thread.ofPlatform().name("driver-" + shard.index()).daemon().start(this::run);
+  }
+
+  Shard shard() {
+    return shard;
   }
 
   /** Runs the question on this thread, and waits for it. It throws if the thread has failed. */

@@ -26,6 +26,7 @@ final class Generator implements AutoCloseable {
   /** Timeouts bound the open calls, and an open loop must never hold one back. */
   private static final int MAX_OPEN_CALLS = 100_000_000;
 
+  private final Workload workload;
   private final List<EscrowClient> clients;
   private final List<Silences> silences;
   private final List<DriverThread> threads;
@@ -40,6 +41,7 @@ final class Generator implements AutoCloseable {
       Shard share,
       Timeline timeline,
       PrintStream out) {
+    this.workload = workload;
     this.out = out;
     this.timeline = timeline;
     silences = IntStream.range(0, workload.sites()).mapToObj(Silences::new).toList();
@@ -62,6 +64,7 @@ final class Generator implements AutoCloseable {
 
   void startLoadAt(long startNanos, Instant start) {
     threads.forEach(thread -> thread.startLoadAt(startNanos, start.toEpochMilli()));
+    DryRun.play(workload, threads.getFirst().shard(), start.toEpochMilli());
   }
 
   Results awaitResults() throws InterruptedException {
