@@ -3,6 +3,7 @@ package dev.escrow.bench.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -13,9 +14,27 @@ import java.util.Map;
 final class Launcher {
   private static final long MIN_HEAP_MIB = 256;
   private static final long MAX_HEAP_MIB = 8192;
+  private static final long MAX_TOUCHED_MIB = 2048;
+  private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 
-  private final Path script;
+  /**
+   * Callers and the network do not queue for a node's processors, so nodes yield to the process
+   * that plays them. And a node's optimising compiler takes no time that another node wants.
+   */
+  private static final String YIELDING =
+      """
+      while kill -0 $$ && sleep 0.2; do
+        if name=$(grep -l '^C2 Compiler' /proc/$$/task/*/comm); then
+          thread=${name%/comm}
+          exec chrt --idle --pid 0 "${thread##*/}"
+        fi
+      done 2>/dev/null &
+      exec nice -n 10 "$@"
+      """;
+
+  private final List<String> program = new ArrayList<>();
   private final String flags;
+  private final String firstFlags;
   private final List<String> security;
 
   /**
@@ -24,30 +43,48 @@ final class Launcher {
    */
   Launcher(int nodes, boolean forLoad, List<String> security) {
     this.security = security;
-    script = Path.of(System.getenv().getOrDefault("ESCROW_HOME", "."), "escrow").toAbsolutePath();
     var machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    int cores = machine.getAvailableProcessors();
     long heapMib =
         Math.clamp((machine.getTotalMemorySize() >> 20) / 2 / nodes, MIN_HEAP_MIB, MAX_HEAP_MIB);
     // Left alone, every JVM would size its pools of threads for the whole machine.
-    int processors = Math.clamp(2L * machine.getAvailableProcessors() / nodes, 2, 8);
+    int processors = Math.clamp(2L * cores / nodes, 2, 8);
     // With fewer cores, the optimising compilers would take the time that the nodes need.
-    boolean optimise = forLoad && 2 * machine.getAvailableProcessors() >= nodes;
+    boolean optimise = forLoad && 2 * cores >= nodes;
     flags =
-        String.join(
-            " ",
-            "-Xmx" + heapMib + "m -Xms128m -XX:ActiveProcessorCount=" + processors,
-            optimise ? "" : "-XX:TieredStopAtLevel=1",
-            System.getenv().getOrDefault("ESCROW_NODE_OPTS", ""));
+        "-Xmx%dm -Xms128m -XX:ActiveProcessorCount=%d %s"
+            .formatted(heapMib, processors, optimise ? "" : "-XX:TieredStopAtLevel=1");
+    firstFlags = optimise && LINUX ? touching(Math.min(heapMib, MAX_TOUCHED_MIB)) : "";
+    if (optimise && LINUX && nodes > cores) {
+      program.addAll(List.of("sh", "-c", YIELDING, "node"));
+    }
+    String home = System.getenv().getOrDefault("ESCROW_HOME", ".");
+    program.add(Path.of(home, "escrow").toAbsolutePath().toString());
   }
 
-  ProcessBuilder node(Path config, String name, Path data) {
-    var command =
-        new ProcessBuilder(
-            script.toString(), "node", "--config=" + config, "--name=" + name, "--data=" + data);
+  /** A heap that grows under load is collected often, and each new page is a fault in a pause. */
+  private static String touching(long heapMib) {
+    return "-Xms"
+        + heapMib
+        + "m -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -Xlog:pagesize=off";
+  }
+
+  /** Only a node's {@code first} life touches its heap, which under load would stall the others. */
+  ProcessBuilder node(Path config, String name, Path data, boolean first) {
+    var command = new ProcessBuilder(new ArrayList<>(program));
+    command
+        .command()
+        .addAll(List.of("node", "--config=" + config, "--name=" + name, "--data=" + data));
     command.command().addAll(security);
+    String options =
+        String.join(
+            " ",
+            flags,
+            first ? firstFlags : "",
+            System.getenv().getOrDefault("ESCROW_NODE_OPTS", ""));
     command
         .environment()
-        .putAll(Map.of("JAVA_HOME", System.getProperty("java.home"), "ESCROW_JAVA_OPTS", flags));
+        .putAll(Map.of("JAVA_HOME", System.getProperty("java.home"), "ESCROW_JAVA_OPTS", options));
     return command;
   }
 }

@@ -19,10 +19,11 @@ public final class NodeProcess {
   private final NodeId id;
   private final Endpoint endpoint;
   private final Path folder;
-  private final ProcessBuilder command;
+  private final Launcher launcher;
   private final Reaper reaper;
   private final @Nullable Shim shim;
   private @Nullable Process process;
+  private boolean hasLived;
   private boolean paused;
   private boolean powerless;
   private int earlierCrashes;
@@ -40,14 +41,7 @@ public final class NodeProcess {
     this.folder = folder;
     this.reaper = reaper;
     this.shim = shim;
-    command =
-        launcher
-            .node(config(), endpoint.name(), data())
-            .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(log().toFile()));
-    if (shim != null) {
-      command.environment().putAll(shim.environment());
-    }
+    this.launcher = launcher;
   }
 
   public NodeId id() {
@@ -87,6 +81,15 @@ public final class NodeProcess {
   /** Starts it afresh, killing it first if need be. It does not wait until the node is ready. */
   public synchronized void restart() {
     kill();
+    ProcessBuilder command =
+        launcher
+            .node(config(), endpoint.name(), data(), /* first= */ !hasLived)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log().toFile()));
+    if (shim != null) {
+      command.environment().putAll(shim.environment());
+    }
+    hasLived = true;
     try {
       process = reaper.start(command);
     } catch (IOException e) {
