@@ -17,21 +17,6 @@ final class Launcher {
   private static final long MAX_TOUCHED_MIB = 2048;
   private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 
-  /**
-   * Callers and the network do not queue for a node's processors, so nodes yield to the process
-   * that plays them. And a node's optimising compiler takes no time that another node wants.
-   */
-  private static final String YIELDING =
-      """
-      while kill -0 $$ && sleep 0.2; do
-        if name=$(grep -l '^C2 Compiler' /proc/$$/task/*/comm); then
-          thread=${name%/comm}
-          exec chrt --idle --pid 0 "${thread##*/}"
-        fi
-      done 2>/dev/null &
-      exec nice -n 10 "$@"
-      """;
-
   private final List<String> program = new ArrayList<>();
   private final String flags;
   private final String firstFlags;
@@ -55,8 +40,10 @@ final class Launcher {
         "-Xmx%dm -Xms128m -XX:ActiveProcessorCount=%d %s"
             .formatted(heapMib, processors, optimise ? "" : "-XX:TieredStopAtLevel=1");
     firstFlags = optimise && LINUX ? touching(Math.min(heapMib, MAX_TOUCHED_MIB)) : "";
-    if (optimise && LINUX && nodes > cores) {
-      program.addAll(List.of("sh", "-c", YIELDING, "node"));
+    if (optimise && nodes > cores) {
+      // Real callers and networks do not queue for a node's processors, and this process plays
+      // them.
+      program.addAll(List.of("nice", "-n", "10"));
     }
     String home = System.getenv().getOrDefault("ESCROW_HOME", ".");
     program.add(Path.of(home, "escrow").toAbsolutePath().toString());
