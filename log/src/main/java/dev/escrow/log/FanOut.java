@@ -66,7 +66,15 @@ final class FanOut {
       passages.clear();
       return;
     }
-    int groups = Math.max(MIN_GROUPS, (int) Math.sqrt(replica.members().size() / 2.0));
+    sendThroughRelays(streaming, append, staleIndex);
+    long copies = Math.ceilDiv(streaming.size(), groups());
+    delayTicks =
+        Math.min(MAX_DELAY_TICKS, copies * append.stretch().bytes() / RELAYED_BYTES_PER_TICK);
+    passages.add(new Passage(append.stretch().last(), followers.now() + 2 + delayTicks));
+  }
+
+  private void sendThroughRelays(List<Integer> streaming, Append append, long staleIndex) {
+    int groups = groups();
     Map<Integer, List<Integer>> nodesByGroup = new TreeMap<>();
     streaming.forEach(
         node -> nodesByGroup.computeIfAbsent(node % groups, _ -> new ArrayList<>()).add(node));
@@ -83,36 +91,45 @@ final class FanOut {
           }
           peers.send(relay, new Message.Relayed(peers.self(), Members.of(nodes), append));
         });
-    long copies = Math.ceilDiv(streaming.size(), groups);
-    delayTicks =
-        Math.min(MAX_DELAY_TICKS, copies * append.stretch().bytes() / RELAYED_BYTES_PER_TICK);
-    passages.add(new Passage(append.stretch().last(), followers.now() + 2 + delayTicks));
   }
 
   /**
    * Called once a tick. A heartbeat that overtook the entry that it names would have that entry
    * sent again, to each node directly, just when the leader is busiest.
    */
-  void heartbeat(List<Integer> nodes, int term) {
+  void heartbeat(List<Integer> nodes, int term, long staleIndex) {
     while (!passages.isEmpty() && passages.element().dueTick <= followers.now()) {
       due = passages.remove().entry;
     }
-    List<Integer> waiting = nodes;
     if (passages.isEmpty()) {
       due = replica.last();
-    } else {
-      // Entries have served those who answered them, and may still be on their way to the others.
-      long usualTicks = Math.min(1 + delayTicks, SILENT_TICKS);
-      waiting =
-          nodes.stream()
-              .filter(node -> !followers.streaming(node) || silentTicks(node) > usualTicks)
-              .toList();
+      delayTicks = 0;
     }
-    peers.sendAll(waiting, new Append(term, replica.committed().index(), Stretch.emptyAfter(due)));
+    var heartbeat = new Append(term, replica.committed().index(), Stretch.emptyAfter(due));
+    if (!relayed()) {
+      peers.sendAll(nodes, heartbeat);
+      return;
+    }
+
+    // Entries serve those who answer them. When there are none, the heartbeat goes the same way.
+    List<Integer> streaming = followers.members(followers::streaming);
+    if (passages.isEmpty()) {
+      sendThroughRelays(streaming, heartbeat, staleIndex);
+    }
+    long usualTicks = Math.min(1 + delayTicks, SILENT_TICKS);
+    peers.sendAll(
+        nodes.stream()
+            .filter(node -> !streaming.contains(node) || silentTicks(node) > usualTicks)
+            .toList(),
+        heartbeat);
   }
 
   boolean relays(int node) {
     return relayByGroup.containsValue(node);
+  }
+
+  private int groups() {
+    return Math.max(MIN_GROUPS, (int) Math.sqrt(replica.members().size() / 2.0));
   }
 
   private boolean relayed() {

@@ -168,7 +168,7 @@ final class Leadership {
       consensus.standDown(term());
       return;
     }
-    fanOut.heartbeat(replica.members().and(wanted).nodes(), term());
+    fanOut.heartbeat(replica.members().and(wanted).nodes(), term(), committedAMomentAgo());
     if (handOverTicksLeft > 0) {
       handOverTicksLeft--;
       urgeSuccessor();
