@@ -41,6 +41,8 @@ confirmed, and then only its own site's store knows of it. That is the backlog o
 was lost may have returned it and spent it, and a fence must make no rights. Those that it did return were then listed twice, so a refund's bequest now names the ID and who paid.
 
 **What failed.**
+- A grant to two sites was added back to the estate at once, in case both put it in their tallies. An independent check found a write-off of twice
+  an account's purchases, after one of them had withdrawn. It is now added back only when the second site confirms.
 - Sent at once, 20,000 purchases' worth blocked a 50 kB/s link, and a waiting request was late (`BackgroundTrafficTest`). The bulk lane did
   the same, as its window starts at 1 MiB. They now wait on the shelf and are paced by `Congestion`. With a floor of 64 a lap, they kept
   the link looking queued, and loans reached only 17,199 of the accounts in 30 s. Backing off to 4 and creeping up, all have theirs in under 24 s.

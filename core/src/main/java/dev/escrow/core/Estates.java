@@ -1,5 +1,6 @@
 package dev.escrow.core;
 
+import dev.escrow.core.Claim.Asker;
 import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Charged;
@@ -9,6 +10,8 @@ import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Table.Row;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * What a steward leaves with its heir, so that its books can be rebuilt if it is lost.
@@ -26,6 +29,8 @@ final class Estates {
   /** Minted sales that are in their sellers' tallies, in case a seller is lost as well. */
   private static final int UNTALLIED = 3;
 
+  private record SharedGrant(Key account, Key id, long units) {}
+
   /** Those that other stewards have left with this site. */
   final Table table = new Table();
 
@@ -34,6 +39,9 @@ final class Estates {
   private final Site site;
   private final RequestIds ids;
   private final Names names;
+
+  /** The askers of grants that another site has confirmed, until they confirm or withdraw. */
+  private final Map<Asker, SharedGrant> sharers = new LinkedHashMap<>();
 
   /** The first stewards whose accounts' estates are whole here, though others were their heirs. */
   private int restated;
@@ -84,6 +92,33 @@ final class Estates {
     if (site.counting) {
       ids.reconcile(charged.id(), payers);
     }
+  }
+
+  void onFirstConfirm(Claim claim, int confirmer) {
+    for (Asker asker : claim.askers) {
+      if (asker.site() != confirmer) {
+        sharers.put(asker, new SharedGrant(claim.account, claim.id, claim.units));
+      }
+    }
+  }
+
+  /** A second site has put the grant in its tally, once, however many attempts it made. */
+  void onLaterConfirm(Asker asker) {
+    SharedGrant grant = sharers.get(asker);
+    if (grant != null) {
+      sharers
+          .entrySet()
+          .removeIf(e -> e.getKey().site() == asker.site() && e.getValue().equals(grant));
+      amend(grant.account, 0, grant.units);
+    }
+  }
+
+  void onLaterWithdraw(Asker asker) {
+    sharers.remove(asker);
+  }
+
+  void giveUpOn(int fenced) {
+    sharers.keySet().removeIf(asker -> asker.site() == fenced);
   }
 
   void amend(Key account, long purchased, long unspent) {
@@ -170,11 +205,24 @@ final class Estates {
 
   void save(Encoder out) {
     bequests.save(out.count(restated).count(restatedMillis));
+    out.all(
+        sharers.entrySet(),
+        entry -> {
+          SharedGrant grant = entry.getValue();
+          grant.account.encode(out.count(entry.getKey().site()).count(entry.getKey().ticket()));
+          grant.id.encode(out);
+          out.count(grant.units);
+        });
   }
 
   void load(Decoder in) {
     restated = (int) in.count();
     restatedMillis = in.count();
     bequests.load(in);
+    in.repeat(
+        () ->
+            sharers.put(
+                new Asker(in.below(Topology.MAX_SITES), in.count()),
+                new SharedGrant(Key.decode(in), Key.decode(in), in.count())));
   }
 }

@@ -195,13 +195,12 @@ final class Steward {
   }
 
   void onConfirm(int from, Confirm confirm) {
-    Claim claim = claims.of(new Asker(from, confirm.ticket()));
-    if (claim != null) {
-      if (claim.askers.size() > 1) {
-        // Each site that was granted it may put it in its tally.
-        long sites = claim.askers.stream().mapToInt(Asker::site).distinct().count();
-        estates.amend(claim.account, 0, (sites - 1) * claim.units);
-      }
+    Asker asker = new Asker(from, confirm.ticket());
+    Claim claim = claims.of(asker);
+    if (claim == null) {
+      estates.onLaterConfirm(asker);
+    } else {
+      estates.onFirstConfirm(claim, from);
       claims.confirm(claim, from);
       reviewLine(claim.account);
     }
@@ -227,6 +226,8 @@ final class Steward {
     Claim claim = claims.of(asker);
     if (claim != null) {
       claims.withdraw(change(claim.account), claim, asker);
+    } else {
+      estates.onLaterWithdraw(asker);
     }
   }
 
@@ -263,6 +264,7 @@ final class Steward {
   /** Waits no longer for a fenced site. */
   void giveUpOn(int fenced) {
     unansweredPings[fenced] = 0;
+    estates.giveUpOn(fenced);
     claims.all().forEach(claim -> giveUpOn(fenced, claim));
   }
 

@@ -198,6 +198,38 @@ class FenceTest {
   }
 
   @Test
+  void aGrantThatTwoSitesTookIsChargedOnce() {
+    sites.send(WEST, redeem("job", 26));
+    sites.send(HEIR, redeem("job", 26));
+    sites.runUntilSettled();
+
+    assertOnlyTheStewardsRightsAreWrittenOff();
+  }
+
+  @Test
+  void aGrantThatOneOfTwoSitesWithdrewAddsNothingToTheLoss() {
+    sites.send(WEST, redeem("job", 26));
+    Pending taken = sites.send(HEIR, redeem("job", 26));
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    for (int round = 0; round < 3; round++) {
+      sites.deliver(HEIR, STEWARD, Lane.URGENT);
+      sites.deliver(STEWARD, HEIR, Lane.URGENT);
+    }
+    assertThat(taken.isYes()).isTrue();
+    sites.isolate(WEST);
+    sites.heal();
+    sites.runUntilSettled();
+
+    assertOnlyTheStewardsRightsAreWrittenOff();
+  }
+
+  private void assertOnlyTheStewardsRightsAreWrittenOff() {
+    long lost = sites.ledger(STEWARD).held(ACME);
+    fence(STEWARD, WEST);
+    assertThat(lossesAt(HEIR)).containsExactly(new Loss("acme", lost, 0));
+  }
+
+  @Test
   void aGrantThatTheLostSiteMayHaveUsedIsWrittenOff() {
     Pending whole = sites.send(WEST, redeem("job", 45));
     while (whole.answer == null) {
