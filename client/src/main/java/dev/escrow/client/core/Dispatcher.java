@@ -172,16 +172,20 @@ public final class Dispatcher {
     }
   }
 
-  /** The nodes take turns, or a storm of retries would cost each a message in every round. */
+  /**
+   * The nodes take turns, or a storm of retries would cost each a message in every round. A longer
+   * gap has more turns, since a call must not wait out one gap for each node.
+   */
   private void sendPinned(long nowNanos) {
-    for (int tried = 0; tried < links.size(); tried++) {
+    long turns = Math.max(1, batchGapNanos() / CallBatches.DEFAULT_GAP_NANOS);
+    for (int tried = 0; tried < links.size() && turns > 0; tried++) {
       lastTurn = (lastTurn + 1) % links.size();
       Link link = links.get(lastTurn);
       if (link.canSendPinned()) {
         while (link.canSendPinned()) {
           sendBatch(link.pinned, link, nowNanos);
         }
-        break;
+        turns--;
       }
     }
     if (links.stream().anyMatch(Link::canSendPinned)) {

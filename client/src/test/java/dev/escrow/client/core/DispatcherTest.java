@@ -68,6 +68,20 @@ class DispatcherTest {
   }
 
   @Test
+  void callsForEveryNodeDoNotEachWaitOutALongGap() {
+    site.batchGapNanos = 8 * MS;
+    for (int round = 0; round < 2; round++) {
+      site.runMillis(100);
+      outcomes.clear();
+      for (int node = 0; node < 7; node++) {
+        attempt(node, 100);
+      }
+    }
+    site.runMillis(12);
+    assertThat(outcomes).hasSize(7);
+  }
+
+  @Test
   void sendsALoneCallAtOnceAndABusyStreamInPacedBatches() {
     site.runMillis(100);
     attempt(ANY_NODE, 100);
