@@ -40,6 +40,8 @@ since a node that starts during a cut could not tell. Few seeds have a cut of 10
   Now a third site that falls silent while it still sees the far end stands in for it. Of 1,000 seeds, 91 were late after that, and 93 before.
 - Two of the next 4,374 did too. A new leader that had seen no beacon gave up after 550 ms, which is less than a step that we promise to sit out. It now waits 800; at 850 a cut missed its first second.
   A restarted node also no longer says that it has missed a site for longer than it has run.
+- So did two of 3,045 more. News that resumes after a gap may have met a step, and the way out may have met it too, so that now gets a fresh 690 ms.
+  **Each new batch of such seeds found a new way for two gaps to add up.** There may be others.
 - Packets from before a cut or a pause turn up long after, and made a site up for a moment. Now only an echo of something sent since does.
 
 **A stall is no reason to hurry.** While beacons get there and back the site is connected, so for the first 500 ms of a stall nobody is told to retry. By then [datagrams have gone round it](round-a-stall.md).

@@ -24,7 +24,7 @@ final class Lookout {
   /** The second within which a cut must be declared, less slack for a busy machine. */
   private static final long DECLARE_WITHIN_NANOS = Millis.toNanos(900);
 
-  private static final long LONGEST_GAP_NANOS = Millis.toNanos(690);
+  static final long LONGEST_GAP_NANOS = Millis.toNanos(690);
 
   /** A site is missed once its next beacon is clearly overdue. */
   private static final int MISSED_MILLIS = 80;

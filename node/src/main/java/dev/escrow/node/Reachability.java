@@ -319,6 +319,10 @@ final class Reachability {
       boolean wayIn = lookout.isWatching(site, nowNanos) || (!watched && hasWayIn());
       if (wayIn && !hadWayIn) {
         awaitProof(nowNanos); // The way out may have healed too.
+        if (lostNanos.isEmpty()) {
+          // Or a step in delay has held up the news, and holds up the way out as well.
+          graceEndNanos = later(graceEndNanos, nowNanos + Lookout.LONGEST_GAP_NANOS);
+        }
       }
       hadWayIn = wayIn;
       if (has(hearing.anyhow(), site) && has(says.anyhow(), self)) {

@@ -157,6 +157,19 @@ class TroubledLinksTest {
   }
 
   @Test
+  void aBriefSilenceAndAStepBothWaysDoNotAddUpToACutOfTheWayOut() {
+    var story = new Story(1, "sjc", "fra");
+    story.losePackets("fra", 350);
+    story.pass(300);
+    story.delayOneWay("sjc", "fra", 470);
+    story.delayOneWay("fra", "sjc", 470);
+    for (int millis = 0; millis < 3000; millis += 5) {
+      story.pass(5);
+      assertThat(story.ledger("fra").view().cut()).as("%d ms on", millis).isZero();
+    }
+  }
+
+  @Test
   void aRetryGetsAllOfItsTimeIfItsLastRefusalCameJustTooLate() {
     var story = new Story(3, "iad", "fra", "sin");
     story.isolate("iad");
