@@ -16,7 +16,8 @@ windows of warm-up, in two runs of a throw-away driver on a busy machine.
 
 Both kept up at every rate. Pacing cuts the cost to about a third at the rates that matter, and adds
 up to a millisecond to a commit that takes several. A call after a quiet spell leaves at once. While
-calls keep coming, the client's thread collects them once a batch and callers never wake it.
+calls keep coming, the client's thread collects them once a batch and callers never wake it. A node with processors
+to spare [invites a quicker pace](busy-site.md#pacing).
 
 **Argued, not measured.**
 - Replies that are a first yes from this site travel as two packed lists of numbers. Calls stay one

@@ -31,7 +31,7 @@ for 36 s, on 12 sites of 3 and 32 otherwise idle cores.
 
 Lowering the compiler's priority, our first idea, hardly helped, and could starve it on a node that is full because its code is slow (argued).
 The last row may well be better than what we ship, but it changed four things at once, and huge pages
-[lengthen the collector's pauses](cpu-per-redemption.md).
+[lengthen the collector's pauses](cpu-per-redemption.md) unless the heap is touched first.
 
 **Entries cost more than redemptions.** `racers` sends 1,800 calls a second and kept 19 of 32 cores busy: over loopback a small site
 could commit an entry every millisecond, and each is a sync and some wake-ups at every node. They are now 2 ms apart, as they already

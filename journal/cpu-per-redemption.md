@@ -1,7 +1,8 @@
 # CPU per redemption
 
 **Problem.** One site of 3 nodes, with its load on the same 8 cores, should do twice what batched
-PostgreSQL does at half the CPU. It does not, though it is now ahead on both at 2 million accounts. This is how far it got, and where the time goes.
+PostgreSQL does at half the CPU. It does 1.7 times as much on skewed accounts, at a third of the CPU, and 1.3 times on one account, at a little over half.
+This is where the time went. [Keeping the nodes at work](busy-site.md) gained more than any step here.
 
 **Every figure here is a single run on a 32-core machine that other work kept at a load of 25 to
 85.** The same build gave 705,000 a second in a lull and 373,000 while sharing its cores with two other
@@ -21,7 +22,7 @@ balances. `tools/one-site` runs it. Profiles are async-profiler's, on 2 million 
 | And one record of an own ID at its steward | two lookups and two puts for each ID | 131,000/s, 11.3 | 162,000/s, 9.1 |
 | Both, with books hinted when they are needed, and cheap setting aside for images | 10% of a follower in `Table.find`'s hash maps, 12% in saving | 221,000/s, 9.3 | 307,000/s, 6.6 |
 | Followers report before they apply; a rest between checkpoints | the leader's loop idle half the time | 307,000/s, 6.6 | 373,000/s, 6.1 |
-| Huge pages (**not shipped**) | | 252,000/s, 7.4 | 313,000/s, 6.1 |
+| Huge pages | | 252,000/s, 7.4 | 313,000/s, 6.1 |
 
 Rows are comparable within themselves only; the fourth and fifth ran with huge pages. Two smaller
 changes came from profiles and were not timed: clearing a once large set in each entry (1 to 2% at
@@ -30,9 +31,6 @@ changes came from profiles and were not timed: clearing a once large set in each
 - Hints alone were a wrong guess. We think that book rows, hinted with their requests, had left the
   cache again by the end of an entry of 8,192; they are now hinted with the messages that need them.
   We did not time the final hints by themselves.
-- Huge pages are worth a sixth. But the store's trials saw stalls of over 100 ms with them, one of
-  our runs with them had two elections, and the tail matters more. They were not tried on a small
-  machine. `ESCROW_JAVA_OPTS=-XX:+UseTransparentHugePages` turns them on.
 - The rest between checkpoints lengthens the log that a restart replays, by up to 30 s of traffic,
   and only where checkpoints take over a fifth of the time.
 - The single record changed timings, and seed 265 then found an older bug: a steward that discounted
@@ -52,36 +50,50 @@ Huge pages gave at most a tenth here. What is left is mostly four cache lines: t
 
 ## Where the time is now
 
-At 705,000 a second, in ns per redemption: the leader's loop 1,220, its door 900, its ID files 225;
-a follower's loop 950 and its ID files 220. A third of a follower is still the hinted cache misses.
-The two fingerprints are 8% of the leader. At 33,000 a second the cost is per entry instead: 35 CPU-s
-per million, much of it wake-ups, syncs and sends, and under a fifth the ledger.
+At about a million a second, in ns per redemption: the leader's loop 900, a little over half of it the ledger; its door 850; a follower's loop 700; each node's ID files 130 and its syncs 50.
+The callers take another 900, so all 8 cores would be full at about 1,400,000 a second. The profile is flat. At 33,000 a second the cost is per entry instead, in wake-ups, syncs and sends.
 
-Not tried: a cheaper fingerprint, shorter log entries, and proposing before applying.
+These came from profiles and were too small to time apart: tickets in arrays, metrics counted by the run, one reading of the clock for a batch, no sweep of attempts until one may be due,
+and frames written from where they were encoded. The door's share fell only from about 1,050 ns. What we left:
+
+| | Would save, of about 4,300 ns | Why not |
+|---|---|---|
+| SipHash-128 for SHA-256 | 57 ns: both fingerprints take 89 instead of 146, timed alone | It changes every stored key |
+| Calls parsed by hand, with no strings | About 200, by the profile | A second protobuf decoder, at a door that is open to callers |
+| The compiler's usual inlining | Nothing: 4.9 and 4.1 CPU s per million, against 4.8 and 4.2 | |
 
 **HTTPS** was bound by its two door threads, a third of whose time is the kernel's `send`. Doors now get every core but the loop's, up to four:
 51,000 a second became 129,000, though the machine was also quieter, by enough to double the gRPC figure. Turning off Netty's sampling for leaked buffers made that 144,000.
 
-**Pages and collectors**, on 2 million Zipf accounts. Rows of a group ran one after another.
+**Pages.** Huge pages alone made the collector's pauses twice as long, so we first left them off. With a heap that is touched at the start they do not, so the cost was probably a page's first touch, inside a pause.
+At `58c956e`, one after another:
 
-| | A second | CPU | Pauses over 20 ms | Longest, ms |
+| | Skewed, a second | CPU | Pauses over 20 ms | Longest, ms |
 |---|--:|--:|--:|--:|
-| Busy: G1 (shipped) | 178,000; 218,000 | 14.6; 13.3 | 5; 18 | 30 |
-| Huge pages | 195,000; 268,000 | 15.5; 11.3 | 118; 103 | 58 |
-| Huge pages, the parallel collector | 253,000 | 13.6 | 153 | 225 |
-| Quieter: G1 (shipped) | 625,000 | 5.3 | 6 | 26 |
-| Huge pages, `MaxTenuringThreshold=1` | 796,000 | 4.2 | 28 | 63 |
+| A heap that grows | 447,000 | 6.8 | 7 | 26 |
+| In huge pages | 362,000 | 8.7 | 52 | 42 |
+| In huge pages, all touched at the start | 509,000 | 5.4 | 2 | 23 |
 
-Huge pages buy a quarter more throughput for pauses twice as long. The slowest waits come first, so they stay off.
+`tools/one-site` uses the last, and [the guide](../docs/operating.md) advises it for a busy node. It is not the default, since it takes 60% of any machine at once, and delays a restart.
+
+**Collectors**, each beside a site on G1 at the same time and on the same cores, with touched heaps. CPU on skewed accounts and on one:
+
+| | Its CPU | G1's beside it | Its longest pause; G1's, ms |
+|---|--:|--:|--:|
+| Parallel | 5.8; 4.6 | 5.9; 4.2 | 82; 46 |
+| ZGC | 5.8; 5.5 | 5.3; 5.4 | Not logged; 53 |
+| Generational Shenandoah | 6.4; 6.0 | 5.2; 4.8 | 19; 55 |
+
+G1 stays. Those pauses are long because two sites shared the cores, and neither concurrent collector clearly shortened the callers' p99.9 there. Alone and with growing heaps, ZGC did 331,000 a second,
+Shenandoah 384,000, the parallel one 424,000 and G1 447,000. Any can be had with `ESCROW_JAVA_OPTS`.
 
 ## Against the targets
 
 [BENCHMARKS.md](../BENCHMARKS.md) has the figures beside the peers'. They depend on the neighbours more than on any change of ours: in one
 hour, on the same cores, we saw 178,000 and 634,000 a second, and PostgreSQL 441,000 and 559,000.
 
-- With 200 million IDs kept, in a heap of 2.4 GiB, a site did 503,000 a second, against 509,000 with 17 million. On the way there it
+- At `7b6ff76`, with 200 million IDs kept, in a heap of 2.4 GiB, a site did 503,000 a second, against 509,000 with 17 million. On the way there it
   averaged 393,000, and 110,000 calls were retried.
-- An idle node still takes 2 to 3% of a core, in ticks and heartbeats.
 
 The peers differ from us in having no TLS or tokens, IDs that rise with time and are not strings,
 ready-made WAL segments with no checkpoints (PostgreSQL), and no sync on a replica (Redis).
