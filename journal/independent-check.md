@@ -33,7 +33,7 @@ Each is retold in virtual time in `FoundByTheCheckTest`, and was seen to fail th
    a majority's spokesmen put off a cut.
 8. **A forwarded call could hang for 2 s after a heal.** Such calls are now sent again.
 9. **A rolling restart failed forwarded calls over HTTP.** They now go on to the new leader, at either end.
-10. **A cut-off site that changed leader** said `unavailable` up to 2.7 s into the cut. A new leader that hears no site at all now gives up after 550 ms,
+10. **A cut-off site that changed leader** said `unavailable` up to 2.7 s into the cut. A new leader that hears no site at all then gave up after 550 ms ([now 800](cut-or-hiccup.md)),
     or four round trips to the nearest if that is longer. One that hears some still gives the rest a fresh grace, since a false `cut_off` is worse.
 
 One run since (3 sites of 4, 80 s of killed and paused leaders, `pause_half` and rolling restarts, 31,098 calls) had no wrong answer and 10 late ones.

@@ -14,6 +14,9 @@ Below, L is when a site's last news arrives. "Slowness is not a partition" has n
 `wider_cut` rests on how the check reads the contract. It allows `cut_off` after a heal for the round trip as it was at the heal, and it does not take a cut that closes for a new one.
 Were either read the other way, those answers would not be late. We changed neither.
 
+On seeds 5,001 to 10,000, those late for a cause on this page, or `long_delay` or `unexplained`, went from 114 at `6836501` to 82 at `126a990`.
+Seeds named for the three limits went from 19, 6 and 38 to 8, 2 and 28, by cures and by the narrower test.
+
 ## What is ours
 - **`slack`**: within 80 ms of one of those three. We answer at 140 to 160 ms, not at 200, and heartbeats are 20 ms apart. Falling silent at 170 put 10 of 96 late seeds on time. We keep the slack, since [a busy machine needs it](cut-or-hiccup.md).
 - **`far_decider` is no limit below a round trip of 400 ms.** A partitioned site that forwards a minted ID cannot repeat a refusal, since the decider may have sold or charged since. But the decider could hold back each such yes until the

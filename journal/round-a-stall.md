@@ -18,6 +18,14 @@ The question was when to send them.
 A lane sends at most 32 KB of copies in a round trip, so at full load they keep a site up but do not carry its traffic. When an added delay ends, what is sent next still waits behind
 what was sent before, for about a round trip.
 
+`check/run` has since had no wrong answer. On five cores of a busy machine:
+
+| Commit | Shape | Late while connected |
+|---|---|---|
+| `08a4389` | 3 sites of 3 | 6. Of the four looked at, one met the start of a cut, and three met handovers, whose cures followed |
+| `97839bf` | 6 sites of 3, at two thirds of the rate | 1, with no fault near |
+| `63d605b` | 3 sites of 3 | 9: four while the machine stalled for 180 ms, three in one handover to a node that had just restarted, and two soon after heals. The last five were not traced |
+
 **The IDs' window** (`Window`). Both lanes share the connection, and the IDs' lane used to send a megabyte before it noticed a queue. On a link of 50 KB/s, 13 requests were late
 in the first 5 s, which the test skipped. It now starts at 8 KB and follows the delay of its own frames. The test skips nothing, and another slows the link under load.
 
