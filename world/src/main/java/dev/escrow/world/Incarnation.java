@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -104,14 +105,15 @@ final class Incarnation implements Loop, Network {
     world.schedule(nanos, this::resume);
   }
 
-  void deliver(long delayNanos, NodeId from, Channel channel, byte[] message) {
+  void deliver(
+      long delayNanos, NodeId from, Channel channel, byte[] message, BooleanSupplier lost) {
     world.add(
         delayNanos,
         new Task() {
           @Override
           void run() {
             Receiver receiver = receivers[channel.ordinal()];
-            if (receiver != null) receiver.receive(from, message);
+            if (receiver != null && !lost.getAsBoolean()) receiver.receive(from, message);
           }
         });
   }

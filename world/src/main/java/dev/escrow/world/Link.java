@@ -32,9 +32,11 @@ final class Link {
   private final long oneWayNanos;
   private final long[] lastArrivalNanos = new long[Channel.values().length];
   private final long[] givenUpNanos = new long[Channel.values().length];
+  private final long[] resentNanos = new long[Channel.values().length];
   private final List<Held> held = new ArrayList<>();
   private final List<Impairment.Bottleneck> bottlenecks = new ArrayList<>();
   private boolean cut;
+  private long cutNanos;
   private long addedNanos;
   private double loss;
   private long heldBytes;
@@ -60,6 +62,7 @@ final class Link {
 
   void suffer(List<Impairment> impairments) {
     boolean wasLossy = loss > 0;
+    if (!cut) cutNanos = world.nanos();
     cut = false;
     addedNanos = 0;
     loss = 0;
@@ -106,7 +109,8 @@ final class Link {
         message.length + DATAGRAM_HEADER_BYTES + (channel == Channel.EXPRESS ? SEAL_BYTES : 0);
     bytesSent += bytes;
     if (cut || (loss > 0 && random.nextDouble() < loss) || isFull()) return;
-    receiver.deliver(oneWayNanos + addedNanos + queueNanos(bytes), from, channel, message);
+    receiver.deliver(
+        oneWayNanos + addedNanos + queueNanos(bytes), from, channel, message, () -> false);
   }
 
   private boolean isFull() {
@@ -134,7 +138,10 @@ final class Link {
       long waitNanos = random.nextLong(MIN_TIMEOUT_NANOS);
       for (Held late : held) transmit(late.receiver(), late.channel(), late.message(), waitNanos);
     }
-    if (!resumes) Arrays.fill(lastArrivalNanos, 0);
+    if (!resumes) {
+      Arrays.fill(lastArrivalNanos, 0);
+      Arrays.fill(resentNanos, 0);
+    }
     held.clear();
     heldBytes = 0;
   }
@@ -162,7 +169,14 @@ final class Link {
       return;
     }
     world.addToTrace(Arrays.hashCode(message));
-    receiver.deliver(arrivalNanos - now, from, channel, message);
+    // A packet that is sent again into a cut is lost, with all that waits behind it.
+    if (losses == 1) {
+      resentNanos[channel.ordinal()] =
+          Math.max(resentNanos[channel.ordinal()], now + waitNanos + roundTripNanos * 5 / 4);
+    }
+    long lastSentNanos = resentNanos[channel.ordinal()];
+    receiver.deliver(
+        arrivalNanos - now, from, channel, message, () -> cut && cutNanos < lastSentNanos);
   }
 
   private long jitterNanos() {
