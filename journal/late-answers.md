@@ -6,28 +6,29 @@ timeline alone, so `bench` reports them too. A cause excuses nothing: `late` cou
 ## What is left
     ./escrow simulate --seeds 10000
 
-At `a6c672a` **none failed, and 383 had a late answer** (3.8%, from 18%). A seed can have several causes.
+At `4fe23d5` **none failed, and 1,010 had a late answer**; 217 had one that is not shown to be a limit. A seed can have several causes.
+The 383 of `a6c672a` left out racers that a cut caught, which were then excused, and had no handovers. Without those racers it is now 249.
 
 | Cause | Seeds | Attempts | A limit? |
 |---|--:|--:|---|
-| `slow_disks` | 87 | 4,215 | **The disks'.** A yes must be synced by a majority at each site that it needs. We take up to twice that, since one entry is in flight at a time |
-| `delay_step` | 50 | 2,851 | **Yes, from 200 ms.** A step in delay is a gap as long, and a gap must be answered as a cut. Smaller steps count too: from 120 ms for the slack that we keep, and below that if a request's time runs out in the gap |
-| `stall` | 65 | 4,745 | **TCP's.** A packet lost or delayed in a fault holds up its connection after the fault, for up to three round trips. Another transport could do better |
-| `far_decider` | 29 | 569 | **Yes, from a round trip of 200 ms**; from about 140 it is our slack. A partitioned site must forward a minted ID. A yes is kept for the retry, but a kept refusal could follow a yes given meanwhile |
-| `long_delay` | 13 | 314 | **Yes.** Added travel alone outlasted the caller's timeout |
-| `far_cut` | 11 | 185 | **Yes.** On a long route, a cut's first second leaves a gap that a step in delay could make too. Either some answers are late or some are wrong |
-| `wider_cut` | 68 | 4,040 | **Yes.** When a one-way cut closes the other way too, that looks like its heal followed by a step in delay |
-| `slow_failover` | 57 | 1,610 | No. Elections after a brief reign are slow [on purpose](one-core.md); a slow leader hands over only after 0.6 s; a site whose majority is still starting does not fall silent |
-| `rival_id` | 32 | 478 | No. In a cut, an ID waits behind its own attempt for another amount, whose site is gone |
-| `extra_hop` | 28 | 421 | No, though it is a miss of under 200 ms: units made [one trip too many](racers.md) |
-| `unexplained` | 44 | 1,063 | Not shown to be. Those traced had two faults at once, or a cut of under 50 ms |
+| `race_cut_short` | 801 | 23,391 | **[Yes](racers.md).** A cut caught a racer's verdict on its way |
+| `wider_cut` | 49 | 1,652 | **[Yes](lookalikes.md), as the check reads the contract.** A one-way cut that closes looks like its heal and a step in delay |
+| `slow_disks` | 31 | 1,746 | **[The disks'](slow-disks.md).** One sync at a slow site and the trip there do not fit |
+| `delay_step` | 18 | 1,945 | **[Yes](lookalikes.md).** Every route to some site grew longer, and for 200 ms that looks like a cut |
+| `long_delay` | 11 | 279 | **Yes.** Added travel alone outlasted the caller's timeout |
+| `far_cut` | 2 | 105 | **[Yes](lookalikes.md).** News of a cut took over 500 ms, so a step in delay could not yet be ruled out |
+| `slack` | 71 | 1,130 | No. Within 80 ms of a delay step, a far cut or a wider cut: the margin that we keep for a busy machine |
+| `extra_sync` | 61 | 1,935 | [No](slow-disks.md). A request waits for the sync under way, and may need two commits at a slow site |
+| `far_decider` | 21 | 388 | [No](lookalikes.md). A partitioned site cannot get a refusal from a decider over about 175 ms away and back |
+| `extra_hop` | 16 | 129 | No, though it is a miss of under 200 ms: units made [one trip too many](racers.md) |
+| `unexplained` | 70 | 886 | Not shown to be. Most of those traced had added delay, a long detour, or a cut on a link that was already slow. A few had a change of leader and another fault within a round trip |
 | `no_fault` | 0 | 0 | It fails the seed |
 
 **So not every late answer is the network's limit**, and `--seeds` fails only on the last row. The causes are told by when a fault was near, not by tracing
 each request, so a limit can hide a flaw of ours in the same second.
 
 ## What was removed
-Each but the last has a story in `FoundBySeedsTest`, which failed before its cure. Of seeds 1 to 1,000, 165 were late at `2f33b06`.
+Each but the last has a scripted test, which failed before its cure. Of seeds 1 to 1,000, 165 were late at `2f33b06`.
 
 | Cause | Cure |
 |---|---|
@@ -38,6 +39,12 @@ Each but the last has a story in `FoundBySeedsTest`, which failed before its cur
 | Old packets, or a leader that woke without its majority, ended a cut for a moment | Only a fresh echo does; a leader that wakes must commit first |
 | A new leader tried a link that had long been cut before it looked for a relay | It knows the route from beacons |
 | In a partition, each retry of a racer was bound in its turn, so that none was ever given the refusal | Retries are not bound there |
+| A stall outlasted its fault | [Datagrams go round it](round-a-stall.md) |
+| A second leader's death took over a second to mend; votes were split | [A pulse, and a tie-break](failover.md) |
+| A node that woke spoke for peers who had died, and a leader counted those still starting | Spokesmen ask and get echoes; only ready nodes back a leader |
+| A change of leader that was no fault cost a round trip | [A briefing](handing-over.md) |
+| An answer that had waited out a pause misled a follower about its leader's clock, and its next calls expired at once | The best reading stands |
+| In a site of 20, a retry waited in the client for 8 ms for each other node | A longer gap has more turns |
 | Requests that chased purchases, with no fault at all | [See racers](racers.md) |
 
 On real processes, `check/run --duration 170` (68 faults, 176,278 calls, a busy machine) then had no wrong answer and 11 late ones, against 53 before. Eight were racers caught by a cut.
