@@ -8,7 +8,7 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
 
 /*
- * Loads a one-site demo the way databases are usually measured, which `escrow bench` will not: with
+ * Loads a demo's sites evenly, the way databases are measured, which `escrow bench` will not: with
  * a fixed number of calls open, as fast as they are answered. Every answer must be the right yes.
  * Afterwards it repeats an early ID, tries an overdraft, and compares balances with the yeses.
  *
@@ -20,7 +20,7 @@ import org.HdrHistogram.SingleWriterRecorder;
  */
 
 static final long ALLOWANCE = 1_000_000_000_000L;
-static final int CLIENTS = 2;
+static final int FEWEST_CLIENTS = 2;
 static final int OPEN_ERRANDS = 16_384;
 static final int MOST_AUDITED = 2_000_000;
 static final long TIMEOUT_NANOS = 5_000_000_000L;
@@ -28,11 +28,11 @@ static final long WARMUP_MILLIS = 2_000;
 static final double SKEW = 0.99;
 
 final List<EscrowClient> clients = new ArrayList<>();
-final List<SingleWriterRecorder> waitMicros =
-    Stream.generate(() -> new SingleWriterRecorder(2)).limit(CLIENTS).toList();
+final List<SingleWriterRecorder> waitMicros = new ArrayList<>();
 final LongAdder yeses = new LongAdder();
 final LongAdder retries = new LongAdder();
 final LongAdder openCalls = new LongAdder();
+int sites;
 int accounts;
 double zipfSpan;
 ProcessHandle demo;
@@ -48,9 +48,11 @@ void main(String[] args) throws Exception {
   demo = ProcessHandle.of(Long.parseLong(args[1])).orElseThrow();
   accounts = Integer.parseInt(args[2]);
   zipfSpan = Math.pow(accounts + 1, 1 - SKEW) - 1;
-  spent = new long[CLIENTS][accounts];
-  var site = file.grpc().entrySet().iterator().next();
-  for (int i = 0; i < CLIENTS; i++) {
+  sites = file.grpc().size();
+  spent = new long[Math.max(FEWEST_CLIENTS, sites)][accounts];
+  for (int i = 0; i < spent.length; i++) {
+    var site = List.copyOf(file.grpc().entrySet()).get(i % sites);
+    waitMicros.add(new SingleWriterRecorder(2));
     var builder = EscrowClient.builder(site.getKey(), site.getValue()).token(file.token());
     clients.add(builder.tls(Path.of(file.ca())).timeout(Duration.ofMinutes(1)).build());
   }
@@ -73,7 +75,7 @@ void run(String phase) throws InterruptedException {
   int amount = Integer.parseInt(parts[2]);
   Thread pacer = Thread.ofPlatform().unstarted(() -> pace(amount));
   if (refilling) {
-    IntStream.range(0, amount).forEach(i -> new Redemption(i % CLIENTS, System.nanoTime()).start());
+    IntStream.range(0, amount).forEach(i -> new Redemption(i % clients.size(), System.nanoTime()).start());
   } else {
     pacer.start();
   }
@@ -122,7 +124,7 @@ void pace(int perSecond) {
     while (dueNanos > System.nanoTime()) {
       LockSupport.parkNanos(100_000);
     }
-    new Redemption(0, dueNanos).start();
+    new Redemption((int) (sent % sites), dueNanos).start();
   }
 }
 
@@ -201,8 +203,8 @@ void audit(Call first) throws InterruptedException {
   int step = Math.ceilDiv(accounts, MOST_AUDITED);
   forAccounts(
       step,
-      account -> Call.localBalance(name(account)),
-      (account, reply) -> reply instanceof Reply.LocalBalance it && it.held() == remaining(account));
+      account -> Call.balance(name(account)),
+      (account, reply) -> reply instanceof Reply.Balance it && it.remaining() == remaining(account));
   System.out.printf("audit passed: a repeat, an overdraft, %,d balances%n", accounts / step);
 }
 
