@@ -19,6 +19,8 @@ up to a millisecond to a commit that takes several. A call after a quiet spell l
 calls keep coming, the client's thread collects them once a batch and callers never wake it. A node with processors
 to spare [invites a quicker pace](busy-site.md#pacing).
 
+A site that answers slowly is sent [fewer batches](fan-out.md#where-the-wait-went), down to one in 8 ms.
+
 **Argued, not measured.**
 - Replies that are a first yes from this site travel as two packed lists of numbers. Calls stay one
   message each, which stock clients find easier to write, and whose cost is mostly their two strings.

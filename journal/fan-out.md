@@ -5,9 +5,9 @@ of its core while serving 20,000 a second, and a commit took about 80 ms. It mad
 second and sent each to 19 nodes. These machines talk through tunnels that use the same core, so a
 packet costs more than on a real network. Each figure here is one run.
 
-**Chosen.** From 8 nodes up, the followers form about as many groups as each has members. The leader
+**Chosen.** From 8 nodes up, the followers form groups: three at 20 nodes, and five at 60. The leader
 sends to one relay in each, which passes the entry on and gathers the group's reports (`FanOut`,
-`Relay`). Entries are at least 0.2 ms apart for each node, up to 4 ms. Relays change no message, so
+`Relay`). Entries are at least 0.3 ms apart for each node, up to 6 ms. Relays change no message, so
 the log's safety argument is untouched. Direct fan-out is the commit tagged `baseline`.
 
 | 20 one-core nodes | Rate | The leader's core | Waits |
@@ -39,24 +39,37 @@ It costs a hop. Spreading calls over all followers was argued away: a packet cos
 **Entries in flight.** With one at a time, a backlog was worked on by leader, relays and followers in turn, at 35,000 to 55,000 a second in `wipe`. A full entry now goes at once,
 up to three, which gave 50,000 to 73,000. One at a time is `27c97bb`.
 
-**Where it stands: the targets are missed.** `workloads/one-site.json` with TLS, one run a row. No rate that was tried kept p99.9 within 50 ms, so there is no plot of the highest that does.
+## Where the wait went
 
-| Nodes | A second | p50 | p99 | p99.9 ms | `late` | Build |
-|--:|--:|--:|--:|--:|--:|---|
-| 3 | 10,000 | 13 | 74 | 240 | 8,125 | `c05cf02`, whose window [refused too readily](overload.md) |
-| 3 | 25,000 | 10 | 55 | 268 | 371 | Just before it |
-| 3 | 50,000 | 38 | 174 | 210 | 1,075 | The same |
-| 20 | 25,000 | 18 | 34 | 59 | 0 | `3a1f4a0` |
-| 20 | 25,000 | 29; 27 | 75; 107 | 235; 260 | 0; 0 | Just before `c05cf02`, on the same machines; `c05cf02` on others |
-| 20 | 50,000 | 24 | 68 | 127 | 0 | Just before `c05cf02` |
-| 20 | 100,000 | 21 | 158 | 556 | 24,333 | `3a1f4a0` |
-| 60 | 25,000 | 29 | 147 | 256 | 0 | Just before `c05cf02` |
-| 60 | 50,000 | 75; 35 | 302; 162 | 449; 290 | 13,674; 978 | Between the two; `c639c53` on fresh machines |
-| 60 | 100,000 | 34; 67 | 187; 251 | 279; 364 | 2,078; 113,613 | Two of six runs. In the other four, retries piled up |
+Sites of 60 then had a p99.9 of 290 ms at 50,000 a second, and mostly collapsed at 100,000. We timed each stage inside the nodes, with a watchdog that took the loop's
+stack whenever it stalled, and ran five variants at once on five sites of 20. Each row is one run at 50,000 a second, on machines of its own.
 
-Every other counter was zero in the runs that were let finish. At 100,000 the outcome hangs on which machine leads: applying a request took 1.3 µs on some and 4 on others, and a slow leader carries
-85,000 to 100,000. Before fronts, and without TLS, 60 nodes gave 10, 61 and 89 ms at 50,000 on other machines. So the later steps may have lengthened ordinary waits, as the two rows for 20 nodes at 25,000 also
-suggest; the machines' own drift was as large, and we could not tell the two apart. All nodes writing their first table of IDs at once was suspected of the old collapse. It lengthens commits, but the
-limit was the door and the size of entries.
+| | Leader's packets a second | Its core | Queue; commit, ms | p50 | p99 | p99.9 ms |
+|---|--:|--:|--:|--:|--:|--:|
+| A connection each way | 3,200 | 66% | 11; 11 | 35 | 91 | 220 |
+| One shared connection | 2,000 | 65% | 15; 11 | 38 | 319 | 668 |
+| And clients that pace themselves | 1,300 | 52% | 11; 10 | 39 | 209 | 332 |
+| And entries 6 ms apart that overlap | 2,100 | 72% | 3; 9 | 31 | 138 | 221 |
+| No overlap, but the optimising compiler | 1,800 | 50% | 7; 8 | 31 | 117 | 268 |
 
-Not run: 40 nodes, a relay's or leader's death at 60, and the whole customer, since its largest site does not hold its share.
+**A packet costs these machines about 65 µs, and a byte 7 to 14 ns,** which was more of the leader than all its own work. Half of the packets were bare acknowledgements,
+since each connection carried one direction; `TCP_QUICKACK` cannot stop those, but an answer on the same connection does. A client now sends eight batches in the time of the site's quickest answer,
+and the fronts together six messages for each entry. The leader has fewer relays than they have followers, since it has more else to do.
+
+**The median is travel.** A round trip takes 1 to 1.4 ms here, a call makes four, and a commit took 8 ms even with the leader half idle. So a second entry now leaves while the first is out.
+
+**The tail was none of those:** it was the same in every row. The watchdog found the loop allocating a table of 44 MB, for 100 to 300 ms, because the spare had been made too small.
+Next came buffers of 4 MB for checkpoints, now 256 KiB, and collections that such arrays set off. With those mended and a heap that was touched in advance, the slow set of machines
+went from 35, 118 and 233 ms at 100,000 a second to 25, 67 and 90. What remains is mostly a lone stall of the leader or a front, some of it the host's: a bare loop on these machines stalls for over 10 ms every few seconds.
+
+**Tried, and no better.** Huge pages without touching them. The serial collector, which paused for up to 200 ms.
+
+**Not built.** *The fastest machine leads:* one machine's speed changed twofold between runs, so the lead would keep moving. *Naming an account by its row in an entry* would take it from 35 bytes to 22, and by our estimate save a leader of 60 an eighth of its core.
+
+## Where it stands
+
+[BENCHMARKS.md](../BENCHMARKS.md) has the figures. One site of 60 now carries 200,000 a second, at which its leader sends 39 MB a second and a relay 76. At 300,000 every size collapses.
+
+**Twelve sites cost a leader half of its core before any call does.** Even at a site of 20 with 4,000 calls a second it handles 5,900 packets a second. At one that we counted, 2,200 were to and from the other sites (two fifths of them bare acknowledgements),
+and 400 were beacons passed on by its own spokesmen. An idle leader of 48 was full too, with 3,500 heartbeats and answers; those now go through the relays.
+The cure that we would try next is to let a follower keep the links to other sites, as fronts keep those to callers.

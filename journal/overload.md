@@ -4,10 +4,10 @@
 in its sockets. Once the doors shed stale calls, a site of one-core machines could still be held down for ever
 by retries ([one-core.md](one-core.md)), since reading a call in order to refuse it costs nearly as much as serving it.
 
-**Chosen.** Whoever sends calls to a node, a client to a door or a follower to its leader, keeps to a `Window`. With
+**Chosen.** Whoever sends calls to a node, a client to a door, a follower to its leader or one site to another, keeps to a `Window`. With
 every answer the node says how far behind it is, and the window is steered to keep that at 50 ms. The excess waits at the
-sender and is answered `overloaded` there, so the node never sees it. The doors and the leader still shed, for HTTP callers,
-stock gRPC clients and other sites, by CoDel's rule (`Backlog`, `Laps`) and by the age of the leader's queue.
+sender and is answered `overloaded` there, so the node never sees it. The doors and the leader still shed, for HTTP callers
+and stock gRPC clients, by CoDel's rule (`Backlog`, `Laps`) and by the age of the leader's queue.
 
 Two simpler signals were argued away. The sender's own timings, or a fixed window, would throttle calls that wait
 for another site. The age of the leader's whole queue would take slow disks for too many callers, so only what the last
@@ -40,10 +40,10 @@ That run also refused 3% of 100,000 a second, in its second step, while the node
 - *That the oldest calls should always go first.* After an outage they ran out of time at the node, which freed their places in the
   window for more of the same, and nothing was served for 4 s. A full window now refuses them at once.
 
-`RetryStormTest` and `FloodedSiteTest` hold the two hops to this in virtual time. Both fail without the window.
+`RetryStormTest` and `FloodedSiteTest` hold the three hops to this in virtual time.
 
 **Accounts that do not exist** leave nothing in the ledger (`LedgerTest`). At 400,000 new names a second, 46,000 were told `insufficient`, 12,000 got no answer in a second, and the rest `overloaded`; an earlier run had 133,000 and none unanswered.
 
 **Scrapes** need no token, and four connections asking for `/metrics` could fill a door's thread. Past 20 a second they get copies.
 
-**Limits.** Overload during a partition [is not cured](one-core.md). Calls that another site forwards keep to no window. A node that has just started sheds some of a sudden 50,000 a second.
+**Limits.** Overload during a partition [costs calls their 200 ms](one-core.md). A node that has just started sheds some of a sudden 50,000 a second.
