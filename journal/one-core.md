@@ -2,7 +2,7 @@
 
 **The problem.** `workloads/wipe.json` on 26 one-core machines, with real power loss and packets really dropped,
 keeps every promise but the one about time. A site that comes back meets all its callers' retries at once, in cold code, on
-the core that also compiles it. At worst it never gets out from under them. **It now always recovers, but `late` is never zero.**
+the core that also compiles it. At worst it never gets out from under them. **It has recovered in every run since `dd2dc3b`, but `late` is never zero.**
 
 Each figure is one run of the same workload and seed. Nothing was overspent, lost, charged twice or wrongly refused in any.
 These machines vary: `6836501` had 52,000 to 215,000 late answers on one set, and 861,000 on another. So only rows of one set compare.
@@ -33,7 +33,7 @@ These machines vary: `6836501` had 52,000 to 215,000 late answers on one set, an
 **The backlog is above capacity.** The site is without power for 12 s and takes 9 to 12 s more to start. Requests with minted IDs cannot go
 elsewhere, so about 250,000 are then waiting. Each is retried every 3 s, and with the new calls that offers over 100,000 a second.
 A cold one-core leader serves about half of that, and every refused attempt counts as late. No pacing can change when the workload retries.
-With two cores the same site serves the backlog in time.
+With two cores the same site serves nearly all of the backlog in time.
 
 **Where a start goes.** 3 to 6 s pass before the ports open, over a third of it in the quick compiler. Replaying the log takes 2 to 9 s more, while the
 door answers retries on the same core, and a site waits for its slowest node. We removed what was plainly waste: reading every command's options, stretching
