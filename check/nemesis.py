@@ -56,6 +56,10 @@ class Demo:
     def leads(self, site, node):
         return json.loads(self.ask(site, node, "/v1/status") or "{}").get("leads", False)
 
+    def stewards(self):
+        sites = json.loads(self.ask(next(iter(self.cluster["sites"])), 0, "/v1/cluster"))["sites"]
+        return [site["name"] for site in sites if site["steward"]]
+
     def data(self, site, node):
         return self.folder / f"{site}-{node}" / "data"
 

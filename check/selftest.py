@@ -91,7 +91,7 @@ def bereft():
         replay=call(33, "redeem", "a", "job", 2, phase="replay", replayed=True))
     return calls, [*down("c", 0, 1, 2, 3, start=10, end=math.inf),
                    dict(do="lose", site="c", start=10, gone=10, fenced_from=15, counting_until=15.5, counted=16,
-                        inherited=["x"], written_off={"x": 22}),
+                        heir="a", inherited=["x"], written_off={"x": 22}),
                    dict(do="credit", totals={"x": 10}, start=24, end=25)]
 
 

@@ -17,9 +17,9 @@ FIRST_CREDIT = 3
 class Undertaker:
     """What the commands get wrong by themselves goes into the timeline as `broken`. The rest is for loss.py."""
 
-    def __init__(self, nemesis, site, omens):
-        self.nemesis, self.demo, self.site, self.omens = nemesis, nemesis.demo, site, omens
-        self.survivors = nemesis.others(site)
+    def __init__(self, nemesis, omens):
+        self.nemesis, self.demo, self.site, self.omens = nemesis, nemesis.demo, omens.lost_site, omens
+        self.survivors = nemesis.others(self.site)
         self.nodes = range(nemesis.size)
 
     def expect(self, holds, why):
@@ -74,7 +74,7 @@ class Undertaker:
         self.omens.fenced.set()
         for kill in kills:
             self.nemesis.write(**kill, sure_end=math.inf, end=math.inf)
-        self.nemesis.write(do="lose", site=self.site, start=start, gone=gone, **times, inherited=inherited, written_off=losses)
+        self.nemesis.write(do="lose", site=self.site, start=start, gone=gone, **times, heir=heir, inherited=inherited, written_off=losses)
         self.credit(losses)
         self.wake_the_dead()
 
