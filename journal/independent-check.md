@@ -21,9 +21,9 @@ The first three were made while the scene for a lost site was being written.
 | `fb32b0b` | 10 | With no options | 186,921 | 77 | **1** (14) | 10 | 0 |
 | `fb32b0b` | 10 | `--seed 11 --sites iad,fra,sin,sjc,gru,syd --lose steward --cut-first --duration 150` | 276,346 | 80 | **3** (15) | 0 | 3 |
 | `fb32b0b` | 3 | `--seed 16 --sites iad,fra,sin,gru --lose steward --duration 120 --rate 50` | 87,352 | 40 | 0 | 7 | 1 |
-@D@
+| `fb32b0b` | 10 | `--seed 15 --nodes 4 --lose steward --duration 120` | 211,421 | 51 | 0 | 0 | 13 |
 
-It also recorded beside `faults` on 436 one-core machines, at `5682082`, where [the sites kept holding elections](one-core.md). Of 94,903 calls about 12,000 were late, and **5 accounts were `unsettled`**; nothing else was wrong.
+It also recorded beside `faults` on 436 one-core machines, at `5682082`, where [the sites kept holding elections](fan-out.md). Of 94,903 calls about 12,000 were late, and **5 accounts were `unsettled`**; nothing else was wrong.
 
 Without UDP, the 467 were a prompt `unavailable` after a cut's first second, and the alarm was raised, as [the guarantees](../docs/guarantees.md) say.
 A lost steward's limits are real: in the run at `b665759`, of 2,293 accounts, 55 lacked an acknowledged purchase at the end, 78 had one credited anew,
@@ -47,7 +47,7 @@ Numbers 1 to 4 have tests in `LedgerTest` or `ServerTest`, and 5 to 10 in `Found
     to every such refusal for a day. The guarantees now list it, and the check allows just that.
 13. **A write-off of 4 units on an account that had bought 2.** A grant shared by two sites was added to the estate in case both tallied it, though a cut made one withdraw.
     It is now added when the second confirms (`5682082`).
-14. **Finding 1 came back** with `1b0b76f`: the steward's own site charged the duplicate after the read had polled it, and no longer told the steward at once. @F14@
+14. **Finding 1 came back** with `1b0b76f`: the steward's own site charged the duplicate after the read had polled it, and no longer told the steward at once. **Not yet mended.**
 15. **After a fence, three accounts of 5,879 were each wrong by one duplicate own ID. Not mended, and the check still fails for them.** One had 1 unit written off although the others had spent all of it;
     a grant had been withdrawn after its duplicate was returned. One had 14 written off for a duplicate of 7 that was made during the census. One read 2 purchased and 2 redeemed for 1 of each;
     two sites had shared a grant 100 ms before the loss. Those causes are inferred from the record. No yes was wrong, and no unit was lost.
