@@ -47,7 +47,7 @@ Numbers 1 to 4 have tests in `LedgerTest` or `ServerTest`, and 5 to 10 in `Found
     to every such refusal for a day. The guarantees now list it, and the check allows just that.
 13. **A write-off of 4 units on an account that had bought 2.** A grant shared by two sites was added to the estate in case both tallied it, though a cut made one withdraw.
     It is now added when the second confirms (`5682082`).
-14. **Finding 1 came back** with `1b0b76f`: the steward's own site charged the duplicate after the read had polled it, and no longer told the steward at once. **Not yet mended.**
+14. **Finding 1 came back** with `1b0b76f`: the steward's own site charged the duplicate after the read had polled it, and no longer told the steward at once. A read now polls that site last.
 15. **After a fence, three accounts of 5,879 were each wrong by one duplicate own ID. Not mended, and the check still fails for them.** One had 1 unit written off although the others had spent all of it;
     a grant had been withdrawn after its duplicate was returned. One had 14 written off for a duplicate of 7 that was made during the census. One read 2 purchased and 2 redeemed for 1 of each;
     two sites had shared a grant 100 ms before the loss. Those causes are inferred from the record. No yes was wrong, and no unit was lost.

@@ -78,7 +78,8 @@ final class Reads {
       return;
     }
     polling.put(ticket, new Read(request, site.uncutSites(), !site.partitioned()));
-    site.sendToAll(site.uncutSites(), new Poll(request.account(), ticket));
+    int others = site.uncutSites() & ~(1 << site.self);
+    site.sendToAll(others == 0 ? 1 << site.self : others, new Poll(request.account(), ticket));
   }
 
   void onPoll(int from, Poll poll) {
@@ -133,8 +134,12 @@ final class Reads {
   }
 
   private void stopAwaiting(long ticket, Read read, int sites) {
+    int before = read.awaitedSites;
     read.awaitedSites &= ~sites;
-    if (read.awaitedSites == 0) {
+    if (read.awaitedSites == 1 << site.self && read.awaitedSites != before) {
+      // This site comes last: until it reports, its charges hide those that they duplicate.
+      site.send(site.self, new Poll(read.request.account(), ticket));
+    } else if (read.awaitedSites == 0) {
       polling.remove(ticket);
       site.answer(
           ticket,

@@ -323,6 +323,16 @@ class LedgerTest {
   }
 
   @Test
+  void aBalanceCountsADuplicateThatTheStewardsOwnSiteChargesMeanwhile() {
+    buy(100);
+    sites.send(WEST, redeem(own("a"), 5));
+    Pending read = sites.send(STEWARD, new Request.Balance(ACME));
+    sites.send(STEWARD, redeem(own("a"), 5));
+    sites.runUntilQuiet();
+    assertThat(read.answer).isEqualTo(new Answer.Balance(100, List.of(50L, 25L, 20L), true));
+  }
+
+  @Test
   void afterTheRetentionPeriodOwnIdsAreNewAndMintedOnesExpiredWhateverTheClockSays() {
     buy(100);
     RequestId minted = sites.minted("m", EAST);
