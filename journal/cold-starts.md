@@ -8,6 +8,8 @@ half minute, 18 CPU seconds a node, and the serving threads queued behind it.
 - It starts from the JVM's ahead-of-time cache (JEP 483 and 515), if `./escrow train` has made one. `Training` runs a real cluster
   in one JVM for that, in 20 to 35 s. The ports opened after 2.0 s and 5.8 CPU seconds, instead of 3.4 and 9.1 (two runs each, busy machine).
   Only a local `bench` trains by itself: a node that is being restarted should not wait for it.
+- With more than one core it compiles what training found hot at once (`AOTCompileEagerly`). That costs some 10 CPU seconds a start, and
+  [halves the compiler's share of a burst](room-for-bursts.md).
 - It inlines less (`FreqInlineSize=120`, `InlineSmallCode=1000`, `MaxInlineLevel=9`). On one site that cost nothing that we could
   measure: 178,000 and 218,000 a second, against 223,000 and 210,000, on a busy machine.
 - `Rehearsal` and `DoorRehearsal` still run before it is ready, since the cache initialises no classes and may be missing.
@@ -29,15 +31,17 @@ for 36 s, on 12 sites of 3 and 32 otherwise idle cores.
 
 \* The host took 176 CPU seconds from this run, and 74 and 9 from the two below it, which flatters them.
 
-Lowering the compiler's priority, our first idea, hardly helped, and could starve it on a node that is full because its code is slow (argued).
-The last row may well be better than what we ship, but it changed four things at once, and huge pages
-[lengthen the collector's pauses](cpu-per-redemption.md) unless the heap is touched first.
+**The last row's changes, apart.** These are single runs on 36 processes.
 
-**Entries cost more than redemptions.** `racers` sends 1,800 calls a second and kept 19 of 32 cores busy: over loopback a small site
-could commit an entry every millisecond, and each is a sync and some wake-ups at every node. They are now 2 ms apart, as they already
-were from 10 nodes up. That saved only 6% there (beacons began to cross the injector in the same step), so most of it is something else, probably the links between 12 sites.
+| | Result | Kept |
+|---|---|---|
+| A touched heap | In `peak`'s first 12 s, 97 pauses and none over 29 ms, against 452 and 97 ms (that run also had no uncommon traps) | By `bench`, for a node's first life. With 12 touching theirs at once under load, the driver stalled for 886 ms |
+| In huge pages | Touching 36 heaps no longer added 8 s to the start. One run had pauses of 47 and 69 ms | Likewise |
+| The compiler as `SCHED_IDLE` (`d5cf375`) | `peak`'s start was on time in three of four. But **`churn` at scale 0.1 collapsed**: 646,466 late, 24,022 unsettled, pauses of 308 ms. Without it: 3,826, none, 39 ms. We infer that restarted nodes' compilers starved | No |
+| Early tenuring | Not tried alone | No |
+| No uncommon traps (`PerMethodTrapLimit=0`) | No clear gain for nodes | Only for the bench's own JVM |
 
-**What is left.** The audit gathers 10,000 whole balances in a second, with about 50 ms to spare for each. It was on time in some runs and had up to
-5,226 late answers in others, most of them `unavailable` after 462 ms: the burst makes a link falter, and callers are then told to retry.
-Its profile is flat. It was worst after restarts and light load, so cold code is the likely cause. Training now calls for help too;
-in the one undisturbed run since, the audit was on time. On a machine whose host takes a seventh of its CPU, nothing here is enough.
+**The driver was cold too.** It took 2 cores instead of 1.3 in `peak`'s first second, and three such starts had 14,000 to 28,000 late answers. We infer that it sent what it owed in one burst.
+It now plays the load's start against made-up answers first (`DryRun`); the seven starts since had 0 to 39.
+
+**What is left.** About 20 compiled methods a node are still thrown away as the load begins, at branches that training never took, and loops stall for up to 90 ms then.

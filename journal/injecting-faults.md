@@ -47,6 +47,8 @@ to 1.8 with a class archive (single runs, load 60). Nodes now have [such an arch
   **It has not yet been run on two idle cores.**
 - **Every change of a link woke every connection.** Cutting 12 sites apart is 132 changes, and in `racers` the far sites then noticed the cut
   some 140 ms late, as if packets from before it had been held up. A new cut now wakes none. The next run had no late answer there.
+- **The network queued behind the nodes.** In a burst the proxy's threads waited for a core 40% of the time, a delay that no network adds.
+  With more nodes than cores, nodes under load now run with `nice -n 10`.
 - **Optimising compilers on a small machine.** At 300 requests a second they took 0.67 of the nodes' 2.4 cores, and 0.32 in the generator.
   They are off where cores are few.
 
