@@ -42,7 +42,7 @@ since a node that starts during a cut could not tell. Few seeds have a cut of 10
   A restarted node also no longer says that it has missed a site for longer than it has run.
 - So did two of 3,045 more. News that resumes after a gap may have met a step, and the way out may have met it too, so that now gets a fresh 690 ms.
   **Each new batch of such seeds found a new way for two gaps to add up.** There may be others, though the last 1,957 had none.
-  One more seed of the 3,045 failed, 134799 at `726ce43`, and is not mended: the simulator let a resent packet bring rights 2.2 s into a total cut, which the check takes to be impossible.
+  One more seed of the 3,045 failed, 134799 at `726ce43`, through a flaw of the simulator: it let a resent packet bring rights 2.2 s into a total cut. Such a packet is now lost (`5a1393b`).
 - Packets from before a cut or a pause turn up long after, and made a site up for a moment. Now only an echo of something sent since does.
 
 **A stall is no reason to hurry.** While beacons get there and back the site is connected, so for the first 500 ms of a stall nobody is told to retry. By then [datagrams have gone round it](round-a-stall.md).

@@ -22,6 +22,7 @@ The first three were made while the scene for a lost site was being written.
 | `fb32b0b` | 10 | `--seed 11 --sites iad,fra,sin,sjc,gru,syd --lose steward --cut-first --duration 150` | 276,346 | 80 | **3** (15) | 0 | 3 |
 | `fb32b0b` | 3 | `--seed 16 --sites iad,fra,sin,gru --lose steward --duration 120 --rate 50` | 87,352 | 40 | 0 | 7 | 1 |
 | `fb32b0b` | 10 | `--seed 15 --nodes 4 --lose steward --duration 120` | 211,421 | 51 | 0 | 0 | 13 |
+| `e7fc41b` | 10 | With no options, after the mending of 14 | 186,427 | 72 | 0 | 3 | 0 |
 
 It also recorded beside `faults` on 436 one-core machines, at `5682082`, where [the sites kept holding elections](fan-out.md). Of 94,903 calls about 12,000 were late, and **5 accounts were `unsettled`**; nothing else was wrong.
 

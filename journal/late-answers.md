@@ -6,22 +6,22 @@ timeline alone, so `bench` reports them too. A cause excuses nothing: `late` cou
 ## What is left
     ./escrow simulate --seeds 10000
 
-At `4fe23d5` **none failed, and 1,010 had a late answer**; 217 had one that is not shown to be a limit. A seed can have several causes.
-The 383 of `a6c672a` left out racers that a cut caught, which were then excused, and had no handovers. Without those racers it is now 249.
+At `e7fc41b` **none failed, and 1,004 had a late answer**. A few commits earlier, of 1,010, 217 had one that is not shown to be a limit. A seed can have several causes.
+The 383 of `a6c672a` left out racers that a cut caught, which were then excused, and had no handovers. Without those racers it is now about 250.
 
 | Cause | Seeds | Attempts | A limit? |
 |---|--:|--:|---|
-| `race_cut_short` | 801 | 23,391 | **[Yes](racers.md).** A cut caught a racer's verdict on its way |
-| `wider_cut` | 49 | 1,652 | **[Yes](lookalikes.md), as the check reads the contract.** A one-way cut that closes looks like its heal and a step in delay |
+| `race_cut_short` | 802 | 23,347 | **[Yes](racers.md).** A cut caught a racer's verdict on its way |
+| `wider_cut` | 49 | 1,651 | **[Yes](lookalikes.md), as the check reads the contract.** A one-way cut that closes looks like its heal and a step in delay |
 | `slow_disks` | 31 | 1,746 | **[The disks'](slow-disks.md).** One sync at a slow site and the trip there do not fit |
 | `delay_step` | 18 | 1,945 | **[Yes](lookalikes.md).** Every route to some site grew longer, and for 200 ms that looks like a cut |
 | `long_delay` | 11 | 279 | **Yes.** Added travel alone outlasted the caller's timeout |
 | `far_cut` | 2 | 105 | **[Yes](lookalikes.md).** News of a cut took over 500 ms, so a step in delay could not yet be ruled out |
-| `slack` | 71 | 1,130 | No. Within 80 ms of a delay step, a far cut or a wider cut: the margin that we keep for a busy machine |
+| `slack` | 71 | 1,133 | No. Within 80 ms of a delay step, a far cut or a wider cut: the margin that we keep for a busy machine |
 | `extra_sync` | 61 | 1,935 | [No](slow-disks.md). A request waits for the sync under way, and may need two commits at a slow site |
 | `far_decider` | 21 | 388 | [No](lookalikes.md). A partitioned site cannot get a refusal from a decider over about 175 ms away and back |
 | `extra_hop` | 16 | 129 | No, though it is a miss of under 200 ms: units made [one trip too many](racers.md) |
-| `unexplained` | 70 | 886 | Not shown to be. Most of those traced had added delay, a long detour, or a cut on a link that was already slow. A few had a change of leader and another fault within a round trip |
+| `unexplained` | 60 | 701 | Not shown to be. Most of those traced had added delay, a long detour, or a cut on a link that was already slow. A few had a change of leader and another fault within a round trip |
 | `no_fault` | 0 | 0 | It fails the seed |
 
 **So not every late answer is the network's limit**, and `--seeds` fails only on the last row. The causes are told by when a fault was near, not by tracing

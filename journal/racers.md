@@ -17,7 +17,7 @@ would need 338 + 169 ms of travel. **The contract names two physical limits, and
 | Always wait for it (argued) | No | Far racers, with no fault: up to 656 ms of travel | None |
 | Never withdraw an ask (argued) | No | No | Every ask in flight |
 | The winner vouches straight to the loser (argued) | No | No | Fewest, but 22 more messages for each loser on a hot account |
-| **A site binds its asks when it hears of a race** | No | No | The racers': 134 attempts in `racers`, of 216,000 requests |
+| **A site binds its asks when it hears of a race** | No | No | The racers': 135 attempts in `racers`, of 216,000 requests |
 
 **How it works** (`Asks`, `LooseGrants`). Whatever gathers rights for one site also tells the others of the race: a call for help does for far
 sites, and the steward's `Race` for the rest. Each replies that its asks on that account are *bound*, and will not be given up unpaid. That word travels
@@ -36,6 +36,8 @@ But a small top-up then makes winners of them, and a far loser waits for a far w
 
 What was left came of one ID being sent to two sites at once, where each attempt inherited the other's wait. The steward now refuses each attempt
 as soon as it is sure to lose, and gathers for one with other units while it waits its turn.
+
+Binding only the pairs whose confirmation could be late would spare a quarter to a third of them on `wan-12.json` (computed, not built).
 
 **What we got wrong.** For a time our check excused these attempts, and reported 27,842 of them in `faults`. A trace at a hundredth of that scale showed that none of its 667
 was a racer: they were calls to sites without a majority, which the new excuse had claimed first. The excuse is gone.
