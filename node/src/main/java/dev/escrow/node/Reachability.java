@@ -79,6 +79,11 @@ final class Reachability {
     this.lookout = lookout;
     view = inherited;
     peers = new Peer[topology.size()];
+    startOver(inherited, nowNanos);
+  }
+
+  void startOver(View inherited, long nowNanos) {
+    view = inherited;
     Arrays.setAll(peers, site -> new Peer(site, inherited, nowNanos));
     update(nowNanos);
   }

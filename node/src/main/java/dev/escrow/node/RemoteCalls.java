@@ -58,8 +58,7 @@ final class RemoteCalls implements Attempt.Origin {
   }
 
   private final Attempts attempts;
-  private final Runnable hurry;
-  private final Runnable rush;
+  private final Pacer pacer;
 
   // Those that this site sends.
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
@@ -84,11 +83,10 @@ final class RemoteCalls implements Attempt.Origin {
   private final Map<Long, Received> received = new LinkedHashMap<>();
   private final ArrayDeque<News> news = new ArrayDeque<>();
 
-  RemoteCalls(Attempts attempts, Runnable hurry, Runnable rush, long nowNanos) {
+  RemoteCalls(Attempts attempts, Pacer pacer, long nowNanos) {
     window = new Window(nowNanos);
     this.attempts = attempts;
-    this.hurry = hurry;
-    this.rush = rush;
+    this.pacer = pacer;
   }
 
   void send(Attempt attempt, long rttNanos, long nowNanos) {
@@ -116,7 +114,11 @@ final class RemoteCalls implements Attempt.Origin {
     sent.put(attempt.number, new Sent(attempt, nowNanos, 0));
     unsent.add(attempt);
     open++;
-    (attempt.patient ? rush : hurry).run();
+    if (attempt.patient) {
+      pacer.rush();
+    } else {
+      pacer.hurry();
+    }
   }
 
   private void release(long nowNanos) {
@@ -143,7 +145,7 @@ final class RemoteCalls implements Attempt.Origin {
       if (!last.attempt.done && nowNanos - last.atNanos > patienceNanos << last.repeats) {
         entry.setValue(new Sent(last.attempt, nowNanos, last.repeats + 1));
         unsent.add(last.attempt);
-        hurry.run();
+        pacer.hurry();
       }
     }
     release(nowNanos);
@@ -209,7 +211,7 @@ final class RemoteCalls implements Attempt.Origin {
     received.put(call.number(), latest);
     if (latest.answer != null) {
       news.add(new Answered(call.number(), latest.answer));
-      hurry.run();
+      pacer.hurry();
     }
     if (earlier != null) {
       return null;
@@ -286,7 +288,7 @@ final class RemoteCalls implements Attempt.Origin {
       call.attempt = null;
       news.add(new Answered(tag, answer));
       if (answer == Answer.No.CUT_OFF) {
-        rush.run();
+        pacer.rush();
       }
     }
   }
@@ -298,7 +300,7 @@ final class RemoteCalls implements Attempt.Origin {
 
   @Override
   public void flush() {
-    hurry.run();
+    pacer.hurry();
   }
 
   boolean hasMore() {

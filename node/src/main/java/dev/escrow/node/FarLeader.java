@@ -1,0 +1,145 @@
+package dev.escrow.node;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.host.Network;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import java.util.List;
+
+/**
+ * Who leads another site, what its clocks say, and so where to send what is meant for it. When that
+ * is in doubt, packets also go to the site's other nodes, which pass them on.
+ */
+final class FarLeader {
+  /** Long enough to open a connection to a new leader on the far side of the world. */
+  private static final long INTRODUCTION_NANOS = Millis.toNanos(1_500);
+
+  private static final long MAX_CLOCK_ERROR_MINUTES = 61;
+
+  private final Network network;
+  private final int site;
+  private Cluster cluster;
+  private long reign = -1;
+  private int node;
+  private long introducedNanos;
+
+  /** Its clock in its latest packet. */
+  private long clockNanos;
+
+  /** The same in the latest that came over a connection. */
+  private long connectionClockNanos;
+
+  private long clockAheadNanos;
+  private long wallAheadMinutes;
+  private long probes;
+  private long beacons;
+
+  FarLeader(Network network, Cluster cluster, int site) {
+    this.network = network;
+    this.cluster = cluster;
+    this.site = site;
+  }
+
+  void reconfigure(Cluster changed) {
+    cluster = changed;
+  }
+
+  boolean isKnown() {
+    return reign >= 0;
+  }
+
+  long reign() {
+    return reign;
+  }
+
+  long clockAheadNanos() {
+    return clockAheadNanos;
+  }
+
+  boolean wallClockIsFarOff() {
+    return Math.abs(wallAheadMinutes) > MAX_CLOCK_ERROR_MINUTES;
+  }
+
+  /** Whether, at that time, the connection to it may not have been open yet. */
+  boolean wasNewAt(long nanos) {
+    return nanos - introducedNanos < INTRODUCTION_NANOS;
+  }
+
+  /** How long before the site's latest packet this one left. */
+  long lagNanos(Packet packet) {
+    return packet.reign() > reign ? Long.MIN_VALUE : clockNanos - packet.clockNanos();
+  }
+
+  void heardLatest(Packet packet, long wallMinutes, long nowNanos) {
+    if (packet.reign() > reign) {
+      reign = packet.reign();
+      connectionClockNanos = packet.clockNanos();
+      introducedNanos = nowNanos;
+    }
+    if (packet.leader() != node) {
+      node = packet.leader();
+      introducedNanos = nowNanos;
+    }
+    clockNanos = packet.clockNanos();
+    clockAheadNanos = packet.clockNanos() - nowNanos;
+    wallAheadMinutes = packet.wallMinutes() - wallMinutes;
+  }
+
+  /** Returns whether it is the latest to have come over a connection. */
+  boolean heardByConnection(Packet packet) {
+    boolean latest = packet.clockNanos() - connectionClockNanos >= 0;
+    if (latest) {
+      connectionClockNanos = packet.clockNanos();
+    }
+    return latest;
+  }
+
+  /** See {@link Packet#echo}. */
+  int echoOn(Channel channel) {
+    return Packet.echoOf(channel == Channel.EXPRESS ? clockNanos : connectionClockNanos);
+  }
+
+  void send(Channel channel, byte[] packet, boolean siteIsUp, long nowNanos) {
+    network.send(new NodeId(site, node), channel, packet);
+    if (!isKnown() || (wasNewAt(nowNanos) && !cluster.gateways(site).contains(node))) {
+      cluster.gateways(site).forEach(gateway -> sendToOther(gateway, channel, packet));
+    }
+    if (!siteIsUp || !isKnown()) {
+      // Both sites may have changed leaders, and the gateways may all be down.
+      sendToOther(nodeInTurn(channel == Channel.SITES ? ++probes : probes), channel, packet);
+    }
+  }
+
+  /** Every other one goes by way of some other node, so that a new leader misses few. */
+  void sendBeacon(byte[] beacon) {
+    int to = ++beacons % 2 == 0 && isKnown() ? node : nodeInTurn(beacons / 2);
+    network.send(new NodeId(site, to), Channel.BEACON, beacon);
+  }
+
+  private void sendToOther(int other, Channel channel, byte[] packet) {
+    if (other != node) {
+      network.send(new NodeId(site, other), channel, packet);
+    }
+  }
+
+  private int nodeInTurn(long turn) {
+    List<Integer> nodes = turn % 2 == 0 ? cluster.gateways(site) : cluster.members().get(site);
+    return nodes.get((int) (turn / 2 % nodes.size()));
+  }
+
+  void brief(Encoder out, long nowNanos) {
+    out.signed(reign).count(node).word(clockNanos).word(connectionClockNanos);
+    out.word(nowNanos + clockAheadNanos);
+  }
+
+  void takeBriefing(Briefing briefing, long nowNanos) {
+    Decoder in = briefing.in();
+    reign = in.signed();
+    node = in.below(Cluster.MAX_NODES_PER_SITE);
+    clockNanos = in.word();
+    connectionClockNanos = in.word();
+    clockAheadNanos = in.word() - briefing.latestNanos();
+    introducedNanos = nowNanos;
+  }
+}
