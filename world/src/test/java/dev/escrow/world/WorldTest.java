@@ -86,6 +86,18 @@ class WorldTest {
   }
 
   @Test
+  void aLostPacketIsNotSentAgainAcrossACut() {
+    world.wires().degrade((from, to) -> true, ofMillis(500).toNanos(), 0.05);
+    IntStream.range(0, 100).forEach(this::sendWest);
+    world.wires().cut((from, to) -> true);
+    world.runFor(ofMillis(600));
+    List<Integer> aheadOfTheFirstLoss = List.copyOf(received);
+    world.runFor(ofSeconds(60));
+    assertThat(aheadOfTheFirstLoss).hasSizeBetween(1, 99);
+    assertThat(received).isEqualTo(aheadOfTheFirstLoss);
+  }
+
+  @Test
   void nothingMeantForAProcessReachesItsSuccessor() {
     sendWest(1);
     host(WEST).loop().schedule(5, () -> received.add(2));
