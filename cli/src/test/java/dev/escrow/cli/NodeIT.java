@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -84,7 +84,9 @@ class NodeIT {
 
   @Test
   void aFloodedNodeTurnsCallsAwayUnchargedAndRecovers() throws Exception {
-    assertTurnsCallsAway(16, () -> Call.redeem("acme", UUID.randomUUID().toString(), 1));
+    // UUIDs share one lock, and cannot be made as fast as a warm node charges them.
+    assertTurnsCallsAway(
+        16, () -> Call.redeem("acme", "job-" + ThreadLocalRandom.current().nextLong(), 1));
   }
 
   @Test
