@@ -15,14 +15,11 @@ import dev.escrow.host.NodeId;
 import dev.escrow.log.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 
 /**
- * What a node does for one term as its site's leader: it gathers requests and frames into entries,
- * and hands the ledger's answers to the attempts that wait for them.
+ * What a node does for one term as its site's leader: it gathers requests and frames into entries.
  *
  * <p>One entry is in flight at a time, and whatever arrives meanwhile shares the next. So batches
  * grow with the load, and a light load waits for nothing. A full entry goes at once, so that the
@@ -56,28 +53,15 @@ final class Leader {
   private final Attempts attempts;
   private final Inbox inbox;
   private final Links links;
+  private final Ticketing ticketing;
+  private final Sightings sightings;
   private final EntryGap entryGap;
   private final LastPassedOn lastPassedOn;
   private final EntrySize entrySize = new EntrySize();
   private final Encoder out = new Encoder();
 
   private final ArrayDeque<Attempt> queue = new ArrayDeque<>();
-  private final Map<Long, Attempt> parked = new HashMap<>();
-
-  /** Answers to what earlier leaders parked, until the attempts are sent here. */
-  private final Map<Long, Answer> unclaimed = new HashMap<>();
-
-  private final long firstOwnTicket;
   private final ArrayDeque<Proposal> inFlight = new ArrayDeque<>();
-  private List<Attempt> applying = List.of();
-  private long firstTicket;
-  private boolean declaringCut;
-
-  private View proposedView;
-  private int seenNotUp;
-
-  /** An earlier leader may have seen a cut that never reached the log, unless it says not. */
-  private boolean wasAway = true;
 
   /** After a long stall, only a commit shows that its majority is still there. */
   private boolean mayBeDeserted;
@@ -117,8 +101,8 @@ final class Leader {
     term = log.term();
     entryGap = new EntryGap(cluster.members().get(self).size(), loop.hasSpareProcessors());
     inbox = new Inbox(sites, ledger.streams());
-    firstOwnTicket = ledger.nextTicket();
-    proposedView = ledger.view();
+    ticketing = new Ticketing(ledger, attempts, this::enqueue);
+    sightings = new Sightings(ledger.view());
     fenced = ledger.isFenced();
     links =
         new Links(
@@ -128,7 +112,7 @@ final class Leader {
             ledger.streams(),
             inbox,
             lookout,
-            afterAbsence ? allSilent() : proposedView,
+            afterAbsence ? allSilent() : ledger.view(),
             attempts,
             this::enqueue);
     runningNanos = loop.nanos();
@@ -140,7 +124,8 @@ final class Leader {
   }
 
   private View allSilent() {
-    return new View(~(1 << self), proposedView.cut(), proposedView.watched());
+    View proposed = sightings.proposed();
+    return new View(~(1 << self), proposed.cut(), proposed.watched());
   }
 
   Links links() {
@@ -175,7 +160,7 @@ final class Leader {
     if (successor != ReplicatedLog.NOBODY && isInGoodOrder()) {
       new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
       out.count(term + 1).count(Briefing.FORMAT).count(sites);
-      out.flag(wasAway || ((seenNotUp | view().notUp()) & ~proposedView.notUp()) != 0);
+      sightings.brief(out, view());
       lastPassedOn.brief(out, loop.nanos());
       links.brief(out);
       host.network().send(new NodeId(self, successor), Channel.SITES, out.take());
@@ -193,7 +178,7 @@ final class Leader {
   void takeBriefing(Briefing briefing) {
     // The other node may run another release, or its cluster file name more or fewer sites.
     if (briefing.in().count() == Briefing.FORMAT && briefing.in().count() == sites) {
-      wasAway = briefing.in().flag();
+      sightings.takeBriefing(briefing);
       lastPassedOn.takeBriefing(briefing);
       links.takeBriefing(briefing);
     }
@@ -213,7 +198,7 @@ final class Leader {
   }
 
   private void enqueue(Attempt attempt) {
-    if (attempt.ticket != Attempt.NO_TICKET && adopt(attempt)) {
+    if (attempt.ticket != Attempt.NO_TICKET && ticketing.adopt(attempt)) {
       return;
     }
     if (queue.size() >= EntrySize.MOST_PER_SPELL
@@ -226,22 +211,6 @@ final class Leader {
       queue.add(attempt);
       proposeSoon();
     }
-  }
-
-  /** Takes over an attempt whose first copy an earlier leader parked. A second would replay it. */
-  private boolean adopt(Attempt attempt) {
-    Answer answer = unclaimed.remove(attempt.ticket);
-    if (answer == null && !ledger.isParked(attempt.ticket, attempt.request)) {
-      return false;
-    }
-    attempt.firstSentNanos = OptionalLong.empty();
-    if (answer != null) {
-      attempts.decided(attempt, answer);
-    } else {
-      attempt.passedOn = true;
-      parked.put(attempt.ticket, attempt);
-    }
-    return true;
   }
 
   void receive(NodeId from, Packet.Envelope envelope, Decoder packet) {
@@ -263,15 +232,14 @@ final class Leader {
     boolean backed = log.backed() && !mayBeDeserted;
     long overdueNanos = log.majorityOverdueNanos();
     inTouch = backed && overdueNanos == 0;
-    // It then says nothing to the others, who may take it for cut off although it hears them.
-    wasAway |= !backed;
+    if (!backed) {
+      sightings.fellSilent();
+    }
     if (!ledger.stopped()) {
       links.tick(now, backed, overdueNanos);
     }
-    seenNotUp |= view().notUp();
-    if (!parked.isEmpty()) {
-      parked.values().removeIf(attempt -> attempt.done);
-    }
+    sightings.saw(view());
+    ticketing.forgetExpired();
     while (!queue.isEmpty() && queue.getFirst().done) {
       queue.removeFirst();
     }
@@ -307,7 +275,7 @@ final class Leader {
     runningNanos = now;
     if (stalledNanos >= Reachability.AWAY_NANOS) {
       links.startOver(allSilent(), now);
-      wasAway = true;
+      sightings.fellSilent();
       mayBeDeserted = true;
     } else if (stalledNanos >= STALL_NANOS) {
       links.reachability().excuse(stalledNanos, now);
@@ -319,8 +287,7 @@ final class Leader {
     return fenced != ledger.isFenced()
         || !queue.isEmpty()
         || inbox.pressing()
-        || wasAway
-        || !view().equals(proposedView);
+        || sightings.needAnEntry(view());
   }
 
   private void proposeSoon() {
@@ -349,15 +316,13 @@ final class Leader {
     List<Request> requests = new ArrayList<>(batch.size());
     batch.forEach(attempt -> requests.add(attempt.request));
 
-    // A link may have failed and come back between two entries.
-    wasAway |= (seenNotUp & ~proposedView.notUp() & ~view().notUp()) != 0;
     long elapsedMillis = (now - ledgerClockNanos) / Millis.toNanos(1);
     Entry entry =
         new Entry(
             elapsedMillis,
             loop.wallMillis(),
             view(),
-            wasAway,
+            sightings.propose(view()),
             fenced,
             opened ? null : timing,
             inbox.takeReceipts(),
@@ -367,9 +332,6 @@ final class Leader {
             requests);
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
-    proposedView = entry.view();
-    seenNotUp = 0;
-    wasAway = false;
     opened = true;
     inFlight.add(new Proposal(entry, batch, now));
     lastPassedOn.add(batch, now);
@@ -398,20 +360,10 @@ final class Leader {
   void applyCommitted() {
     Proposal proposal = inFlight.remove();
     mayBeDeserted = false;
-    applying = proposal.attempts;
-    firstTicket = ledger.nextTicket();
-    declaringCut = (proposal.entry.view().cut() & ~ledger.view().cut()) != 0;
     long startNanos = loop.nanos();
-    entryGap.committed(applying.size(), startNanos - proposal.nanos);
-    ledger.apply(proposal.entry);
-    entrySize.applied(applying.size(), loop.nanos() - startNanos);
-    for (int i = 0; i < applying.size(); i++) {
-      if (!applying.get(i).done) {
-        parked.put(firstTicket + i, applying.get(i));
-        attempts.parked(applying.get(i), firstTicket + i);
-      }
-    }
-    applying = List.of();
+    entryGap.committed(proposal.attempts.size(), startNanos - proposal.nanos);
+    ticketing.apply(proposal.entry, proposal.attempts);
+    entrySize.applied(proposal.attempts.size(), loop.nanos() - startNanos);
     attempts.flush();
     links.hurry(ledger.streams().hurriedSites(), ledger.streams()::spareMillis);
     if (pressing()) {
@@ -420,26 +372,6 @@ final class Leader {
   }
 
   void answered(long ticket, Answer answer) {
-    Attempt attempt =
-        ticket >= firstTicket ? applying.get((int) (ticket - firstTicket)) : parked.remove(ticket);
-    if (attempt != null && ticket < firstTicket && wasWithdrawn(attempt, answer)) {
-      attempt.ticket = Attempt.NO_TICKET;
-      enqueue(attempt);
-    } else if (attempt != null) {
-      attempts.decided(attempt, answer);
-    } else if (ticket < firstOwnTicket) {
-      unclaimed.put(ticket, answer);
-    }
-  }
-
-  /**
-   * A redemption gives up on a steward that is cut off. Its retry would be decided without one, and
-   * there may be time to spare the caller that.
-   */
-  private boolean wasWithdrawn(Attempt attempt, Answer answer) {
-    return declaringCut
-        && !attempt.done
-        && answer == Answer.No.UNDECIDED
-        && attempt.request instanceof Request.Redeem;
+    ticketing.answered(ticket, answer);
   }
 }

@@ -1,6 +1,7 @@
 package dev.escrow.node;
 
 import static dev.escrow.core.Invariants.check;
+import static dev.escrow.node.Ticker.TICK_NANOS;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
@@ -14,20 +15,14 @@ import dev.escrow.core.Placement;
 import dev.escrow.core.Reach;
 import dev.escrow.core.Request;
 import dev.escrow.core.Roster;
-import dev.escrow.core.Rules;
 import dev.escrow.core.View;
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.core.placement.Layered;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
-import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
-import dev.escrow.host.NodeId;
 import dev.escrow.log.RaftLog;
 import dev.escrow.log.ReplicatedLog;
 import dev.escrow.log.StateMachine;
-import dev.escrow.node.Packet.Envelope;
 import dev.escrow.store.Store;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -37,8 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One node: a replica of its site's log and ledger, and a way in for callers. It touches the world
@@ -46,24 +39,14 @@ import org.slf4j.LoggerFactory;
  * {@link #intake}.
  */
 public final class Node {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
-
-  private static final long TICK_NANOS = Millis.toNanos(10);
-
   /** A leader with neither callers nor other sites has only its ledger's clock to keep. */
   private static final long LONE_TICK_NANOS = Millis.toNanos(100);
 
   /** Two missed heartbeats from the site's leader. */
-  private static final long LEADER_DOUBTED_NANOS = Millis.toNanos(55);
+  static final long LEADER_DOUBTED_NANOS = Millis.toNanos(55);
 
   /** A site that has had no leader for this long is down, and keeps no caller waiting. */
   private static final long SITE_DOWN_NANOS = Millis.toNanos(1_500);
-
-  /** A tick that is this late shows that the node was not running. */
-  private static final long PAUSE_NANOS = Millis.toNanos(200);
-
-  /** An alarm about what another site sends clears this long after the last such packet. */
-  private static final long PEER_ALARM_NANOS = Millis.toNanos(10_000);
 
   private final Host host;
   private final Loop loop;
@@ -79,20 +62,16 @@ public final class Node {
   private final Lookout lookout;
   private final Spokesman spokesman;
   private final Interregnum interregnum;
+  private final Ticker ticker;
+  private final Switchboard switchboard;
   private final Counters counters = new Counters();
 
   private Cluster cluster;
   private Ledger ledger;
   private @Nullable Leader leader;
   private long ledNanos;
-  private long ticksSet;
-  private long tickDueNanos;
-  private long resumedNanos;
-  private boolean dozing;
   private Runnable onNewLeader = () -> {};
   private boolean hasServed;
-  private @Nullable String peerAlarm;
-  private long peerAlarmNanos;
 
   /** Every node of a site must be given the same placement. The rest is each node's own affair. */
   public record Settings(Placement placement, RaftLog.Settings log, Store.Settings store) {
@@ -127,17 +106,17 @@ public final class Node {
     lookout = new Lookout(cluster.topology(), site, loop.nanos());
     spokesman = new Spokesman(host, lookout);
     interregnum = new Interregnum(loop);
+    ticker = new Ticker(loop, this::tick);
+    switchboard =
+        new Switchboard(
+            this, host, log, translator, lookout, spokesman, interregnum, ticker, counters);
     ledger = emptyLedger();
     ledNanos = loop.nanos() - SITE_DOWN_NANOS;
-    tickDueNanos = loop.nanos();
-    resumedNanos = tickDueNanos - TICK_NANOS;
   }
 
   public void start() {
-    listen(Channel.CALLS, forwarding::receive);
-    listen(Channel.SITES, this::receivePacket);
-    listen(Channel.EXPRESS, this::receivePacket);
-    listen(Channel.BEACON, this::receiveBeacon);
+    switchboard.listen(Channel.CALLS, forwarding::receive);
+    switchboard.start();
     reconfigure(cluster);
     log.start();
     tick();
@@ -238,9 +217,7 @@ public final class Node {
       alarms.add(
           "a site has joined that this node's cluster file lacks; restart it with the new file");
     }
-    if (peerAlarm != null && loop.nanos() - peerAlarmNanos < PEER_ALARM_NANOS) {
-      alarms.add(peerAlarm);
-    }
+    alarms.addAll(switchboard.alarms());
     if (ledger.streams().wentBack()) {
       alarms.add(
           "this site's data is older than another site remembers, so it has stopped serving; put its newest disks back");
@@ -269,13 +246,21 @@ public final class Node {
     return log.ready() && !ledger.stopped();
   }
 
+  Cluster cluster() {
+    return cluster;
+  }
+
+  @Nullable Leader leader() {
+    return leader;
+  }
+
   private View view() {
     return leader != null ? leader.view() : ledger.view();
   }
 
   private void admit(Attempt attempt) {
     attempt.goesElsewhere = attempt.request.decidedBy(ledger.topology(), site) != site;
-    wake();
+    ticker.wake();
     if (attempts.admit(attempt)) {
       route(attempt);
     }
@@ -311,33 +296,6 @@ public final class Node {
     }
   }
 
-  /** Takes the place of any tick that is set already. */
-  private void setTick(long delayNanos) {
-    if (tickIsOverdue()) {
-      resumedNanos = loop.nanos();
-    }
-    tickDueNanos = loop.nanos() + delayNanos;
-    long number = ++ticksSet;
-    loop.schedule(
-        delayNanos,
-        () -> {
-          if (number == ticksSet) {
-            tick();
-          }
-        });
-  }
-
-  private boolean tickIsOverdue() {
-    return loop.nanos() - tickDueNanos >= PAUSE_NANOS;
-  }
-
-  private void wake() {
-    if (dozing) {
-      dozing = false;
-      setTick(TICK_NANOS);
-    }
-  }
-
   private void tick() {
     long now = loop.nanos();
     long pauseNanos = TICK_NANOS;
@@ -366,8 +324,7 @@ public final class Node {
         spokesman.keepVigil(cluster, now - ledNanos);
       }
     }
-    dozing = pauseNanos > TICK_NANOS;
-    setTick(pauseNanos);
+    ticker.set(pauseNanos);
     attempts.noteQueue(behindNanos());
     attempts.expire(now, mayBePartitioned(), attempt -> isHeldUp(attempt, now));
   }
@@ -389,107 +346,10 @@ public final class Node {
         || silenceNanos >= (view().notUp() != 0 ? LEADER_DOUBTED_NANOS : SITE_DOWN_NANOS);
   }
 
-  private void receiveBeacon(NodeId from, byte[] bytes) {
-    if (tickIsOverdue() || loop.nanos() - resumedNanos < TICK_NANOS) {
-      return; // It may have waited out a pause, and would hide a cut that began meanwhile.
-    }
-    lookout.saw(Beacon.decode(bytes, cluster.topology().size()), loop.nanos());
-    if (leader != null || from.site() == site) {
-      return;
-    }
-    passToLeader(from, Channel.BEACON, bytes);
-    if (log.leaderSilenceNanos() >= LEADER_DOUBTED_NANOS) {
-      for (int node : cluster.spokesmen(site)) {
-        if (node != host.self().number()) {
-          host.network().send(new NodeId(site, node), Channel.BEACON, bytes);
-        }
-      }
-    }
-  }
-
-  private void passToLeader(NodeId from, Channel channel, byte[] message) {
-    int to = log.leader();
-    if (to == ReplicatedLog.NOBODY || (to == host.self().number() && leader == null)) {
-      interregnum.hold(() -> passToLeader(from, channel, message));
-    } else if (leader == null && from.site() != site) {
-      host.network().send(new NodeId(site, to), channel, message);
-    } else if (leader != null && channel == Channel.SITES) {
-      guarded(from, () -> receivePacket(from, message));
-    }
-  }
-
-  private void receivePacket(NodeId from, byte[] packet) {
-    Decoder in = new Decoder(packet);
-    Envelope envelope = Envelope.decode(in, cluster.topology().size());
-    if (envelope.from() == site && from.site() == site) {
-      receiveFromOwnSite(from.number(), envelope.kind(), in);
-      return;
-    }
-    boolean passedOn =
-        from.site() == site || (envelope.kind() == Envelope.Kind.RELAYED && envelope.to() == site);
-    if (envelope.from() == site || (!passedOn && envelope.from() != from.site())) {
-      throw new MalformedException("a packet that is not from the site that it names");
-    }
-    if (ledger.topology().roster().isFenced(envelope.from())) {
-      if (envelope.kind() == Envelope.Kind.FENCED) {
-        raise(
-            "this site and "
-                + translator.name(envelope.from())
-                + " have fenced each other, and can both sell and spend the same units; switch one side off");
-      } else if (!passedOn) {
-        spokesman.sayFenced(from);
-      }
-    } else if (leader == null) {
-      passToLeader(from, Channel.SITES, packet);
-    } else if (envelope.kind() == Envelope.Kind.FENCED) {
-      leader.stopForGood();
-    } else if (envelope.to() == site) {
-      leader.receive(from, envelope, in);
-    } else if (envelope.kind() == Envelope.Kind.RELAYED) {
-      leader.links().relay(envelope, packet);
-    }
-  }
-
-  private void receiveFromOwnSite(int node, Envelope.Kind kind, Decoder in) {
-    switch (kind) {
-      case LEADERLESS -> {
-        // The first question may come before this node has quite as much reason to doubt.
-        if (serving() && leader == null && !hearsLeader(LEADER_DOUBTED_NANOS / 2)) {
-          spokesman.answer(node, in.word());
-        }
-      }
-      case ALIVE -> spokesman.heardAnswer(node, in.word());
-      case BRIEFING -> interregnum.keep(in.count(), in);
-      default -> throw new MalformedException("a packet from this site to itself");
-    }
-  }
-
-  private boolean hearsLeader(long withinNanos) {
+  boolean hearsLeader(long withinNanos) {
     return log.leader() != ReplicatedLog.NOBODY
         && log.leader() != host.self().number()
         && log.leaderSilenceNanos() < withinNanos;
-  }
-
-  private void raise(String alarm) {
-    peerAlarm = alarm;
-    peerAlarmNanos = loop.nanos();
-  }
-
-  private void listen(Channel channel, Network.Receiver receiver) {
-    host.network()
-        .listen(channel, (from, message) -> guarded(from, () -> receiver.receive(from, message)));
-  }
-
-  private void guarded(NodeId from, Runnable reading) {
-    try {
-      reading.run();
-    } catch (Rules.UnknownException e) {
-      raise("ignoring site " + translator.name(from.site()) + ": " + e.getMessage());
-    } catch (MalformedException e) {
-      if (counters.malformedMessages++ == 0) {
-        LOGGER.warn("Ignoring a message from {}: {}. Check its version.", from, e.getMessage());
-      }
-    }
   }
 
   private Ledger emptyLedger() {
@@ -602,7 +462,7 @@ public final class Node {
 
     @Override
     public void leadershipChanged() {
-      wake();
+      ticker.wake();
       loop.execute(onNewLeader);
       if (interregnum.begin(log.term()) || log.leads() != leads()) {
         changeLeader();

@@ -1,0 +1,169 @@
+package dev.escrow.node;
+
+import dev.escrow.core.Rules;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.host.Host;
+import dev.escrow.host.Network;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import dev.escrow.log.ReplicatedLog;
+import dev.escrow.node.Packet.Envelope;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes in the packets and beacons of other sites, at whichever node they reach, and gets them to
+ * the leader. No message that it cannot read stops the node.
+ */
+final class Switchboard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Switchboard.class);
+
+  /** An alarm about what another site sends clears this long after the last such packet. */
+  private static final long ALARM_NANOS = Millis.toNanos(10_000);
+
+  private final Node node;
+  private final Host host;
+  private final int site;
+  private final ReplicatedLog log;
+  private final Translator translator;
+  private final Lookout lookout;
+  private final Spokesman spokesman;
+  private final Interregnum interregnum;
+  private final Ticker ticker;
+  private final Counters counters;
+
+  private List<String> alarms = List.of();
+  private long raisedNanos;
+
+  Switchboard(
+      Node node,
+      Host host,
+      ReplicatedLog log,
+      Translator translator,
+      Lookout lookout,
+      Spokesman spokesman,
+      Interregnum interregnum,
+      Ticker ticker,
+      Counters counters) {
+    this.node = node;
+    this.host = host;
+    this.log = log;
+    this.translator = translator;
+    this.lookout = lookout;
+    this.spokesman = spokesman;
+    this.interregnum = interregnum;
+    this.ticker = ticker;
+    this.counters = counters;
+    site = host.self().site();
+  }
+
+  void start() {
+    listen(Channel.SITES, this::receivePacket);
+    listen(Channel.EXPRESS, this::receivePacket);
+    listen(Channel.BEACON, this::receiveBeacon);
+  }
+
+  void listen(Channel channel, Network.Receiver receiver) {
+    host.network()
+        .listen(channel, (from, message) -> guarded(from, () -> receiver.receive(from, message)));
+  }
+
+  List<String> alarms() {
+    return host.loop().nanos() - raisedNanos < ALARM_NANOS ? alarms : List.of();
+  }
+
+  private void receiveBeacon(NodeId from, byte[] bytes) {
+    if (ticker.justResumed()) {
+      return; // It would hide a cut that began during the pause.
+    }
+    lookout.saw(Beacon.decode(bytes, node.cluster().topology().size()), host.loop().nanos());
+    if (node.leads() || from.site() == site) {
+      return;
+    }
+    passToLeader(from, Channel.BEACON, bytes);
+    if (log.leaderSilenceNanos() >= Node.LEADER_DOUBTED_NANOS) {
+      for (int other : node.cluster().spokesmen(site)) {
+        if (other != host.self().number()) {
+          host.network().send(new NodeId(site, other), Channel.BEACON, bytes);
+        }
+      }
+    }
+  }
+
+  private void receivePacket(NodeId from, byte[] packet) {
+    Decoder in = new Decoder(packet);
+    Envelope envelope = Envelope.decode(in, node.cluster().topology().size());
+    if (envelope.from() == site && from.site() == site) {
+      receiveFromOwnSite(from.number(), envelope.kind(), in);
+      return;
+    }
+    boolean passedOn =
+        from.site() == site || (envelope.kind() == Envelope.Kind.RELAYED && envelope.to() == site);
+    if (envelope.from() == site || (!passedOn && envelope.from() != from.site())) {
+      throw new MalformedException("a packet that is not from the site that it names");
+    }
+    Leader leader = node.leader();
+    if (node.ledger().topology().roster().isFenced(envelope.from())) {
+      if (envelope.kind() == Envelope.Kind.FENCED) {
+        raise(
+            "this site and "
+                + translator.name(envelope.from())
+                + " have fenced each other, and can both sell and spend the same units; switch one side off");
+      } else if (!passedOn) {
+        spokesman.sayFenced(from);
+      }
+    } else if (leader == null) {
+      passToLeader(from, Channel.SITES, packet);
+    } else if (envelope.kind() == Envelope.Kind.FENCED) {
+      leader.stopForGood();
+    } else if (envelope.to() == site) {
+      leader.receive(from, envelope, in);
+    } else if (envelope.kind() == Envelope.Kind.RELAYED) {
+      leader.links().relay(envelope, packet);
+    }
+  }
+
+  private void receiveFromOwnSite(int from, Envelope.Kind kind, Decoder in) {
+    switch (kind) {
+      case LEADERLESS -> {
+        // The first question may come before this node has quite as much reason to doubt.
+        if (node.serving() && !node.leads() && !node.hearsLeader(Node.LEADER_DOUBTED_NANOS / 2)) {
+          spokesman.answer(from, in.word());
+        }
+      }
+      case ALIVE -> spokesman.heardAnswer(from, in.word());
+      case BRIEFING -> interregnum.keep(in.count(), in);
+      default -> throw new MalformedException("a packet from this site to itself");
+    }
+  }
+
+  private void passToLeader(NodeId from, Channel channel, byte[] message) {
+    int to = log.leader();
+    if (to == ReplicatedLog.NOBODY || (to == host.self().number() && !node.leads())) {
+      interregnum.hold(() -> passToLeader(from, channel, message));
+    } else if (!node.leads() && from.site() != site) {
+      host.network().send(new NodeId(site, to), channel, message);
+    } else if (node.leads() && channel == Channel.SITES) {
+      guarded(from, () -> receivePacket(from, message));
+    }
+  }
+
+  private void guarded(NodeId from, Runnable reading) {
+    try {
+      reading.run();
+    } catch (Rules.UnknownException e) {
+      raise("ignoring site " + translator.name(from.site()) + ": " + e.getMessage());
+    } catch (MalformedException e) {
+      if (counters.malformedMessages++ == 0) {
+        LOGGER.warn("Ignoring a message from {}: {}. Check its version.", from, e.getMessage());
+      }
+    }
+  }
+
+  private void raise(String alarm) {
+    alarms = List.of(alarm);
+    raisedNanos = host.loop().nanos();
+  }
+}

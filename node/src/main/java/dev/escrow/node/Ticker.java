@@ -1,0 +1,57 @@
+package dev.escrow.node;
+
+import dev.escrow.host.Loop;
+
+/** A node's tick, which dozes while there is nothing to do, and tells when the node was paused. */
+final class Ticker {
+  static final long TICK_NANOS = Millis.toNanos(10);
+
+  /** A tick that is this late shows that the node was not running. */
+  private static final long PAUSE_NANOS = Millis.toNanos(200);
+
+  private final Loop loop;
+  private final Runnable tick;
+  private long ticksSet;
+  private long dueNanos;
+  private long resumedNanos;
+  private boolean dozing;
+
+  Ticker(Loop loop, Runnable tick) {
+    this.loop = loop;
+    this.tick = tick;
+    dueNanos = loop.nanos();
+    resumedNanos = dueNanos - TICK_NANOS;
+  }
+
+  /** Takes the place of any tick that is set already. */
+  void set(long delayNanos) {
+    if (isOverdue()) {
+      resumedNanos = loop.nanos();
+    }
+    dozing = delayNanos > TICK_NANOS;
+    dueNanos = loop.nanos() + delayNanos;
+    long number = ++ticksSet;
+    loop.schedule(
+        delayNanos,
+        () -> {
+          if (number == ticksSet) {
+            tick.run();
+          }
+        });
+  }
+
+  void wake() {
+    if (dozing) {
+      set(TICK_NANOS);
+    }
+  }
+
+  /** Whether what the node reads now may have lain in its sockets through a pause. */
+  boolean justResumed() {
+    return isOverdue() || loop.nanos() - resumedNanos < TICK_NANOS;
+  }
+
+  private boolean isOverdue() {
+    return loop.nanos() - dueNanos >= PAUSE_NANOS;
+  }
+}
