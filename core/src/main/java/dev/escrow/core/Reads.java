@@ -158,8 +158,9 @@ final class Reads {
   }
 
   /**
-   * A site may charge a duplicate after it was polled. Those units are then back in the pool while
-   * still in its column, so whatever exceeds the ceiling is left out, from the pool first.
+   * The ceiling is what remains, and the columns say only where. They can exceed it, by a duplicate
+   * charged after its site was polled, and fall short of it, by a gift on its way between holders.
+   * But until every ID has arrived and every loss is written off, the ceiling may be too high.
    */
   private Answer balance(Key account, boolean complete) {
     Book book = steward.read(account);
@@ -169,7 +170,8 @@ final class Reads {
       held.add(Math.min(left, book.out(holder)));
       left -= held.getLast();
     }
-    held.set(site.self, held.get(site.self) + Math.min(left, book.pool()));
+    long unplaced = complete && !site.counting ? left : Math.min(left, book.pool());
+    held.set(site.self, held.get(site.self) + unplaced);
     return new Answer.Balance(steward.purchased(account), held, complete);
   }
 

@@ -1,0 +1,142 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.Sites.Pending;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** A complete read shows every earlier yes, and nothing that was not asked for. */
+class ReadsTest {
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+  private static final int WEST = 2;
+  private static final Key ACME = Sites.key("acme");
+
+  @Test
+  void aGiftOnItsWayIsNotReadAsRedeemed() {
+    var sites = new Sites(3, 250, new EvenSplit());
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 100, STEWARD));
+    sites.isolate(STEWARD);
+    sites.send(WEST, new Request.Redeem(ACME, own("a"), 60)); // The two have only 50.
+    sites.deliver(WEST, EAST, Lane.URGENT);
+    sites.heal();
+
+    Pending read = sites.send(STEWARD, new Request.Balance(ACME));
+    for (int holder : List.of(EAST, WEST)) {
+      sites.deliver(STEWARD, holder, Lane.URGENT);
+      sites.deliver(holder, STEWARD, Lane.URGENT);
+    }
+    assertThat(read.answer)
+        .isInstanceOfSatisfying(
+            Answer.Balance.class,
+            balance -> {
+              assertThat(balance.complete()).isTrue();
+              assertThat(redeemed(balance)).isZero();
+            });
+  }
+
+  @Test
+  void inAnyOrder() {
+    for (int seed = 0; seed < 3_000; seed++) {
+      new Run(seed).play();
+    }
+  }
+
+  private static long redeemed(Answer.Balance read) {
+    return read.purchased() - read.heldBySite().stream().mapToLong(units -> units).sum();
+  }
+
+  private static long sum(Map<Key, Long> units) {
+    return units.values().stream().mapToLong(each -> each).sum();
+  }
+
+  private static final class Run {
+    private record Write(Key id, long units, Pending pending) {}
+
+    private record Read(Request request, Pending pending, long bought, Map<Key, Long> spent) {}
+
+    private final int seed;
+    private final SplittableRandom random;
+    private final Sites sites = new Sites(3, 250, new EvenSplit());
+    private final List<Write> purchases = new ArrayList<>();
+    private final List<Write> redemptions = new ArrayList<>();
+    private final List<Read> reads = new ArrayList<>();
+
+    Run(int seed) {
+      this.seed = seed;
+      random = new SplittableRandom(seed);
+    }
+
+    void play() {
+      for (int step = 0; step < 400; step++) {
+        act(step, random.nextInt(3), step == 0 ? 0 : random.nextInt(100));
+        checkAnswered();
+      }
+      sites.heal();
+      sites.runUntilQuiet();
+      checkAnswered();
+      assertThat(reads).as("unanswered, with seed %d", seed).isEmpty();
+    }
+
+    private void act(int step, int at, int dice) {
+      // A few own IDs are in use at a time, so that sites often charge the same.
+      RequestId shared = own("r" + (step / 20 + random.nextInt(3)));
+      if (dice < 2) {
+        RequestId id = at == STEWARD ? own("p" + step) : sites.minted("p" + step, at);
+        var purchase = new Request.Purchase(ACME, "acme", id, 40, at);
+        purchases.add(new Write(id.key(), 40, sites.send(at, purchase)));
+      } else if (dice < 12) {
+        RequestId id = random.nextInt(4) == 0 ? sites.minted("m" + step, at) : shared;
+        long units = random.nextBoolean() ? 1 : 10;
+        redemptions.add(
+            new Write(id.key(), units, sites.send(at, new Request.Redeem(ACME, id, units))));
+      } else if (dice < 20) {
+        Request read = dice < 16 ? new Request.Balance(ACME) : new Request.Lookup(ACME, shared);
+        long bought = sum(costs(purchases, Pending::isYes));
+        Map<Key, Long> spent = costs(redemptions, Pending::isYes);
+        reads.add(new Read(read, sites.send(STEWARD, read), bought, spent));
+      } else if (dice < 23 && seed % 2 == 1) {
+        sites.cutOff(random.nextBoolean() ? 0 : random.nextInt(8));
+      } else if (dice < 26) {
+        sites.elapse(random.nextInt(300));
+      } else {
+        sites.deliver(at, (at + 1 + random.nextInt(2)) % 3, Lane.ALL.get(random.nextInt(2)));
+      }
+    }
+
+    private static Map<Key, Long> costs(List<Write> writes, Predicate<Pending> counts) {
+      Map<Key, Long> costs = new HashMap<>();
+      writes.stream()
+          .filter(write -> counts.test(write.pending))
+          .forEach(write -> costs.merge(write.id, write.units, Math::max));
+      return costs;
+    }
+
+    private static boolean mayBeCharged(Pending pending) {
+      return !(pending.answer instanceof Answer.No no) || no == Answer.No.UNDECIDED;
+    }
+
+    private void checkAnswered() {
+      for (Read read : reads) {
+        if (read.pending.answer instanceof Answer.Balance balance && balance.complete()) {
+          assertThat(balance.purchased()).as("seed %d", seed).isGreaterThanOrEqualTo(read.bought);
+          assertThat(redeemed(balance))
+              .as("seed %d", seed)
+              .isBetween(sum(read.spent), sum(costs(redemptions, Run::mayBeCharged)));
+        }
+        if (read.request instanceof Request.Lookup lookup
+            && read.pending.answer == Answer.No.NOT_CHARGED) {
+          assertThat(read.spent).as("seed %d", seed).doesNotContainKey(lookup.id().key());
+        }
+      }
+      reads.removeIf(read -> read.pending.answer != null);
+    }
+  }
+}
