@@ -16,6 +16,7 @@ import dev.escrow.core.Reach;
 import dev.escrow.core.Request;
 import dev.escrow.core.Roster;
 import dev.escrow.core.View;
+import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.core.placement.Layered;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
@@ -479,21 +480,25 @@ public final class Node {
         leader = null;
       }
       if (log.leads()) {
-        leader =
-            new Leader(
-                host,
-                cluster,
-                log,
-                ledger,
-                attempts,
-                lookout,
-                loop.nanos() - ledNanos >= Reachability.AWAY_NANOS);
-        Briefing briefing = interregnum.takeBriefing();
-        if (briefing != null) {
-          leader.takeBriefing(briefing);
-        }
+        leader = takeLead(interregnum.takeBriefing());
       }
       reroute(unanswered);
+    }
+
+    private Leader takeLead(@Nullable Briefing briefing) {
+      boolean afterAbsence = loop.nanos() - ledNanos >= Reachability.AWAY_NANOS;
+      var next = new Leader(host, cluster, log, ledger, attempts, lookout, afterAbsence);
+      try {
+        if (briefing != null) {
+          next.takeBriefing(briefing);
+        }
+        return next;
+      } catch (MalformedException _) {
+        // A briefing only saves time, and half of one must not be acted on.
+        counters.malformedMessages++;
+        next.depose();
+        return takeLead(null);
+      }
     }
   }
 }

@@ -12,6 +12,11 @@ public final class Decoders {
     var _ = Packet.decode(in);
   }
 
+  public static boolean isBriefing(byte[] bytes, int sites) {
+    return Packet.Envelope.decode(new Decoder(bytes), sites).kind()
+        == Packet.Envelope.Kind.BRIEFING;
+  }
+
   public static void beacon(byte[] bytes, int sites) {
     var _ = Beacon.decode(bytes, sites);
   }

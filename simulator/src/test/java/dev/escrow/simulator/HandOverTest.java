@@ -4,7 +4,10 @@ import static dev.escrow.simulator.Story.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.node.Decoders;
 import dev.escrow.workload.faults.NodeRef;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +38,29 @@ class HandOverTest {
       asked.forEach(call -> call.gets("yes", 400));
       assertThat(asked).noneMatch(Story.Asked::replayed);
     }
+  }
+
+  @Test
+  void aBriefingThatCannotBeReadIsDoneWithout() {
+    var story = new Story(3, "iad", "syd");
+    story.buy("iad", story.ownId(), 5).answer();
+    NodeRef asker = story.follower("iad", 1);
+    List<byte[]> spoilt = new ArrayList<>();
+    story
+        .world
+        .wires()
+        .filter(
+            (_, _, channel, bytes) -> {
+              if (channel == Channel.SITES && Decoders.isBriefing(bytes, 2)) {
+                bytes[bytes.length - 1] = 1; // One more call than it holds.
+                spoilt.add(bytes);
+              }
+              return false;
+            });
+    story.handOver("iad");
+    story.pass(100);
+    assertThat(spoilt).hasSize(1);
+    story.ask(asker, Call.redeem(ACCOUNT, story.ownId(), 1)).gets("yes", 500);
   }
 
   @Test
