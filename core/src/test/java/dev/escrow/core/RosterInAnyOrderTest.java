@@ -1,128 +1,41 @@
 package dev.escrow.core;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.core.Sites.Pending;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Sites are lost, fenced and added amid traffic, and the others hear of it in any order. */
+/** Whatever a {@link RosterGame} does, no unit is made and none is stuck. */
 class RosterInAnyOrderTest {
   private static final List<String> ACCOUNTS = List.of("acme", "globex", "initech", "umbrella");
-  private static final int SEEDS = Integer.getInteger("seeds", 600);
-
-  private record Sent(int site, Request request, Pending pending) {}
+  private static final int SEEDS = 600;
 
   /** Where no ID is repeated and the heir has heard of every sale, nothing is in doubt. */
   @Test
   void theWriteOffIsWhatTheLostSitesHeldOrSpent() {
-    playSeeds(true);
+    RosterGame.playSeeds(SEEDS, random -> new Game(random, true));
   }
 
   /** With repeated IDs, unheard sales and a second loss in mid-census, figures may be off. */
   @Test
   void nothingIsOverspentAndAllThatIsLeftCanBeRedeemed() {
-    playSeeds(false);
+    RosterGame.playSeeds(SEEDS, random -> new Game(random, false));
   }
 
-  private static void playSeeds(boolean tidy) {
-    for (int seed = 0; seed < SEEDS; seed++) {
-      try {
-        new Game(new SplittableRandom(seed), tidy).play();
-      } catch (RuntimeException | AssertionError e) {
-        throw new AssertionError("seed " + seed, e);
-      }
-    }
-  }
-
-  private static final class Game {
-    private final SplittableRandom random;
+  private static final class Game extends RosterGame {
     private final boolean tidy;
-    private final Whimsy placement;
-    private final Sites sites;
-    private final List<Sent> sent = new ArrayList<>();
-    private int lost;
-    private int doomed;
 
     Game(SplittableRandom random, boolean tidy) {
-      this.random = random;
+      super(random, tidy);
       this.tidy = tidy;
-      placement = new Whimsy(random);
-      List<Integer> stewards = List.of(0, 1, 2).subList(0, 1 + random.nextInt(3));
-      sites = new Sites(4, stewards, random.nextBoolean() ? 250 : 50, placement);
     }
 
-    void play() {
-      for (int losses = 1 + random.nextInt(2); losses > 0; losses--) {
-        doomed = survivor();
-        steps(random.nextInt(250));
-        lost |= 1 << doomed;
-        sites.cutOff(lost);
-        steps(random.nextInt(60));
-        int witness = survivor();
-        sites.cutOff(lost);
-        sites.send(witness, new Request.Fence(doomed, true));
-        if (!tidy && (lost & ~fencedAt(witness)) != 0) {
-          sites.send(survivor(), new Request.Fence(doomed, true));
-        }
-        if (random.nextBoolean()) {
-          steps(random.nextInt(60));
-          sites.join();
-          sites.cutOff(lost);
-        }
-        steps(random.nextInt(300));
-        if (tidy) {
-          quieten();
-        }
-      }
-      quieten();
-      // An order is lost with its site if that had told no other.
-      for (int site = 0; site < sites.count(); site++) {
-        if (isLost(site)) {
-          sites.send(survivor(), new Request.Fence(site, true));
-        }
-      }
-      quieten();
-      placement.calm = true;
-      assertThat(sent).allMatch(attempt -> isLost(attempt.site) || attempt.pending.answer != null);
-      ACCOUNTS.forEach(this::audit);
-    }
-
-    private int fencedAt(int site) {
-      return sites.ledger(site).topology().roster().fenced();
-    }
-
-    private void quieten() {
-      placement.calm = true;
-      sites.cutOff(lost);
-      sites.runUntilSettled();
-      placement.calm = false;
-    }
-
-    private void steps(int count) {
-      for (int step = 0; step < count; step++) {
-        int site = random.nextInt(sites.count());
-        int other = random.nextInt(sites.count());
-        switch (random.nextInt(50)) {
-          case 0 -> sites.cutOff(lost | 1 << site);
-          case 1, 2 -> sites.cutOff(lost);
-          case 3 -> sites.reload(site);
-          case 4 -> sites.elapse(random.nextInt(400));
-          case 5, 6, 7, 8, 9, 10, 11, 12, 13, 14 -> call(site);
-          case 15, 16, 17, 18, 19, 20, 21, 22, 23, 24 -> sites.confirm(site, other, Lane.URGENT);
-          default -> sites.deliver(site, other, random.nextInt(4) == 0 ? Lane.BULK : Lane.URGENT);
-        }
-      }
-    }
-
-    private void call(int site) {
+    @Override
+    void call(int site) {
       String account = ACCOUNTS.get(random.nextInt(ACCOUNTS.size()));
       boolean buying = random.nextInt(4) == 0;
       int number = tidy ? sent.size() : random.nextInt(12);
@@ -146,30 +59,27 @@ class RosterInAnyOrderTest {
       }
     }
 
+    @Override
+    void audit() {
+      ACCOUNTS.forEach(this::audit);
+    }
+
     private void audit(String name) {
       Key account = Sites.key(name);
-      int steward = sites.ledger(survivor()).topology().stewardOf(account);
-      var balance =
-          (Answer.Balance) requireNonNull(sites.settle(steward, new Request.Balance(account)));
-      long held = survivors().mapToLong(site -> sites.ledger(site).held(account)).sum();
-      assertThat(balance.complete()).isTrue();
-      assertThat(balance.heldBySite().stream().mapToLong(units -> units).sum()).isEqualTo(held);
+      int steward = stewardOf(account);
+      var balance = read(steward, account);
+      long held = held(account);
       assertThat(held + cost(account, _ -> true)).isLessThanOrEqualTo(bought(account));
 
       assertThat(held + cost(account, this::isPaidBySurvivor))
           .as("what the survivors hold and have spent, with each purchase ID counted once")
           .isLessThanOrEqualTo(boughtOnce(account));
 
-      long writtenOff =
-          sites.ledger(steward).writtenOff(0).losses().stream()
-              .filter(loss -> loss.account().equals(name))
-              .mapToLong(Loss::units)
-              .findFirst()
-              .orElse(0);
+      long writtenOff = writtenOff(steward, name);
       if (tidy) {
         assertThat(balance.purchased()).isEqualTo(bought(account));
         assertThat(balance.purchased() - held - writtenOff)
-            .isBetween(cost(account, yes -> !isLost(yes.site)), cost(account, _ -> true));
+            .isBetween(cost(account, yes -> !isLost(yes.site())), cost(account, _ -> true));
       }
       if (writtenOff > 0) {
         sites.settle(steward, new Request.Credit(account, writtenOff));
@@ -187,9 +97,10 @@ class RosterInAnyOrderTest {
     private long bought(Key account) {
       Map<String, Long> sales = new HashMap<>();
       for (Sent attempt : sent) {
-        if (attempt.request instanceof Request.Purchase p && p.account().equals(account)) {
-          int seller = attempt.pending.answer instanceof Answer.Yes yes ? yes.site() : attempt.site;
-          if (!(attempt.pending.answer instanceof Answer.No)) {
+        if (attempt.request() instanceof Request.Purchase p && p.account().equals(account)) {
+          int seller =
+              attempt.pending().answer instanceof Answer.Yes yes ? yes.site() : attempt.site();
+          if (!(attempt.pending().answer instanceof Answer.No)) {
             sales.put(p.id().key() + " by " + seller, p.units());
           }
         }
@@ -200,9 +111,9 @@ class RosterInAnyOrderTest {
     private long boughtOnce(Key account) {
       Map<Key, Long> sales = new HashMap<>();
       for (Sent attempt : sent) {
-        if (attempt.request instanceof Request.Purchase p
+        if (attempt.request() instanceof Request.Purchase p
             && p.account().equals(account)
-            && !(attempt.pending.answer instanceof Answer.No)) {
+            && !(attempt.pending().answer instanceof Answer.No)) {
           sales.put(p.id().key(), p.units());
         }
       }
@@ -210,33 +121,20 @@ class RosterInAnyOrderTest {
     }
 
     private boolean isPaidBySurvivor(Sent attempt) {
-      return attempt.pending.answer instanceof Answer.Yes yes && !isLost(yes.site());
+      return attempt.pending().answer instanceof Answer.Yes yes && !isLost(yes.site());
     }
 
     private long cost(Key account, Predicate<Sent> which) {
       Map<Key, Long> costs = new HashMap<>();
       for (Sent attempt : sent) {
-        if (attempt.request instanceof Request.Redeem r
+        if (attempt.request() instanceof Request.Redeem r
             && r.account().equals(account)
-            && attempt.pending.isYes()
+            && attempt.pending().isYes()
             && which.test(attempt)) {
           costs.put(r.id().key(), r.units());
         }
       }
       return costs.values().stream().reduce(0L, Long::sum);
-    }
-
-    private boolean isLost(int site) {
-      return (lost >> site & 1) != 0;
-    }
-
-    private IntStream survivors() {
-      return IntStream.range(0, sites.count()).filter(site -> !isLost(site));
-    }
-
-    private int survivor() {
-      int[] left = survivors().toArray();
-      return left[random.nextInt(left.length)];
     }
   }
 }
