@@ -38,6 +38,13 @@ class FenceTest {
     sites.runUntilSettled();
   }
 
+  private void settlePaymentsOf(int holder) {
+    sites.runUntilQuiet();
+    sites.confirm(holder, STEWARD, Lane.BULK);
+    sites.elapse(5_000);
+    sites.runUntilSettled();
+  }
+
   private List<Loss> lossesAt(int steward) {
     return sites.ledger(steward).writtenOff(0).losses();
   }
@@ -117,8 +124,7 @@ class FenceTest {
   @Test
   void soIsOneOfWhichItHadConfirmedOneCharge() {
     sites.send(WEST, redeem("twice", 10));
-    sites.runUntilQuiet();
-    sites.confirm(WEST, STEWARD, Lane.BULK);
+    settlePaymentsOf(WEST);
     sites.isolate(STEWARD);
     sites.send(HEIR, redeem("twice", 10));
     fence(STEWARD, WEST);
@@ -258,7 +264,7 @@ class FenceTest {
   @Test
   void whatOnlyALostSiteKnewIsNeverDenied() {
     sites.settle(WEST, redeem("job", 5));
-    sites.confirm(WEST, STEWARD, Lane.BULK);
+    settlePaymentsOf(WEST);
     fence(STEWARD, HEIR);
 
     assertThat(sites.settle(HEIR, new Request.Lookup(ACME, own("job")))).isEqualTo(No.UNDECIDED);
