@@ -1,7 +1,7 @@
 package dev.escrow.core;
 
-import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Restated;
+import dev.escrow.core.Message.Settled;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 
@@ -19,7 +19,8 @@ final class Bequests {
   /** Every request in an entry waits for these. */
   private static final int MAX_PER_ENTRY = 16_000;
 
-  private static final long NONE = -1;
+  /** How long a holder keeps a payment, at most, while its steward and the heir are in reach. */
+  private static final long SETTLE_MILLIS = 5_000;
 
   private final Site site;
   private final Shelf.Spool waiting;
@@ -27,8 +28,10 @@ final class Bequests {
   private long allowed = IDLE_PER_LAP;
   private long sent;
 
-  /** Where on the spool the last census's bequests end, if the heir has yet to be told so. */
-  private long restatedEnd = NONE;
+  /** The holders whose payments have come since they were last settled, and when that was. */
+  private int unsettled;
+
+  private long settledMillis;
 
   Bequests(Site site, Shelf.Spool waiting) {
     this.site = site;
@@ -40,21 +43,25 @@ final class Bequests {
     heir = site.topology.heirOf(site.self);
   }
 
-  void add(Bequest bequest) {
+  void add(Message bequest) {
     if (heir == Topology.NOBODY) {
       return;
     }
     if (isEmpty() && maySend()) {
       send(bequest);
     } else {
-      Encoder out = new Encoder();
-      bequest.account().encode(out);
-      bequest.encode(out);
-      waiting.append(out.take());
+      waiting.append(MessageCodec.recordOf(bequest));
     }
   }
 
+  void heardFrom(int payer) {
+    unsettled |= 1 << payer;
+  }
+
   void beginEntry() {
+    if (unsettled != 0 && site.nowMillis - settledMillis >= SETTLE_MILLIS) {
+      settle();
+    }
     if (site.congestion.lapIsOver()) {
       long next =
           site.congestion.queued()
@@ -70,27 +77,26 @@ final class Bequests {
     for (long end = Math.min(waiting.end(), next + MAX_PER_ENTRY);
         next < end && maySend();
         next++) {
-      Decoder in = new Decoder(waiting.read(next));
-      send(Bequest.decode(Key.decode(in), in));
+      MessageCodec.skim(waiting.read(next), this::send);
     }
     waiting.trim(next);
-    sayIfRestated();
   }
 
-  /** A census has begun, and the heir may be another. */
-  void beginRestating() {
-    restatedEnd = NONE;
+  private void settle() {
+    settledMillis = site.nowMillis;
+    for (; unsettled != 0; unsettled &= unsettled - 1) {
+      int holder = Integer.numberOfTrailingZeros(unsettled);
+      long bulk = site.streams.cursor(holder, Lane.BULK);
+      add(new Settled(site.self, holder, bulk, site.streams.cursor(holder, Lane.URGENT)));
+    }
   }
 
+  /** A census has restated every estate. What was on its way to an earlier heir is gone. */
   void endRestating() {
-    restatedEnd = waiting.end();
-    sayIfRestated();
-  }
-
-  private void sayIfRestated() {
-    if (restatedEnd != NONE && waiting.start() >= restatedEnd && heir != Topology.NOBODY) {
-      restatedEnd = NONE;
-      site.send(heir, new Restated(site.topology.succeededBy(site.self)));
+    if (site.topology.isSteward(site.self)) {
+      unsettled = site.topology.roster().members() & ~(1 << site.self);
+      settle();
+      add(new Restated(heir, site.topology.succeededBy(site.self)));
     }
   }
 
@@ -107,19 +113,19 @@ final class Bequests {
     return sent < allowed && site.view.up(heir);
   }
 
-  private void send(Bequest bequest) {
+  private void send(Message bequest) {
     sent++;
-
     site.send(heir, bequest);
   }
 
   void save(Encoder out) {
-    out.count(allowed).count(sent).signed(restatedEnd);
+    out.count(allowed).count(sent).count(unsettled).count(settledMillis);
   }
 
   void load(Decoder in) {
     allowed = in.count();
     sent = in.count();
-    restatedEnd = in.signed();
+    unsettled = (int) in.count();
+    settledMillis = in.count();
   }
 }

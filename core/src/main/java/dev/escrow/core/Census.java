@@ -1,7 +1,7 @@
 package dev.escrow.core;
 
 import dev.escrow.core.Message.Bequest;
-import dev.escrow.core.Message.Charged;
+import dev.escrow.core.Message.Payment;
 import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.bytes.Decoder;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * markers, from every member to every other, then flush out the rest (Chandy and Lamport, 1985).
  * What a book still cannot account for is lost.
  *
- * <p>The members also tell a lost steward's heir of the charges that it never confirmed.
+ * <p>The members also tell a lost steward's heir of the {@link Payments} that it had not settled.
  *
  * <p>Markers name their roster, and a further change starts the census again. Until it ends, a
  * newly fenced site still counts as cut off, so no half-built book calls a balance insufficient.
@@ -34,9 +34,9 @@ final class Census {
   enum Stage {
     /** It takes nothing more from fenced sites, and its last gift is ahead of this marker. */
     BEGUN,
-    /** It has had every gift, and has told of every holding and unconfirmed charge. */
+    /** It has had every gift, and has told of every holding and unsettled payment. */
     COUNTED,
-    /** It has told the heir which of the others' unconfirmed charges it had made too. */
+    /** It has told the heir which of the others' unsettled payments it had made too. */
     COMPARED,
     /** It has had every report and charge, and has closed its books. */
     CLOSED;
@@ -110,7 +110,8 @@ final class Census {
       int lost = Integer.numberOfTrailingZeros(rest);
       for (Lane lane : Lane.ALL) {
         Outbox outbox = site.streams.outbox(lost, lane);
-        passes.add(new Pass(outbox.start(), outbox::end, record -> recount(lost, lane, record)));
+        passes.add(
+            new Pass(outbox.firstKept(), outbox::end, record -> recount(lost, lane, record)));
       }
     }
     return passes;
@@ -146,7 +147,6 @@ final class Census {
   void begin() {
     site.counting = true;
     site.allCounting = false;
-    estates.bequests.beginRestating();
     announce(Stage.BEGUN);
     // At once, so that a new site's few sales reach their stewards ahead of its first pong.
     for (int row = 0; row < Math.min(holdings.table.size(), BATCH); row++) {
@@ -244,26 +244,27 @@ final class Census {
     return Pass.ofSingles(names::size, position -> visit.accept(names.get(position)));
   }
 
-  /** The other charge of a duplicate may have been confirmed, so only its own site knows of it. */
+  /** The other payment of a duplicate may have been settled, so only its own site knows of it. */
   private int recount(int lost, Lane lane, long record) {
-    List<Charged> charges = site.streams.chargesIn(lost, lane, record);
-    for (Charged charged : charges) {
-      site.sendToAll(
-          site.topology.roster().members(),
-          new Recounted(charged.account(), charged.id(), charged.units()));
-    }
-    return charges.size();
+    int others = site.topology.roster().members() & ~(1 << site.self);
+    List<Payment> payments = site.streams.paymentsIn(lost, lane, record);
+    payments.forEach(payment -> tellIfPaidHere(others, payment));
+    return payments.size();
   }
 
-  void onRecounted(int from, Recounted charged) {
-    int heir = site.topology.stewardOf(charged.account());
+  void onRecounted(int from, Recounted payment) {
+    int heir = site.topology.stewardOf(payment.account());
     if (heir == site.self) {
-      steward.onRecounted(from, charged);
-      return;
+      steward.onRecounted(from, payment);
+    } else {
+      tellIfPaidHere(1 << heir, payment);
     }
-    Charge own = from == site.self ? null : ids.anywhere(charged.id());
-    if (own != null && own.site() == site.self) {
-      site.send(heir, new Recounted(charged.account(), charged.id(), own.units()));
+  }
+
+  private void tellIfPaidHere(int sites, Payment payment) {
+    long units = ids.paidHere(payment.id());
+    if (units > 0) {
+      site.sendToAll(sites, new Recounted(payment.account(), payment.id(), units));
     }
   }
 

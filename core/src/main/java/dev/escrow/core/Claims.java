@@ -7,9 +7,11 @@ import dev.escrow.core.Claim.Asker;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Grant;
+import dev.escrow.core.Message.Payment;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Refuse;
+import dev.escrow.core.Message.Taken;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayList;
@@ -43,13 +45,15 @@ final class Claims {
 
   private final Site site;
   private final RequestIds ids;
+  private final Payments payments;
   private final Map<Key, Claim> byId = new LinkedHashMap<>();
   private final Map<Asker, Claim> byAsker = new HashMap<>();
   private final LooseGrants loose = new LooseGrants();
 
-  Claims(Site site, RequestIds ids) {
+  Claims(Site site, RequestIds ids, Payments payments) {
     this.site = site;
     this.ids = ids;
+    this.payments = payments;
   }
 
   boolean isOpen(Key id) {
@@ -65,13 +69,18 @@ final class Claims {
     return lacking <= 0 || lacking <= loose.couldGoTo(asker.site(), claim.account);
   }
 
-  /** The units of each account's open grants. */
-  Map<Key, Long> grantedUnits() {
+  /** What each account's open grants add to the cost of the payments made so far. */
+  Map<Key, Long> untalliedUnits() {
     Map<Key, Long> units = new HashMap<>();
     byId.values().stream()
         .filter(claim -> claim.granted)
-        .forEach(claim -> units.merge(claim.account, claim.units, Math::addExact));
+        .forEach(claim -> units.merge(claim.account, beyondPayments(claim), Math::addExact));
     return units;
+  }
+
+  private long beyondPayments(Claim claim) {
+    Charge paid = claim.minted ? null : ids.anywhere(claim.id);
+    return paid == null ? claim.units : Math.max(0, claim.units - paid.units());
   }
 
   List<Claim> all() {
@@ -192,10 +201,9 @@ final class Claims {
     }
   }
 
-  void confirm(Claim claim, int confirmer) {
-    if (!claim.minted) {
-      record(claim.id, claim.units, confirmer, ids.anywhere(claim.id));
-    }
+  /** Undoes a grant but for its rights, which the census writes off unless a sharer takes them. */
+  void forfeit(Book book, Claim claim) {
+    book.row.add(Book.CEILING, beyondPayments(claim));
     close(claim);
   }
 
@@ -207,78 +215,51 @@ final class Claims {
     loose.add(claim);
     if (claim.askers.isEmpty()) {
       if (claim.granted) {
-        long recorded = unitsOf(claim.minted ? null : ids.anywhere(claim.id));
-        book.charge(recorded - Math.max(recorded, claim.units), 0);
+        book.charge(-beyondPayments(claim), 0);
       }
       close(claim);
     }
   }
 
-  /**
-   * Books a charge that a site made from its own rights, and returns who had paid for it before.
-   */
-  int onCharged(Book book, int from, Charged charged) {
-    // This site spends only on an ID of which it has no record, and has just made the first.
-    boolean here = from == site.self;
-    Charge earlier = here ? null : ids.anywhere(charged.id());
-    if (earlier != null && earlier.site() == from) {
-      earlier = null; // A site charges an ID again only after the retention period.
-    }
-    if (!here) {
-      record(charged.id(), charged.units(), from, earlier);
-    }
-    long extra = paidTwice(charged.id(), charged.units(), from, earlier);
+  /** Books a charge that a site made from its own rights, and tells whether any return. */
+  boolean onCharged(Book book, int from, Charged charged) {
+    long extra = paidTwice(from, charged);
     book.charge(charged.units() - extra, charged.units());
-    return extra == 0 ? 0 : payersOf(charged.id(), earlier);
+    return extra > 0;
   }
 
-  private int payersOf(Key id, @Nullable Charge earlier) {
-    Claim claim = byId.get(id);
-    int payers = earlier == null ? 0 : 1 << earlier.site();
-    for (Asker asker : claim == null ? List.<Asker>of() : claim.askers) {
-      payers |= 1 << asker.site();
-    }
-    return payers;
+  /** The grant has paid for it, unless that was forfeited. */
+  void onTaken(Book book, int from, Taken taken) {
+    book.row.add(Book.CEILING, paidTwice(from, taken) - taken.units());
   }
 
   /**
-   * Learns of a charge from before a fence. Its tally pays for it, so only a duplicate is booked.
-   * That makes no rights, since the lost steward may have returned and spent it: the census finds
-   * it missing, and lists it.
+   * Learns of a payment from before a fence. It is in a tally, so only a duplicate is booked. That
+   * makes no rights, since the lost steward may have returned and spent it: the census finds it
+   * missing, and lists it.
    */
-  void onRecounted(Book book, int from, Recounted charged) {
-    Charge earlier = ids.anywhere(charged.id());
-    if (earlier != null
-        && (earlier.site() == from
-            || !ids.reconcile(charged.id(), 1 << earlier.site() | 1 << from))) {
-      return;
-    }
-    record(charged.id(), charged.units(), from, earlier);
-    book.inherit(0, paidTwice(charged.id(), charged.units(), from, earlier));
-  }
-
-  /** How much of a charge had been paid already. Those who wait for its ID are answered. */
-  private long paidTwice(Key id, long units, int chargedAt, @Nullable Charge earlier) {
-    Claim claim = byId.isEmpty() ? null : byId.get(id);
-    long cost = Math.max(unitsOf(earlier), claim != null && claim.granted ? claim.units : 0);
-    if (claim != null && claim.waiting()) {
-      claim.askers.forEach(asker -> replay(asker, claim.units, units, chargedAt));
-      close(claim);
-    }
-    return Math.min(cost, units);
-  }
-
-  private void record(Key id, long units, int chargedAt, @Nullable Charge earlier) {
-    if (units > unitsOf(earlier)) {
-      ids.rememberAnywhere(id, units, chargedAt);
+  void onRecounted(Book book, int from, Recounted payment) {
+    if (!payments.isKnown(from, payment.id())) {
+      book.row.add(Book.CEILING, paidTwice(from, payment));
     }
   }
 
-  private static long unitsOf(@Nullable Charge charge) {
-    return charge == null ? 0 : charge.units();
+  /** How much of a payment had been paid already. Those who wait for its ID are answered. */
+  private long paidTwice(int payer, Payment payment) {
+    long voided = payments.add(payer, payment);
+    Claim claim = byId.isEmpty() ? null : byId.get(payment.id());
+    if (claim == null) {
+      return voided;
+    }
+    if (claim.granted) {
+      return Math.max(voided, Math.min(claim.units, payment.units()));
+    }
+    claim.askers.forEach(asker -> replay(asker, claim.units, payment.units(), payer));
+    close(claim);
+    return voided;
   }
 
-  private void close(Claim claim) {
+  void close(Claim claim) {
     claim.closed = true;
     loose.remove(claim);
     byId.remove(claim.id);

@@ -1,25 +1,24 @@
 package dev.escrow.core;
 
-import dev.escrow.core.Claim.Asker;
 import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Bought;
-import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Restated;
+import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Tally;
+import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Table.Row;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 /**
  * What a steward leaves with its heir, so that its books can be rebuilt if it is lost.
  *
  * <p>An account's estate is two sums, purchased and unspent. Adding every holder's {@link Tally} to
  * them gives the book's purchases and its ceiling. So the heir is sent little but what no other
- * site would remember: the steward's own sales and spending, and its refunds. Where a figure is in
- * doubt, unspent errs upwards, in the customer's favour. It never makes a right.
+ * site would remember: the steward's own sales and spending, and which {@link Payments} are void.
+ * Where a figure is in doubt, unspent errs upwards, in the customer's favour. It never makes a
+ * right.
  */
 final class Estates {
   private static final int PURCHASED = 0;
@@ -29,8 +28,6 @@ final class Estates {
   /** Minted sales that are in their sellers' tallies, in case a seller is lost as well. */
   private static final int UNTALLIED = 3;
 
-  private record SharedGrant(Key account, Key id, long units) {}
-
   /** Those that other stewards have left with this site. */
   final Table table = new Table();
 
@@ -39,9 +36,6 @@ final class Estates {
   private final Site site;
   private final RequestIds ids;
   private final Names names;
-
-  /** The askers of grants that another site has confirmed, until they confirm or withdraw. */
-  private final Map<Asker, SharedGrant> sharers = new LinkedHashMap<>();
 
   /** The first stewards whose accounts' estates are whole here, though others were their heirs. */
   private int restated;
@@ -66,8 +60,7 @@ final class Estates {
     if (!sale.id().minted()) {
       Key id = sale.id().key();
       String name = first ? sale.name() : "";
-
-      bequests.add(new Bequest(account, false, sale.units(), sale.units(), 0, id, 0, name));
+      bequests.add(new Bequest(account, false, sale.units(), sale.units(), 0, id, name));
     } else if (first && site.topology.stewardOf(account) == site.self) {
       bequests.add(Bequest.ofName(account, sale.name()));
     } else if (first) {
@@ -86,45 +79,8 @@ final class Estates {
         new Bequest(tally.account(), false, bought, bought - tally.spent(), untallied, ""));
   }
 
-  /** Says whose charges these were, so that no census finds the same duplicate again. */
-  void onDuplicateReturned(Charged charged, long units, int payers) {
-    bequests.add(new Bequest(charged.account(), false, 0, units, 0, charged.id(), payers, ""));
-    if (site.counting) {
-      ids.reconcile(charged.id(), payers);
-    }
-  }
-
-  void onFirstConfirm(Claim claim, int confirmer) {
-    for (Asker asker : claim.askers) {
-      if (asker.site() != confirmer) {
-        sharers.put(asker, new SharedGrant(claim.account, claim.id, claim.units));
-      }
-    }
-  }
-
-  /** A second site has put the grant in its tally, once, however many attempts it made. */
-  void onLaterConfirm(Asker asker) {
-    SharedGrant grant = sharers.get(asker);
-    if (grant != null) {
-      sharers
-          .entrySet()
-          .removeIf(e -> e.getKey().site() == asker.site() && e.getValue().equals(grant));
-      amend(grant.account, 0, grant.units);
-    }
-  }
-
-  void onLaterWithdraw(Asker asker) {
-    sharers.remove(asker);
-  }
-
-  void giveUpOn(int fenced) {
-    sharers.keySet().removeIf(asker -> asker.site() == fenced);
-  }
-
-  void amend(Key account, long purchased, long unspent) {
-    if (purchased != 0 || unspent != 0) {
-      bequests.add(new Bequest(account, false, purchased, unspent, 0, ""));
-    }
+  void onCredit(Key account, long units) {
+    bequests.add(new Bequest(account, false, units, 0, 0, ""));
   }
 
   void restate(Key account, long purchased, long unspent) {
@@ -142,9 +98,7 @@ final class Estates {
     estate.add(PURCHASED, bequest.purchased());
     estate.add(UNSPENT, bequest.unspent());
     estate.add(UNTALLIED, bequest.untallied());
-    if (bequest.id() != null && bequest.payers() != 0) {
-      ids.reconcile(bequest.id(), bequest.payers());
-    } else if (bequest.id() != null) {
+    if (bequest.id() != null) {
       ids.remember(RequestId.own(bequest.id()), bequest.purchased(), from);
     }
     if (!bequest.name().isEmpty() && estate.get(NAMED) == 0) {
@@ -153,9 +107,23 @@ final class Estates {
     }
   }
 
+  void onVoided(Voided payment) {
+    table.findOrAdd(payment.account()).add(UNSPENT, payment.units());
+    ids.rememberVoided(payment);
+  }
+
+  void onSettled(Settled news) {
+    if (news.holder() == site.self) {
+      site.streams.outbox(news.steward(), Lane.BULK).settle(news.bulk());
+      site.streams.outbox(news.steward(), Lane.URGENT).settle(news.urgent());
+    } else {
+      site.send(news.holder(), news);
+    }
+  }
+
   void onRestated(Restated news) {
     int more = news.firstStewards() & ~restated & ~site.topology.foundedWithHeir(site.self);
-    if (more != 0) {
+    if (more != 0 && news.heir() == site.self) {
       restated |= more;
       restatedMillis = site.nowMillis;
     }
@@ -205,24 +173,11 @@ final class Estates {
 
   void save(Encoder out) {
     bequests.save(out.count(restated).count(restatedMillis));
-    out.all(
-        sharers.entrySet(),
-        entry -> {
-          SharedGrant grant = entry.getValue();
-          grant.account.encode(out.count(entry.getKey().site()).count(entry.getKey().ticket()));
-          grant.id.encode(out);
-          out.count(grant.units);
-        });
   }
 
   void load(Decoder in) {
     restated = (int) in.count();
     restatedMillis = in.count();
     bequests.load(in);
-    in.repeat(
-        () ->
-            sharers.put(
-                new Asker(in.below(Topology.MAX_SITES), in.count()),
-                new SharedGrant(Key.decode(in), Key.decode(in), in.count())));
   }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Charged;
+import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Holding;
@@ -15,6 +16,7 @@ import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Table.Row;
 import dev.escrow.core.bytes.Decoder;
@@ -142,7 +144,9 @@ final class Holdings {
     int steward = site.topology.stewardOf(account);
     if (!needsNaming(request.id(), steward)) {
       row.add(SPENT_UNNAMED, units);
-      handInIfCounting(account);
+      if (site.counting) {
+        handIn(account);
+      }
     } else if (site.counting) {
       handIn(account, new Charged(account, request.id().key(), units));
     } else {
@@ -229,16 +233,23 @@ final class Holdings {
     site.streams.sendTogether(steward, messages);
   }
 
-  private void handInIfCounting(Key account) {
-    if (site.counting) {
-      handIn(account);
+  /** Counts a request that the steward has paid for as spent here. */
+  void take(Request.Redeem request, Confirm confirm) {
+    Key account = request.account();
+    open(account).add(SPENT, request.units());
+    if (request.id().minted()) {
+      tell(account, confirm);
+    } else {
+      tell(account, new Taken(account, request.id().key(), request.units()), confirm);
     }
   }
 
-  /** Counts a request that the steward has paid for as spent here. */
-  void onGranted(Key account, long units) {
-    open(account).add(SPENT, units);
-    handInIfCounting(account);
+  private void tell(Key account, Message... news) {
+    if (site.counting) {
+      handIn(account, news);
+    } else {
+      site.streams.sendTogether(site.topology.stewardOf(account), List.of(news));
+    }
   }
 
   /** Takes the rights of a minted purchase, and tells the steward. */

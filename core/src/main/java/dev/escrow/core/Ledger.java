@@ -28,9 +28,12 @@ import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Step;
+import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.Trace;
+import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -71,10 +74,11 @@ public final class Ledger {
     Streams streams = new Streams(topology.roster(), self, shelf, nicknames);
     site = new Site(topology, self, streams, observer);
     ids = new RequestIds(site, shelf);
-    claims = new Claims(site, ids);
+    Bequests bequests = new Bequests(site, shelf.spool(Streams.SPOOLS + 1));
+    claims = new Claims(site, ids, new Payments(site, ids, bequests));
     holdings = new Holdings(site, placement, claims);
     Names names = new Names(shelf.spool(Streams.SPOOLS));
-    estates = new Estates(site, ids, names, new Bequests(site, shelf.spool(Streams.SPOOLS + 1)));
+    estates = new Estates(site, ids, names, bequests);
     steward = new Steward(site, books, placement, claims, estates, names);
     asks = new Asks(site, holdings);
     purchases = new Purchases(site, ids, holdings, asks, steward, estates);
@@ -289,6 +293,7 @@ public final class Ledger {
   private void receive(int from, Message message) {
     switch (message) {
       case Charged m -> steward.onCharged(from, m);
+      case Taken m -> steward.onTaken(from, m);
       case Report m -> steward.onReport(from, m);
       case Ask m -> steward.onAsk(from, m);
       case Confirm m -> steward.onConfirm(from, m);
@@ -315,6 +320,8 @@ public final class Ledger {
       case Tally m -> estates.onTally(from, m);
       case Holding m -> steward.onHolding(from, m);
       case Bequest m -> estates.onBequest(from, m);
+      case Voided m -> estates.onVoided(m);
+      case Settled m -> estates.onSettled(m);
       case Restated m -> estates.onRestated(m);
       case Recounted m -> census.onRecounted(from, m);
       case Step m -> {

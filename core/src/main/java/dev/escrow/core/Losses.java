@@ -44,7 +44,7 @@ final class Losses {
 
   /** Comes before the books that one entry closes. */
   void beginClosing() {
-    granted = claims.grantedUnits();
+    granted = claims.untalliedUnits();
   }
 
   /** Writes off what no member holds, and gives the heir the book's figures afresh. */
@@ -54,6 +54,7 @@ final class Losses {
     long lost = book.writeOff();
     if (lost > 0) {
       table.findOrAdd(account).add(WRITTEN_OFF, lost);
+      steward.reviewLine(account);
     } else if (lost < 0) {
       table.findOrAdd(account).set(SURPLUS_MILLIS, site.nowMillis + 1);
     }
@@ -84,7 +85,7 @@ final class Losses {
 
     table.findOrAdd(account).add(CREDITED, more);
     steward.purchase(account, "", more, site.self);
-    estates.amend(account, more, 0);
+    estates.onCredit(account, more);
     return new Answer.Yes(request.totalUnits(), site.self, false);
   }
 

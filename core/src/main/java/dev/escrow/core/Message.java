@@ -17,13 +17,20 @@ sealed interface Message {
   /** A message that no caller waits for, and that can share the next heartbeat's packet. */
   sealed interface Leisurely extends Message {}
 
+  /** The sender has said yes to a caller's own ID, and put the units in its {@link Tally}. */
+  sealed interface Payment extends About, Leisurely {
+    Key id();
+
+    long units();
+  }
+
   // From a holder to the account's steward.
 
-  /**
-   * A caller's own ID was charged against local rights. The only message of the bulk lane, which it
-   * leaves in a census.
-   */
-  record Charged(Key account, Key id, long units) implements About, Leisurely {}
+  /** Paid from local rights. The only message of the bulk lane, which it leaves in a census. */
+  record Charged(Key account, Key id, long units) implements Payment {}
+
+  /** Paid from an open {@link Grant}, which other sites may share. Its {@link Confirm} follows. */
+  record Taken(Key account, Key id, long units) implements Payment {}
 
   /**
    * What has happened to a holder's rights since it last said.
@@ -74,23 +81,31 @@ sealed interface Message {
   record Holding(Key account, long held, long bought, long spent) implements About, Leisurely {}
 
   /**
-   * A charge that a lost steward may never have heard of. Every member is told, and one that has
-   * charged the same ID tells the heir so in the same words.
+   * A payment that a lost steward had not {@link Settled}. Every member is told, and one that has
+   * paid for the same ID tells the heir so in the same words.
    */
-  record Recounted(Key account, Key id, long units) implements About, Leisurely {}
+  record Recounted(Key account, Key id, long units) implements Payment {}
 
   // From a steward to its heir.
 
-  /** The heir has now been sent the whole estate of every account of these first stewards. */
-  record Restated(int firstStewards) implements Leisurely {}
+  /** That heir has now been sent the whole estate of every account of these first stewards. */
+  record Restated(int heir, int firstStewards) implements Leisurely {}
+
+  /** A duplicate: see {@link Payments}. */
+  record Voided(Key account, Key id, int payer, long units) implements About, Leisurely {}
+
+  /**
+   * The heir has been told what came of the payments in so many of the holder's records. It passes
+   * this on to the holder, which need keep them no longer.
+   */
+  record Settled(int steward, int holder, long bulk, long urgent) implements Leisurely {}
 
   /**
    * Adds to an account's {@linkplain Estates estate}.
    *
    * @param afresh whether its sums replace the estate's instead
    * @param untallied the change in what other sites have sold, and not yet put in a tally
-   * @param id of a purchase of that many units under a caller's own ID, or of a returned duplicate
-   * @param payers the sites that paid for that duplicate
+   * @param id of a purchase of that many units under a caller's own ID
    * @param name the account's, or empty; in a census any site that knows it tells a new steward
    */
   record Bequest(
@@ -100,16 +115,14 @@ sealed interface Message {
       long unspent,
       long untallied,
       @Nullable Key id,
-      int payers,
       String name)
       implements About, Leisurely {
     private static final int AFRESH = 1;
     private static final int HAS_ID = 2;
-    private static final int PAYERS_SHIFT = 2;
 
     Bequest(
         Key account, boolean afresh, long purchased, long unspent, long untallied, String name) {
-      this(account, afresh, purchased, unspent, untallied, null, 0, name);
+      this(account, afresh, purchased, unspent, untallied, null, name);
     }
 
     static Bequest ofName(Key account, String name) {
@@ -117,7 +130,7 @@ sealed interface Message {
     }
 
     void encode(Encoder out) {
-      out.count((afresh ? AFRESH : 0) | (id != null ? HAS_ID : 0) | (long) payers << PAYERS_SHIFT);
+      out.count((afresh ? AFRESH : 0) | (id != null ? HAS_ID : 0));
       out.count(purchased).signed(purchased - unspent).signed(untallied).text(name);
       if (id != null) {
         id.encode(out);
@@ -131,9 +144,7 @@ sealed interface Message {
       long untallied = in.signed();
       String name = in.text();
       Key id = (flags & HAS_ID) != 0 ? Key.decode(in) : null;
-      int payers = (int) (flags >> PAYERS_SHIFT);
-      return new Bequest(
-          account, (flags & AFRESH) != 0, purchased, unspent, untallied, id, payers, name);
+      return new Bequest(account, (flags & AFRESH) != 0, purchased, unspent, untallied, id, name);
     }
   }
 

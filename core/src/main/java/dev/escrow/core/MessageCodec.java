@@ -17,6 +17,7 @@ import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Offer;
+import dev.escrow.core.Message.Payment;
 import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
@@ -29,9 +30,12 @@ import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Step;
+import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.Trace;
+import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.Nicknames.Form;
 import dev.escrow.core.bytes.Decoder;
@@ -53,7 +57,7 @@ import org.jspecify.annotations.Nullable;
 final class MessageCodec {
   private static final int KIND_BITS = 5;
 
-  /** Kinds are few, so the rare messages of a census share one. */
+  /** Kinds are few, so the rare messages that only a census needs share one. */
   private static final int CENSUS = 28;
 
   private static final int NONE_UNNAMED = 0;
@@ -64,6 +68,10 @@ final class MessageCodec {
 
   /** What a record leaves to the two ends' memory. */
   private interface Memory {
+    default Form choose(Key account) {
+      return Form.FULL;
+    }
+
     default void introduced(Key account) {}
 
     default Key resolve(Form form, int nickname) {
@@ -75,10 +83,8 @@ final class MessageCodec {
     }
   }
 
-  private final Nicknames nicknames;
-  private final int peer;
   private final Encoder out = new Encoder();
-  private final Reader reader = new Reader();
+  private final Memory memory;
   private @Nullable Key lastAccount;
 
   /** The recalls that the peer has yet to answer, oldest first. */
@@ -88,8 +94,18 @@ final class MessageCodec {
   private @Nullable Recall answering;
 
   MessageCodec(Nicknames nicknames, int peer) {
-    this.nicknames = nicknames;
-    this.peer = peer;
+    memory = new Shared(nicknames, peer);
+  }
+
+  private MessageCodec() {
+    memory = new Memory() {};
+  }
+
+  /** A record for no peer in particular, which {@link #skim} can read in full. */
+  static byte[] recordOf(Message message) {
+    MessageCodec codec = new MessageCodec();
+    codec.encode(message);
+    return codec.takeRecord();
   }
 
   int size() {
@@ -105,6 +121,7 @@ final class MessageCodec {
     switch (message) {
       case Charged m when m.units() == 1 -> m.id().encode(begin(23, m));
       case Charged m -> m.id().encode(begin(0, m).count(m.units()));
+      case Taken m -> m.id().encode(begin(26, m).count(m.units()));
       case Report m -> encodeReport(m);
       case Ask m -> m.id().encode(begin(2, m).count(m.ticket()).flag(m.minted()).count(m.units()));
       case Confirm m -> out.tag(3).count(m.ticket());
@@ -135,7 +152,15 @@ final class MessageCodec {
       case Step m -> m.encode(out.tag(CENSUS).tag(0));
       case Holding m -> begin(CENSUS, m).tag(1).count(m.held()).count(m.bought()).count(m.spent());
       case Recounted m -> m.id().encode(begin(CENSUS, m).tag(2).count(m.units()));
-      case Restated m -> out.tag(CENSUS).tag(3).count(m.firstStewards());
+      case Restated m -> out.tag(CENSUS).tag(3).count(m.heir()).count(m.firstStewards());
+      case Voided m -> m.id().encode(begin(CENSUS, m).tag(4).count(m.payer()).count(m.units()));
+      case Settled m ->
+          out.tag(CENSUS)
+              .tag(5)
+              .count(m.steward())
+              .count(m.holder())
+              .count(m.bulk())
+              .count(m.urgent());
       case Trace _ -> out.tag(29);
     }
   }
@@ -174,7 +199,7 @@ final class MessageCodec {
 
   private Encoder begin(int kind, About message) {
     Key account = message.account();
-    Form form = account.equals(lastAccount) ? Form.NONE : nicknames.choose(peer, account);
+    Form form = account.equals(lastAccount) ? Form.NONE : memory.choose(account);
     lastAccount = account;
     out.tag(form.ordinal() << KIND_BITS | kind);
     if (form == Form.FULL || form == Form.INTRODUCTION) {
@@ -189,7 +214,7 @@ final class MessageCodec {
   void decode(byte[] record, Consumer<Message> receiver) {
     decode(
         record,
-        reader,
+        memory,
         message -> {
           answering = message instanceof Recall recall ? recall : null;
           receiver.accept(message);
@@ -206,15 +231,15 @@ final class MessageCodec {
     records.forEach(record -> decode(record, preview, preview));
   }
 
-  /** The charges in a record that this end wrote. */
-  List<Charged> chargesIn(byte[] record) {
-    List<Charged> charges = new ArrayList<>();
+  /** The payments in a record that this end wrote. */
+  List<Payment> paymentsIn(byte[] record) {
+    List<Payment> payments = new ArrayList<>();
     Memory peersNicknames =
         new Memory() {
           @Override
           public Key resolve(Form form, int nickname) {
             return form == Form.RECEIVERS_NICKNAME
-                ? nicknames.resolve(peer, Form.SENDERS_NICKNAME, nickname)
+                ? memory.resolve(Form.SENDERS_NICKNAME, nickname)
                 : ANYONE;
           }
         };
@@ -222,11 +247,11 @@ final class MessageCodec {
         record,
         peersNicknames,
         message -> {
-          if (message instanceof Charged charged) {
-            charges.add(charged);
+          if (message instanceof Payment payment) {
+            payments.add(payment);
           }
         });
-    return charges;
+    return payments;
   }
 
   /** Reads a record through without a ledger, and so without knowing whom its nicknames mean. */
@@ -301,6 +326,10 @@ final class MessageCodec {
       case 22 -> new Bound(in.count());
       case 23 -> new Charged(named(account), Key.decode(in), 1);
       case 25 -> new Tally(named(account), in.count(), in.count());
+      case 26 -> {
+        long units = Units.decodePositive(in);
+        yield new Taken(named(account), Key.decode(in), units);
+      }
       case 27 -> Bequest.decode(named(account), in);
       case CENSUS -> decodeCensus(account, in);
       case 29 -> new Trace();
@@ -316,7 +345,15 @@ final class MessageCodec {
         long units = Units.decodePositive(in);
         yield new Recounted(named(account), Key.decode(in), units);
       }
-      case 3 -> new Restated(in.below(1 << Topology.MAX_SITES));
+      case 3 -> new Restated(in.below(Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES));
+      case 4 -> {
+        int payer = in.below(Topology.MAX_SITES);
+        long units = Units.decodePositive(in);
+        yield new Voided(named(account), Key.decode(in), payer, units);
+      }
+      case 5 ->
+          new Settled(
+              in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
       default -> throw new MalformedException("unknown kind of message in a census");
     };
   }
@@ -340,7 +377,20 @@ final class MessageCodec {
         });
   }
 
-  private final class Reader implements Memory {
+  private final class Shared implements Memory {
+    private final Nicknames nicknames;
+    private final int peer;
+
+    Shared(Nicknames nicknames, int peer) {
+      this.nicknames = nicknames;
+      this.peer = peer;
+    }
+
+    @Override
+    public Form choose(Key account) {
+      return nicknames.choose(peer, account);
+    }
+
     @Override
     public void introduced(Key account) {
       nicknames.introduced(account);

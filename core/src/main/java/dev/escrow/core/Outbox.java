@@ -10,12 +10,18 @@ import java.util.List;
 /**
  * The records of one stream that the other site has not yet confirmed. Each is kept with the
  * checksum of the whole stream up to it, by which both ends tell that they mean the same history.
+ * Payments are kept for longer, until they are {@linkplain Message.Settled settled}.
  */
 public final class Outbox {
   private final int self;
   private final Lane lane;
   private final Shelf.Spool spool;
   private int checksum;
+  private long confirmed;
+  private long settled;
+
+  /** The records from this one on hold no payment. */
+  private long paymentsEnd;
 
   Outbox(int self, Lane lane, Shelf.Spool spool) {
     this.self = self;
@@ -25,6 +31,11 @@ public final class Outbox {
 
   /** How many records have been confirmed. */
   public long start() {
+    return confirmed;
+  }
+
+  /** The first record that is still here. */
+  long firstKept() {
     return spool.start();
   }
 
@@ -66,9 +77,24 @@ public final class Outbox {
         || (records <= end() && checksumIn(spool.read(records - 1)) == theirChecksum);
   }
 
+  void nextHoldsAPayment() {
+    paymentsEnd = end() + 1;
+  }
+
   void confirm(long records) {
-    if (records > start()) {
-      spool.trim(records);
+    confirmed = Math.max(confirmed, records);
+    trim();
+  }
+
+  void settle(long records) {
+    settled = Math.max(settled, records);
+    trim();
+  }
+
+  private void trim() {
+    long needless = settled < paymentsEnd ? Math.min(settled, confirmed) : confirmed;
+    if (needless > spool.start()) {
+      spool.trim(needless);
     }
   }
 
@@ -77,10 +103,13 @@ public final class Outbox {
   }
 
   void save(Encoder out) {
-    out.checksum(checksum);
+    out.checksum(checksum).count(confirmed).count(settled).count(paymentsEnd);
   }
 
   void load(Decoder in) {
     checksum = in.checksum();
+    confirmed = in.count();
+    settled = in.count();
+    paymentsEnd = in.count();
   }
 }

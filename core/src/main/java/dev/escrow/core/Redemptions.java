@@ -186,12 +186,9 @@ final class Redemptions {
     }
     Redeem request = attempt.request;
     asks.granted(attempt.ticket, request);
-    Charge earlier = ids.charge(request.id());
-    if (earlier == null) {
+    boolean isNew = ids.charge(request.id()) == null;
+    if (isNew) {
       ids.remember(request.id(), request.units(), grant.site());
-      if (grant.open()) {
-        holdings.onGranted(request.account(), request.units());
-      }
     }
     // The steward must hear that these are withdrawn before the confirmation sets them free.
     for (Attempt rival : List.copyOf(parkedById.getOrDefault(attempt.id(), List.of()))) {
@@ -199,10 +196,12 @@ final class Redemptions {
         abandon(rival, No.ID_REUSED);
       }
     }
-    if (grant.open()) {
+    boolean replayed = !isNew || !grant.open();
+    if (!replayed) {
+      holdings.take(request, new Confirm(grant.ticket()));
+    } else if (grant.open()) {
       site.send(steward, new Confirm(grant.ticket()));
     }
-    boolean replayed = earlier != null || !grant.open();
     site.answer(grant.ticket(), new Answer.Yes(request.units(), grant.site(), replayed));
   }
 

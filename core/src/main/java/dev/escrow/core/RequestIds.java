@@ -111,19 +111,21 @@ final class RequestIds {
     shelf.put(key, new Charge(units, chargedAt, site.nowSecond()));
   }
 
-  /**
-   * Notes that these sites' charges for the ID are booked as one, and tells whether that is new.
-   */
-  boolean reconcile(Key id, int payers) {
-    boolean news = false;
-    for (int rest = payers; rest != 0; rest &= rest - 1) {
-      int payer = Integer.numberOfTrailingZeros(rest);
-      if (shelf.charge(payerKey(id, payer)) == null) {
-        shelf.put(payerKey(id, payer), new Charge(1, payer, site.nowSecond()));
-        news = true;
-      }
-    }
-    return news;
+  /** The site's payment for the ID, if that is known to be {@linkplain Payments void}. */
+  @Nullable Charge voided(Key id, int payer) {
+    Charge payment = shelf.charge(payerKey(id, payer));
+    return payment == null || lapsed(payment) ? null : payment;
+  }
+
+  void rememberVoided(Message.Voided payment) {
+    int payer = payment.payer();
+    shelf.put(payerKey(payment.id(), payer), new Charge(payment.units(), payer, site.nowSecond()));
+  }
+
+  /** What this site itself paid for a caller's own ID, or 0. */
+  long paidHere(Key id) {
+    Charge first = shelf.charge(id);
+    return first == null || first.site() != site.self || lapsed(first) ? 0 : first.units();
   }
 
   private static Key payerKey(Key id, int payer) {

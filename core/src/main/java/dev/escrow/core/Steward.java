@@ -17,6 +17,7 @@ import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -153,14 +154,13 @@ final class Steward {
   void onCharged(int from, Charged charged) {
     // It may overtake the news of the purchase that paid for it.
     Book book = open(charged.account());
-    long pool = book.pool();
-    int earlierPayers = claims.onCharged(book, from, charged);
-    if (earlierPayers != 0) {
-      estates.onDuplicateReturned(charged, book.pool() - pool, earlierPayers | 1 << from);
-    }
-    if (earlierPayers != 0 || claims.lines.containsKey(charged.account())) {
+    if (claims.onCharged(book, from, charged) || claims.lines.containsKey(charged.account())) {
       changed.add(charged.account());
     }
+  }
+
+  void onTaken(int from, Taken taken) {
+    claims.onTaken(read(taken.account()), from, taken);
   }
 
   void onReport(int from, Report report) {
@@ -195,13 +195,9 @@ final class Steward {
   }
 
   void onConfirm(int from, Confirm confirm) {
-    Asker asker = new Asker(from, confirm.ticket());
-    Claim claim = claims.of(asker);
-    if (claim == null) {
-      estates.onLaterConfirm(asker);
-    } else {
-      estates.onFirstConfirm(claim, from);
-      claims.confirm(claim, from);
+    Claim claim = claims.of(new Asker(from, confirm.ticket()));
+    if (claim != null) {
+      claims.close(claim);
       reviewLine(claim.account);
     }
   }
@@ -215,7 +211,7 @@ final class Steward {
     }
   }
 
-  private void reviewLine(Key account) {
+  void reviewLine(Key account) {
     if (claims.lines.containsKey(account)) {
       changed.add(account);
     }
@@ -226,8 +222,6 @@ final class Steward {
     Claim claim = claims.of(asker);
     if (claim != null) {
       claims.withdraw(change(claim.account), claim, asker);
-    } else {
-      estates.onLaterWithdraw(asker);
     }
   }
 
@@ -264,7 +258,6 @@ final class Steward {
   /** Waits no longer for a fenced site. */
   void giveUpOn(int fenced) {
     unansweredPings[fenced] = 0;
-    estates.giveUpOn(fenced);
     claims.all().forEach(claim -> giveUpOn(fenced, claim));
   }
 
@@ -276,13 +269,14 @@ final class Steward {
         .toList()
         .forEach(rival -> claims.withdraw(book, claim, rival));
     List<Asker> lost = claim.askers.stream().filter(asker -> asker.site() == fenced).toList();
-    if (claim.granted && !lost.isEmpty() && lost.size() < claim.askers.size()) {
-      claims.confirm(claim, fenced);
+    if (lost.isEmpty()) {
+      return;
+    }
+    if (claim.granted) {
+      claims.forfeit(book, claim);
     } else {
-      claim.bound &= claim.granted || lost.isEmpty();
-      long pool = book.pool();
+      claim.bound = false;
       lost.forEach(asker -> claims.withdraw(book, claim, asker));
-      book.row.set(Book.POOL, pool); // The census will write them off.
     }
   }
 

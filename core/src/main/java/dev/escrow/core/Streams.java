@@ -54,9 +54,8 @@ public final class Streams {
     roster = changed;
   }
 
-  /** The charges in one record that the site has not confirmed. */
-  List<Message.Charged> chargesIn(int to, Lane lane, long record) {
-    return codecs[index(to, lane)].chargesIn(
+  List<Message.Payment> paymentsIn(int to, Lane lane, long record) {
+    return codecs[index(to, lane)].paymentsIn(
         outbox(to, lane).frame(record, 0).records().getFirst());
   }
 
@@ -64,6 +63,7 @@ public final class Streams {
     for (int index = 0; index < outboxes.length; index++) {
       if (roster.isFenced(index / 2)) {
         outboxes[index].confirm(outboxes[index].end());
+        outboxes[index].settle(outboxes[index].end());
       }
     }
   }
@@ -151,6 +151,9 @@ public final class Streams {
       toSelf.add(message);
     } else if (roster.has(to)) {
       codecs[index].encode(message);
+      if (message instanceof Message.Charged || message instanceof Message.Taken) {
+        outboxes[index].nextHoldsAPayment();
+      }
       writtenLanes |= 1L << index;
       hurriedSites |= message instanceof Message.Leisurely ? 0 : 1 << to;
     }

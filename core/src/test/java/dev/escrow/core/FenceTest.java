@@ -1,6 +1,7 @@
 package dev.escrow.core;
 
 import static dev.escrow.core.Sites.own;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -227,6 +228,101 @@ class FenceTest {
     sites.runUntilSettled();
 
     assertOnlyTheStewardsRightsAreWrittenOff();
+  }
+
+  @Test
+  void aGrantThatWasWithdrawnAfterItsIdWasChargedElsewhereAddsNothingToTheLoss() {
+    askAndLeaveTheGrantOnItsWay(WEST, redeem("job", 26));
+    sites.send(HEIR, redeem("job", 20));
+    sites.deliver(HEIR, STEWARD, Lane.BULK);
+    sites.isolate(WEST);
+    sites.heal();
+    sites.runUntilSettled();
+
+    assertOnlyTheStewardsRightsAreWrittenOff();
+  }
+
+  @Test
+  void aGrantThatTwoSitesTookAsTheirStewardWasLostIsChargedOnce() {
+    sites.send(HEIR, redeem("job", 26));
+    sites.deliver(HEIR, STEWARD, Lane.URGENT);
+    askAndLeaveTheGrantOnItsWay(WEST, redeem("job", 26));
+    sites.deliver(STEWARD, HEIR, Lane.URGENT);
+    sites.deliver(STEWARD, WEST, Lane.URGENT);
+    fence(STEWARD, WEST);
+
+    assertCharged(26, HEIR);
+  }
+
+  @Test
+  void aDuplicateWhoseReturnTheHeirNeverHeardOfIsChargedOnce() {
+    for (int payer : List.of(HEIR, WEST)) {
+      sites.send(payer, redeem("twice", 10));
+      sites.deliver(payer, STEWARD, Lane.BULK);
+      sites.confirm(payer, STEWARD, Lane.BULK);
+    }
+    sites.elapse(60_000);
+    fence(STEWARD, WEST);
+
+    assertCharged(10, HEIR);
+  }
+
+  @Test
+  void aGrantThatALostSiteSharedWithOneThatWithdrewIsWrittenOff() {
+    sites.send(HEIR, redeem("job", 26));
+    sites.deliver(HEIR, STEWARD, Lane.URGENT);
+    askAndLeaveTheGrantOnItsWay(WEST, redeem("job", 26));
+    sites.cutOff(1 << HEIR | 1 << WEST);
+    fence(WEST, STEWARD);
+
+    assertCharged(0, STEWARD);
+  }
+
+  @Test
+  void anIdThatTheHeirGrantedBeforeItHeardOfAnEarlierChargeIsListedOnce() {
+    int east = 3;
+    Sites four = new Sites(4, 50, new EvenSplit());
+    four.settle(STEWARD, ORDER);
+    long kept = four.ledger(STEWARD).held(ACME);
+    four.isolate(STEWARD);
+    four.send(WEST, redeem("twice", 7));
+    four.send(east, redeem("drain", four.ledger(east).held(ACME)));
+    four.send(HEIR, new Request.Fence(STEWARD, false));
+    four.deliver(HEIR, east, Lane.URGENT);
+    Pending second = four.send(east, redeem("twice", 7));
+    four.deliver(east, HEIR, Lane.URGENT);
+    for (int other : List.of(HEIR, east, HEIR)) {
+      four.deliver(other, WEST, Lane.URGENT);
+      four.deliver(WEST, other, Lane.URGENT);
+      four.confirm(WEST, other, Lane.URGENT);
+    }
+    four.runUntilSettled();
+
+    assertThat(second.answer).isEqualTo(new Yes(7, east, false));
+    assertThat(four.ledger(HEIR).writtenOff(0).losses())
+        .containsExactly(new Loss("acme", kept + 7, 0));
+  }
+
+  @Test
+  void holdersKeepPaymentsOnlyUntilTheHeirHasHeard() {
+    sites.send(WEST, redeem("job", 1));
+    Outbox charges = sites.ledger(WEST).streams().outbox(STEWARD, Lane.BULK);
+    settlePaymentsOf(WEST);
+
+    assertThat(charges.firstKept()).isEqualTo(charges.end()).isPositive();
+  }
+
+  private void askAndLeaveTheGrantOnItsWay(int asker, Request request) {
+    sites.send(asker, request);
+    sites.deliver(asker, STEWARD, Lane.URGENT);
+  }
+
+  /** What is neither held by a member nor written off. */
+  private void assertCharged(long units, int steward) {
+    var balance = (Answer.Balance) requireNonNull(sites.settle(steward, new Request.Balance(ACME)));
+    long held = balance.heldBySite().stream().mapToLong(each -> each).sum();
+    assertThat(balance.purchased()).isEqualTo(100);
+    assertThat(lossesAt(steward)).containsExactly(new Loss("acme", 100 - held - units, 0));
   }
 
   private void assertOnlyTheStewardsRightsAreWrittenOff() {

@@ -1,0 +1,60 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Message.Payment;
+import dev.escrow.core.Message.Voided;
+
+/**
+ * Which of the sites that paid for a caller's own ID count. Each has its payment in its tally,
+ * whether it spent its own rights or a grant. Of any two, the smaller is <em>void</em>, so the
+ * tallies less the void payments are what the IDs cost.
+ *
+ * <p>Only a payment that has been made can be void, and the heir is told of each by ID and payer.
+ * Holders keep their payments until it has been ({@link Message.Settled}). So the heir of a lost
+ * steward finds the rest by the same rule, and none twice.
+ */
+final class Payments {
+  private final Site site;
+  private final RequestIds ids;
+  private final Bequests bequests;
+
+  Payments(Site site, RequestIds ids, Bequests bequests) {
+    this.site = site;
+    this.ids = ids;
+    this.bequests = bequests;
+  }
+
+  /** Whether a payment that a census has turned up was added before, here or by a lost steward. */
+  boolean isKnown(int payer, Key id) {
+    Charge counted = ids.anywhere(id);
+    return (counted != null && counted.site() == payer) || ids.voided(id, payer) != null;
+  }
+
+  /** Adds a payment, and returns the units that this makes void. */
+  long add(int payer, Payment payment) {
+    if (payer == site.self) {
+      return 0; // It pays only for an ID of which it has no record, and has just made the first.
+    }
+    bequests.heardFrom(payer);
+    Key id = payment.id();
+    Charge earlier = ids.anywhere(id);
+    // A site pays for an ID again only after the retention period.
+    if (earlier == null || earlier.site() == payer || isVoid(id, earlier)) {
+      ids.rememberAnywhere(id, payment.units(), payer);
+      return 0;
+    }
+    Voided smaller = new Voided(payment.account(), id, payer, payment.units());
+    if (payment.units() > earlier.units()) {
+      ids.rememberAnywhere(id, payment.units(), payer);
+      smaller = new Voided(payment.account(), id, earlier.site(), earlier.units());
+    }
+    ids.rememberVoided(smaller);
+    bequests.add(smaller);
+    return smaller.units();
+  }
+
+  /** An heir's record may be of a payment that gave way to one which it never heard of. */
+  private boolean isVoid(Key id, Charge record) {
+    Charge voided = ids.voided(id, record.site());
+    return voided != null && voided.second() >= record.second();
+  }
+}
