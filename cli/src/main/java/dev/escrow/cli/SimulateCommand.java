@@ -59,6 +59,12 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--block-udp", description = "Drop every datagram, as a firewall may.")
   boolean blockUdp;
 
+  @Option(
+      names = "--packet-micros",
+      paramLabel = "N",
+      description = "What sending or receiving a packet costs a node, outside of --seeds.")
+  int packetMicros;
+
   @Option(names = "--report", paramLabel = "FILE", description = "Write a run's report as JSON.")
   @Nullable Path reportFile;
 
@@ -88,7 +94,7 @@ final class SimulateCommand implements Callable<Integer> {
   }
 
   private boolean run(Scenario scenario, Consumer<String> progress) throws IOException {
-    Outcome outcome = new Simulation(scenario).run(progress);
+    Outcome outcome = new Simulation(scenario.withPacketCost(packetMicros * 1_000L)).run(progress);
     switch (outcome) {
       case Outcome.Finished finished -> {
         if (seed != null) {

@@ -10,6 +10,7 @@ import dev.escrow.workload.model.Target;
 import dev.escrow.workload.model.Wan;
 import dev.escrow.workload.model.Workload;
 import java.util.ArrayList;
+import dev.escrow.world.World;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
  * @param handOvers whether leaders hand over now and then: see {@link HandOvers}
  * @param spareProcessors whether the machines have some, so that entries follow at once
  * @param udpBlocked whether the network drops every datagram, as a firewall may
+ * @param packetNanos what a message costs the machines at each end: see {@link World#chargeForPackets}
  */
 public record Scenario(
     Workload workload,
@@ -30,7 +32,8 @@ public record Scenario(
     boolean stragglers,
     boolean handOvers,
     boolean spareProcessors,
-    boolean udpBlocked) {
+    boolean udpBlocked,
+ long packetNanos) {
   /** A node's default depends on its heap, and a run must not. */
   private static final long FILTER_BYTES = 256 << 20;
 
@@ -41,7 +44,7 @@ public record Scenario(
         new Store.Settings(
             usual.tableCharges(), FILTER_BYTES, usual.spoolBytes(), usual.scrubBytes());
     var settings = new Node.Settings(placement, RaftLog.Settings.DEFAULT, store);
-    return new Scenario(workload, settings, List.of(), false, false, false, false);
+    return new Scenario(workload, settings, List.of(), false, false, false, false, 0);
   }
 
   /** A random cluster on some of the network's sites, with a random load and random faults. */
@@ -83,12 +86,17 @@ public record Scenario(
         dice.chance(0.25),
         dice.chance(0.2),
         dice.chance(0.1),
-        false);
+        false, 0);
   }
 
   public Scenario withUdpBlocked(boolean blocked) {
     return new Scenario(
-        workload, settings, ambushes, stragglers, handOvers, spareProcessors, blocked);
+        workload, settings, ambushes, stragglers, handOvers, spareProcessors, blocked, packetNanos);
+  }
+
+  public Scenario withPacketCost(long nanos) {
+    return new Scenario(
+        workload, settings, ambushes, stragglers, handOvers, spareProcessors, udpBlocked, nanos);
   }
 
   /** A few lines for people. */

@@ -54,6 +54,7 @@ public final class Simulation {
     world = new World(workload.seed());
     if (scenario.spareProcessors()) world.giveSpareProcessors();
     if (scenario.udpBlocked()) world.wires().blockUdp();
+    world.chargeForPackets(scenario.packetNanos());
     var layout = Cluster.of(scenario.topology(), "secret " + workload.seed(), workload.nodes());
     translator = new Translator(layout);
     timeline = new Timeline(workload);

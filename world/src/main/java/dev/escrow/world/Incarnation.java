@@ -21,9 +21,11 @@ final class Incarnation implements Loop, Network {
   private final SplittableRandom random;
   private final SplittableRandom programRandom;
   private final long originNanos;
+  private final Processor processor;
   private final @Nullable Receiver[] receivers = new Receiver[Channel.values().length];
   private final List<Task> frozen = new ArrayList<>();
   private List<NodeId> pulsed = List.of();
+  private long pulseOrders;
   private boolean paused;
   private boolean ended;
 
@@ -33,6 +35,7 @@ final class Incarnation implements Loop, Network {
     this.random = random;
     this.programRandom = random.split();
     this.originNanos = random.nextLong(MAX_ORIGIN_NANOS);
+    this.processor = new Processor(world);
   }
 
   @Override
@@ -84,7 +87,8 @@ final class Incarnation implements Loop, Network {
 
   @Override
   public void send(NodeId to, Channel channel, byte[] message) {
-    if (!ended) world.wires().send(machine, to, channel, message);
+    if (!ended)
+      processor.send(to, channel, message, () -> world.wires().send(machine, to, channel, message));
   }
 
   @Override
@@ -95,12 +99,29 @@ final class Incarnation implements Loop, Network {
   @Override
   public void pulseWhileBusy(List<NodeId> nodes) {
     pulsed = nodes;
+    if (processor.canBeBusy()) pulseUnlessRenewed(++pulseOrders);
+  }
+
+  private void pulseUnlessRenewed(long order) {
+    world.schedule(
+        PULSE_NANOS,
+        () -> {
+          if (order == pulseOrders && !ended && !pulsed.isEmpty()) {
+            if (!paused) pulse();
+            pulseUnlessRenewed(order);
+          }
+        });
+  }
+
+  /** Another thread sends it, so it waits for no task. */
+  private void pulse() {
+    if (!ended) pulsed.forEach(to -> world.wires().send(machine, to, Channel.PULSE, new byte[0]));
   }
 
   void overwork(long nanos) {
     pause();
     for (long atNanos = PULSE_NANOS; atNanos < nanos; atNanos += PULSE_NANOS) {
-      world.schedule(atNanos, () -> pulsed.forEach(to -> send(to, Channel.PULSE, new byte[0])));
+      world.schedule(atNanos, this::pulse);
     }
     world.schedule(nanos, this::resume);
   }
@@ -113,6 +134,7 @@ final class Incarnation implements Loop, Network {
           @Override
           void run() {
             Receiver receiver = receivers[channel.ordinal()];
+            processor.receive(from, channel, message);
             if (receiver != null && !lost.getAsBoolean()) receiver.receive(from, message);
           }
         });
@@ -144,6 +166,14 @@ final class Incarnation implements Loop, Network {
 
     @Override
     final void happen() {
+      if (processor.isFree()) {
+        runIfAwake();
+      } else {
+        processor.runInTurn(this::runIfAwake);
+      }
+    }
+
+    private void runIfAwake() {
       if (ended) return;
       if (paused) {
         frozen.add(this);

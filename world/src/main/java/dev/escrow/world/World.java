@@ -9,7 +9,8 @@ import java.util.function.Consumer;
 
 /**
  * Machines, their disks and the wires between them, in one thread and in virtual time. The same
- * seed and the same calls give the same run. Code takes no time; only waiting does.
+ * seed and the same calls give the same run. Code takes no time; only waiting does, and packets if
+ * they are {@linkplain #chargeForPackets charged for}.
  *
  * <pre>{@code
  * var world = new World(7);
@@ -31,6 +32,7 @@ public final class World {
   private long events;
   private long trace;
   private boolean spareProcessors;
+  private long packetNanos;
 
   public World(long seed) {
     random = new SplittableRandom(seed);
@@ -49,6 +51,15 @@ public final class World {
 
   boolean hasSpareProcessors() {
     return spareProcessors;
+  }
+
+  /** Machines that start from now on spend this long on each message that they send or receive. */
+  public void chargeForPackets(long nanos) {
+    packetNanos = nanos;
+  }
+
+  long packetNanos() {
+    return packetNanos;
   }
 
   public Wires wires() {

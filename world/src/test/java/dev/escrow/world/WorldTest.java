@@ -50,6 +50,20 @@ class WorldTest {
   }
 
   @Test
+  void messagesWaitWhileTheirMachinePaysForEarlierPackets() {
+    world.chargeForPackets(1_000_000);
+    west.kill();
+    west.start();
+    Host sender = Objects.requireNonNull(hosts.get(EAST));
+    IntStream.range(0, 50).forEach(_ -> sender.network().send(WEST, Channel.BEACON, new byte[0]));
+    IntStream.range(0, 100).forEach(this::sendWest);
+    world.runFor(ofMillis(69));
+    assertThat(received).isEmpty();
+    world.runFor(ofMillis(3));
+    assertThat(received).as("messages that share a packet").hasSize(100).isSorted();
+  }
+
+  @Test
   void heavyLossCostsAConnectionSomeMessagesButNeverTheirOrder() {
     world.wires().degrade((from, to) -> true, 0, 0.3);
     for (int message = 0; message < 100; message++) {
