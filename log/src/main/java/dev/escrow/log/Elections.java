@@ -14,13 +14,19 @@ import java.util.random.RandomGenerator;
  *
  * <p>A leader that is silent but has a pulse is overworked. Any successor would be more so, since
  * it would meet every caller's retry at once, in code that it has not yet run. So that one is given
- * longer, and a dead one is not.
+ * longer, and a dead one is not. Where leaders keep changing it is given longer still, since the
+ * changes themselves may be what keeps them busy.
  */
 final class Elections {
   static final int SILENCE_TICKS = 10;
 
   /** A loop that has been silent for longer is taken to hang, and its pulse is ignored. */
   private static final int LONGEST_BUSY_TICKS = 30;
+
+  /** Each reign in a row that was briefer than this doubles that for the next. */
+  private static final int SETTLED_TICKS = 400;
+
+  private static final int MAX_BRIEF_REIGNS = 2;
 
   /** For this long after a pulse, a node that has missed it gets no help from this one. */
   private static final int LOYAL_TICKS = 6;
@@ -44,6 +50,8 @@ final class Elections {
   private int patienceTicks;
   private int jitterTicks;
   private int lastLeadersTerm;
+  private int briefReigns;
+  private long reignBeganTick = NEVER;
 
   /** The node last heard to lead, or voted for. */
   private int leader = ReplicatedLog.NOBODY;
@@ -75,11 +83,19 @@ final class Elections {
   void heardLeader(int node) {
     expect(node);
     patienceTicks = SILENCE_TICKS + jitterTicks;
+    if (ticks - reignBeganTick >= SETTLED_TICKS) {
+      briefReigns = 0;
+    } else if (replica.term() != lastLeadersTerm) {
+      briefReigns = Math.min(briefReigns + 1, MAX_BRIEF_REIGNS);
+    }
+    if (replica.term() != lastLeadersTerm) {
+      reignBeganTick = ticks;
+    }
     lastLeadersTerm = replica.term();
   }
 
   void feltPulse(int node) {
-    if (node == leader && ticks - heardTick < LONGEST_BUSY_TICKS) {
+    if (node == leader && ticks - heardTick < LONGEST_BUSY_TICKS << briefReigns) {
       patienceTicks = Math.max(patienceTicks, SILENCE_TICKS + jitterTicks);
       loyalUntilTick = ticks + LOYAL_TICKS;
     }

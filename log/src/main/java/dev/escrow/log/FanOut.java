@@ -4,6 +4,7 @@ import dev.escrow.log.Followers.Follower;
 import dev.escrow.log.Message.Append;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,9 @@ final class FanOut {
   private static final int MIN_GROUPS = 3;
 
   private static final int SILENT_TICKS = 3;
+
+  /** To a leader that is behind with its reading all seem silent, and asking all would sink it. */
+  private static final int MAX_ASKED_PER_TICK = 12;
 
   /** What even a busy relay passes on in a tick. */
   private static final long RELAYED_BYTES_PER_TICK = 200 << 10;
@@ -48,6 +52,8 @@ final class FanOut {
 
   /** How much longer than a small entry the last one may take. */
   private long delayTicks;
+
+  private int askedSoFar;
 
   FanOut(Peers peers, Replica replica, Followers followers) {
     this.peers = peers;
@@ -84,13 +90,23 @@ final class FanOut {
           if (!nodes.contains(relay) || !fit(relay, staleIndex)) {
             // If none seems fit the leader is probably overworked, and must not serve them all
             // itself.
-            int otherwise = nodes.contains(relay) ? relay : nodes.getFirst();
+            List<Integer> candidates = middleFirst(nodes);
+            int otherwise = nodes.contains(relay) ? relay : candidates.getFirst();
             relay =
-                nodes.stream().filter(node -> fit(node, staleIndex)).findFirst().orElse(otherwise);
+                candidates.stream()
+                    .filter(node -> fit(node, staleIndex))
+                    .findFirst()
+                    .orElse(otherwise);
             relayByGroup.put(group, relay);
           }
           peers.send(relay, new Message.Relayed(peers.self(), Members.of(nodes), append));
         });
+  }
+
+  /** A site's first nodes deal with other sites, and its last with callers. */
+  private static List<Integer> middleFirst(List<Integer> nodes) {
+    int middle = nodes.get(nodes.size() / 2);
+    return nodes.stream().sorted(Comparator.comparingInt(node -> Math.abs(node - middle))).toList();
   }
 
   /**
@@ -117,11 +133,19 @@ final class FanOut {
       sendThroughRelays(streaming, heartbeat, staleIndex);
     }
     long usualTicks = Math.min(1 + delayTicks, SILENT_TICKS);
-    peers.sendAll(
-        nodes.stream()
-            .filter(node -> !streaming.contains(node) || silentTicks(node) > usualTicks)
-            .toList(),
-        heartbeat);
+    List<Integer> asked = new ArrayList<>();
+    List<Integer> silent = new ArrayList<>();
+    for (int node : nodes) {
+      if (node != peers.self() && silentTicks(node) > usualTicks) {
+        silent.add(node);
+      } else if (!streaming.contains(node)) {
+        asked.add(node);
+      }
+    }
+    for (int i = 0; i < Math.min(silent.size(), MAX_ASKED_PER_TICK); i++) {
+      asked.add(silent.get(Math.floorMod(askedSoFar++, silent.size())));
+    }
+    peers.sendAll(asked, heartbeat);
   }
 
   boolean relays(int node) {

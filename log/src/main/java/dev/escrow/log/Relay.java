@@ -13,8 +13,11 @@ import java.util.TreeMap;
  * reports back in one message. It changes neither, so to the log it is only a slow network.
  */
 final class Relay {
-  /** How long the first of a group's reports waits for the rest. */
-  private static final long GATHER_NANOS = 1_500_000;
+  /** How long the reports of most of a group wait for the rest. */
+  private static final long MOST_WAIT_NANOS = 1_500_000;
+
+  /** Fewer are seldom what a commit waits for, and may go with the reports of the next entry. */
+  private static final long FEW_WAIT_NANOS = 10_000_000;
 
   private final Peers peers;
   private final Loop loop;
@@ -35,13 +38,14 @@ final class Relay {
   }
 
   void gather(int node, Standing standing) {
-    if (gathered.isEmpty()) {
-      long thisRound = round;
-      loop.schedule(GATHER_NANOS, () -> passBack(thisRound));
-    }
-    gathered.put(node, new Report(node, standing));
+    boolean another = gathered.put(node, new Report(node, standing)) == null;
+    long thisRound = round;
     if (gathered.size() >= groupSize) {
-      passBack(round);
+      passBack(thisRound);
+    } else if (another && gathered.size() == groupSize / 2 + 1) {
+      loop.schedule(MOST_WAIT_NANOS, () -> passBack(thisRound));
+    } else if (another && gathered.size() == 1) {
+      loop.schedule(FEW_WAIT_NANOS, () -> passBack(thisRound));
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,6 +104,35 @@ class ReplicationTest {
     }
     assertThat(site.leader()).isEqualTo(leader);
     assertThat(site.log(leader).term()).isEqualTo(term);
+  }
+
+  @Test
+  void aSiteWhoseLeadersKeepChangingWaitsLongerForABusyOne() {
+    Site site = Site.running(12, 5);
+    site.runMillis(10_000);
+    long term = site.log(site.leader()).term();
+
+    for (int stall = 0; stall < 6; stall++) {
+      site.machine(site.leader()).overwork(1_300_000_000);
+      site.runMillis(1_500);
+    }
+
+    assertThat(site.log(site.leader()).term()).isEqualTo(term + 2);
+  }
+
+  @Test
+  void aLeaderThatMissesItsFollowersReportsAsksOnlyAFewAtATime() {
+    Site site = Site.running(12, 60);
+    int leader = site.leader();
+    var sent = new AtomicInteger();
+    site.world.wires().filter((_, to, _, _) -> to.number() == leader);
+    site.world
+        .wires()
+        .filter((from, _, _, _) -> from.number() == leader && sent.incrementAndGet() < 0);
+
+    site.runMillis(250);
+
+    assertThat(sent).as("in ten ticks").hasValueLessThan(200);
   }
 
   @Test
