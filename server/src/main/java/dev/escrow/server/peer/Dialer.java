@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes this node's outgoing connections. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close.
 final class Dialer {
-  private static final int CONNECT_MILLIS = 1_000;
+  static final int CONNECT_MILLIS = 1_000;
 
   /** How long a resent segment may go unanswered, beyond a round trip. */
   private static final int SILENCE_MILLIS = 200;
@@ -98,20 +98,11 @@ final class Dialer {
       return;
     }
     prepareToSend(socket, to, bulk, roundTripMillis);
-    String cluster = file.identityUpTo(Math.max(self.site(), to.site()));
     Runnable greet =
         () -> {
-          ByteBuf hello = socket.alloc().ioBuffer();
-          Frames.write(
-              hello,
-              Frames.HELLO,
-              new Hello(cluster, self, to, bulk, run, ++serial, seals.keyFor(to)).encode());
-          socket.write(hello);
+          greet(socket, to, bulk, roundTripMillis);
           ready.run();
         };
-    if (to.site() != self.site()) {
-      socket.pipeline().addFirst(new WanMeter());
-    }
     if (tls == null) {
       greet.run();
       return;
@@ -133,6 +124,15 @@ final class Dialer {
             });
   }
 
+  void greet(Channel socket, NodeId to, boolean bulk, int roundTripMillis) {
+    String cluster = file.identityUpTo(Math.max(self.site(), to.site()));
+    var hello =
+        new Hello(cluster, self, to, bulk, run, ++serial, roundTripMillis, seals.keyFor(to));
+    ByteBuf bytes = socket.alloc().ioBuffer();
+    Frames.write(bytes, Frames.HELLO, hello.encode());
+    socket.write(bytes);
+  }
+
   /** Limits what may wait in a connection, and for how long. */
   void prepareToSend(Channel socket, NodeId to, boolean bulk, int roundTripMillis) {
     int silenceMillis = to.site() == self.site() ? SITE_SILENCE_MILLIS : SILENCE_MILLIS;
@@ -140,6 +140,9 @@ final class Dialer {
     socket
         .config()
         .setWriteBufferWaterMark(new WriteBufferWaterMark(Link.BACKLOG_BYTES, Link.BACKLOG_BYTES));
+    if (to.site() != self.site()) {
+      socket.pipeline().addFirst(new WanMeter());
+    }
   }
 
   /** Has the reader take what comes back on a connection that has been introduced. */

@@ -8,18 +8,27 @@ import java.util.HexFormat;
 import javax.crypto.SecretKey;
 
 /**
- * The first frame of a connection. It gets no answer: messages follow it at once.
+ * The first frame of a connection. Messages follow it at once. A node of another site answers with
+ * its own, for the sake of the key.
  *
  * @param cluster the sender's {@code ClusterFile.identityUpTo}
  * @param bulk whether this is the sender's second connection, for catching up
  * @param run tells one process of the sender from the next
  * @param serial counts the connections that this process has made
+ * @param roundTripMillis how long the connection took to open
  * @param key of its datagrams to this peer: see {@link Seals}
  */
 record Hello(
-    String cluster, NodeId from, NodeId to, boolean bulk, long run, long serial, SecretKey key) {
+    String cluster,
+    NodeId from,
+    NodeId to,
+    boolean bulk,
+    long run,
+    long serial,
+    int roundTripMillis,
+    SecretKey key) {
   private static final int CLUSTER_BYTES = 16;
-  static final int BYTES = CLUSTER_BYTES + 5 + 2 * Long.BYTES + Seals.KEY_BYTES;
+  static final int BYTES = CLUSTER_BYTES + 5 + 2 * Long.BYTES + Integer.BYTES + Seals.KEY_BYTES;
 
   byte[] encode() {
     return ByteBuffer.allocate(BYTES)
@@ -31,6 +40,7 @@ record Hello(
         .put((byte) (bulk ? 1 : 0))
         .putLong(run)
         .putLong(serial)
+        .putInt(roundTripMillis)
         .put(key.getEncoded())
         .array();
   }
@@ -48,6 +58,7 @@ record Hello(
         in.get() != 0,
         in.getLong(),
         in.getLong(),
+        Math.clamp(in.getInt(), 0, Dialer.CONNECT_MILLIS),
         Seals.key(Arrays.copyOfRange(bytes, in.position(), BYTES)));
   }
 

@@ -23,12 +23,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Messages between nodes over TCP, all on the node's loop. To another site a node sends only on
- * connections that it made, so each direction fails and heals by itself.
+ * Messages between nodes over TCP, all on the node's loop.
  *
- * <p>Two nodes of one site share a connection. Answers then carry TCP's acknowledgements, which
- * would otherwise be half of all packets. Both take up the newest, and if two cross, the node with
- * the higher number answers on the one that the other has chosen.
+ * <p>Two nodes share a connection. Answers then carry TCP's acknowledgements, which would otherwise
+ * be half of all packets. Both take up the newest, and if two cross, the node that comes later in
+ * the cluster file answers on the one that the other has chosen.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class PeerNetwork implements Network {
@@ -141,13 +140,13 @@ public final class PeerNetwork implements Network {
   }
 
   private void introduced(Lane lane, io.netty.channel.Channel socket) {
-    if (isShared(lane)) {
+    if (!lane.bulk()) {
       Dialer.listen(socket, new Inlet(socket, lane));
     }
   }
 
-  private boolean isShared(Lane lane) {
-    return lane.peer().site() == self.site() && !lane.bulk();
+  private boolean comesEarlier(NodeId peer) {
+    return peer.site() == self.site() ? peer.number() < self.number() : peer.site() < self.site();
   }
 
   private void deliverDatagram(NodeId from, Channel channel, byte[] message) {
@@ -192,8 +191,13 @@ public final class PeerNetwork implements Network {
       }
       NodeId from = lane.peer();
       int type = frame.type();
+      if (type == Frames.HELLO && hello == null) {
+        hello = Hello.decode(frame);
+        seals.learn(from, hello.key());
+        return;
+      }
       require(type < CHANNELS.length && mayCarry(from, CHANNELS[type]), "it used a wrong channel");
-      if (isShared(lane) && from.number() < self.number()) {
+      if (!lane.bulk() && comesEarlier(from)) {
         link(lane).share(socket);
       }
       loop.runNow(() -> deliver(from, CHANNELS[type], frame.message()));
@@ -224,8 +228,11 @@ public final class PeerNetwork implements Network {
       inlets.put(lane, this);
       seals.learn(from, claim.key());
       Link link = link(lane);
-      if (isShared(lane)) {
-        dialer.prepareToSend(socket, from, /* bulk= */ false, /* roundTripMillis= */ 0);
+      if (!lane.bulk()) {
+        dialer.prepareToSend(socket, from, /* bulk= */ false, claim.roundTripMillis());
+        if (from.site() != self.site()) {
+          dialer.greet(socket, from, /* bulk= */ false, claim.roundTripMillis());
+        }
         socket.closeFuture().addListener(_ -> loop.execute(() -> link.closed(socket)));
         link.share(socket);
       } else {

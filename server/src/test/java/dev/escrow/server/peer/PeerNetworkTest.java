@@ -42,6 +42,7 @@ class PeerNetworkTest {
   private static final SecretKey KEY = Seals.key(new byte[Seals.KEY_BYTES]);
   private static final NodeId IAD_0 = new NodeId(0, 0);
   private static final NodeId IAD_1 = new NodeId(0, 1);
+  private static final NodeId IAD_3 = new NodeId(0, 3);
   private static final NodeId FRA_0 = new NodeId(1, 0);
   private static final NodeId FRA_3 = new NodeId(1, 3);
 
@@ -130,6 +131,16 @@ class PeerNetworkTest {
     }
   }
 
+  @Test
+  void aNodeOfAnotherSiteThatWasCalledNeedsNoConnectionOfItsOwnEvenForDatagrams() {
+    Peer called = new Peer(file, FRA_3, tls(FRA_3));
+    Peer caller = new Peer(file, IAD_3, tls(IAD_3));
+    caller.sendUntilHeard(called, Channel.SITES);
+
+    called.sendUntilHeard(caller, Channel.EXPRESS);
+    called.sendUntilHeard(caller, Channel.SITES);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void eitherEndOfASharedConnectionCanRestart(int number) {
@@ -188,7 +199,7 @@ class PeerNetworkTest {
     Peer receiver = new Peer(file, IAD_0, null);
     String otherCluster = new ClusterFile("other", null, null, null, file.sites()).identity();
 
-    inject(new Hello(otherCluster, FRA_0, IAD_0, false, 1, 1, KEY), Channel.SITES);
+    inject(new Hello(otherCluster, FRA_0, IAD_0, false, 1, 1, 0, KEY), Channel.SITES);
     inject(hello(new NodeId(7, 0), IAD_0), Channel.SITES);
     inject(hello(IAD_0, IAD_0), Channel.SITES);
     inject(hello(FRA_0, IAD_1), Channel.SITES);
@@ -290,7 +301,7 @@ class PeerNetworkTest {
 
   private Hello hello(NodeId from, NodeId to) {
     int lastSite = Math.min(Math.max(from.site(), to.site()), file.sites().size() - 1);
-    return new Hello(file.identityUpTo(lastSite), from, to, false, 1, 1, KEY);
+    return new Hello(file.identityUpTo(lastSite), from, to, false, 1, 1, 0, KEY);
   }
 
   /** After the hello, each channel's name on that channel. */
