@@ -5,6 +5,7 @@ import dev.escrow.core.bytes.Encoder;
 import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -15,6 +16,9 @@ final class FarLeader {
   /** Long enough to open a connection to a new leader on the far side of the world. */
   private static final long INTRODUCTION_NANOS = Millis.toNanos(1_500);
 
+  /** Each node that is tried costs both ends a handshake, which is worth many packets. */
+  private static final long SCOUT_NANOS = Millis.toNanos(1_000);
+
   private static final long MAX_CLOCK_ERROR_MINUTES = 61;
 
   private final Network network;
@@ -23,6 +27,9 @@ final class FarLeader {
   private long reign = -1;
   private int node;
   private long introducedNanos;
+
+  /** Whether a connection to that node has been open, so that it needs no introduction. */
+  private boolean met;
 
   /** Its clock in its latest packet. */
   private long clockNanos;
@@ -35,7 +42,8 @@ final class FarLeader {
   private long probes;
   private long beacons;
 
-  FarLeader(Network network, Cluster cluster, int site) {
+  FarLeader(Network network, Cluster cluster, int site, long nowNanos) {
+    introducedNanos = nowNanos;
     this.network = network;
     this.cluster = cluster;
     this.site = site;
@@ -79,11 +87,17 @@ final class FarLeader {
     }
     if (packet.leader() != node) {
       node = packet.leader();
+      met = false;
       introducedNanos = nowNanos;
     }
     clockNanos = packet.clockNanos();
     clockAheadNanos = packet.clockNanos() - nowNanos;
     wallAheadMinutes = packet.wallMinutes() - wallMinutes;
+  }
+
+  /** A connection carries both directions, so one that brings a packet can take the next back. */
+  void heardFirstHand(int from) {
+    met |= from == node;
   }
 
   /** Returns whether it is the latest to have come over a connection. */
@@ -102,12 +116,15 @@ final class FarLeader {
 
   void send(Channel channel, byte[] packet, boolean siteIsUp, long nowNanos) {
     network.send(new NodeId(site, node), channel, packet);
-    if (!isKnown() || (wasNewAt(nowNanos) && !cluster.gateways(site).contains(node))) {
-      cluster.gateways(site).forEach(gateway -> sendToOther(gateway, channel, packet));
-    }
-    if (!siteIsUp || !isKnown()) {
+    List<Integer> gateways = cluster.gateways(site);
+    if (!met && wasNewAt(nowNanos) && !(isKnown() && gateways.contains(node))) {
+      gateways.forEach(gateway -> sendToOther(gateway, channel, packet));
+    } else if (!siteIsUp || !isKnown()) {
       // Both sites may have changed leaders, and the gateways may all be down.
-      sendToOther(nodeInTurn(channel == Channel.SITES ? ++probes : probes), channel, packet);
+      probes += channel == Channel.SITES ? 1 : 0;
+      List<Integer> nodes = new ArrayList<>(gateways);
+      nodes.add(inTurn(cluster.members().get(site), Math.floorDiv(nowNanos, SCOUT_NANOS)));
+      sendToOther(inTurn(nodes, probes), channel, packet);
     }
   }
 
@@ -124,8 +141,11 @@ final class FarLeader {
   }
 
   private int nodeInTurn(long turn) {
-    List<Integer> nodes = turn % 2 == 0 ? cluster.gateways(site) : cluster.members().get(site);
-    return nodes.get((int) (turn / 2 % nodes.size()));
+    return inTurn(turn % 2 == 0 ? cluster.gateways(site) : cluster.members().get(site), turn / 2);
+  }
+
+  private static int inTurn(List<Integer> nodes, long turn) {
+    return nodes.get(Math.floorMod(turn, nodes.size()));
   }
 
   void brief(Encoder out, long nowNanos) {

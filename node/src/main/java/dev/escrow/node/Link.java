@@ -62,7 +62,7 @@ final class Link {
     this.site = site;
     long now = home.host.loop().nanos();
     reachability = home.reachability;
-    leader = new FarLeader(home.host.network(), cluster, site);
+    leader = new FarLeader(home.host.network(), cluster, site, now);
     pacer = new Pacer(home.host.loop(), this::send);
     lanes =
         Lane.ALL.stream()

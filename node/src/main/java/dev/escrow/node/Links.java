@@ -202,6 +202,9 @@ final class Links {
         hiccups.heardDirectly(link.site, packet, now);
       }
       link.receive(packet, envelope.kind() == Envelope.Kind.EXPRESS, now);
+      if (from.site() == link.site && envelope.kind() == Envelope.Kind.DIRECT) {
+        link.leader.heardFirstHand(from.number());
+      }
       if (link.reach() != Reach.UP) {
         // The log must learn that the link is up no later than it gets the link's frames.
         reachability.update(now);

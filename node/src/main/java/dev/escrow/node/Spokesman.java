@@ -6,6 +6,7 @@ import dev.escrow.host.Host;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Packet.Envelope;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +17,16 @@ import java.util.Map;
  * <p>A site without a majority is cut off, and the others must notice that as soon as any cut. So
  * the first few nodes ask who else has lost the leader, and speak only for a majority. An answer is
  * as old as its question, since either may have waited out a pause or a cut.
+ *
+ * <p>A leader that is merely busy is doubted too, so all this must cost the other leaders no more
+ * than its heartbeats did, or they are doubted next. So one spokesman soon speaks for all, at the
+ * pace of heartbeats, and through one gateway at a time.
  */
 final class Spokesman {
   private static final long ASK_EVERY_NANOS = Millis.toNanos(40);
+
+  /** A spokesman leaves it to another for this long after that one's last question. */
+  private static final long DEFER_NANOS = Millis.toNanos(60);
 
   /** The old leader's word counts for this long, while the first answers come. */
   private static final long BRIDGE_NANOS = Millis.toNanos(60);
@@ -35,16 +43,28 @@ final class Spokesman {
   private final Lookout lookout;
   private final Map<Integer, Long> presentNanos = new HashMap<>();
   private long remindedNanos;
+  private long spokeNanos;
+  private long deferredNanos;
+  private int turn;
 
   Spokesman(Host host, Lookout lookout) {
     this.host = host;
     remindedNanos = host.loop().nanos();
+    spokeNanos = remindedNanos - Pacer.HEARTBEAT_NANOS;
+    deferredNanos = remindedNanos - DEFER_NANOS;
+    turn = host.self().number();
     this.lookout = lookout;
     site = host.self().site();
   }
 
-  /** Only a ready node that misses its leader answers. */
-  void answer(int spokesman, long askedNanos) {
+  /**
+   * Only a ready node that misses its leader answers. Of spokesmen with a majority the last goes
+   * on, since the first are gateways too.
+   */
+  void answer(int spokesman, long askedNanos, boolean speaks) {
+    if (speaks && spokesman > host.self().number()) {
+      deferredNanos = host.loop().nanos();
+    }
     send(site, List.of(spokesman), envelope(Envelope.Kind.ALIVE, site).word(askedNanos).take());
   }
 
@@ -58,26 +78,29 @@ final class Spokesman {
   /** Runs on each tick of a ready node that has been without a leader for so long. */
   void keepVigil(Cluster cluster, long leaderlessNanos) {
     int self = host.self().number();
-    if (!cluster.spokesmen(site).contains(self) || leaderlessNanos >= LONGEST_ELECTION_NANOS) {
+    long now = host.loop().nanos();
+    if (!cluster.spokesmen(site).contains(self)
+        || leaderlessNanos >= LONGEST_ELECTION_NANOS
+        || now - deferredNanos < DEFER_NANOS) {
       return;
     }
     List<Integer> members = cluster.members().get(site);
     if (ageNanos(self) >= ASK_EVERY_NANOS) {
-      long now = host.loop().nanos();
       heardAnswer(self, now);
-      send(site, members, envelope(Envelope.Kind.LEADERLESS, site).word(now).take());
+      boolean speaks = majorityAgeNanos(members) < 2 * ASK_EVERY_NANOS;
+      send(site, members, envelope(Envelope.Kind.LEADERLESS, site).word(now).flag(speaks).take());
     }
     long majorityAgeNanos = majorityAgeNanos(members);
     if (majorityAgeNanos < GOOD_FOR_NANOS) {
       sayAlive(cluster, Math.max(0, majorityAgeNanos - ASK_EVERY_NANOS));
     } else if (leaderlessNanos < BRIDGE_NANOS) {
-      tellOtherSites(cluster, Envelope.Kind.LEADERLESS);
+      nextGateways(cluster).forEach(to -> tell(to, Envelope.Kind.LEADERLESS));
     }
   }
 
   /** A site that hears this stops, so it is said only by a node whose log holds the fence. */
   void sayFenced(NodeId to) {
-    tell(to.site(), List.of(to.number()), Envelope.Kind.FENCED);
+    tell(to, Envelope.Kind.FENCED);
   }
 
   /** So that two sites that have fenced each other find out, though neither has more to say. */
@@ -87,30 +110,35 @@ final class Spokesman {
       remindedNanos = now;
       for (int other = 0; other < cluster.topology().size(); other++) {
         if (roster.isFenced(other)) {
-          tell(other, cluster.gateways(other), Envelope.Kind.FENCED);
+          send(other, cluster.gateways(other), envelope(Envelope.Kind.FENCED, other).take());
         }
       }
     }
   }
 
   void sayAlive(Cluster cluster, long doubtNanos) {
-    tellOtherSites(cluster, Envelope.Kind.ALIVE);
-    for (int other = 0; other < cluster.topology().size(); other++) {
-      if (other != site) {
-        byte[] beacon = lookout.beaconFor(other, doubtNanos, host.loop().nanos()).encode();
-        for (int node : cluster.gateways(other)) {
-          host.network().send(new NodeId(other, node), Channel.BEACON, beacon);
-        }
+    long now = host.loop().nanos();
+    if (now - spokeNanos >= Pacer.HEARTBEAT_NANOS) {
+      spokeNanos = now;
+      for (NodeId to : nextGateways(cluster)) {
+        tell(to, Envelope.Kind.ALIVE);
+        byte[] beacon = lookout.beaconFor(to.site(), doubtNanos, now).encode();
+        host.network().send(to, Channel.BEACON, beacon);
       }
     }
   }
 
-  private void tellOtherSites(Cluster cluster, Envelope.Kind kind) {
+  /** One of each other site. They take turns, so that any one that is up is enough. */
+  private List<NodeId> nextGateways(Cluster cluster) {
+    turn++;
+    List<NodeId> next = new ArrayList<>();
     for (int other = 0; other < cluster.topology().size(); other++) {
       if (other != site) {
-        tell(other, cluster.gateways(other), kind);
+        List<Integer> gateways = cluster.gateways(other);
+        next.add(new NodeId(other, gateways.get(Math.floorMod(turn, gateways.size()))));
       }
     }
+    return next;
   }
 
   /** How long it is since more than half were known to be there. */
@@ -123,8 +151,8 @@ final class Spokesman {
     return atNanos == null ? Long.MAX_VALUE : host.loop().nanos() - atNanos;
   }
 
-  private void tell(int toSite, List<Integer> nodes, Envelope.Kind kind) {
-    send(toSite, nodes, envelope(kind, toSite).take());
+  private void tell(NodeId to, Envelope.Kind kind) {
+    host.network().send(to, Channel.SITES, envelope(kind, to.site()).take());
   }
 
   private Encoder envelope(Envelope.Kind kind, int toSite) {

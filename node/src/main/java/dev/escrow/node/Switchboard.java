@@ -130,7 +130,7 @@ final class Switchboard {
       case LEADERLESS -> {
         // The first question may come before this node has quite as much reason to doubt.
         if (node.serving() && !node.leads() && !node.hearsLeader(Node.LEADER_DOUBTED_NANOS / 2)) {
-          spokesman.answer(from, in.word());
+          spokesman.answer(from, in.word(), in.flag());
         }
       }
       case ALIVE -> spokesman.heardAnswer(from, in.word());

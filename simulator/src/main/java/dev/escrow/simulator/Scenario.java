@@ -9,8 +9,8 @@ import dev.escrow.workload.model.Client;
 import dev.escrow.workload.model.Target;
 import dev.escrow.workload.model.Wan;
 import dev.escrow.workload.model.Workload;
-import java.util.ArrayList;
 import dev.escrow.world.World;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -23,7 +23,8 @@ import java.util.stream.IntStream;
  * @param handOvers whether leaders hand over now and then: see {@link HandOvers}
  * @param spareProcessors whether the machines have some, so that entries follow at once
  * @param udpBlocked whether the network drops every datagram, as a firewall may
- * @param packetNanos what a message costs the machines at each end: see {@link World#chargeForPackets}
+ * @param packetNanos what a message costs the machines at each end: see {@link
+ *     World#chargeForPackets}
  */
 public record Scenario(
     Workload workload,
@@ -33,7 +34,7 @@ public record Scenario(
     boolean handOvers,
     boolean spareProcessors,
     boolean udpBlocked,
- long packetNanos) {
+    long packetNanos) {
   /** A node's default depends on its heap, and a run must not. */
   private static final long FILTER_BYTES = 256 << 20;
 
@@ -86,7 +87,8 @@ public record Scenario(
         dice.chance(0.25),
         dice.chance(0.2),
         dice.chance(0.1),
-        false, 0);
+        false,
+        0);
   }
 
   public Scenario withUdpBlocked(boolean blocked) {

@@ -81,6 +81,11 @@ final class Story {
   }
 
   Story(int nodesPerSite, String... sites) {
+    this(Duration.ZERO, nodesPerSite, sites);
+  }
+
+  Story(Duration packetCost, int nodesPerSite, String... sites) {
+    world.chargeForPackets(packetCost.toNanos());
     wan = NETWORK.only(List.of(sites));
     var topology =
         new Topology(
