@@ -112,6 +112,9 @@ class LostSiteIT {
       requireNonNull(nodes.get(site)).destroyForcibly().onExit().join();
     }
     SharedDemo.await(
+        "fra is cut off",
+        () -> order("admin", "fence", "fra", "--for-ever").err().contains("minority"));
+    SharedDemo.await(
         "iad is cut off",
         () -> order("admin", "fence", "iad", "--for-ever").err().contains("minority"));
     order("admin", "fence", "iad", "--for-ever", "--as-minority", "--wait=0");

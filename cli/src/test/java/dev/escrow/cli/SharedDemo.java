@@ -126,11 +126,7 @@ final class SharedDemo implements AutoCloseable {
       }
     }
     cluster().awaitReady();
-    for (String site : SITES) {
-      for (String other : SITES) {
-        await(site + " reaches " + other, () -> sees(site, other, "up"));
-      }
-    }
+    cluster().awaitLinks();
   }
 
   static void await(String what, Callable<Boolean> condition) throws Exception {
@@ -185,9 +181,7 @@ final class SharedDemo implements AutoCloseable {
 
     private static SharedDemo start() {
       try {
-        var demo = new SharedDemo();
-        demo.mend();
-        return demo;
+        return new SharedDemo();
       } catch (Exception e) {
         throw new AssertionError("the demo did not start", e);
       }

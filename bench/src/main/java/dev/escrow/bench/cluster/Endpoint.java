@@ -7,6 +7,7 @@ import java.net.http.HttpResponse;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * A node as anyone on the network sees it.
@@ -14,6 +15,9 @@ import java.util.Optional;
  * @param grpc its host and port
  */
 public record Endpoint(String name, URI http, String grpc, Credentials credentials) {
+  private static final Pattern OUT_OF_REACH =
+      Pattern.compile("escrow_site_reach\\{.*state=\"(?!up).*} 1");
+
   public static Endpoint of(Member member, Credentials credentials) {
     return new Endpoint(
         member.name(),
@@ -29,6 +33,11 @@ public record Endpoint(String name, URI http, String grpc, Credentials credentia
   /** Whether it has heard that its site is fenced, and so will never be ready again. */
   public boolean isFenced() {
     return metrics().getOrDefault("escrow_fenced", 0.0) > 0;
+  }
+
+  /** Whether its site is in touch with every other that is not fenced. */
+  public boolean reachesAll() {
+    return get("/metrics").filter(metrics -> !OUT_OF_REACH.matcher(metrics).find()).isPresent();
   }
 
   /** Whether it believes that it leads its site. */

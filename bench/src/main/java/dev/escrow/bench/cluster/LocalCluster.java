@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A whole cluster on this machine: a JVM for each node, with the injector between the sites. A
@@ -83,6 +84,7 @@ public final class LocalCluster implements AutoCloseable {
     try {
       cluster.launch(folder, ids, security);
       cluster.awaitReady();
+      cluster.awaitLinks();
       return cluster;
     } catch (IOException | RuntimeException | InterruptedException e) {
       cluster.close();
@@ -219,12 +221,21 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every node that has not been killed, paused or fenced says that it is ready. */
   public void awaitReady() throws InterruptedException {
+    await("is not ready", Endpoint::isReady);
+  }
+
+  /** A site is ready before it has reached the others, and until then may say {@code cut_off}. */
+  public void awaitLinks() throws InterruptedException {
+    await("does not reach every site", Endpoint::reachesAll);
+  }
+
+  private void await(String failure, Predicate<Endpoint> condition) throws InterruptedException {
     long limitNanos = System.nanoTime() + START_LIMIT.toNanos();
     for (NodeProcess node : nodes) {
-      while (node.isRunning() && !node.endpoint().isReady() && !node.endpoint().isFenced()) {
+      while (node.isRunning() && !condition.test(node.endpoint()) && !node.endpoint().isFenced()) {
         nodes.forEach(LocalCluster::requireAlive);
         if (System.nanoTime() - limitNanos > 0) {
-          throw new SetupException(node.endpoint().name() + " is not ready; see " + node.log());
+          throw new SetupException(node.endpoint().name() + " " + failure + "; see " + node.log());
         }
         Thread.sleep(POLL);
       }

@@ -19,7 +19,7 @@ public final class Demo implements AutoCloseable {
   private final LocalCluster cluster;
   private final ControlPort control;
 
-  /** Returns once every node is ready. */
+  /** Returns once every node is ready, and the sites reach each other. */
   public Demo(Path folder, Layout layout, LocalCluster.Extra... extras)
       throws IOException, InterruptedException {
     this.folder = folder;
