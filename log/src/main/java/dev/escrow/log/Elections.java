@@ -39,6 +39,11 @@ final class Elections {
   private static final int SYNCS_PER_ELECTION = 3;
 
   private static final int LONGEST_SYNC_TICKS = 40;
+  /** A node that has just read its log holds back this long, less a share of its wait so far. */
+  private static final int COLD_TICKS = 12;
+
+  private static final int WAIT_PER_COLD_TICK = 10;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Peers peers;
@@ -49,6 +54,7 @@ final class Elections {
   private final RandomGenerator random;
   private int patienceTicks;
   private int jitterTicks;
+  private int heldBackTicks;
   private int lastLeadersTerm;
   private int briefReigns;
   private long reignBeganTick = NEVER;
@@ -110,12 +116,24 @@ final class Elections {
     ticks++;
     if (!mayStand()) {
       patienceTicks = Math.max(patienceTicks - 1, jitterTicks);
+    } else if (holdsBack()) {
+      heldBackTicks++;
     } else if (--patienceTicks <= 0) {
       awaitOutcome();
       polledTick = ticks;
       consensus.campaign();
       peers.sendAll(replica.members().nodes(), consensus.canvass(Poll.STRAW, admission.run()));
     }
+  }
+
+  /**
+   * After an outage the roll call ends when the last node is back, and that one knows it first. But
+   * it is the slowest, and the others have had the wait in which to compile their code.
+   */
+  private boolean holdsBack() {
+    return heldBackTicks < COLD_TICKS - ticks / WAIT_PER_COLD_TICK
+        && replica.lastIndex() > 0
+        && replica.members().size() > 1;
   }
 
   void consider(int candidate, Canvass canvass) {

@@ -60,6 +60,23 @@ class RestartTest {
     site.awaitRecovery();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void afterAnOutageTheNodeThatWasBackFirstLeads(int seed) {
+    Site site = Site.running(seed, 3);
+    site.awaitEntries(10);
+    int first = site.leader();
+    List<Integer> others = site.followers();
+    site.losePower(Site.range(0, 3));
+
+    site.start(List.of(first));
+    site.runMillis(3000);
+    site.start(others);
+    site.awaitRecovery();
+
+    assertThat(site.leader()).isEqualTo(first);
+  }
+
   /** Why a roll call has two rounds: an entry can slip between the answers of one. */
   @Test
   void anEntryCommittedDuringARollCallIsNotMissed() {
