@@ -39,6 +39,7 @@ final class Elections {
   private static final int SYNCS_PER_ELECTION = 3;
 
   private static final int LONGEST_SYNC_TICKS = 40;
+
   /** A node that has just read its log holds back this long, less a share of its wait so far. */
   private static final int COLD_TICKS = 12;
 

@@ -24,7 +24,10 @@ final class Leadership {
   private static final int NEAR_TICKS = 8;
 
   /** Until a new leader has heard its followers, it would send all who are behind to the first. */
-  private static final int ACQUAINTED_TICKS = 4;
+  private static final int ACQUAINTED_TICKS = 8;
+
+  /** After an outage, the callers that were turned away come back within about this time. */
+  private static final int RUSH_TICKS = 160;
 
   /** A change of leader delays some callers, which is allowed only in a fault's first second. */
   private static final int SLOW_DISK_TICKS = 24;
@@ -41,6 +44,7 @@ final class Leadership {
   private final Followers followers;
   private final FanOut fanOut;
   private final Position opening;
+  private final boolean afterOutage;
   private Members wanted = Members.NONE;
 
   /** What was committed at each of the last few ticks. */
@@ -55,11 +59,17 @@ final class Leadership {
   private int successor = ReplicatedLog.NOBODY;
 
   Leadership(
-      Peers peers, Replica replica, Syncer syncer, Consensus consensus, RandomGenerator random) {
+      Peers peers,
+      Replica replica,
+      Syncer syncer,
+      Consensus consensus,
+      RandomGenerator random,
+      boolean afterOutage) {
     this.peers = peers;
     this.replica = replica;
     this.syncer = syncer;
     this.consensus = consensus;
+    this.afterOutage = afterOutage;
     turn = random.nextInt();
     followers = new Followers(peers.self(), replica);
     fanOut = new FanOut(peers, replica, followers);
@@ -247,9 +257,19 @@ final class Leadership {
       return;
     }
     follower.footing = Footing.ADRIFT;
-    if (established() || followers.now() >= ACQUAINTED_TICKS) {
+    if ((established() || followers.now() >= ACQUAINTED_TICKS) && !callersComeFirst()) {
       peers.send(node, new Behind(sourceFor(follower)));
     }
+  }
+
+  /**
+   * Serving a copy takes a third of a small machine, which is needed for every commit and is still
+   * cold. So copies sit out the rush, unless nothing can be committed without them.
+   */
+  private boolean callersComeFirst() {
+    return afterOutage
+        && followers.now() < RUSH_TICKS
+        && 1 + followers.members(followers::healthy).size() >= replica.members().majority();
   }
 
   /**

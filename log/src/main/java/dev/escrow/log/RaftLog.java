@@ -354,7 +354,14 @@ public final class RaftLog implements ReplicatedLog {
       successor = leadership.end();
       leadership = null;
     } else if (leadership == null && consensus.isLeader()) {
-      leadership = new Leadership(peers, replica, syncer, consensus, host.loop().random());
+      leadership =
+          new Leadership(
+              peers,
+              replica,
+              syncer,
+              consensus,
+              host.loop().random(),
+              !admission.caughtUp() && replica.committed().index() > 0);
       LOG.info("{} leads in term {}", host.self(), replica.term());
     }
 

@@ -77,6 +77,32 @@ class RestartTest {
     assertThat(site.leader()).isEqualTo(first);
   }
 
+  @Test
+  void afterAnOutageCallersComeBeforeCopies() {
+    Site site = Site.running(1, 5);
+    site.awaitEntries(2000);
+    site.losePower(site.founders);
+    site.disk(4).wipe();
+    site.start(site.founders);
+
+    site.awaitEntries(400);
+    assertThat(site.tally(4).count).isZero();
+    assertThat(site.awaitMillis("it catches up", () -> site.ready(4))).isLessThan(3000);
+  }
+
+  @Test
+  void aCopyThatCallersNeedIsMadeAtOnce() {
+    Site site = Site.running(1, 3);
+    List<Integer> followers = site.followers();
+    site.losePower(followers.subList(0, 1));
+    site.awaitEntries(2000);
+    site.losePower(List.of(site.leader(), followers.get(1)));
+    site.disk(followers.get(1)).wipe();
+    site.start(site.founders);
+
+    assertThat(site.awaitEntries(10)).isLessThan(1500);
+  }
+
   /** Why a roll call has two rounds: an entry can slip between the answers of one. */
   @Test
   void anEntryCommittedDuringARollCallIsNotMissed() {
