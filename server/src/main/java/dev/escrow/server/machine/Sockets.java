@@ -1,9 +1,12 @@
 package dev.escrow.server.machine;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.SetupException;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -23,6 +26,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -31,6 +35,9 @@ import java.util.function.Consumer;
 /** Netty on epoll where there is one, and on the JDK's selectors elsewhere. */
 public final class Sockets {
   private static final boolean EPOLL = Epoll.isAvailable();
+
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_CONGESTION = 13;
 
   private Sockets() {}
 
@@ -86,6 +93,27 @@ public final class Sockets {
       probe.bind(address.resolve());
     } catch (IOException e) {
       throw new SetupException("cannot listen on " + address, e);
+    }
+  }
+
+  /**
+   * Has the connection keep to a congestion control that never holds back of its own accord, where
+   * it can. BBR, which many systems default to, allows only four packets in flight for a while
+   * every ten seconds. A far link has a dozen heartbeats on their way, and would fall silent.
+   */
+  public static void neverPause(Channel connection) {
+    // Without privileges, a process may choose only Reno and the default.
+    if (EPOLL && !chooseCongestionControl(connection, "cubic")) {
+      chooseCongestionControl(connection, "reno");
+    }
+  }
+
+  private static boolean chooseCongestionControl(Channel connection, String name) {
+    var option = new RawUnixChannelOption(name, IPPROTO_TCP, TCP_CONGESTION, name.length());
+    try {
+      return connection.config().setOption(option, US_ASCII.encode(name));
+    } catch (ChannelException refused) {
+      return false;
     }
   }
 

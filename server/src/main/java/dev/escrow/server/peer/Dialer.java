@@ -136,6 +136,7 @@ final class Dialer {
   /** Limits what may wait in a connection, and for how long. */
   void prepareToSend(Channel socket, NodeId to, boolean bulk, int roundTripMillis) {
     int silenceMillis = to.site() == self.site() ? SITE_SILENCE_MILLIS : SILENCE_MILLIS;
+    Sockets.neverPause(socket);
     Sockets.giveUpAfter(socket, roundTripMillis + (bulk ? BULK_SILENCE_MILLIS : silenceMillis));
     socket
         .config()

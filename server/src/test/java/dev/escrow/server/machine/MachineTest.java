@@ -1,15 +1,19 @@
 package dev.escrow.server.machine;
 
 import static dev.escrow.server.Clusters.await;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.escrow.host.Disk;
 import dev.escrow.host.NodeId;
 import dev.escrow.server.Clusters;
 import dev.escrow.server.config.Address;
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.unix.RawUnixChannelOption;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -64,6 +68,18 @@ class MachineTest {
 
   private void spin() {
     loop.execute(this::spin);
+  }
+
+  @Test
+  void aConnectionThatMustNeverPauseLeavesBbrWhateverTheDefault() {
+    assumeTrue(Epoll.isAvailable());
+    Channel connection = Sockets.connecting();
+    loop.thread().register(connection).syncUninterruptibly();
+
+    Sockets.neverPause(connection);
+
+    ByteBuffer name = connection.config().getOption(new RawUnixChannelOption("name", 6, 13, 16));
+    assertThat(US_ASCII.decode(name).toString().trim()).isIn("cubic", "reno");
   }
 
   @Test
