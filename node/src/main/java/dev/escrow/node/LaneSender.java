@@ -7,8 +7,11 @@ import java.util.OptionalLong;
 
 /** Sends one outbox in order, and goes back to the first missing record when one is lost. */
 final class LaneSender {
-  /** It bounds what the receiver holds in memory for its log. */
-  static final int MAX_UNAPPLIED_BYTES = 2 << 20;
+  /**
+   * It bounds what the receiver holds in memory for its log. With less, a far link would bring a
+   * backlog more slowly than the log takes it in.
+   */
+  static final int MAX_UNAPPLIED_BYTES = 8 << 20;
 
   private record Sent(long end, int bytes, Window.Flight flight, long nanos) {}
 
@@ -53,9 +56,10 @@ final class LaneSender {
     return frame;
   }
 
-  void heard(Packet.Position position, long usualRttNanos, long nowNanos) {
+  void heard(Packet.Position position, OptionalLong echoedNanos, long routeNanos, long nowNanos) {
+    long takenBefore = taken;
     taken = position.received() + position.queued();
-    if (!queued.isEmpty() && queued.getLast().end > taken) {
+    if (taken < takenBefore) {
       rewind(); // The far site has let go of frames that it had taken, as in a handover.
     }
     next = Math.max(next, taken);
@@ -64,9 +68,11 @@ final class LaneSender {
       inFlightBytes -= sent.bytes;
       queued.add(sent);
       queuedBytes += sent.bytes;
-      // A resent frame may be confirmed for its earlier copy, sooner than any trip could take.
-      long tookNanos = Math.max(nowNanos - sent.nanos, usualRttNanos);
-      window.arrived(sent.flight, tookNanos);
+      // Another copy may be the one that arrived. The echo tells, as in TCP (RFC 7323).
+      if (echoedNanos.isPresent()
+          && sent.nanos - echoedNanos.getAsLong() < Packet.ECHO_STEP_NANOS) {
+        window.arrived(sent.flight, nowNanos - sent.nanos, routeNanos);
+      }
     }
     while (!queued.isEmpty() && queued.getFirst().end <= position.received()) {
       queuedBytes -= queued.removeFirst().bytes;
@@ -88,7 +94,9 @@ final class LaneSender {
     return OptionalLong.of(lostNanos);
   }
 
+  /** What was on its way into a cut would take as long as the cut, and say nothing of the link. */
   void startOver() {
+    rewind();
     window.startOver();
   }
 

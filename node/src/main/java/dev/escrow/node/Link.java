@@ -130,8 +130,11 @@ final class Link {
   void tick(long nowNanos, boolean news) {
     Reach newReach = reachability.view().of(site);
     int newRelay = reachability.relayTo(site);
-    if (newRelay != relay || (newReach == Reach.UP && reach != Reach.UP)) {
+    if (newRelay != relay) {
       lanes.forEach(LaneSender::rewind);
+    } else if (newReach == Reach.UP && reach != Reach.UP) {
+      // IDs wait for proof of a loss, since their window must be timed before it can grow.
+      lanes.get(Lane.URGENT.ordinal()).rewind();
     }
     Packet.Hearing hearing = reachability.hearing();
     if (!Reachability.has(hearing.heardBy() & hearing.direct(), site)) {
@@ -274,8 +277,8 @@ final class Link {
     home.hiccups.told(site, packet.calm(), nowNanos);
     for (Lane lane : Lane.ALL) {
       Packet.Position position = packet.lanes().get(lane.ordinal());
-      lanes.get(lane.ordinal()).heard(position, rttNanos(), nowNanos);
-      express.lane(lane).heard(position, rttNanos(), nowNanos);
+      lanes.get(lane.ordinal()).heard(position, echoedNanos, rttNanos(), nowNanos);
+      express.lane(lane).heard(position, echoedNanos, rttNanos(), nowNanos);
       home.inbox.offer(
           new Receipt(site, lane, position.received(), position.checksum(), position.confirmed()));
     }

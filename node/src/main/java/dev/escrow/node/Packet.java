@@ -64,6 +64,9 @@ record Packet(
   /** Two bytes of milliseconds tell apart all the packets that can be on their way. */
   private static final int ECHO_MILLIS = 1 << 14;
 
+  /** An echo makes its packet seem older by less than this. */
+  static final long ECHO_STEP_NANOS = Millis.toNanos(1);
+
   static int echoOf(long clockNanos) {
     return Math.floorMod(Math.floorDiv(clockNanos, Millis.toNanos(1)), ECHO_MILLIS);
   }

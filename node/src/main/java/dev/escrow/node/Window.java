@@ -16,7 +16,8 @@ sealed interface Window {
    */
   record Flight(int bytes, long spanNanos, boolean alone) {}
 
-  default void arrived(Flight flight, long tookNanos) {}
+  /** The route's round trip is the cluster file's. */
+  default void arrived(Flight flight, long tookNanos, long routeNanos) {}
 
   /** After a cut, it may be another link. */
   default void startOver() {}
@@ -39,10 +40,14 @@ sealed interface Window {
     /** The word that a frame has arrived waits for a heartbeat, so this much is no queue. */
     private static final long NOISE_NANOS = Millis.toNanos(40);
 
+    /** A round trip in the cluster file may be this much too long, and go unnoticed. */
+    private static final long MARGIN_NANOS = Millis.toNanos(10);
+
     private static final long QUEUE_NANOS = Millis.toNanos(100);
 
     private final Lane lane;
     private int bytes = FIRST_BYTES;
+    private int largestFlightBytes;
     private long fastestNanos = Millis.toNanos(1_000);
 
     Probing(Lane lane) {
@@ -60,20 +65,26 @@ sealed interface Window {
       bytes = Math.min(bytes, FIRST_BYTES);
     }
 
+    /** Small flights can open the window wide, but gain nothing by large frames. */
     @Override
     public int frameBytes() {
-      long share = bytes * FRAME_NANOS / (fastestNanos + QUEUE_NANOS);
+      long share =
+          Math.min(bytes, 2L * largestFlightBytes) * FRAME_NANOS / (fastestNanos + QUEUE_NANOS);
       return Math.clamp(share, MIN_FRAME_BYTES, MAX_FRAME_BYTES);
     }
 
     /** A frame that flew alone queued behind no other, so it shows what the route takes now. */
     @Override
-    public void arrived(Flight flight, long tookNanos) {
+    public void arrived(Flight flight, long tookNanos, long routeNanos) {
       fastestNanos = flight.alone ? tookNanos : Math.min(fastestNanos, tookNanos);
+      largestFlightBytes = Math.max(largestFlightBytes, flight.bytes);
       long queueNanos = tookNanos - fastestNanos;
       if (queueNanos < NOISE_NANOS) {
-        // The link carried the flight about as fast as it was sent, and may be faster still.
-        long shownBytes = fill(flight.bytes, flight.spanNanos + 2 * NOISE_NANOS);
+        // A route that is quicker than the cluster file says is known only through the noise.
+        long travelNanos = fastestNanos < routeNanos ? fastestNanos - NOISE_NANOS : routeNanos;
+        // The link carried the flight in the rest of its time, and may be faster still.
+        long carriedNanos = flight.spanNanos + tookNanos - travelNanos + MARGIN_NANOS;
+        long shownBytes = fill(flight.bytes, carriedNanos);
         long nextBytes = Math.max(shownBytes, 2L * flight.bytes);
         bytes = Math.clamp(nextBytes, bytes, LaneSender.MAX_UNAPPLIED_BYTES);
       } else if (queueNanos > QUEUE_NANOS) {
