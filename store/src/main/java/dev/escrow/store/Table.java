@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The newest charges, in memory. It never grows, so it never pauses to rehash.
  *
- * <p>Charges are appended to one array, and found through a small index with linear probing. A slot
+ * <p>Charges are appended to pages, and found through a small index with linear probing. A slot
  * holds a charge's number and a few bits of its key, so a miss and the put after it share one cache
  * line of the index and look at nothing else. Slots follow the order of keys and probes do not
  * wrap, so the index is already sorted but for neighbours.
@@ -25,11 +25,14 @@ final class Table {
   private static final int STAMP = 3;
   private static final int WORDS = 4;
 
+  /** Fresh memory can take 3 ms a megabyte to touch, so it is taken a little at a time. */
+  private static final int PAGE_CHARGES = 1 << 13;
+
   private final int capacity;
   private final int[] index;
 
   /** Charges are numbered from 1, which keeps 0 for an empty slot. */
-  private final long[] words;
+  private final long[][] pages;
 
   private int size;
   private long firstSecond;
@@ -40,7 +43,7 @@ final class Table {
     this.capacity = capacity;
     // Probes start in the first two thirds, and so cannot run off the end.
     index = new int[3 * capacity];
-    words = new long[WORDS * (capacity + 1)];
+    pages = new long[capacity / PAGE_CHARGES + 1][];
   }
 
   int capacity() {
@@ -73,6 +76,7 @@ final class Table {
     if (entry == EMPTY) {
       return null;
     }
+    long[] words = pageOf(entry);
     return Cursor.charge(words[wordOf(entry) + UNITS], words[wordOf(entry) + STAMP]);
   }
 
@@ -84,7 +88,11 @@ final class Table {
     int slot = slotOf(high, low);
     if (index[slot] == EMPTY) {
       index[slot] = tagOf(low) | ++size;
+      if (pages[size / PAGE_CHARGES] == null) {
+        pages[size / PAGE_CHARGES] = new long[WORDS * Math.min(PAGE_CHARGES, capacity + 1)];
+      }
     }
+    long[] words = pageOf(index[slot]);
     int at = wordOf(index[slot]);
     words[at + HIGH] = high;
     words[at + LOW] = low;
@@ -114,8 +122,8 @@ final class Table {
       int entry = index[slot];
       if (entry == EMPTY
           || ((entry & ~NUMBER_MASK) == tag
-              && words[wordOf(entry) + HIGH] == high
-              && words[wordOf(entry) + LOW] == low)) {
+              && pageOf(entry)[wordOf(entry) + HIGH] == high
+              && pageOf(entry)[wordOf(entry) + LOW] == low)) {
         return slot;
       }
     }
@@ -129,8 +137,12 @@ final class Table {
     return (int) (low >>> 32) & ~NUMBER_MASK;
   }
 
+  private long[] pageOf(int entry) {
+    return pages[(entry & NUMBER_MASK) / PAGE_CHARGES];
+  }
+
   private static int wordOf(int entry) {
-    return WORDS * (entry & NUMBER_MASK);
+    return WORDS * (entry & (PAGE_CHARGES - 1));
   }
 
   /** Sorts a stretch of the index at a time. No charge is displaced across an empty slot. */
@@ -172,11 +184,12 @@ final class Table {
       }
       int found = 0;
       for (int i = slot; i < end; i++) {
-        order[found] = wordOf(index[i]);
+        order[found] = index[i] & NUMBER_MASK;
         found += Integer.signum(order[found]);
       }
       for (int i = 0; i < found; i++) {
-        int from = order[i];
+        long[] words = pageOf(order[i]);
+        int from = wordOf(order[i]);
         int to = WORDS * i;
         copies[to + HIGH] = words[from + HIGH];
         copies[to + LOW] = words[from + LOW];

@@ -1,0 +1,44 @@
+package dev.escrow.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.escrow.core.Charge;
+import java.lang.management.ManagementFactory;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class TableTest {
+  private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+  /** A loop that had to touch all of a large table's memory at once would stall. */
+  @Test
+  void aTableTakesMostOfItsMemoryAsItFills() {
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    var table = new Table(1 << 20);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(13L * table.capacity());
+  }
+
+  @Test
+  void chargesAreFoundAndSortedAcrossPages() {
+    long[] keys = new SplittableRandom(1).longs(1 << 15).toArray();
+    var table = new Table(keys.length);
+    for (int i = 0; i < keys.length; i++) {
+      table.put(keys[i], i, new Charge(i + 1, 0, 0));
+    }
+
+    Cursor cursor = table.cursor();
+    long lastHigh = 0;
+    for (int i = 0; i < keys.length; i++) {
+      assertThat(table.get(keys[i], i)).isEqualTo(new Charge(i + 1, 0, 0));
+      assertThat(cursor.advance()).isTrue();
+      assertThat(cursor.high).isEqualTo(keys[(int) cursor.low]);
+      assertThat(Long.compareUnsigned(cursor.high, lastHigh)).isPositive();
+      lastHigh = cursor.high;
+    }
+    assertThat(cursor.advance()).isFalse();
+  }
+}
