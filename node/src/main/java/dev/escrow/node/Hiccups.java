@@ -118,9 +118,11 @@ final class Hiccups {
     }
     long bothRanNanos = Math.min(packet.running(), running(nowNanos)) * UNIT_NANOS;
     // A new leader goes unheard until it has connected, and the contract gives it time for that.
+    // And a machine that is busy enough to pause leaves short gaps between its pauses too.
+    boolean explicable = newLeader || nowNanos - link.heardNanos < Reachability.SILENT_AFTER_NANOS;
     if (link.everHeard
         && nowNanos - link.heardNanos >= GAP_NANOS
-        && bothRanNanos >= (newLeader ? RECOVERY_NANOS : GAP_NANOS)) {
+        && bothRanNanos >= (explicable ? RECOVERY_NANOS : GAP_NANOS)) {
       link.gapNanos = nowNanos - link.heardNanos;
       link.gapEndNanos = nowNanos;
       link.transitBeforeGapNanos = link.transitNanos;

@@ -69,6 +69,16 @@ class TroubledLinksTest {
   }
 
   @Test
+  void norDoesAShortGapBetweenItsPauses() {
+    var story = new Story(3, "gru", "sin");
+    story.overwork(story.leader("sin"), 40);
+    story.pass(200);
+    story.stall(40);
+    story.pass(200);
+    story.redeem("gru", story.mintedId("sin"), 1).gets("insufficient", 500 + 338);
+  }
+
+  @Test
   void norDoesItDrawMoreThanAFewDatagrams() {
     var story = new Story(1, "gru", "sin");
     var datagrams = new AtomicInteger();
