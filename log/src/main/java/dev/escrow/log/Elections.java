@@ -132,8 +132,9 @@ final class Elections {
    * it is the slowest, and the others have had the wait in which to compile their code.
    */
   private boolean holdsBack() {
-    return heldBackTicks < COLD_TICKS - ticks / WAIT_PER_COLD_TICK
-        && replica.lastIndex() > 0
+    return leader == ReplicatedLog.NOBODY
+        && heldBackTicks < COLD_TICKS - ticks / WAIT_PER_COLD_TICK
+        && !replica.last().equals(Position.ORIGIN)
         && replica.members().size() > 1;
   }
 

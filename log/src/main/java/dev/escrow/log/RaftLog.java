@@ -354,14 +354,9 @@ public final class RaftLog implements ReplicatedLog {
       successor = leadership.end();
       leadership = null;
     } else if (leadership == null && consensus.isLeader()) {
+      boolean afterOutage = !admission.caughtUp() && !replica.committed().equals(Position.ORIGIN);
       leadership =
-          new Leadership(
-              peers,
-              replica,
-              syncer,
-              consensus,
-              host.loop().random(),
-              !admission.caughtUp() && replica.committed().index() > 0);
+          new Leadership(peers, replica, syncer, consensus, host.loop().random(), afterOutage);
       LOG.info("{} leads in term {}", host.self(), replica.term());
     }
 

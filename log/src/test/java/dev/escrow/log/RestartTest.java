@@ -78,6 +78,14 @@ class RestartTest {
   }
 
   @Test
+  void aNewSiteHasNoOutageToGetOver() {
+    Site site = new Site(1, 3);
+    site.start(site.founders);
+
+    assertThat(site.awaitEntries(1)).isLessThan(300);
+  }
+
+  @Test
   void afterAnOutageCallersComeBeforeCopies() {
     Site site = Site.running(1, 5);
     site.awaitEntries(2000);
