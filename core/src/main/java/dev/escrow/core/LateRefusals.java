@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * a partitioned site could never say no within 200 ms to a request that needs a far site.
  */
 final class LateRefusals {
-  /** Longer than two of a client's longest pauses, since one retry may go to another site. */
-  private static final long KEEP_MILLIS = 12_000;
+  /** Several retries in a row may go to a site that is down, and each ends in a long pause. */
+  private static final long KEEP_MILLIS = 60_000;
 
   private static final int MAX_KEPT = 100_000;
 

@@ -164,6 +164,17 @@ class FoundBySeedsTest {
   }
 
   @Test
+  void aRefusalIsKeptWhileSeveralRetriesGoElsewhere() {
+    var story = new Story(3, "iad", "sin", "syd");
+    story.isolate("syd");
+    story.pass(2000);
+    String id = story.ownId();
+    story.redeem("sin", id, 1).gets("unavailable", 200);
+    story.pass(20_000);
+    story.redeem("sin", id, 1).gets("cut_off", 200);
+  }
+
+  @Test
   void aRetryFromAfarDoesNotUseUpTheRefusalThatWasKept() {
     var story = new Story(3, "iad", "gru", "syd");
     story.isolate("iad");
