@@ -248,7 +248,7 @@ final class Census {
   private int recount(int lost, Lane lane, long record) {
     int others = site.topology.roster().members() & ~(1 << site.self);
     List<Payment> payments = site.streams.paymentsIn(lost, lane, record);
-    payments.forEach(payment -> tellIfPaidHere(others, payment));
+    payments.forEach(payment -> ifPaidHere(payment, ours -> site.sendToAll(others, ours)));
     return payments.size();
   }
 
@@ -257,14 +257,15 @@ final class Census {
     if (heir == site.self) {
       steward.onRecounted(from, payment);
     } else {
-      tellIfPaidHere(1 << heir, payment);
+      // In the urgent lane: if it was made in the census, it must not overtake its own report.
+      ifPaidHere(payment, ours -> site.streams.sendTogether(heir, List.of(ours)));
     }
   }
 
-  private void tellIfPaidHere(int sites, Payment payment) {
+  private void ifPaidHere(Payment payment, Consumer<Recounted> tell) {
     long units = ids.paidHere(payment.id());
     if (units > 0) {
-      site.sendToAll(sites, new Recounted(payment.account(), payment.id(), units));
+      tell.accept(new Recounted(payment.account(), payment.id(), units));
     }
   }
 

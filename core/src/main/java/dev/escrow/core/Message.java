@@ -26,7 +26,7 @@ sealed interface Message {
 
   // From a holder to the account's steward.
 
-  /** Paid from local rights. The only message of the bulk lane, which it leaves in a census. */
+  /** Paid from local rights. It takes the bulk lane, except in a census. */
   record Charged(Key account, Key id, long units) implements Payment {}
 
   /** Paid from an open {@link Grant}, which other sites may share. Its {@link Confirm} follows. */

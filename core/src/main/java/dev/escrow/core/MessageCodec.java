@@ -151,7 +151,7 @@ final class MessageCodec {
       case Bequest m -> m.encode(begin(27, m));
       case Step m -> m.encode(out.tag(CENSUS).tag(0));
       case Holding m -> begin(CENSUS, m).tag(1).count(m.held()).count(m.bought()).count(m.spent());
-      case Recounted m -> m.id().encode(begin(CENSUS, m).tag(2).count(m.units()));
+      case Recounted m -> m.id().encode(beginInFull(CENSUS, m).tag(2).count(m.units()));
       case Restated m -> out.tag(CENSUS).tag(3).count(m.heir()).count(m.firstStewards());
       case Voided m -> m.id().encode(begin(CENSUS, m).tag(4).count(m.payer()).count(m.units()));
       case Settled m ->
@@ -199,7 +199,18 @@ final class MessageCodec {
 
   private Encoder begin(int kind, About message) {
     Key account = message.account();
-    Form form = account.equals(lastAccount) ? Form.NONE : memory.choose(account);
+    return begin(kind, account, account.equals(lastAccount) ? Form.NONE : memory.choose(account));
+  }
+
+  /**
+   * A steward's nicknames are introduced in the urgent lane, so it cannot use them in the other.
+   */
+  private Encoder beginInFull(int kind, About message) {
+    Key account = message.account();
+    return begin(kind, account, account.equals(lastAccount) ? Form.NONE : Form.FULL);
+  }
+
+  private Encoder begin(int kind, Key account, Form form) {
     lastAccount = account;
     out.tag(form.ordinal() << KIND_BITS | kind);
     if (form == Form.FULL || form == Form.INTRODUCTION) {

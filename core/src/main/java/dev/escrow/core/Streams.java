@@ -133,7 +133,7 @@ public final class Streams {
   }
 
   void send(int to, Message message) {
-    int index = index(to, message instanceof Message.Charged ? Lane.BULK : Lane.URGENT);
+    int index = index(to, message instanceof Message.Payment ? Lane.BULK : Lane.URGENT);
     write(index, message);
     sealIfFull(index);
   }

@@ -3,6 +3,8 @@ package dev.escrow.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +35,32 @@ class LostSiteTest {
                   }
                 });
     assertThat(failures.toList()).isEmpty();
+  }
+
+  @Test
+  void onASlowLinkCallersGoBeforeTheRecountOfALongCut() {
+    var story = new Story(1, "dub", "iad", "ord");
+    story.buy("ord", story.mintedId("ord"), 10_000_000).gets("yes", 500);
+    story.pass(3000);
+    var _ = story.isolate("dub");
+    for (int milli = 0; milli < 60_000; milli++) {
+      story.redeem("ord", story.ownId(), 1);
+      story.pass(1);
+    }
+    story.world.wires().throttle((from, to) -> from.site() > to.site(), 100_000);
+    var heir = requireNonNull(story.cluster.site(1).getFirst().running());
+    heir.loop().execute(() -> heir.node().orders().fence("dub", false, _ -> {}));
+    story.pass(100);
+
+    List<Story.Asked> purchases = new ArrayList<>();
+    while (story.ledger("iad").isCounting()) {
+      purchases.add(story.buy("ord", story.mintedId("ord"), 1)); // Its yes waits for the heir.
+      story.pass(100);
+    }
+    assertThat(purchases)
+        .hasSizeGreaterThan(100)
+        .filteredOn(purchase -> !purchase.answer().equals("yes"))
+        .hasSizeLessThan(10);
   }
 
   @Test
