@@ -25,6 +25,7 @@ final class Bequests {
   private final Site site;
   private final Shelf.Spool waiting;
   private int heir;
+  private boolean soldAlone;
   private long allowed = IDLE_PER_LAP;
   private long sent;
 
@@ -45,6 +46,7 @@ final class Bequests {
 
   void add(Message bequest) {
     if (heir == Topology.NOBODY) {
+      soldAlone = true;
       return;
     }
     if (isEmpty() && maySend()) {
@@ -96,7 +98,7 @@ final class Bequests {
     if (site.topology.isSteward(site.self)) {
       unsettled = site.topology.roster().members() & ~(1 << site.self);
       settle();
-      add(new Restated(heir, site.topology.succeededBy(site.self)));
+      add(new Restated(heir, site.topology.succeededBy(site.self), soldAlone));
     }
   }
 
@@ -119,7 +121,7 @@ final class Bequests {
   }
 
   void save(Encoder out) {
-    out.count(allowed).count(sent).count(unsettled).count(settledMillis);
+    out.count(allowed).count(sent).count(unsettled).count(settledMillis).flag(soldAlone);
   }
 
   void load(Decoder in) {
@@ -127,5 +129,6 @@ final class Bequests {
     sent = in.count();
     unsettled = (int) in.count();
     settledMillis = in.count();
+    soldAlone = in.flag();
   }
 }

@@ -159,7 +159,7 @@ public final class Book {
 
   /**
    * Brings the ceiling to what the members hold, and returns by how much it fell. It rises if they
-   * hold more, out of a purchase that only a lost site knew of.
+   * hold more, out of a purchase or a returned duplicate that only a lost site knew of.
    */
   long writeOff() {
     Roster roster = site.topology.roster();
@@ -170,7 +170,6 @@ public final class Book {
     }
     long lost = ceiling() - within(roster.members());
     row.add(CEILING, -lost);
-    row.add(PURCHASED, Math.max(0, -lost));
     return lost;
   }
 

@@ -111,7 +111,7 @@ final class Census {
       for (Lane lane : Lane.ALL) {
         Outbox outbox = site.streams.outbox(lost, lane);
         passes.add(
-            new Pass(outbox.firstKept(), outbox::end, record -> recount(lost, lane, record)));
+            new Pass(outbox.firstUnsettled(), outbox::end, record -> recount(lost, lane, record)));
       }
     }
     return passes;
@@ -246,9 +246,9 @@ final class Census {
 
   /** The other payment of a duplicate may have been settled, so only its own site knows of it. */
   private int recount(int lost, Lane lane, long record) {
-    int others = site.topology.roster().members() & ~(1 << site.self);
+    int members = site.topology.roster().members();
     List<Payment> payments = site.streams.paymentsIn(lost, lane, record);
-    payments.forEach(payment -> ifPaidHere(payment, ours -> site.sendToAll(others, ours)));
+    payments.forEach(payment -> ifPaidHere(payment, ours -> site.sendToAll(members, ours)));
     return payments.size();
   }
 
@@ -256,7 +256,7 @@ final class Census {
     int heir = site.topology.stewardOf(payment.account());
     if (heir == site.self) {
       steward.onRecounted(from, payment);
-    } else {
+    } else if (from != site.self) {
       // In the urgent lane: if it was made in the census, it must not overtake its own report.
       ifPaidHere(payment, ours -> site.streams.sendTogether(heir, List.of(ours)));
     }

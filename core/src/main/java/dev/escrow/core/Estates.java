@@ -3,6 +3,7 @@ package dev.escrow.core;
 import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Holding;
+import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Tally;
@@ -27,6 +28,12 @@ final class Estates {
 
   /** Minted sales that are in their sellers' tallies, in case a seller is lost as well. */
   private static final int UNTALLIED = 3;
+
+  /** The spending in the estate's sums, which has no IDs. */
+  private static final int NAMELESS = 4;
+
+  /** The payments that a census has turned up. */
+  private static final int RECOUNTED = 5;
 
   /** Those that other stewards have left with this site. */
   final Table table = new Table();
@@ -94,7 +101,9 @@ final class Estates {
     if (bequest.afresh()) {
       clear(estate);
       estate.set(UNTALLIED, 0);
+      estate.set(NAMELESS, 0);
     }
+    estate.add(NAMELESS, Math.max(0, bequest.purchased() - bequest.unspent()));
     estate.add(PURCHASED, bequest.purchased());
     estate.add(UNSPENT, bequest.unspent());
     estate.add(UNTALLIED, bequest.untallied());
@@ -122,7 +131,8 @@ final class Estates {
   }
 
   void onRestated(Restated news) {
-    int more = news.firstStewards() & ~restated & ~site.topology.foundedWithHeir(site.self);
+    int fromTheStart = news.soldAlone() ? 0 : site.topology.foundedWithHeir(site.self);
+    int more = news.firstStewards() & ~restated & ~fromTheStart;
     if (more != 0 && news.heir() == site.self) {
       restated |= more;
       restatedMillis = site.nowMillis;
@@ -156,6 +166,18 @@ final class Estates {
 
   void onHolding(Holding holding) {
     table.findOrBlank(holding.account()).add(UNTALLIED, -holding.bought());
+  }
+
+  void onRecounted(Recounted payment) {
+    table.findOrAdd(payment.account()).add(RECOUNTED, payment.units());
+  }
+
+  /** The most that the lost steward can have returned of duplicates that no census can find. */
+  long takeHiddenDuplicates(Key account) {
+    Row estate = table.findOrBlank(account);
+    long units = Math.min(estate.get(NAMELESS), estate.get(RECOUNTED));
+    estate.set(RECOUNTED, 0);
+    return units;
   }
 
   /** Once every holding is counted, the sales that none has owned to were a lost site's. */

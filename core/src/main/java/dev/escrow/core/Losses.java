@@ -52,11 +52,13 @@ final class Losses {
     Book book = steward.read(account);
     estates.inheritLostSales(book);
     long lost = book.writeOff();
+    long hidden = estates.takeHiddenDuplicates(account);
     if (lost > 0) {
       table.findOrAdd(account).add(WRITTEN_OFF, lost);
       steward.reviewLine(account);
     } else if (lost < 0) {
       table.findOrAdd(account).set(SURPLUS_MILLIS, site.nowMillis + 1);
+      book.inherit(Math.max(0, -lost - hidden), 0); // Only a forgotten purchase explains that much.
     }
     // A grant is in nobody's tally until it is taken up, and a loss must outlive this site too.
     long owed = figure(account, WRITTEN_OFF) - figure(account, CREDITED);

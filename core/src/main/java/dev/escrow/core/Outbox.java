@@ -34,9 +34,8 @@ public final class Outbox {
     return confirmed;
   }
 
-  /** The first record that is still here. */
-  long firstKept() {
-    return spool.start();
+  long firstUnsettled() {
+    return Math.max(settled, spool.start());
   }
 
   public long end() {

@@ -182,6 +182,7 @@ final class Steward {
   }
 
   void onRecounted(int from, Recounted charged) {
+    estates.onRecounted(charged);
     claims.onRecounted(open(charged.account()), from, charged);
     reviewLine(charged.account());
   }

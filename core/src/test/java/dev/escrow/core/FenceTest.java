@@ -304,12 +304,44 @@ class FenceTest {
   }
 
   @Test
+  void aReturnedDuplicateOfTheStewardsOwnChargeIsNotTakenForAPurchase() {
+    sites.send(STEWARD, redeem("twice", 10));
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("top-up"), 1, STEWARD));
+    long kept = sites.ledger(HEIR).held(ACME);
+    sites.send(WEST, redeem("twice", 10));
+    Pending rest = sites.send(WEST, redeem("rest", sites.heldEverywhere(ACME) - kept + 10));
+    for (int round = 0; round < 3; round++) {
+      Lane.ALL.forEach(lane -> sites.deliver(WEST, STEWARD, lane));
+      sites.deliver(STEWARD, WEST, Lane.URGENT);
+    }
+    assertThat(rest.isYes()).isTrue();
+    fence(STEWARD, WEST);
+
+    assertThat(sites.settle(HEIR, new Request.Balance(ACME)))
+        .isEqualTo(new Answer.Balance(101, List.of(0L, kept, 0L), true));
+  }
+
+  @Test
+  void aClustersSecondSiteDoesNotCreditAgainWhatWasSoldBeforeItJoined() {
+    Sites pair = new Sites(1, 50, new EvenSplit());
+    pair.settle(STEWARD, ORDER);
+    pair.join();
+    pair.runUntilSettled();
+    pair.isolate(STEWARD);
+    pair.send(HEIR, new Request.Fence(STEWARD, true));
+    pair.runUntilSettled();
+
+    assertThat(pair.settle(HEIR, ORDER)).isEqualTo(No.SALE_IN_DOUBT);
+  }
+
+  @Test
   void holdersKeepPaymentsOnlyUntilTheHeirHasHeard() {
     sites.send(WEST, redeem("job", 1));
     Outbox charges = sites.ledger(WEST).streams().outbox(STEWARD, Lane.BULK);
     settlePaymentsOf(WEST);
 
-    assertThat(charges.firstKept()).isEqualTo(charges.end()).isPositive();
+    assertThat(charges.firstUnsettled()).isEqualTo(charges.end()).isPositive();
+    assertThatThrownBy(() -> charges.frame(0, 0)).hasMessageContaining("trimmed");
   }
 
   private void askAndLeaveTheGrantOnItsWay(int asker, Request request) {

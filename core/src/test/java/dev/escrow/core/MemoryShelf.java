@@ -52,6 +52,7 @@ final class MemoryShelf implements Shelf {
 
     @Override
     public byte[] read(long number) {
+      Invariants.check(number >= start, "a trimmed record is not read");
       return records.get((int) number);
     }
 

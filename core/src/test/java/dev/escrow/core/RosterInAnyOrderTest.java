@@ -75,6 +75,9 @@ class RosterInAnyOrderTest {
           .as("what the survivors hold and have spent, with each purchase ID counted once")
           .isLessThanOrEqualTo(boughtOnce(account));
 
+      if (sites.ledger(steward).lostBooks() == 0) {
+        assertThat(balance.purchased()).isLessThanOrEqualTo(bought(account));
+      }
       long writtenOff = writtenOff(steward, name);
       if (tidy) {
         assertThat(balance.purchased()).isEqualTo(bought(account));
