@@ -40,6 +40,9 @@ final class Claim {
   /** Whether some asker has promised not to withdraw. */
   boolean bound;
 
+  /** How much of its grant payments have made good. The grant may outlive their records. */
+  long paid;
+
   boolean granted;
   boolean closed;
 
@@ -60,6 +63,11 @@ final class Claim {
     return rivals.isEmpty() ? 0 : rivals.values().iterator().next();
   }
 
+  /** What its grant adds to the cost of the payments made so far. */
+  long beyondPayments() {
+    return units - paid;
+  }
+
   /** By how much the account's ceiling falls short of it. */
   long lacking(long ceiling) {
     return units - (ceiling - boughtTooLate);
@@ -72,6 +80,7 @@ final class Claim {
         .count(units)
         .signed(dueMillis)
         .flag(granted)
+        .count(paid)
         .count(boughtTooLate)
         .flag(announced)
         .flag(bound);
@@ -84,6 +93,7 @@ final class Claim {
   static Claim load(Decoder in) {
     Claim claim = new Claim(Key.decode(in), Key.decode(in), in.flag(), in.count(), in.signed());
     claim.granted = in.flag();
+    claim.paid = in.count();
     claim.boughtTooLate = in.count();
     claim.announced = in.flag();
     claim.bound = in.flag();

@@ -74,13 +74,8 @@ final class Claims {
     Map<Key, Long> units = new HashMap<>();
     byId.values().stream()
         .filter(claim -> claim.granted)
-        .forEach(claim -> units.merge(claim.account, beyondPayments(claim), Math::addExact));
+        .forEach(claim -> units.merge(claim.account, claim.beyondPayments(), Math::addExact));
     return units;
-  }
-
-  private long beyondPayments(Claim claim) {
-    Charge paid = claim.minted ? null : ids.anywhere(claim.id);
-    return paid == null ? claim.units : Math.max(0, claim.units - paid.units());
   }
 
   List<Claim> all() {
@@ -203,7 +198,7 @@ final class Claims {
 
   /** Undoes a grant but for its rights, which the census writes off unless a sharer takes them. */
   void forfeit(Book book, Claim claim) {
-    book.row.add(Book.CEILING, beyondPayments(claim));
+    book.row.add(Book.CEILING, claim.beyondPayments());
     close(claim);
   }
 
@@ -215,7 +210,7 @@ final class Claims {
     loose.add(claim);
     if (claim.askers.isEmpty()) {
       if (claim.granted) {
-        book.charge(-beyondPayments(claim), 0);
+        book.charge(-claim.beyondPayments(), 0);
       }
       close(claim);
     }
@@ -228,9 +223,12 @@ final class Claims {
     return extra > 0;
   }
 
-  /** The grant has paid for it, unless that was forfeited. */
+  /** The grant has paid for it, unless that was forfeited, which a census follows. */
   void onTaken(Book book, int from, Taken taken) {
-    book.row.add(Book.CEILING, paidTwice(from, taken) - taken.units());
+    long unpaid = taken.units() - paidTwice(from, taken);
+    if (site.counting) {
+      book.row.add(Book.CEILING, -unpaid);
+    }
   }
 
   /**
@@ -252,7 +250,9 @@ final class Claims {
       return voided;
     }
     if (claim.granted) {
-      return Math.max(voided, Math.min(claim.units, payment.units()));
+      long covered = Math.clamp(payment.units() - voided, 0, claim.beyondPayments());
+      claim.paid += covered;
+      return voided + covered;
     }
     claim.askers.forEach(asker -> replay(asker, claim.units, payment.units(), payer));
     close(claim);

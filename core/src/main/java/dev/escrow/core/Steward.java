@@ -161,6 +161,7 @@ final class Steward {
 
   void onTaken(int from, Taken taken) {
     claims.onTaken(read(taken.account()), from, taken);
+    reviewLine(taken.account());
   }
 
   void onReport(int from, Report report) {

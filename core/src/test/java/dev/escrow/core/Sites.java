@@ -168,6 +168,14 @@ final class Sites {
     return ledger(to).streams().cursor(from, lane) > first;
   }
 
+  void deliverOneRecord(int from, int to, Lane lane) {
+    Outbox outbox = ledger(from).streams().outbox(to, lane);
+    long first = ledger(to).streams().cursor(from, lane);
+    if (first < outbox.end()) {
+      apply(to, 0, List.of(), List.of(outbox.frame(first, 0)), List.of());
+    }
+  }
+
   /** Tells the sender how much of one lane has been applied. */
   void confirm(int from, int to, Lane lane) {
     Streams theirs = ledger(to).streams();

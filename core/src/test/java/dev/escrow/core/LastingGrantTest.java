@@ -1,0 +1,88 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.Answer.Yes;
+import dev.escrow.core.Sites.Pending;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A cut keeps a grant from its verdict for longer than its ID is remembered. */
+class LastingGrantTest {
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+  private static final int WEST = 2;
+  private static final Key ACME = Sites.key("acme");
+  private static final long HOUR = 3_600_000;
+
+  private final Sites sites = new Sites(3, 50, new EvenSplit());
+
+  private void buy(String id, long units) {
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own(id), units, STEWARD));
+  }
+
+  private static Request job(long units) {
+    return new Request.Redeem(ACME, own("job"), units);
+  }
+
+  /** The steward grants EAST 30 of 100, and EAST is cut off before it hears. */
+  private void grantToEastAndCutItOff() {
+    buy("first", 100);
+    sites.send(EAST, job(30));
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    for (int hop = 0; hop < 2; hop++) {
+      sites.deliver(STEWARD, WEST, Lane.URGENT);
+      sites.deliver(WEST, STEWARD, Lane.URGENT);
+    }
+    sites.isolate(EAST);
+  }
+
+  @Test
+  void aGrantWithdrawnAfterADayDoesNotRefundTheRetryThatPaidElsewhere() {
+    grantToEastAndCutItOff();
+    buy("second", 200);
+    assertThat(sites.send(WEST, job(30)).isYes()).as("from local rights").isTrue();
+    sites.runUntilQuiet();
+    sites.elapse(25 * HOUR);
+    sites.heal();
+    sites.runUntilQuiet();
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(270);
+  }
+
+  private void shareAGrantAndCutOffEastsConfirmation() {
+    buy("first", 100);
+    Pending east = sites.send(EAST, job(30));
+    Pending west = sites.send(WEST, job(30));
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    sites.deliver(STEWARD, WEST, Lane.URGENT);
+    sites.isolate(EAST);
+    sites.runUntilQuiet();
+    assertThat(List.of(east, west)).allMatch(Pending::isYes);
+  }
+
+  @Test
+  void aSharedGrantConfirmedADayLateLeavesTheRestRedeemable() {
+    shareAGrantAndCutOffEastsConfirmation();
+    sites.elapse(25 * HOUR);
+    sites.heal();
+    sites.runUntilQuiet();
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(70);
+    assertThat(sites.settle(WEST, new Request.Redeem(ACME, own("rest"), 70)))
+        .isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void aCheckpointCanBeLoadedAfterALateConfirmationHasAnsweredAWaitingClaim() {
+    shareAGrantAndCutOffEastsConfirmation();
+    sites.elapse(28 * HOUR);
+    sites.heal();
+    sites.send(STEWARD, job(70));
+    for (int record = 0; record < 4; record++) {
+      sites.deliverOneRecord(EAST, STEWARD, Lane.URGENT);
+      sites.reload(STEWARD);
+    }
+  }
+}
