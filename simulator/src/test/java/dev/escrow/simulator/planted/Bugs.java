@@ -44,7 +44,7 @@ final class Bugs {
               "duplicate-returned-twice",
               "A withdrawn grant is refunded though its duplicate already was",
               "core/Claims",
-              "recorded - Math.max(recorded, claim.units)",
+              "-claim.beyondPayments()",
               "-claim.units",
               MADE),
           new Bug(
