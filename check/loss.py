@@ -65,20 +65,18 @@ class Bereft(Account):
         return min(sum(own.values()), sum(self.shaky.values()))
 
     def paid_twice_unlisted(self):
-        """The three kinds. A duplicate between survivors that the steward never heard of is not among them."""
+        """The two kinds. A duplicate between survivors from before the fence is not among them."""
         units = 0
         for (is_buy, request_id), attempts in self.ids.items():
             charges = [c for c in attempts if may_charge(c)]
             if is_buy or minted_site(request_id) or not self.inherited or not charges:
                 continue
             first = min(c["sent"] for c in charges)
-            heard = {c["site"] for c in charges if c["sent"] <= self.loss["gone"]}
             late = {c["site"] for c in charges if c["got"] >= self.fenced_from}
             sites = {c["site"] for c in charges}
-            just_returned = len(heard) > 1 and any(map(self.in_its_last_moments, charges))
             its_own = self.lost in sites and max(c["got"] for c in charges) >= self.unheard_from
             retried = first <= self.loss["gone"] and late
-            if just_returned or its_own or retried:
+            if its_own or retried:
                 units += (len(sites) - 1) * max(c["units"] for c in charges)
         return units
 
