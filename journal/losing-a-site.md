@@ -20,7 +20,7 @@ A join runs the same census. It writes off nothing, which the tests check, and i
 | Every change to a book | About 20 bytes for each request in `churn`, whose limit is 40 |
 | Each book now and then | The others go on spending for hours before a fence, and all of that would count as lost |
 | Hold a purchase's yes until the heir has it | It would forget no purchase, but add a round trip to each, and stop sales while the heir is cut off |
-| **The steward's own sales, spending and refunds** | Each holder keeps a tally of the rest in its row, and hands it in only at a census |
+| **The steward's own sales and spending, and each duplicate** | Each holder keeps a tally of the rest in its row, and hands it in only at a census |
 
 **A purchase could be spent twice.** Bequests are paced and loans are not, so a site could hold a purchase's rights while the heir had never heard of it.
 After the fence a retry made them again: 125 units for 100 bought, in `FenceTest`. The last two of these were built.
@@ -33,40 +33,38 @@ After the fence a retry made them again: 125 units for 100 bought, in `FenceTest
 | Send the ID ahead of the rights, until the heir has confirmed it (the commit "core: a lost steward's sales travel ahead of their rights…") | The kindest, as a retry replays. But a loan after a burst of purchases grew from 19 bytes to 47, and a 50 kB/s link spread 13,507 of 20,000 accounts in 30 s. It took 170 lines, and failed when the heir was lost too |
 | **Credit no unknown own ID where the census finds a surplus** | It costs nothing until the day, and then holds up those few accounts' own-ID purchases for a retention period |
 
-That is enough. With no surplus, the survivors have had no more than the known purchases, so a forgotten one can safely be credited again, whoever's rights they were.
-`RosterInAnyOrderTest` now checks their holdings and spending against each purchase ID counted once: without the rule seed 1,382 fails, and with it none of 8,000.
+With no surplus, the survivors have had no more than the known purchases, so a forgotten one can safely be credited again. Without the rule, seed 1,382 of `RosterInAnyOrderTest` fails.
 
-**Duplicates that the steward never heard of.** Each site reads back what the lost steward had not confirmed, and tells every member, since the other charge may have been
-confirmed, and then only its own site's store knows of it. That is the backlog once more on each link. The duplicate is listed, and not put in the pool: a steward whose receipt
-was lost may have returned it and spent it, and a fence must make no rights. Those that it did return were then listed twice, so a refund's bequest now names the ID and who paid.
+**Duplicates took four tries.** A tally holds what its site paid, so the heir must know where tallies overlap. It was first told of the steward's *refunds*,
+but a refund is about rights: an open grant earns one, and may never reach a tally. Each patch moved the error (the last was `5682082`), and no random test had an exact answer.
+`BooksInAnyOrderTest` has one, and that design failed 62 of its first 3,000 games.
+
+Now only a *payment* counts: a yes that is in a tally, from rights or from a grant. Of two for one ID the smaller is void, and the heir is told which (`Payments`).
+A holder keeps its payments until the heir has heard what came of them, and in a census reads the rest back to every member, since the other payer may have been settled.
+The steward and the census use one rule, and none of 270,000 games fails. A duplicate found then is listed, not put in the pool: the lost steward may have returned it and spent it.
+
+| Also argued | Why not |
+|---|---|
+| Tell the payer, not the heir, that its payment is void | A census must then allow for such news in flight, and unequal amounts need ranges |
+| Name the steward's own payments to its heir | It would find the last hidden kind, at 20 bytes and an ID's storage for each. Instead, a surplus that they could explain is not called a purchase |
+| After a fence, ask every site about each own ID | It would end `insufficient` for a charged ID, at 22 messages for each refusal, for a day |
+
+It costs about 21 bytes for each grant to an own ID, and two small messages for each holder that has paid in the last 5 s. While an heir is cut off, its steward's holders keep their payments on disk.
+
+The read-back first took the urgent lane. With 60,000 IDs on a 100 kB/s link, 124 of 144 callers who needed it were told `unavailable`, and in the bulk lane none of 135, though
+they waited 121 ms, not 25. At 1 MB/s it was 4 of 19, and is 1 of 15. The census took no longer.
 
 **What failed.**
-- A grant to two sites was added back to the estate at once, in case both put it in their tallies. An independent check found a write-off of twice
-  an account's purchases, after one of them had withdrawn. It is now added back only when the second site confirms.
-- Sent at once, 20,000 purchases' worth blocked a 50 kB/s link, and a waiting request was late (`BackgroundTrafficTest`). The bulk lane did
-  the same, as its window starts at 1 MiB. They now wait on the shelf and are paced by `Congestion`. With a floor of 64 a lap, they kept
-  the link looking queued, and loans reached only 17,199 of the accounts in 30 s. Backing off to 4 and creeping up, all have theirs in under 24 s.
+- Sent at once, 20,000 purchases' bequests blocked a 50 kB/s link, in either lane (`BackgroundTrafficTest`). They are now paced by `Congestion`.
+  With a floor of 64 a lap, loans reached only 17,199 of the accounts in 30 s; with 4, all in under 24 s.
 - Tallies were handed in as soon as a census began. If it was for a join, or another loss, they could go to a steward that was dead but
   not yet fenced, and purchases were forgotten. `RosterInAnyOrderTest` found that twice. Now they wait until every member has spoken.
-- A packet that left just after the fence told the fenced site that its outbox was confirmed. It concluded that it had gone back in time,
-  and its alarm asked for its newest disks (6 of 100 seeds of `LostSiteTest`).
-- An independent check lost a steward together with a site that had sold minted purchases, and those units vanished unlisted. The heir is now
-  told their sum too, and uses whatever of it no surviving seller owns to. It also had the two sides of a cut fence each other, in silence.
-  A fence now needs most of the sites, or the operator's word, and sites that have fenced each other raise an alarm.
+- A packet that left just after the fence confirmed the fenced site's outbox, so it thought that it had gone back in time (6 of 100 seeds of `LostSiteTest`).
+- A steward was lost with a site that had sold minted purchases, and those vanished unlisted. The heir is now told their sum too.
+- The two sides of a cut fenced each other, in silence. A fence now needs most of the sites, or the operator's word.
 
-**Costs,** in the simulator, before those three changes. It adds a byte to each message to an heir, and one message to each minted purchase.
-
-| | Before | After |
-|---|---|---|
-| `churn` at scale 0.3 for 60 s, one node a site, no faults: bytes a request | 79.59 | 79.72 |
-| The same: p99.9 | 340 ms | 340 ms |
-| To the heir, for an account's first purchase under an own ID | | 41 bytes |
-| The census after losing the only steward of a million accounts, with two sites left, 95 ms apart | | 106 s, 70 MB |
-
-A holder's row has one more column, and an heir keeps a short row for each account. The census was not run with more accounts, or under a heavy load.
-
-**Do the tests bite?** Five faults were planted by hand, and `RosterInAnyOrderTest` caught each within 400 seeds: gifts during a census, charges
-sent apart from reports, markers that do not wait for the bulk lane, a lost site's grant returned to the pool, and pledges kept to a lost steward.
+**Costs,** as first built: 41 bytes to the heir for an account's first purchase, and 79.72 bytes a request in `churn` for 79.59. With a million accounts
+and two sites left, 95 ms apart, the census took 106 s and 70 MB. It was not run with more.
 
 **The rules' version** is one byte at the head of each entry, checkpoint and packet. A digest of the ledger's decisions would catch a forgotten
 bump, but would change with every tuning of placement, and no cluster has been deployed yet.
