@@ -7,11 +7,12 @@ import dev.escrow.core.bytes.Encoder;
  * Which sites the leader can reach. It only steers waiting; no right depends on it.
  *
  * @param notUp the sites that are {@link Reach#SILENT} or {@link Reach#CUT}
- * @param watched those whose datagrams are known to get through. The ledger only keeps this for the
- *     next leader, which could not find it out during a cut.
+ * @param watched those to which beacons have ever got and back
+ * @param blocked those to which only connections do now. The ledger just keeps these two for the
+ *     next leader, which could not find them out during a cut.
  */
-public record View(int notUp, int cut, int watched) {
-  public static final View CONNECTED = new View(0, 0, 0);
+public record View(int notUp, int cut, int watched, int blocked) {
+  public static final View CONNECTED = new View(0, 0, 0, 0);
 
   public Reach of(int site) {
     if ((cut >> site & 1) != 0) {
@@ -26,15 +27,15 @@ public record View(int notUp, int cut, int watched) {
 
   /** The same for these sites alone, and with those others cut off. */
   View among(int sites, int cutOff) {
-    return new View((notUp & sites) | cutOff, (cut & sites) | cutOff, watched);
+    return new View((notUp & sites) | cutOff, (cut & sites) | cutOff, watched, blocked);
   }
 
   void encode(Encoder out) {
-    out.count(notUp).count(cut).count(watched);
+    out.count(notUp).count(cut).count(watched).count(blocked);
   }
 
   static View decode(Decoder in) {
     int sets = 1 << Topology.MAX_SITES;
-    return new View(in.below(sets), in.below(sets), in.below(sets));
+    return new View(in.below(sets), in.below(sets), in.below(sets), in.below(sets));
   }
 }

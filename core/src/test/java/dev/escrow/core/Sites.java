@@ -147,7 +147,7 @@ final class Sites {
   void cutOff(int lonely) {
     for (int site = 0; site < count(); site++) {
       int lost = (lonely >> site & 1) != 0 ? ((1 << count()) - 1) & ~(1 << site) : lonely;
-      views.set(site, new View(lost, lost, 0));
+      views.set(site, new View(lost, lost, 0, 0));
     }
     elapse(0);
   }

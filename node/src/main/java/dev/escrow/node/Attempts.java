@@ -18,6 +18,9 @@ final class Attempts {
   /** The same with no slack, for one that could never be answered otherwise. */
   static final long LAST_MOMENT_NANOS = Millis.toNanos(186);
 
+  /** The promised 500 ms, less a tick and the trips to and from a caller. */
+  static final long CONNECTED_PATIENCE_NANOS = Millis.toNanos(460);
+
   /**
    * A write that may be in a log gets the promised 500 ms and some slack, however short its
    * deadline. Its retry could only start the same wide-area wait again.

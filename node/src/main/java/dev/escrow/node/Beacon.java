@@ -10,40 +10,60 @@ import java.util.List;
  * connections. It tells ages, so any one beacon makes up for all that were lost before it.
  *
  * @param from the site that sent it
+ * @param clockMillis the sending node's own, which starts at random
  * @param doubtMillis for how long the sender has not been sure of its site's majority
- * @param sightings of the receiver, and of any site that either of the two misses. The sender has
- *     just seen the rest.
+ * @param reports its own, and those of the sites that the receiver may not hear
  */
-record Beacon(int from, int doubtMillis, List<Sighting> sightings) {
+record Beacon(int from, long clockMillis, int doubtMillis, List<Report> reports) {
   static final int OLDEST_MILLIS = 10_000;
 
+  /** With more, a beacon would not fit in a datagram. */
+  static final int MAX_GAPS = 160;
+
   /**
-   * How long ago the sender last had news of a site.
+   * What one site had heard of all the others. Those that it does not name were on time.
    *
-   * @param directMillis in a beacon of the site's own
-   * @param anyhowMillis in that, or in a third site's
-   * @param sawYouMillis that the site had news of the receiver
+   * @param madeMillis how long ago that was
+   * @param cameMillis how long ago the report reached the sender
    */
-  record Sighting(int site, int directMillis, int anyhowMillis, int sawYouMillis) {}
+  record Report(int by, int madeMillis, int cameMillis, List<Gap> gaps) {
+    void encode(Encoder out) {
+      out.count(by).count(madeMillis).count(cameMillis).all(gaps, gap -> gap.encode(out));
+    }
+
+    static Report decode(Decoder in) {
+      return new Report(anySite(in), age(in), age(in), in.all(() -> Gap.decode(in)));
+    }
+  }
+
+  /**
+   * @param silentMillis since the site's last beacon had come
+   * @param lagMillis how much longer than usual that one took
+   * @param misaddressed whether it may still have been sending to a leader that had gone
+   */
+  record Gap(int site, int silentMillis, int lagMillis, boolean misaddressed) {
+    void encode(Encoder out) {
+      out.count(site).count(silentMillis).count(lagMillis).flag(misaddressed);
+    }
+
+    static Gap decode(Decoder in) {
+      return new Gap(anySite(in), age(in), age(in), in.flag());
+    }
+  }
 
   byte[] encode() {
-    Encoder out = new Encoder().count(from).count(doubtMillis);
-    return out.all(
-            sightings,
-            s ->
-                out.count(s.site).count(s.directMillis).count(s.anyhowMillis).count(s.sawYouMillis))
-        .take();
+    Encoder out = new Encoder().count(from).count(clockMillis).count(doubtMillis);
+    return out.all(reports, report -> report.encode(out)).take();
   }
 
   static Beacon decode(byte[] bytes, int sites) {
     Decoder in = new Decoder(bytes);
-    return new Beacon(
-        in.below(sites),
-        age(in),
-        // The sender may know of a new site that this node's cluster file does not name yet.
-        in.all(() -> new Sighting(in.below(Topology.MAX_SITES), age(in), age(in), age(in))).stream()
-            .filter(sighting -> sighting.site() < sites)
-            .toList());
+    return new Beacon(in.below(sites), in.count(), age(in), in.all(() -> Report.decode(in)));
+  }
+
+  /** The sender may know of a new site that this node's cluster file does not name yet. */
+  private static int anySite(Decoder in) {
+    return in.below(Topology.MAX_SITES);
   }
 
   private static int age(Decoder in) {

@@ -130,7 +130,7 @@ final class FarLeader {
 
   /** Every other one goes by way of some other node, so that a new leader misses few. */
   void sendBeacon(byte[] beacon) {
-    int to = ++beacons % 2 == 0 && isKnown() ? node : nodeInTurn(beacons / 2);
+    int to = ++beacons % 2 == 0 && isKnown() ? node : otherInTurn(beacons / 2);
     network.send(new NodeId(site, to), Channel.BEACON, beacon);
   }
 
@@ -140,8 +140,10 @@ final class FarLeader {
     }
   }
 
-  private int nodeInTurn(long turn) {
-    return inTurn(turn % 2 == 0 ? cluster.gateways(site) : cluster.members().get(site), turn / 2);
+  private int otherInTurn(long turn) {
+    List<Integer> nodes = turn % 2 == 0 ? cluster.gateways(site) : cluster.members().get(site);
+    int other = inTurn(nodes, turn / 2);
+    return other == node && isKnown() ? inTurn(nodes, turn / 2 + 1) : other;
   }
 
   private static int inTurn(List<Integer> nodes, long turn) {

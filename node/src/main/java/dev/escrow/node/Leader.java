@@ -35,11 +35,6 @@ final class Leader {
 
   private static final long STALL_NANOS = Millis.toNanos(40);
 
-  /**
-   * What is left of the promised 500 ms after a tick's delay and the trips to and from a caller.
-   */
-  private static final long CONNECTED_PATIENCE_NANOS = Millis.toNanos(460);
-
   private record Proposal(Entry entry, List<Attempt> attempts, long nanos) {}
 
   private final Host host;
@@ -125,7 +120,7 @@ final class Leader {
 
   private View allSilent() {
     View proposed = sightings.proposed();
-    return new View(~(1 << self), proposed.cut(), proposed.watched());
+    return new View(~(1 << self), proposed.cut(), proposed.watched(), proposed.blocked());
   }
 
   Links links() {
@@ -262,7 +257,7 @@ final class Leader {
     int decider = attempt.request.decidedBy(topology, self);
     boolean ownPurchase = attempt.request instanceof Request.Purchase p && !p.id().minted();
     long forwardingNanos = ownPurchase ? 0 : Millis.toNanos(topology.rttMillis(self, decider));
-    long patienceNanos = CONNECTED_PATIENCE_NANOS + links.reachability().addedDelayNanos();
+    long patienceNanos = Attempts.CONNECTED_PATIENCE_NANOS + links.reachability().addedDelayNanos();
     long overdueNanos = nowNanos - attempt.askedNanos - patienceNanos;
     return (overdueNanos >= 0 && links.hiccups().brokenAround(attempt.askedNanos, nowNanos))
         || (overdueNanos >= forwardingNanos

@@ -299,7 +299,6 @@ final class Link {
     if (knewOld) {
       lanes.forEach(LaneSender::rewind);
     }
-    reachability.awaitNewLeader(site, nowNanos);
     calls.leaderChanged(nowNanos);
     for (Attempt attempt : calls.giveUp()) {
       attempt.noteResent();

@@ -169,7 +169,7 @@ final class Links {
       if (link.leader.wallClockIsFarOff()) {
         alarms.add("the clocks here and at " + other + " differ by over an hour; set them right");
       }
-      if (reachability.blocksBeacons(link.site)) {
+      if (Reachability.has(reachability.view().blocked(), link.site)) {
         alarms.add(
             "UDP does not get to "
                 + other
@@ -186,9 +186,6 @@ final class Links {
     if (envelope.kind() == Envelope.Kind.ALIVE || envelope.kind() == Envelope.Kind.LEADERLESS) {
       reachability.heard(link.site, true, now);
       hiccups.heardSpokesman(link.site, now);
-      if (envelope.kind() == Envelope.Kind.ALIVE) {
-        reachability.awaitNewLeader(link.site, now);
-      }
       return;
     }
     Packet packet = Packet.decode(in);

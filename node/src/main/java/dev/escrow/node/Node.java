@@ -46,7 +46,7 @@ public final class Node {
   /** Two missed heartbeats from the site's leader. */
   static final long LEADER_DOUBTED_NANOS = Millis.toNanos(55);
 
-  /** A site that has had no leader for this long is down, and keeps no caller waiting. */
+  /** A site that has had no leader for this long is down. */
   private static final long SITE_DOWN_NANOS = Millis.toNanos(1_500);
 
   private final Host host;
@@ -73,6 +73,9 @@ public final class Node {
   private long ledNanos;
   private Runnable onNewLeader = () -> {};
   private boolean hasServed;
+
+  /** Without them a cut cannot be declared in time, so a new site is not ready without them. */
+  private boolean hasBeacons;
 
   /** Every node of a site must be given the same placement. The rest is each node's own affair. */
   public record Settings(Placement placement, RaftLog.Settings log, Store.Settings store) {
@@ -104,7 +107,7 @@ public final class Node {
     attempts = new Attempts(loop, recent);
     forwarding =
         new Forwarding(host, log, attempts, this::admit, this::behindNanos, this::entryGapNanos);
-    lookout = new Lookout(cluster.topology(), site, loop.nanos());
+    lookout = new Lookout(cluster.topology(), site, loop.random(), loop.nanos());
     spokesman = new Spokesman(host, lookout);
     interregnum = new Interregnum(loop);
     ticker = new Ticker(loop, this::tick);
@@ -227,7 +230,7 @@ public final class Node {
       alarms.addAll(leader.links().alarms());
     }
     return new NodeStatus(
-        serving(),
+        serving() && hasBeacons,
         log.leader(),
         log.term(),
         log.progress(),
@@ -257,6 +260,11 @@ public final class Node {
 
   private View view() {
     return leader != null ? leader.view() : ledger.view();
+  }
+
+  /** One that is cut off cannot be tried. */
+  private int sitesWithoutBeacons() {
+    return ledger.topology().roster().members() & ~(1 << site | view().watched() | view().cut());
   }
 
   private void admit(Attempt attempt) {
@@ -301,6 +309,7 @@ public final class Node {
     long now = loop.nanos();
     long pauseNanos = TICK_NANOS;
     hasServed |= serving();
+    hasBeacons |= serving() && sitesWithoutBeacons() == 0;
     forwarding.tick();
     if (leader != null) {
       leader.tick();
@@ -332,8 +341,12 @@ public final class Node {
 
   /** A new leader does not know how long a call had waited before it was first sent on. */
   private boolean isHeldUp(Attempt attempt, long nowNanos) {
-    return leader != null
-        ? leader.isHeldUp(attempt, nowNanos)
+    if (leader != null) {
+      return leader.isHeldUp(attempt, nowNanos);
+    }
+    // A node that has just been plugged in again cannot tell that from its site being down.
+    return log.leaderSilenceNanos() >= SITE_DOWN_NANOS
+        ? nowNanos - attempt.askedNanos >= Attempts.CONNECTED_PATIENCE_NANOS
         : view().notUp() != 0 && interregnum.isFromEarlierTerm(attempt);
   }
 
@@ -342,9 +355,8 @@ public final class Node {
     if (leader != null) {
       return leader.mayBePartitioned();
     }
-    long silenceNanos = log.leaderSilenceNanos();
     return view().cut() != 0
-        || silenceNanos >= (view().notUp() != 0 ? LEADER_DOUBTED_NANOS : SITE_DOWN_NANOS);
+        || (view().notUp() != 0 && log.leaderSilenceNanos() >= LEADER_DOUBTED_NANOS);
   }
 
   boolean hearsLeader(long withinNanos) {

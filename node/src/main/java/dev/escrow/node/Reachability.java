@@ -15,9 +15,8 @@ import java.util.stream.LongStream;
  *
  * <p>A site is up while its heartbeats are heard and say that it hears us, directly or through a
  * third site. Silence must be noticed within the promised 200 ms, which is too soon to be sure of a
- * cut. So a site is first silent, which only makes callers retry. It is cut only when the {@link
- * Lookout} too has lost it, since a connection that is silent may just be stalled. Where the
- * network blocks beacons, nothing but time tells the two apart.
+ * cut. So a site is first silent, which only makes callers retry. Its {@link Absence} decides when
+ * it is cut.
  */
 final class Reachability {
   static final int NO_RELAY = -1;
@@ -29,26 +28,6 @@ final class Reachability {
 
   /** A new leader may hear nothing for a round trip and this long, until the others know of it. */
   static final long FINDING_NANOS = Millis.toNanos(100);
-
-  /** A node that has only begun to look may wait for its first beacon, and then meet a step. */
-  private static final long FIRST_LOOK_NANOS = Millis.toNanos(800);
-
-  /** What a proof may take beyond its round trip, when a few of its beacons are lost. */
-  private static final long PROOF_SLACK_NANOS = Millis.toNanos(200);
-
-  /**
-   * A packet that got there and back shows that there was no cut, until this long after it left.
-   */
-  private static final long ECHO_GOOD_NANOS = Millis.toNanos(800);
-
-  /** A stall that has lasted this long has made those who wait for it late already. */
-  private static final long HOPELESS_STALL_NANOS = Millis.toNanos(500);
-
-  /** A connection that stalls for longer is broken, and its site is cut in spite of beacons. */
-  private static final long LONGEST_STALL_NANOS = Millis.toNanos(10_000);
-
-  /** Heartbeats that outlast beacons by this much show that the network blocks UDP. */
-  private static final long BLOCKED_AFTER_NANOS = Millis.toNanos(1_500);
 
   /** An echo waits up to this long for the next packet back. */
   private static final long ECHO_NANOS = Millis.toNanos(30);
@@ -63,7 +42,6 @@ final class Reachability {
   private Hearing hearing = Hearing.NONE;
   private View view;
   private int doubted;
-  private boolean surelyPartitioned;
   private long addedDelayNanos;
 
   Reachability(
@@ -106,26 +84,13 @@ final class Reachability {
     }
   }
 
-  /**
-   * Packets from before a cut or a pause can turn up long after. So a site that was lost is
-   * believed again only once it echoes something that was sent since.
-   */
   void says(int site, Hearing says, OptionalLong echoedNanos, long nowNanos) {
     Peer peer = peers[site];
-    if (peer.lostNanos.isEmpty()
-        || (echoedNanos.isPresent() && echoedNanos.getAsLong() - peer.lostNanos.getAsLong() >= 0)) {
+    if (peer.absence.believes(echoedNanos)) {
       peer.says = says;
       if (has(says.anyhow(), self) && echoedNanos.orElse(peer.echoedNanos) - peer.echoedNanos > 0) {
-        peer.echoedNanos = echoedNanos.getAsLong();
-        peer.noteTrip(nowNanos - peer.echoedNanos);
+        peer.echoed(echoedNanos.getAsLong(), nowNanos);
       }
-    }
-  }
-
-  /** Only beacons can tell whether a site that is changing leaders hears us. */
-  void awaitNewLeader(int site, long nowNanos) {
-    if (!peers[site].watched) {
-      peers[site].awaitProof(nowNanos);
     }
   }
 
@@ -134,40 +99,49 @@ final class Reachability {
     for (Peer peer : peers) {
       peer.heardNanos += stalledNanos;
       peer.heardDirectNanos += stalledNanos;
-      peer.upNanos += stalledNanos;
-      peer.echoedNanos += stalledNanos;
-      if (view.of(peer.site) != Reach.CUT && stalledNanos >= SILENT_AFTER_NANOS) {
-        peer.awaitProof(nowNanos);
+      if (view.of(peer.site) != Reach.CUT) {
+        peer.echoedNanos += stalledNanos;
+        peer.absence.excuse(stalledNanos, nowNanos);
       }
     }
   }
 
   void update(long nowNanos) {
     listen(nowNanos);
-    surelyPartitioned = false;
+    boolean partitioned = false;
     for (Peer peer : peers) {
-      surelyPartitioned |=
-          has(view.cut() & members.getAsInt(), peer.site)
-              && !lookout.mayBeDelayed(peer.site, nowNanos);
+      if (peer.site != self) {
+        boolean heard = has(hearing.anyhow(), peer.site);
+        peer.absence.look(
+            heard && has(peer.says.anyhow(), self), heard, peer.echoedNanos, nowNanos);
+        partitioned |= peer.absence.isProvenCut() && has(members.getAsInt(), peer.site);
+      }
     }
     int notUp = 0;
     int cut = 0;
     int watched = 0;
+    int blocked = 0;
     doubted = 0;
     addedDelayNanos = 0;
     for (Peer peer : peers) {
-      Reach reach = peer.site == self ? Reach.UP : peer.judge(nowNanos);
-      watched |= peer.watched ? 1 << peer.site : 0;
+      int bit = 1 << peer.site;
+      boolean wasLost = peer.absence.isLost();
+      Reach reach = peer.site == self ? Reach.UP : peer.absence.judge(partitioned, nowNanos);
+      if (peer.absence.isLost() && !wasLost) {
+        peer.says = Hearing.NONE;
+      }
+      watched |= peer.absence.isWatched() ? bit : 0;
+      blocked |= peer.absence.isBlocked() ? bit : 0;
       if (reach != Reach.UP) {
-        notUp |= 1 << peer.site;
-        cut |= reach == Reach.CUT ? 1 << peer.site : 0;
-        doubted |= reach == Reach.CUT || !peer.isBrieflyStalled(nowNanos) ? 1 << peer.site : 0;
+        notUp |= bit;
+        cut |= reach == Reach.CUT ? bit : 0;
+        doubted |= reach == Reach.CUT || !peer.absence.isBrieflyStalled(nowNanos) ? bit : 0;
       } else {
         long usualNanos = Millis.toNanos(rttMillis(relayTo(peer.site), peer.site)) + ECHO_NANOS;
         addedDelayNanos = Math.max(addedDelayNanos, peer.tripNanos - usualNanos);
       }
     }
-    view = new View(notUp, cut, watched);
+    view = new View(notUp, cut, watched, blocked);
   }
 
   private void listen(long nowNanos) {
@@ -187,11 +161,6 @@ final class Reachability {
   /** Whether callers may be owed an answer in 200 ms, on account of one of these sites. */
   boolean mayBePartitioned(int sites) {
     return (doubted & sites) != 0;
-  }
-
-  /** Whether the site's heartbeats have been getting through without its beacons. */
-  boolean blocksBeacons(int site) {
-    return peers[site].blocked;
   }
 
   /** The most that a slow link now adds to a round trip from here. */
@@ -239,11 +208,10 @@ final class Reachability {
 
   private final class Peer {
     final int site;
-    final long rttNanos;
+    final Absence absence;
     long heardDirectNanos;
     long heardNanos;
     Hearing says = Hearing.NONE;
-    long upNanos;
 
     /** When the latest packet was sent that it is known to have got. */
     long echoedNanos;
@@ -251,161 +219,45 @@ final class Reachability {
     /** How long packets take to get there and back. */
     long tripNanos;
 
-    /** When beacons last failed to get there and back. */
-    long severedNanos;
-
-    /** Until then a proof that it is connected may be on its way, so it is not cut. */
-    long graceEndNanos;
-
-    /** When it was first cut, or this node away, since it was last up. */
-    OptionalLong lostNanos = OptionalLong.empty();
-
-    /** When it was last cut, or this node began to look. */
-    long cutNanos;
-
-    boolean hadWayIn = true;
-    boolean watched;
-    boolean blocked;
-
     Peer(int site, View inherited, long nowNanos) {
       this.site = site;
-      rttNanos = Millis.toNanos(topology.rttMillis(self, site));
+      long rttNanos = Millis.toNanos(topology.rttMillis(self, site));
       long foundNanos = nowNanos + rttNanos + FINDING_NANOS;
       long neverNanos = nowNanos - LONG_AGO_NANOS;
+      absence = new Absence(lookout, site, rttNanos, inherited, foundNanos, nowNanos);
       heardNanos = neverNanos;
       heardDirectNanos = neverNanos;
       echoedNanos = neverNanos;
-      cutNanos = nowNanos;
-      severedNanos = nowNanos;
-      watched = has(inherited.watched(), site);
       if (inherited.up(site)) {
         // It is taken to stay up, and by the same route, until it has had time to find this leader.
-        boolean direct = !lookout.seesOnlyByDetour(site);
+        boolean direct = !lookout.hearsOnlyByDetour(site);
         heardNanos = foundNanos;
         heardDirectNanos = direct ? foundNanos : neverNanos;
         says = new Hearing(direct ? 1 << self : 0, 1 << self, 0);
-      } else {
-        lostNanos = OptionalLong.of(nowNanos);
       }
-      // Even a cut may have healed during the election, so it is only silence until then.
-      upNanos = nowNanos;
-      graceEndNanos =
-          inherited.of(site) == Reach.CUT
-              ? foundNanos
-              : nowNanos + (watched ? FIRST_LOOK_NANOS : LONGEST_STALL_NANOS);
+    }
+
+    void echoed(long sentNanos, long nowNanos) {
+      long tookNanos = nowNanos - sentNanos;
+      echoedNanos = sentNanos;
+      // It rises slowly, since a packet that a brief cut has held is no sign of added delay.
+      tripNanos = Math.min(tookNanos, tripNanos + (tookNanos - tripNanos) / 8);
+      lookout.sawRoundTrip(site, tookNanos, nowNanos);
     }
 
     void brief(Encoder out, long nowNanos) {
-      LongStream.of(heardDirectNanos, heardNanos, upNanos, echoedNanos, severedNanos, graceEndNanos)
+      LongStream.of(heardDirectNanos, heardNanos, echoedNanos)
           .forEach(nanos -> out.signed(nanos - nowNanos));
-      says.encode(out.signed(tripNanos)).flag(hadWayIn).flag(lostNanos.isPresent());
-      lostNanos.ifPresent(nanos -> out.signed(nanos - nowNanos));
+      absence.brief(says.encode(out.signed(tripNanos)), nowNanos);
     }
 
     void takeBriefing(Briefing briefing) {
       heardDirectNanos = briefing.time();
       heardNanos = briefing.time();
-      upNanos = briefing.time();
       echoedNanos = briefing.time();
-      severedNanos = briefing.time();
-      graceEndNanos = briefing.time();
       tripNanos = briefing.in().signed();
       says = Hearing.decode(briefing.in());
-      hadWayIn = briefing.in().flag();
-      lostNanos = briefing.in().flag() ? OptionalLong.of(briefing.time()) : OptionalLong.empty();
-    }
-
-    Reach judge(long nowNanos) {
-      if (!watched && lookout.unprovenNanos(site, nowNanos) < SILENT_AFTER_NANOS) {
-        watched = true;
-        blocked = false;
-        graceEndNanos = nowNanos;
-      }
-      boolean wayIn = lookout.isWatching(site, nowNanos) || (!watched && hasWayIn());
-      if (wayIn && !hadWayIn) {
-        awaitProof(nowNanos); // The way out may have healed too.
-        if (lostNanos.isEmpty()) {
-          // Or a step in delay has held up the news, and holds up the way out as well.
-          graceEndNanos = later(graceEndNanos, nowNanos + Lookout.LONGEST_GAP_NANOS);
-        }
-      }
-      hadWayIn = wayIn;
-      if (has(hearing.anyhow(), site) && has(says.anyhow(), self)) {
-        noteUp(nowNanos);
-        return Reach.UP;
-      }
-      boolean connected = lookout.seesIn(site, nowNanos) && lookout.seesOut(site, nowNanos);
-      if (!connected) {
-        severedNanos = nowNanos;
-      }
-      if (connected ? stalledNanos(nowNanos) < LONGEST_STALL_NANOS : isInDoubt(nowNanos)) {
-        return Reach.SILENT;
-      }
-      if (lostNanos.isEmpty()) {
-        lostNanos = OptionalLong.of(nowNanos);
-        says = Hearing.NONE;
-      }
-      cutNanos = nowNanos;
-      return Reach.CUT;
-    }
-
-    /** It rises slowly, since a packet that a brief cut has held is no sign of added delay. */
-    void noteTrip(long tookNanos) {
-      tripNanos = Math.min(tookNanos, tripNanos + (tookNanos - tripNanos) / 8);
-    }
-
-    private void noteUp(long nowNanos) {
-      upNanos = nowNanos;
-      lostNanos = OptionalLong.empty();
-      long unprovenNanos = Math.min(lookout.unprovenNanos(site, nowNanos), nowNanos - cutNanos);
-      blocked |= unprovenNanos >= BLOCKED_AFTER_NANOS;
-      watched &= !blocked;
-      if (!watched) {
-        awaitProof(nowNanos);
-      }
-    }
-
-    /**
-     * Only the site can say that the way out is still cut, and a step in delay may hold that up.
-     * That a heal goes unheard does no harm while this site is cut off from another anyway.
-     */
-    private boolean awaitsNews(long nowNanos) {
-      return lookout.lastSawOneWayOnly(site)
-          ? !surelyPartitioned && lookout.mayBeDelayed(site, nowNanos)
-          : lookout.seesIn(site, nowNanos) && !lookout.isWatching(site, nowNanos);
-    }
-
-    private boolean isInDoubt(long nowNanos) {
-      // A third site that talks to both shows a way round before beacons can have gone all of it.
-      boolean wayRound = relayTo(site) != NO_RELAY && hasWayIn();
-      // An overworked node loses beacons, and yet gets packets through now and then.
-      return awaitsNews(nowNanos)
-          || (wayRound && nowNanos - upNanos < LONGEST_STALL_NANOS)
-          || nowNanos - echoedNanos < ECHO_GOOD_NANOS
-          || nowNanos - graceEndNanos < 0;
-    }
-
-    private boolean hasWayIn() {
-      return has(hearing.anyhow(), site)
-          || Arrays.stream(peers)
-              .anyMatch(
-                  relay -> has(hearing.direct(), relay.site) && has(relay.says.direct(), site));
-    }
-
-    /** Without beacons the proof must come over a connection, which may stall. */
-    void awaitProof(long nowNanos) {
-      long waitNanos = watched ? rttNanos + PROOF_SLACK_NANOS : LONGEST_STALL_NANOS;
-      graceEndNanos = later(graceEndNanos, nowNanos + waitNanos);
-    }
-
-    boolean isBrieflyStalled(long nowNanos) {
-      return lookout.unprovenNanos(site, nowNanos) < SILENT_AFTER_NANOS
-          && stalledNanos(nowNanos) < HOPELESS_STALL_NANOS;
-    }
-
-    /** For how long it has been silent although the network connects it. */
-    private long stalledNanos(long nowNanos) {
-      return nowNanos - later(upNanos, severedNanos);
+      absence.takeBriefing(briefing);
     }
   }
 }

@@ -51,7 +51,7 @@ final class SimulatedNode {
   }
 
   boolean isReady() {
-    return running != null && running.node().status().ready();
+    return running != null && running.node().serving();
   }
 
   /** The term in which it believes that it leads, or -1. */

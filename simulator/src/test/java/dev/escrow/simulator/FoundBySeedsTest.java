@@ -137,12 +137,14 @@ class FoundBySeedsTest {
 
   @Test
   void aNodeThatIsPluggedBackInServesAtOnce() {
-    var story = new Story(3, "iad", "fra");
-    NodeRef stray = story.follower("iad", 1);
-    story.cluster.setUnplugged(List.of(List.of(stray)));
-    story.pass(3000);
-    story.cluster.setUnplugged(List.of());
-    story.ask(stray, Call.purchase(ACCOUNT, story.ownId(), 1)).gets("yes", 500);
+    for (int outMillis = 3000; outMillis < 3200; outMillis += 20) {
+      var story = new Story(3, "iad", "fra");
+      NodeRef stray = story.follower("iad", 1);
+      story.cluster.setUnplugged(List.of(List.of(stray)));
+      story.pass(outMillis);
+      story.cluster.setUnplugged(List.of());
+      story.ask(stray, Call.purchase(ACCOUNT, story.ownId(), 1)).gets("yes", 500);
+    }
   }
 
   @Test

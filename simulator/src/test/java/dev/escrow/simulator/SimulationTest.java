@@ -21,6 +21,19 @@ class SimulationTest {
   }
 
   @Test
+  void faultsThatCrowdIntoOneSecondAreNeverTakenForACut() {
+    LongStream.rangeClosed(1, 500)
+        .parallel()
+        .forEach(
+            seed -> {
+              Outcome outcome = new Simulation(CrowdedFaults.scenario(seed, Story.NETWORK)).run();
+              assertThat(Seeds.judge(outcome))
+                  .as("seed %d: %s", seed, outcome.reason())
+                  .isNotEqualTo(Seeds.Verdict.FAILED);
+            });
+  }
+
+  @Test
   void lossyLinksGiveNoWrongAnswerWhereUdpIsBlocked() {
     var blocked = new Seeds(Story.NETWORK, Policies.SHIPPED, true);
     assertThat(

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -81,11 +82,15 @@ final class Story {
   }
 
   Story(int nodesPerSite, String... sites) {
-    this(Duration.ZERO, nodesPerSite, sites);
+    this(_ -> {}, nodesPerSite, sites);
   }
 
   Story(Duration packetCost, int nodesPerSite, String... sites) {
-    world.chargeForPackets(packetCost.toNanos());
+    this(world -> world.chargeForPackets(packetCost.toNanos()), nodesPerSite, sites);
+  }
+
+  Story(Consumer<World> setUp, int nodesPerSite, String... sites) {
+    setUp.accept(world);
     wan = NETWORK.only(List.of(sites));
     var topology =
         new Topology(
@@ -143,8 +148,15 @@ final class Story {
     return leadingNode(site).status().alarms();
   }
 
+  boolean isReady(NodeRef at) {
+    return node(at).status().ready();
+  }
+
   private Node leadingNode(String site) {
-    NodeRef at = leader(site);
+    return node(leader(site));
+  }
+
+  private Node node(NodeRef at) {
     return requireNonNull(cluster.site(at.site()).get(at.node()).running()).node();
   }
 

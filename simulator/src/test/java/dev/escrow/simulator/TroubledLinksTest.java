@@ -150,19 +150,24 @@ class TroubledLinksTest {
 
   @Test
   void aSiteThatRestartsBehindASlowLinkIsNotCutAtEitherEnd() {
-    var story = new Story(1, "iad", "dxb");
-    story.delayOneWay("iad", "dxb", 550);
-    story.delayOneWay("dxb", "iad", 550);
-    story.pass(5000);
-    NodeRef only = story.leader("dxb");
-    story.cutPower(only);
-    story.pass(300);
-    story.cluster.restart(only, Fault.Disk.INTACT, 0);
-    story.world.runUntil(() -> story.cluster.leader(1).isPresent(), Duration.ofSeconds(1));
-    for (int millis = 0; millis < 3000; millis += 5) {
-      story.pass(5);
-      assertThat(story.ledger("dxb").view().cut()).as("at dxb, %d ms on", millis).isZero();
-      assertThat(story.ledger("iad").view().cut()).as("at iad, %d ms on", millis).isZero();
+    for (int downMillis = 300; downMillis <= 600; downMillis += 50) {
+      var story = new Story(1, "iad", "dxb");
+      story.delayOneWay("iad", "dxb", 550);
+      story.delayOneWay("dxb", "iad", 550);
+      story.pass(5000);
+      NodeRef only = story.leader("dxb");
+      story.cutPower(only);
+      story.pass(downMillis);
+      story.cluster.restart(only, Fault.Disk.INTACT, 0);
+      story.world.runUntil(() -> story.cluster.leader(1).isPresent(), Duration.ofSeconds(1));
+      for (int millis = 0; millis < 3000; millis += 5) {
+        story.pass(5);
+        assertThat(story.ledger("dxb").view().cut()).as("at dxb, %d ms on", millis).isZero();
+        // A site that was down for about as long as makes a cut really was cut off.
+        if (downMillis <= 500) {
+          assertThat(story.ledger("iad").view().cut()).as("at iad, %d ms on", millis).isZero();
+        }
+      }
     }
   }
 
@@ -177,6 +182,55 @@ class TroubledLinksTest {
       story.pass(5);
       assertThat(story.ledger("fra").view().cut()).as("%d ms on", millis).isZero();
     }
+  }
+
+  @Test
+  void norDoAStepAndALeadersDeath() {
+    for (int afterMillis = 0; afterMillis <= 300; afterMillis += 15) {
+      var story = new Story(3, "dub", "gru");
+      NodeRef survivor = story.follower("gru", 1);
+      story.pass(afterMillis % 100);
+      story.cutPower(story.leader("gru"));
+      story.pass(afterMillis);
+      story.delayOneWay("dub", "gru", 590);
+      story.delayOneWay("gru", "dub", 590);
+      Call call = Call.redeem(Story.ACCOUNT, "job", 1);
+      List<Story.Asked> asked = new ArrayList<>();
+      for (int millis = 0; millis < 2500; millis += 20) {
+        asked.add(story.ask(survivor, call));
+        asked.add(story.redeem("dub", story.ownId(), 1));
+        story.pass(20);
+      }
+      assertThat(asked)
+          .as("after %d ms", afterMillis)
+          .map(Story.Asked::answer)
+          .doesNotContain("cut_off");
+    }
+  }
+
+  @Test
+  void aClusterWhoseDatagramsHaveNeverPassedIsNotReadyUntilTheyDo() {
+    var firewall = new ArrayList<Wires.Fault>();
+    var story = new Story(world -> firewall.add(world.wires().blockUdp()), 3, "iad", "syd");
+    story.pass(20_000);
+    List<NodeRef> nodes = List.of(story.leader("iad"), story.follower("syd", 1));
+    assertThat(nodes).noneMatch(story::isReady);
+    assertThat(story.alarms("iad")).singleElement().asString().startsWith("UDP does not get");
+    firewall.getFirst().heal();
+    story.pass(500);
+    assertThat(nodes).allMatch(story::isReady);
+  }
+
+  @Test
+  void oneThatLosesThemLaterStaysReadyThroughARestart() {
+    var story = new Story(1, "iad", "syd");
+    NodeRef only = story.leader("syd");
+    story.blockUdp();
+    story.pass(5000);
+    story.cutPower(only);
+    story.cluster.restart(only, Fault.Disk.INTACT, 0);
+    story.pass(1000);
+    assertThat(story.isReady(only)).isTrue();
   }
 
   @Test

@@ -31,7 +31,9 @@ final class Router {
   private static final String SITES = "/v1/sites/";
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final Reply.Problem UNREADY =
-      new Reply.Problem(Code.UNAVAILABLE, "this node is catching up, stuck or stopping");
+      new Reply.Problem(
+          Code.UNAVAILABLE,
+          "this node is catching up, stuck or stopping, or UDP has never reached another site");
   private static final JsonFactory JSON = new JsonFactory();
 
   /** Who answers a request. */
