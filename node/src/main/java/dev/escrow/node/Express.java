@@ -37,6 +37,9 @@ final class Express {
   /** So little is repeated in every packet, and then a lost one costs no round trip. */
   private static final int REPEATED_BYTES = 2 * FRAME_BYTES;
 
+  /** A backlog of IDs would cost a steward thousands of datagrams a second, just after a heal. */
+  private static final int BULK_FRAMES_PER_PACKET = 1;
+
   private static final int CALLS_PER_DATAGRAM = 10;
   private static final int MAX_CALLS_PER_PACKET = 4 * CALLS_PER_DATAGRAM;
 
@@ -91,22 +94,43 @@ final class Express {
       racedNanos = nowNanos;
       return List.of(Load.NONE);
     }
-    List<Load> loads = new ArrayList<>();
-    for (LaneSender lane : lanes) {
-      if (lane.inFlightBytes() <= REPEATED_BYTES) {
-        lane.rewind();
-      }
-      while (lane.hasMore()) {
-        loads.add(new Load(List.of(lane.nextFrame(nowNanos)), List.of(), List.of(), 0));
-      }
-    }
+    List<Load> loads = framesOf(Lane.BULK, BULK_FRAMES_PER_PACKET, nowNanos);
+    loads.addAll(framesOf(Lane.URGENT, Integer.MAX_VALUE, nowNanos));
     for (List<Forwarded> calls : pieces(sent.calls())) {
       loads.add(new Load(List.of(), calls, List.of(), 0));
     }
     for (List<News> answers : pieces(sent.answers())) {
       loads.add(new Load(List.of(), List.of(), answers, sent.behindMillis()));
     }
-    return loads.isEmpty() ? List.of(Load.NONE) : loads;
+    return packed(loads);
+  }
+
+  private List<Load> framesOf(Lane which, int most, long nowNanos) {
+    LaneSender lane = lane(which);
+    if (lane.inFlightBytes() <= Math.min(REPEATED_BYTES, (long) most * FRAME_BYTES)) {
+      lane.rewind();
+    }
+    List<Load> loads = new ArrayList<>();
+    while (lane.hasMore() && loads.size() < most) {
+      loads.add(new Load(List.of(lane.nextFrame(nowNanos)), List.of(), List.of(), 0));
+    }
+    return loads;
+  }
+
+  /** In as few datagrams as keep their order, and at least one. */
+  private static List<Load> packed(List<Load> loads) {
+    List<Load> packed = new ArrayList<>(List.of(Load.NONE));
+    int bytes = 0;
+    for (Load load : loads) {
+      int more = load.bytes();
+      if (bytes > 0 && bytes + more > FRAME_BYTES) {
+        packed.add(Load.NONE);
+        bytes = 0;
+      }
+      packed.add(packed.removeLast().and(load));
+      bytes += more;
+    }
+    return packed;
   }
 
   private static <T> List<List<T>> pieces(List<T> items) {

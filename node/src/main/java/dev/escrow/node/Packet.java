@@ -7,6 +7,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Forwarded.News;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * All that one site's leader has for another's at the moment. An empty one is a heartbeat.
@@ -42,6 +43,20 @@ record Packet(
   record Load(List<Frame> frames, List<Forwarded> calls, List<News> answers, int behindMillis) {
     static final int MAX_BEHIND_MILLIS = 1_000;
     static final Load NONE = new Load(List.of(), List.of(), List.of(), 0);
+
+    Load and(Load more) {
+      return new Load(
+          Stream.concat(frames.stream(), more.frames.stream()).toList(),
+          Stream.concat(calls.stream(), more.calls.stream()).toList(),
+          Stream.concat(answers.stream(), more.answers.stream()).toList(),
+          Math.max(behindMillis, more.behindMillis));
+    }
+
+    int bytes() {
+      var out = new Encoder();
+      encode(out);
+      return out.take().length;
+    }
 
     void encode(Encoder out) {
       out.all(frames, frame -> frame.encode(out))

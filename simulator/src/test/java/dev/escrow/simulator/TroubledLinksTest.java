@@ -17,6 +17,34 @@ import org.junit.jupiter.api.Test;
 /** Answers that stay on time while connections stall, links break, and leaders are busy. */
 class TroubledLinksTest {
   @Test
+  void copiesOfIdsCallsAndAnswersShareTheirDatagrams() {
+    var story = new Story(3, "iad", "fra");
+    story.buy("iad", story.ownId(), 1_000_000).gets("yes", 500);
+    story.world.wires().filter((_, _, channel, _) -> channel == Channel.SITES);
+    story.pass(500);
+    var datagrams = new AtomicInteger();
+    story
+        .world
+        .wires()
+        .filter(
+            (from, _, channel, _) ->
+                from.site() == 1 && channel == Channel.EXPRESS && datagrams.incrementAndGet() < 0);
+
+    List<String> ways = List.of("iad", "fra");
+    var asked =
+        story.everyMilli(
+            1_000,
+            i ->
+                story.redeem(
+                    ways.get(i / 5 % 2),
+                    i % 5 == 0 ? story.mintedId(ways.get(1 - i / 5 % 2)) : story.ownId(),
+                    1));
+
+    assertThat(datagrams).hasValueLessThan(120);
+    asked.forEach(call -> call.gets("yes", 500));
+  }
+
+  @Test
   void datagramsCarryWhatAStalledConnectionHoldsBack() {
     var story = new Story(3, "iad", "syd");
     stallEveryConnection(story);
