@@ -28,6 +28,9 @@ final class Express {
   /** A connection that has stalled will probably do so again. */
   private static final long WARY_NANOS = Millis.toNanos(2_000);
 
+  /** One that a cut has broken will not, and its leaders have a backlog to see to. */
+  private static final long HEALED_NANOS = Millis.toNanos(300);
+
   /** It leaves room for a packet's other fields. */
   private static final int FRAME_BYTES = Network.MAX_DATAGRAM_BYTES * 3 / 4;
 
@@ -51,6 +54,7 @@ final class Express {
   private long racedNanos;
   private long heardNanos;
   private long leadsUntilNanos;
+  private long cutNanos;
 
   Express(Streams streams, int site, long nowNanos) {
     var window = new Window.Fixed(WINDOW_BYTES, FRAME_BYTES);
@@ -59,6 +63,7 @@ final class Express {
     racedNanos = nowNanos;
     heardNanos = nowNanos - Reachability.SILENT_AFTER_NANOS;
     leadsUntilNanos = nowNanos;
+    cutNanos = nowNanos - WARY_NANOS;
   }
 
   void echoedByConnection(long sentNanos) {
@@ -73,7 +78,7 @@ final class Express {
   /** Either end has just gone without the other's connection for as long as makes a silence. */
   void connectionIsSilent(long nowNanos) {
     if (nowNanos - heardNanos < Reachability.SILENT_AFTER_NANOS) {
-      leadsUntilNanos = nowNanos + WARY_NANOS;
+      leadsUntilNanos = nowNanos + (nowNanos - cutNanos < WARY_NANOS / 2 ? HEALED_NANOS : WARY_NANOS);
     }
   }
 
@@ -86,6 +91,7 @@ final class Express {
    * site that is {@code cut}.
    */
   List<Load> loadsBeside(Load sent, boolean cut, long rttNanos, long nowNanos) {
+    cutNanos = cut ? nowNanos : cutNanos;
     if (cut || leadsUntilNanos - nowNanos <= 0) {
       lanes.forEach(LaneSender::rewind);
       if (nowNanos - echoedNanos <= rttNanos + SLOW_NANOS || nowNanos - racedNanos < RACE_NANOS) {

@@ -130,10 +130,9 @@ final class Link {
   void tick(long nowNanos, boolean news) {
     Reach newReach = reachability.view().of(site);
     int newRelay = reachability.relayTo(site);
-    if (newRelay != relay) {
-      lanes.forEach(LaneSender::rewind);
-    } else if (newReach == Reach.UP && reach != Reach.UP) {
-      // IDs wait for proof of a loss, since their window must be timed before it can grow.
+    if (newRelay != relay || (newReach == Reach.UP && reach != Reach.UP)) {
+      // IDs wait for proof of a loss, since their window must be timed before it can grow, and
+      // since a leader that they have swamped falls silent too.
       lanes.get(Lane.URGENT.ordinal()).rewind();
     }
     Packet.Hearing hearing = reachability.hearing();

@@ -17,6 +17,25 @@ import org.junit.jupiter.api.Test;
 /** Answers that stay on time while connections stall, links break, and leaders are busy. */
 class TroubledLinksTest {
   @Test
+  void copiesEndSoonAfterACutHeals() {
+    var story = new Story(3, "iad", "fra");
+    Wires.Fault cut = story.isolate("fra");
+    story.pass(2_000);
+    cut.heal();
+    story.pass(900);
+    var datagrams = new AtomicInteger();
+    story
+        .world
+        .wires()
+        .filter(
+            (_, _, channel, _) -> channel == Channel.EXPRESS && datagrams.incrementAndGet() < 0);
+
+    story.pass(1_000);
+
+    assertThat(datagrams).hasValue(0);
+  }
+
+  @Test
   void copiesOfIdsCallsAndAnswersShareTheirDatagrams() {
     var story = new Story(3, "iad", "fra");
     story.buy("iad", story.ownId(), 1_000_000).gets("yes", 500);
