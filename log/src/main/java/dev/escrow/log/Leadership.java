@@ -12,12 +12,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One term as leader: feeds the followers, counts what they have synced, lets restarted nodes
  * rejoin, changes the members and hands over.
  */
 final class Leadership {
+  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+
   private static final int RESEND_EVERY_TICKS = 4;
   private static final int REJOIN_EVERY_TICKS = 10;
   private static final int BACKED_TICKS = 6;
@@ -175,6 +179,7 @@ final class Leadership {
     resendAllowanceBytes = Math.min(0, resendAllowanceBytes) + RESEND_BYTES_PER_TICK;
     recentCommits[(int) (followers.now() % NEAR_TICKS)] = replica.committed().index();
     if (followers.deserted()) {
+      LOG.info("Giving up the lead of term {}, since no majority answers", term());
       consensus.standDown(term());
       return;
     }
@@ -183,7 +188,7 @@ final class Leadership {
       handOverTicksLeft--;
       urgeSuccessor();
     } else if (syncer.shortOfDisk() || slowDiskTicks >= SLOW_DISK_TICKS) {
-      tryHandOver();
+      tryHandOver("this node's disk is slow or full");
     } else if (established() && !paused() && replica.members().equals(replica.committedMembers())) {
       changeMembers();
     }
@@ -312,9 +317,9 @@ final class Leadership {
     slowDiskTicks = Math.clamp(slowDiskTicks + (lagging ? 1L : -1L), 0, 2 * SLOW_DISK_TICKS);
   }
 
-  private void tryHandOver() {
-    if (followers.now() >= nextHandOverTick) {
-      handOver();
+  private void tryHandOver(String why) {
+    if (followers.now() >= nextHandOverTick && handOver()) {
+      LOG.info("Handing over the lead of term {}, since {}", term(), why);
     }
   }
 
@@ -349,7 +354,7 @@ final class Leadership {
       }
     }
     if (newcomers.isEmpty() && !wanted.contains(peers.self())) {
-      tryHandOver();
+      tryHandOver("this node is to be removed");
     }
   }
 
