@@ -78,7 +78,8 @@ final class Express {
   /** Either end has just gone without the other's connection for as long as makes a silence. */
   void connectionIsSilent(long nowNanos) {
     if (nowNanos - heardNanos < Reachability.SILENT_AFTER_NANOS) {
-      leadsUntilNanos = nowNanos + (nowNanos - cutNanos < WARY_NANOS / 2 ? HEALED_NANOS : WARY_NANOS);
+      leadsUntilNanos =
+          nowNanos + (nowNanos - cutNanos < WARY_NANOS / 2 ? HEALED_NANOS : WARY_NANOS);
     }
   }
 

@@ -94,7 +94,8 @@ final class Leader {
     self = host.self().site();
     sites = cluster.topology().size();
     term = log.term();
-    entryGap = new EntryGap(cluster.members().get(self).size(), loop.hasSpareProcessors());
+    entryGap =
+        new EntryGap(cluster.members().get(self).size(), sites - 1, loop.hasSpareProcessors());
     inbox = new Inbox(sites, ledger.streams());
     ticketing = new Ticketing(ledger, attempts, this::enqueue);
     sightings = new Sightings(ledger.view());

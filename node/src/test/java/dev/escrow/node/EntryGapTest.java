@@ -9,12 +9,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EntryGapTest {
   private static final int FEW = 20;
 
-  private EntryGap gap = new EntryGap(3, false);
+  private EntryGap gap = new EntryGap(3, 0, false);
 
   @ParameterizedTest
   @CsvSource({"1, 2", "3, 2", "10, 3", "20, 6", "60, 6"})
   void aLargerSiteMakesFewerEntries(int nodes, double millis) {
-    gap = new EntryGap(nodes, false);
+    gap = new EntryGap(nodes, 0, false);
 
     assertThat(millis()).isEqualTo(millis);
   }
@@ -36,6 +36,17 @@ class EntryGapTest {
     assertThat(millis()).isEqualTo(8);
     commit(100, FEW, 3);
     assertThat(millis()).isBetween(2.0, 2.1);
+  }
+
+  @Test
+  void aLargeSitesLeaderWithManyLinksLetsItStretchFurther() {
+    gap = new EntryGap(20, 11, false);
+    commit(1, FEW, 3);
+    assertThat(millis()).isEqualTo(6);
+
+    commit(100, 1_000, 100);
+
+    assertThat(millis()).isEqualTo(15.7);
   }
 
   @Test
@@ -61,7 +72,7 @@ class EntryGapTest {
 
   @Test
   void spareProcessorsBuyAShortGapThatNeverStretches() {
-    gap = new EntryGap(3, true);
+    gap = new EntryGap(3, 0, true);
     commit(1, FEW, 3);
 
     commit(100, FEW, 100);
@@ -71,9 +82,9 @@ class EntryGapTest {
 
   @Test
   void onlyABusyLargeSiteOverlapsItsEntries() {
-    assertThat(new EntryGap(20, false).overlaps(500)).isTrue();
-    assertThat(new EntryGap(20, false).overlaps(FEW)).isFalse();
-    assertThat(new EntryGap(3, false).overlaps(500)).isFalse();
+    assertThat(new EntryGap(20, 0, false).overlaps(500)).isTrue();
+    assertThat(new EntryGap(20, 0, false).overlaps(FEW)).isFalse();
+    assertThat(new EntryGap(3, 0, false).overlaps(500)).isFalse();
   }
 
   private void commit(int entries, int requests, long tookMillis) {
