@@ -328,13 +328,15 @@ final class Holdings {
     }
   }
 
-  void onBorrow(int borrower, Borrow borrow) {
+  /**
+   * @param unheard what was bought here that the steward may not know of. If an ID were paid from
+   *     that, its retry could be told that the balance is too small
+   */
+  void onBorrow(int borrower, Borrow borrow, long unheard) {
     Key account = borrow.account();
-    long wanted = borrow.units();
-    long units =
-        site.counting
-            ? 0
-            : debit(account, borrow.first() ? placement.gift(held(account), wanted) : wanted);
+    long spare = site.counting ? 0 : Math.max(0, held(account) - unheard);
+    long wanted = borrow.first() ? placement.gift(spare, borrow.units()) : borrow.units();
+    long units = debit(account, Math.min(spare, wanted));
     if (units > 0) {
       table.findOrAdd(account).add(CHANGE, -units);
     }

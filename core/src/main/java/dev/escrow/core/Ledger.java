@@ -308,12 +308,15 @@ public final class Ledger {
       case Race m -> race(m.account());
       case Help m -> help(from, m);
       case Release m -> holdings.onRelease(m);
-      case Borrow m -> holdings.onBorrow(from, m);
+      case Borrow m -> holdings.onBorrow(from, m, purchases.unheardUnits(m.account()));
       case Gift m -> redemptions.onGift(from, m);
       case Grant m -> redemptions.onGrant(from, m);
       case Refuse m -> redemptions.onRefuse(m);
       case Heard m -> purchases.acknowledge(m.id());
-      case Poll m -> reads.onPoll(from, m);
+      case Poll m -> {
+        redemptions.stopBorrowing(m.account());
+        reads.onPoll(from, m);
+      }
       case Polled m -> reads.onPolled(from, m);
       case Ping _ -> site.send(from, new Pong());
       case Trace _ -> {}

@@ -122,7 +122,13 @@ final class Redemptions {
     if (parkedById.getOrDefault(id, List.of()).size() >= MAX_PARKED_PER_ID) {
       return No.UNDECIDED;
     }
-    return parked.size() >= MAX_PARKED ? No.OVERLOADED : null;
+    // An account may take only as much room as it leaves, so that a flooded one shuts out no other.
+    return parked.size() + parkedFor(request.account()) >= MAX_PARKED ? No.OVERLOADED : null;
+  }
+
+  private long parkedFor(Key account) {
+    Borrowing borrowing = borrowings.get(account);
+    return asks.openFor(account) + (borrowing == null ? 0 : borrowing.tickets.size());
   }
 
   /** A bound ask promises only that the ID is charged, and local rights can see to that too. */
@@ -233,15 +239,20 @@ final class Redemptions {
       return;
     }
     No lasting = reason == No.ID_REUSED ? reason : No.CUT_OFF;
+    if (lasting == No.CUT_OFF && isBound(attempt.id())) {
+      return; // The ID may yet be charged here.
+    }
+    boolean stewardIsHere = site.topology.stewardOf(request.account()) == site.self;
     for (Attempt retry : List.copyOf(parkedById.getOrDefault(attempt.id(), List.of()))) {
+      // A steward here may have just granted it, out of the rights that now look too few.
+      boolean mayBeGranted = stewardIsHere && retry.request.units() < request.units();
       if (lateRefusals.holds(lasting, request.units(), retry.request)
-          && !asks.isBound(retry.ticket)) {
+          && !asks.isBound(retry.ticket)
+          && !mayBeGranted) {
         abandon(retry, lasting);
       }
     }
-    if (lasting == No.ID_REUSED || !isBound(attempt.id())) {
-      lateRefusals.keep(request, lasting, site.nowMillis);
-    }
+    lateRefusals.keep(request, lasting, site.nowMillis);
   }
 
   private void abandon(Attempt attempt, No reason) {
@@ -255,6 +266,16 @@ final class Redemptions {
   private boolean borrowing(Attempt attempt) {
     Borrowing borrowing = borrowings.get(attempt.request.account());
     return borrowing != null && borrowing.tickets.contains(attempt.ticket);
+  }
+
+  /** The steward's poll may be for a lookup, and what that calls uncharged must stay so. */
+  void stopBorrowing(Key account) {
+    Borrowing borrowing = borrowings.get(account);
+    if (borrowing != null) {
+      List.copyOf(borrowing.tickets)
+          .forEach(ticket -> abandon(requireNonNull(parked.get(ticket)), No.UNDECIDED));
+      changedBorrowings.add(account);
+    }
   }
 
   void onGift(int giver, Gift gift) {

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class RequestIds {
   private static final int MARKS_PER_RETENTION = 64;
 
+  /** A caller's clock and a node's may each be an hour off. */
+  private static final long OPPOSITE_ERRORS_SECONDS = 2 * 60 * 60;
+
   /** No ID charged before this second was minted after this time. */
   private record Mark(long second, long newestMintedMillis) {}
 
@@ -41,7 +44,7 @@ final class RequestIds {
 
   /** How far ahead a minted ID's time may be: three hours, by default. */
   private long toleranceSeconds() {
-    return retentionSeconds() / 8 + 1;
+    return Math.clamp(OPPOSITE_ERRORS_SECONDS, retentionSeconds() / 8, retentionSeconds()) + 1;
   }
 
   void advance(long wallMillis) {
@@ -72,14 +75,29 @@ final class RequestIds {
   @Nullable Answer settled(RequestId id, long units) {
     Charge charge = charge(id);
     if (charge != null) {
-      Charge later = charge.units() == units ? null : laterCharge(id.key(), charge);
-      return Answer.replay(later == null ? charge : later, units);
+      return Answer.replay(
+          charge.units() == units ? charge : paymentOf(id.key(), units, charge), units);
     }
     if (expired(id)) {
       return Answer.No.EXPIRED;
     }
     boolean future = id.minted() && id.mintedMillis() > wallMillis + 1000 * toleranceSeconds();
     return future ? Answer.No.MINTED_IN_THE_FUTURE : null;
+  }
+
+  /** At its steward an ID replays for any amount that was paid, even one that has since risen. */
+  private Charge paymentOf(Key id, long units, Charge first) {
+    Charge largest = laterCharge(id, first);
+    if (largest == null) {
+      return first;
+    }
+    for (int payer = 0; payer < site.topology.size(); payer++) {
+      Charge smaller = voided(id, payer);
+      if (smaller != null && smaller.units() == units) {
+        return smaller;
+      }
+    }
+    return largest;
   }
 
   boolean expired(RequestId id) {

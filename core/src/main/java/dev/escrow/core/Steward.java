@@ -118,8 +118,8 @@ final class Steward {
 
   /**
    * The purchase is acknowledged only from now on, so the claims already waiting have no right to
-   * it. One that the ceiling has already ruled out does not wait for it. Any other must, since its
-   * ID may have been charged at a site that has yet to say so, and only the ceiling shows that.
+   * it. One that the ceiling has already ruled out does not wait for it. Any other must, since the
+   * balance may never have been too small for it.
    */
   private void discount(Key account, long units) {
     Line line = claims.lines.get(account);
@@ -128,7 +128,7 @@ final class Steward {
     }
     long ceiling = read(account).ceiling();
     for (Claim claim : line.claims) {
-      if (claim.minted || claim.boughtTooLate > 0 || claim.lacking(ceiling) > 0) {
+      if (claim.boughtTooLate > 0 || claim.lacking(ceiling) > 0) {
         claim.boughtTooLate += units;
       }
     }

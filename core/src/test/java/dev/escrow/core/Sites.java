@@ -126,6 +126,29 @@ final class Sites {
     return answer;
   }
 
+  /** In one entry with all that waits for the site on the urgent lanes. */
+  Pending sendBesideFrames(int site, Request request) {
+    List<Frame> frames = new ArrayList<>();
+    for (int from = 0; from < count(); from++) {
+      Outbox outbox = ledger(from).streams().outbox(site, Lane.URGENT);
+      long first = ledger(site).streams().cursor(from, Lane.URGENT);
+      if (first < outbox.end()) {
+        frames.add(outbox.frame(first, Integer.MAX_VALUE));
+      }
+    }
+    Pending answer = new Pending();
+    pending.get(site).put(ledger(site).nextTicket(), answer);
+    apply(site, 0, List.of(), frames, List.of(request));
+    return answer;
+  }
+
+  void sendAll(int site, List<Request> requests) {
+    for (int i = 0; i < requests.size(); i++) {
+      pending.get(site).put(ledger(site).nextTicket() + i, new Pending());
+    }
+    apply(site, 0, List.of(), List.of(), requests);
+  }
+
   @Nullable Answer settle(int site, Request request) {
     Pending answer = send(site, request);
     runUntilQuiet();
@@ -150,6 +173,21 @@ final class Sites {
       views.set(site, new View(lost, lost, 0, 0));
     }
     elapse(0);
+  }
+
+  /** Changes what one site alone believes. */
+  void see(int site, int notUp, int cut) {
+    views.set(site, new View(notUp | cut, cut, 0, 0));
+    apply(site, 0, List.of(), List.of(), List.of());
+  }
+
+  /** Delivers one record, whatever its sender believes. */
+  void deliverOne(int from, int to, Lane lane) {
+    Outbox outbox = ledger(from).streams().outbox(to, lane);
+    long first = ledger(to).streams().cursor(from, lane);
+    if (first >= outbox.start() && first < outbox.end()) {
+      apply(to, 0, List.of(), List.of(outbox.frame(first, 0)), List.of());
+    }
   }
 
   void heal() {

@@ -1,0 +1,127 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Answer.Yes;
+import dev.escrow.core.Sites.Pending;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Refusals that a review found to be wrong, each in the one order of events that showed it. */
+class RefusalsTest {
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+  private static final int WEST = 2;
+  private static final Key ACME = Sites.key("acme");
+
+  private final Sites sites = new Sites(3, 50, new EvenSplit());
+
+  private void buy(String id, long units) {
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own(id), units, STEWARD));
+  }
+
+  private static Request job(long units) {
+    return new Request.Redeem(ACME, own("job"), units);
+  }
+
+  @Test
+  void aYesAtTheStewardsSiteStillReplaysThereAfterAThirdAmount() {
+    buy("first", 100);
+    sites.send(STEWARD, job(1));
+    sites.send(EAST, job(2));
+    sites.send(WEST, job(3));
+    sites.deliver(EAST, STEWARD, Lane.BULK);
+    assertThat(sites.send(STEWARD, job(2)).isYes()).isTrue();
+    sites.runUntilQuiet();
+    assertThat(sites.send(STEWARD, job(2)).isYes()).isTrue();
+  }
+
+  @Test
+  void whatALookupCallsUnchargedIsNotThenPaidForByAGift() {
+    buy("first", 100);
+    sites.see(EAST, 0, 1 << STEWARD);
+    Pending borrower = sites.send(EAST, job(40));
+    Pending lookup = sites.send(STEWARD, new Request.Lookup(ACME, own("job")));
+    for (int holder : List.of(EAST, WEST)) {
+      sites.deliver(STEWARD, holder, Lane.URGENT);
+      sites.deliverOne(holder, STEWARD, Lane.URGENT);
+    }
+    assertThat(lookup.answer).isEqualTo(No.NOT_CHARGED);
+    sites.runUntilQuiet();
+    assertThat(borrower.answer).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
+  void noIdIsPaidForByAGiftOfWhatTheStewardHasYetToHearOf() {
+    sites.send(EAST, new Request.Purchase(ACME, "acme", sites.minted("order", EAST), 10, EAST));
+    sites.see(WEST, 0, 1 << STEWARD);
+    Pending borrower = sites.send(WEST, job(5));
+    sites.deliver(WEST, EAST, Lane.URGENT);
+    sites.deliver(EAST, WEST, Lane.URGENT);
+    assertThat(sites.send(STEWARD, job(5)).answer).isEqualTo(No.INSUFFICIENT);
+    assertThat(borrower.answer).isEqualTo(No.CUT_OFF);
+  }
+
+  @Test
+  void aRetryIsNotCutOffWhileAnEarlierAttemptIsBound() {
+    buy("first", 100);
+    sites.send(EAST, job(90));
+    Pending bound = sites.send(EAST, job(40));
+    sites.send(STEWARD, new Request.Redeem(ACME, own("racer"), 99));
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    sites.elapse(150);
+    sites.isolate(WEST);
+    Pending retry = sites.send(EAST, job(40));
+    sites.runUntilQuiet();
+    assertThat(List.of(bound, retry)).allMatch(Pending::isYes);
+  }
+
+  @Test
+  void aRetryForFewerUnitsThatThePoolCoversIsNotCutOff() {
+    buy("first", 100);
+    sites.send(STEWARD, job(80));
+    Pending fewer = sites.send(STEWARD, job(40));
+    sites.elapse(150);
+    sites.isolate(STEWARD);
+    assertThat(fewer.answer).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void aRequestIsNotRefusedIfTheBalanceNeverFellShortOfIt() {
+    buy("first", 100);
+    Pending all = sites.send(STEWARD, new Request.Redeem(ACME, sites.minted("all", STEWARD), 100));
+    sites.send(STEWARD, new Request.Purchase(ACME, "acme", own("second"), 10, STEWARD));
+    assertThat(sites.send(WEST, new Request.Redeem(ACME, sites.minted("w", WEST), 5)).isYes())
+        .isTrue();
+    sites.deliver(STEWARD, WEST, Lane.URGENT);
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    sites.runUntilQuiet();
+    assertThat(all.answer).as("the balance was 100, 110 and 105").isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void anEmptyAccountBehindABacklogIsNotNoticedByAnother() {
+    Key other = Sites.key("other");
+    sites.settle(STEWARD, new Request.Purchase(other, "other", own("o"), 100, STEWARD));
+    buy("first", 100);
+    sites.send(WEST, new Request.Redeem(ACME, own("w"), 25)); // Its ID stays in the bulk lane.
+    sites.send(EAST, new Request.Redeem(ACME, own("e"), 75));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    for (int entry = 0; entry < 200; entry++) { // 60,000 a second, for two seconds.
+      List<Request> batch = new ArrayList<>();
+      for (int i = 0; i < 600; i++) {
+        long n = 600L * entry + i + 1;
+        batch.add(new Request.Redeem(ACME, RequestId.own(new Key(n * 0x9E3779B97F4A7C15L, n)), 1));
+      }
+      sites.elapse(10);
+      sites.sendAll(EAST, batch);
+      sites.runUntilQuiet(List.of(Lane.URGENT));
+    }
+    Pending theirs = sites.send(EAST, new Request.Redeem(other, own("theirs"), 40));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    assertThat(theirs.answer).isInstanceOf(Yes.class);
+  }
+}

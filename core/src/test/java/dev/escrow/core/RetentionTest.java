@@ -1,0 +1,127 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.Answer.Yes;
+import dev.escrow.core.Sites.Pending;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The end of the retention period, while something about the ID is still open. */
+class RetentionTest {
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+  private static final int WEST = 2;
+  private static final Key ACME = Sites.key("acme");
+  private static final long HOUR = 3_600_000;
+
+  private final Sites sites = new Sites(3, 50, new EvenSplit());
+
+  private void buy(String id, long units) {
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own(id), units, STEWARD));
+  }
+
+  private static Request job(long units) {
+    return new Request.Redeem(ACME, own("job"), units);
+  }
+
+  /** The steward grants EAST 30 of 100, and EAST is cut off before it hears. */
+  private void grantToEastAndCutItOff() {
+    buy("first", 100);
+    sites.send(EAST, job(30));
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    for (int hop = 0; hop < 2; hop++) {
+      sites.deliver(STEWARD, WEST, Lane.URGENT);
+      sites.deliver(WEST, STEWARD, Lane.URGENT);
+    }
+    sites.isolate(EAST);
+  }
+
+  @Test
+  void aGrantWithdrawnAfterADayDoesNotRefundTheRetryThatPaidElsewhere() {
+    grantToEastAndCutItOff();
+    buy("second", 200);
+    assertThat(sites.send(WEST, job(30)).isYes()).as("from local rights").isTrue();
+    sites.runUntilQuiet();
+    sites.elapse(25 * HOUR);
+    sites.heal();
+    sites.runUntilQuiet();
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(270);
+  }
+
+  @Test
+  void aSharedGrantConfirmedADayLateLeavesTheRestRedeemable() {
+    buy("first", 100);
+    Pending east = sites.send(EAST, job(30));
+    Pending west = sites.send(WEST, job(30));
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    sites.deliver(STEWARD, WEST, Lane.URGENT);
+    sites.isolate(EAST);
+    sites.runUntilQuiet();
+    assertThat(List.of(east, west)).allMatch(Pending::isYes);
+    sites.elapse(25 * HOUR);
+    sites.heal();
+    sites.runUntilQuiet();
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(70);
+    assertThat(sites.settle(WEST, new Request.Redeem(ACME, own("rest"), 70)))
+        .isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void aCheckpointCanBeLoadedAfterALateConfirmationHasAnsweredAWaitingClaim() {
+    buy("first", 100);
+    sites.send(EAST, job(30));
+    sites.send(WEST, job(30));
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    sites.deliver(STEWARD, WEST, Lane.URGENT);
+    sites.isolate(EAST);
+    sites.runUntilQuiet();
+    sites.elapse(28 * HOUR);
+    sites.heal();
+    sites.send(STEWARD, job(70));
+    for (int record = 0; record < 4; record++) {
+      sites.deliverOne(EAST, STEWARD, Lane.URGENT);
+      sites.reload(STEWARD);
+    }
+  }
+
+  @Test
+  void anOwnIdIsNewOnceEverySiteHasForgottenIt() {
+    buy("first", 100);
+    sites.settle(EAST, job(5));
+    for (int hour = 0; hour < 29; hour++) {
+      if (hour <= 24) {
+        assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, true));
+      }
+      sites.elapse(HOUR);
+    }
+    assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, false));
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(90);
+  }
+
+  @Test
+  void aClockErrorOfAnHourChangesNoYesUnderAShortRetention() {
+    var timing = new Topology.Timing(sites.topology.rttMillis(), 4 * 3600);
+    sites
+        .ledger(EAST)
+        .apply(
+            new Entry(
+                0,
+                sites.wallMillis,
+                View.CONNECTED,
+                false,
+                false,
+                timing,
+                List.of(),
+                List.of(),
+                List.of()));
+    buy("first", 100);
+    var id = new RequestId(Sites.key("m"), EAST, sites.wallMillis + 31 * 60_000);
+    assertThat(sites.settle(EAST, new Request.Redeem(ACME, id, 1))).isInstanceOf(Yes.class);
+  }
+}
