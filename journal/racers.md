@@ -55,7 +55,10 @@ earlier request, and then waited for the next purchase, and so on.
 | The steward discounts late purchases, as far as their buyers are known to have kept them (`3270255`) | 13; 9 once asks were bound |
 | **A site that knows of a race sends what it sells straight to the pool** | 3; none with the rules above |
 
-That also removed the steward's most delicate code. Sending *every* minted purchase to the pool would be simpler still, but one made just before a
+One part of the first stayed: a minted request never waited for a later purchase. That could refuse 100 units while the balance went from 100 to 110 to 105, which `wrong_refusal` allows
+and promise 4 does not. Now a purchase is discounted only for a request that the balance was already too small for. Seeds 1 to 600 without their faults still have no late answer.
+
+The second also removed the steward's most delicate code. Sending *every* minted purchase to the pool would be simpler still, but one made just before a
 cut is noticed could then not be spent where it was bought.
 
 ## Saying no within 200 ms

@@ -30,8 +30,13 @@ joins those with one ID.
 | **Drop by elapsed time; also expire any ID no newer than the newest dropped** | Chosen |
 
 Elapsed time is the sum of leaders' monotonic intervals, carried in the log, so it can only run slow.
-An ID minted more than an eighth of the retention period ahead is invalid, or one caller's bad clock
-could expire everyone's IDs. Sites keep IDs for that eighth longer than the steward matches them.
+An ID minted more than an eighth of the retention period ahead (but at least two hours) is invalid, or one caller's bad clock
+could expire everyone's IDs. Sites keep IDs for that much longer than the steward matches them.
+
+**A grant can outlive the records.** We had worked out what an open grant still costs from the ID's record. No simulated run lasts a day, and a review found that a cut
+longer than the retention period then had one charge refunded twice: **an overspend**. The claim now keeps that figure itself. `AnyViewsTest` lets days pass, gives each site
+its own idea of who is cut off, and holds every answer to an exact oracle. The review's version of it also found three wrong refusals, a lookup that was later belied,
+and a checkpoint that could not be loaded, none of which the simulator's seeds had met. With those mended, 250,000 of its seeds pass.
 
 **Deadlines.** A timeout does not survive a pause, since the call waits unseen in a socket, and a wall
 clock deadline does not survive a wrong clock. Each hop states the deadline on the *receiver's*

@@ -19,7 +19,7 @@ final class FarLeader {
   /** Each node that is tried costs both ends a handshake, which is worth many packets. */
   private static final long SCOUT_NANOS = Millis.toNanos(1_000);
 
-  private static final long MAX_CLOCK_ERROR_MINUTES = 61;
+  static final long MAX_CLOCK_ERROR_MINUTES = 61;
 
   private final Network network;
   private final int site;

@@ -2,6 +2,7 @@ package dev.escrow.node;
 
 import static dev.escrow.core.Invariants.check;
 import static dev.escrow.node.Ticker.TICK_NANOS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
@@ -64,6 +65,7 @@ public final class Node {
   private final Spokesman spokesman;
   private final Interregnum interregnum;
   private final Ticker ticker;
+  private final Alarm clockAlarm;
   private final Switchboard switchboard;
   private final Counters counters = new Counters();
 
@@ -110,6 +112,7 @@ public final class Node {
     lookout = new Lookout(cluster.topology(), site, loop.random(), loop.nanos());
     spokesman = new Spokesman(host, lookout);
     interregnum = new Interregnum(loop);
+    clockAlarm = new Alarm(loop);
     ticker = new Ticker(loop, this::tick);
     switchboard =
         new Switchboard(
@@ -221,7 +224,8 @@ public final class Node {
       alarms.add(
           "a site has joined that this node's cluster file lacks; restart it with the new file");
     }
-    alarms.addAll(switchboard.alarms());
+    switchboard.alarm().ifPresent(alarms::add);
+    clockAlarm.message().ifPresent(alarms::add);
     if (ledger.streams().wentBack()) {
       alarms.add(
           "this site's data is older than another site remembers, so it has stopped serving; put its newest disks back");
@@ -449,9 +453,18 @@ public final class Node {
       if (leader != null) {
         leader.applyCommitted();
       } else {
-        ledger.apply(Entry.decode(entry));
+        follow(Entry.decode(entry));
       }
       recent.add(entry, loop.nanos());
+    }
+
+    private void follow(Entry entry) {
+      long errorMinutes = MILLISECONDS.toMinutes(entry.wallMillis() - loop.wallMillis());
+      if (Math.abs(errorMinutes) > FarLeader.MAX_CLOCK_ERROR_MINUTES && serving()) {
+        clockAlarm.raise(
+            "this node's clock and its leader's differ by over an hour; set them right");
+      }
+      ledger.apply(entry);
     }
 
     @Override

@@ -9,7 +9,7 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.log.ReplicatedLog;
 import dev.escrow.node.Packet.Envelope;
-import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,9 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Switchboard {
   private static final Logger LOGGER = LoggerFactory.getLogger(Switchboard.class);
-
-  /** An alarm about what another site sends clears this long after the last such packet. */
-  private static final long ALARM_NANOS = Millis.toNanos(10_000);
 
   private final Node node;
   private final Host host;
@@ -33,9 +30,7 @@ final class Switchboard {
   private final Interregnum interregnum;
   private final Ticker ticker;
   private final Counters counters;
-
-  private List<String> alarms = List.of();
-  private long raisedNanos;
+  private final Alarm alarm;
 
   Switchboard(
       Node node,
@@ -57,6 +52,7 @@ final class Switchboard {
     this.ticker = ticker;
     this.counters = counters;
     site = host.self().site();
+    alarm = new Alarm(host.loop());
   }
 
   void start() {
@@ -70,8 +66,8 @@ final class Switchboard {
         .listen(channel, (from, message) -> guarded(from, () -> receiver.receive(from, message)));
   }
 
-  List<String> alarms() {
-    return host.loop().nanos() - raisedNanos < ALARM_NANOS ? alarms : List.of();
+  Optional<String> alarm() {
+    return alarm.message();
   }
 
   private void receiveBeacon(NodeId from, byte[] bytes) {
@@ -107,7 +103,7 @@ final class Switchboard {
     Leader leader = node.leader();
     if (node.ledger().topology().roster().isFenced(envelope.from())) {
       if (envelope.kind() == Envelope.Kind.FENCED) {
-        raise(
+        alarm.raise(
             "this site and "
                 + translator.name(envelope.from())
                 + " have fenced each other, and can both sell and spend the same units; switch one side off");
@@ -154,16 +150,11 @@ final class Switchboard {
     try {
       reading.run();
     } catch (Rules.UnknownException e) {
-      raise("ignoring site " + translator.name(from.site()) + ": " + e.getMessage());
+      alarm.raise("ignoring site " + translator.name(from.site()) + ": " + e.getMessage());
     } catch (MalformedException e) {
       if (counters.malformedMessages++ == 0) {
         LOGGER.warn("Ignoring a message from {}: {}. Check its version.", from, e.getMessage());
       }
     }
-  }
-
-  private void raise(String alarm) {
-    alarms = List.of(alarm);
-    raisedNanos = host.loop().nanos();
   }
 }

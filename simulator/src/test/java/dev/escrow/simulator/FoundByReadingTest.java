@@ -12,6 +12,22 @@ import org.junit.jupiter.api.Test;
 /** Flaws that a reader found, and that no seed had met. */
 class FoundByReadingTest {
   @Test
+  void aClockThatIsHoursOffRaisesAnAlarmEvenWithNoOtherSite() {
+    var story = new Story(3, "iad");
+    NodeRef wrong = story.follower("iad", 1);
+    var machine = story.cluster.site(wrong.site()).get(wrong.node()).machine();
+    machine.stepClock(Duration.ofHours(1).toMillis());
+    story.buy("iad", story.ownId(), 1).answer();
+    story.pass(100);
+    assertThat(story.alarms(wrong)).isEmpty();
+
+    machine.stepClock(Duration.ofHours(1).toMillis());
+    story.buy("iad", story.ownId(), 1).answer();
+    story.pass(100);
+    assertThat(story.alarms(wrong)).singleElement().asString().contains("over an hour");
+  }
+
+  @Test
   void aStewardThatWasNotBackedCatchesUpBeforeItRefuses() {
     var story = new Story(3, "iad", "syd");
     NodeRef starting = story.follower("iad", 1);

@@ -148,6 +148,10 @@ final class Story {
     return leadingNode(site).status().alarms();
   }
 
+  List<String> alarms(NodeRef at) {
+    return node(at).status().alarms();
+  }
+
   boolean isReady(NodeRef at) {
     return node(at).status().ready();
   }
