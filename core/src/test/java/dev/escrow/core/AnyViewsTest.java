@@ -147,7 +147,7 @@ class AnyViewsTest {
         sites.reload(site);
       } else {
         int to = (site + 1 + random.nextInt(sites.count() - 1)) % sites.count();
-        sites.deliverOne(site, to, random.nextInt(4) == 0 ? Lane.BULK : Lane.URGENT);
+        sites.deliverOneRecord(site, to, random.nextInt(4) == 0 ? Lane.BULK : Lane.URGENT);
       }
     }
 

@@ -47,7 +47,7 @@ class RefusalsTest {
     Pending lookup = sites.send(STEWARD, new Request.Lookup(ACME, own("job")));
     for (int holder : List.of(EAST, WEST)) {
       sites.deliver(STEWARD, holder, Lane.URGENT);
-      sites.deliverOne(holder, STEWARD, Lane.URGENT);
+      sites.deliverOneRecord(holder, STEWARD, Lane.URGENT);
     }
     assertThat(lookup.answer).isEqualTo(No.NOT_CHARGED);
     sites.runUntilQuiet();

@@ -50,8 +50,7 @@ class RetentionTest {
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(270);
   }
 
-  @Test
-  void aSharedGrantConfirmedADayLateLeavesTheRestRedeemable() {
+  private void shareAGrantAndCutOffEastsConfirmation() {
     buy("first", 100);
     Pending east = sites.send(EAST, job(30));
     Pending west = sites.send(WEST, job(30));
@@ -62,6 +61,11 @@ class RetentionTest {
     sites.isolate(EAST);
     sites.runUntilQuiet();
     assertThat(List.of(east, west)).allMatch(Pending::isYes);
+  }
+
+  @Test
+  void aSharedGrantConfirmedADayLateLeavesTheRestRedeemable() {
+    shareAGrantAndCutOffEastsConfirmation();
     sites.elapse(25 * HOUR);
     sites.heal();
     sites.runUntilQuiet();
@@ -72,20 +76,12 @@ class RetentionTest {
 
   @Test
   void aCheckpointCanBeLoadedAfterALateConfirmationHasAnsweredAWaitingClaim() {
-    buy("first", 100);
-    sites.send(EAST, job(30));
-    sites.send(WEST, job(30));
-    sites.deliver(EAST, STEWARD, Lane.URGENT);
-    sites.deliver(WEST, STEWARD, Lane.URGENT);
-    sites.deliver(STEWARD, EAST, Lane.URGENT);
-    sites.deliver(STEWARD, WEST, Lane.URGENT);
-    sites.isolate(EAST);
-    sites.runUntilQuiet();
+    shareAGrantAndCutOffEastsConfirmation();
     sites.elapse(28 * HOUR);
     sites.heal();
     sites.send(STEWARD, job(70));
     for (int record = 0; record < 4; record++) {
-      sites.deliverOne(EAST, STEWARD, Lane.URGENT);
+      sites.deliverOneRecord(EAST, STEWARD, Lane.URGENT);
       sites.reload(STEWARD);
     }
   }

@@ -181,15 +181,6 @@ final class Sites {
     apply(site, 0, List.of(), List.of(), List.of());
   }
 
-  /** Delivers one record, whatever its sender believes. */
-  void deliverOne(int from, int to, Lane lane) {
-    Outbox outbox = ledger(from).streams().outbox(to, lane);
-    long first = ledger(to).streams().cursor(from, lane);
-    if (first >= outbox.start() && first < outbox.end()) {
-      apply(to, 0, List.of(), List.of(outbox.frame(first, 0)), List.of());
-    }
-  }
-
   void heal() {
     cutOff(0);
   }

@@ -23,8 +23,8 @@ final class Bugs {
               "no-debit",
               "A site gives rights to a borrower and keeps them too",
               "core/Holdings",
-              "debit(account, borrow.first() ? placement.gift(held(account), wanted) : wanted)",
-              "Math.min(held(account), wanted)",
+              "debit(account, Math.min(spare, wanted))",
+              "Math.min(spare, wanted)",
               MADE),
           new Bug(
               "broken-pledge",
