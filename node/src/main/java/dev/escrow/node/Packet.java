@@ -136,7 +136,9 @@ record Packet(
       /** From a leader that has just been replaced to its successor: see {@link Briefing}. */
       BRIEFING,
       /** Direct, in a datagram. */
-      EXPRESS
+      EXPRESS,
+      /** Nothing but a frame, by the {@link Siding}. */
+      BACKLOG
     }
 
     Encoder encode(Encoder out) {
