@@ -44,14 +44,7 @@ public interface Network {
     /** Datagrams that cannot be forged, between nodes that have been connected before. */
     EXPRESS,
     /** See {@link Network#pulseWhileBusy}. Anyone can forge one. */
-    PULSE,
-    /** A backlog for another site, which must not hold up the rest. */
-    BACKLOG;
-
-    /** Such messages have a connection of their own. */
-    public boolean isBulk() {
-      return this == CATCH_UP || this == BACKLOG;
-    }
+    PULSE;
 
     /** Such a message is never resent, so one that is lost holds up no other. */
     public boolean isDatagram() {
@@ -59,7 +52,7 @@ public interface Network {
     }
 
     public boolean crossesSites() {
-      return this == SITES || this == BACKLOG || this == BEACON || this == EXPRESS;
+      return this == SITES || this == BEACON || this == EXPRESS;
     }
   }
 

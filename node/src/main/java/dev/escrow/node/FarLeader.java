@@ -128,10 +128,6 @@ final class FarLeader {
     }
   }
 
-  void sendBacklog(byte[] packet) {
-    network.send(new NodeId(site, node), Channel.BACKLOG, packet);
-  }
-
   /** Every other one goes by way of some other node, so that a new leader misses few. */
   void sendBeacon(byte[] beacon) {
     int to = ++beacons % 2 == 0 && isKnown() ? node : otherInTurn(beacons / 2);

@@ -40,11 +40,6 @@ final class LaneSender {
         && inFlightBytes + queuedBytes < MAX_UNAPPLIED_BYTES;
   }
 
-  /** Whether records wait for room in the window. */
-  boolean isHeldBack() {
-    return Math.max(next, outbox.start()) < outbox.end() && !hasMore();
-  }
-
   int inFlightBytes() {
     return inFlightBytes;
   }

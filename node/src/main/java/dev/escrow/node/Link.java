@@ -48,7 +48,6 @@ final class Link {
   private final Reachability reachability;
   private final List<LaneSender> lanes;
   private final Express express;
-  private final Siding siding;
   private final RemoteCalls calls;
 
   /** Attempts that wait to hear from the other site's leader. */
@@ -69,7 +68,6 @@ final class Link {
         Lane.ALL.stream()
             .map(lane -> new LaneSender(home.streams.outbox(site, lane), new Window.Probing(lane)))
             .toList();
-    siding = new Siding(lanes.get(Lane.BULK.ordinal()));
     express = new Express(home.streams, site, now);
     calls = new RemoteCalls(home.attempts, pacer, now);
     beaconNanos = now - Pacer.HEARTBEAT_NANOS;
@@ -185,29 +183,18 @@ final class Link {
     Envelope.Kind kind = relayed ? Envelope.Kind.RELAYED : Envelope.Kind.DIRECT;
     Load first = loaded ? nextLoad(nowNanos) : Load.NONE;
     send(kind, first, nowNanos);
-    while (loaded && (lanes.stream().anyMatch(this::hasMore) || calls.hasMore())) {
+    while (loaded && (lanes.get(0).hasMore() || lanes.get(1).hasMore() || calls.hasMore())) {
       send(kind, nextLoad(nowNanos), nowNanos);
     }
-    siding.send(loaded && !relayed && leader.isKnown(), this::sendBySiding, nowNanos);
     for (Load load : express.loadsBeside(first, !loaded, rttNanos(), nowNanos)) {
       send(Envelope.Kind.EXPRESS, load, nowNanos);
     }
   }
 
-  private void sendBySiding(Frame frame) {
-    frame.encode(
-        new Envelope(Envelope.Kind.BACKLOG, home.host.self().site(), site).encode(home.out));
-    leader.sendBacklog(home.out.take());
-  }
-
-  private boolean hasMore(LaneSender lane) {
-    return lane.hasMore() && !siding.carries(lane);
-  }
-
   private Load nextLoad(long nowNanos) {
     List<Frame> frames = new ArrayList<>();
     for (LaneSender lane : lanes) {
-      if (hasMore(lane)) {
+      if (lane.hasMore()) {
         frames.add(lane.nextFrame(nowNanos));
       }
     }
@@ -259,7 +246,12 @@ final class Link {
     } else if (leader.heardByConnection(packet)) {
       echoedNanos.ifPresent(this::echoedByConnection);
     }
-    packet.load().frames().forEach(this::take);
+    for (Frame frame : packet.load().frames()) {
+      if (frame.from() != site) {
+        throw new MalformedException("a frame from one site in a packet from another");
+      }
+      home.inbox.offer(frame);
+    }
     if (packet.receiversReign() != home.reign.number()) {
       return; // A refusal that was meant for an earlier leader does not hold for this one's copy.
     }
@@ -270,13 +262,6 @@ final class Link {
         home.toLedger.accept(attempt);
       }
     }
-  }
-
-  void take(Frame frame) {
-    if (frame.from() != site) {
-      throw new MalformedException("a frame from one site in a packet from another");
-    }
-    home.inbox.offer(frame);
   }
 
   private OptionalLong echoedNanos(Packet packet, long nowNanos) {
@@ -301,10 +286,6 @@ final class Link {
   private void echoedByConnection(long sentNanos) {
     express.echoedByConnection(sentNanos);
     for (LaneSender lane : lanes) {
-      if (siding.carries(lane)) {
-        siding.echoedOnMainLine(sentNanos);
-        continue;
-      }
       OptionalLong lostNanos = lane.rewindIfOvertaken(sentNanos);
       if (!leader.wasNewAt(sentNanos)) {
         lostNanos.ifPresent(home.hiccups::lostFrame);

@@ -188,13 +188,6 @@ final class Links {
       hiccups.heardSpokesman(link.site, now);
       return;
     }
-    if (envelope.kind() == Envelope.Kind.BACKLOG) {
-      if (link.reach() == Reach.UP) {
-        reachability.heard(link.site, true, now); // On a slow link, heartbeats queue behind it.
-        link.take(Frame.decode(in));
-      }
-      return;
-    }
     Packet packet = Packet.decode(in);
     if (packet.reign() >= link.leader.reign()) {
       // Old copies prove nothing, such as those that a node passes on when it wakes from a pause.

@@ -136,9 +136,7 @@ record Packet(
       /** From a leader that has just been replaced to its successor: see {@link Briefing}. */
       BRIEFING,
       /** Direct, in a datagram. */
-      EXPRESS,
-      /** Nothing but a frame, by the {@link Siding}. */
-      BACKLOG
+      EXPRESS
     }
 
     Encoder encode(Encoder out) {

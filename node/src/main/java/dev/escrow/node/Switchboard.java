@@ -57,7 +57,6 @@ final class Switchboard {
 
   void start() {
     listen(Channel.SITES, this::receivePacket);
-    listen(Channel.BACKLOG, this::receivePacket);
     listen(Channel.EXPRESS, this::receivePacket);
     listen(Channel.BEACON, this::receiveBeacon);
   }

@@ -105,7 +105,7 @@ public final class PeerNetwork implements Network {
     } else if (channel.isDatagram() && members.contains(to)) {
       datagrams.send(to, file.member(to).peer(), channel, message);
     } else if (!members.contains(to)
-        || !link(new Lane(to, channel.isBulk())).send(channel.ordinal(), message)) {
+        || !link(new Lane(to, channel == Channel.CATCH_UP)).send(channel.ordinal(), message)) {
       droppedMessages++;
     }
   }
