@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class Admission {
 
   private final Peers peers;
   private final Replica replica;
+  private final Members founders;
   private final RandomGenerator random;
   private final Listener listener;
   private Members wanted = Members.NONE;
@@ -48,16 +50,18 @@ final class Admission {
   private boolean proven;
   private boolean caughtUp;
   private boolean damaged;
-  private boolean tooDamaged;
+  private @Nullable String objection;
   private @Nullable Position floor;
   private long round;
   private Map<Integer, Present> answers = new TreeMap<>();
   private Map<Integer, Present> earlierAnswers = new TreeMap<>();
   private int ticks;
 
-  Admission(Peers peers, Replica replica, RandomGenerator random, Listener listener) {
+  Admission(
+      Peers peers, Replica replica, Members founders, RandomGenerator random, Listener listener) {
     this.peers = peers;
     this.replica = replica;
+    this.founders = founders;
     this.random = random;
     this.listener = listener;
   }
@@ -114,8 +118,8 @@ final class Admission {
 
   /** Why the roll call has not succeeded, for operators. */
   String obstacle() {
-    return tooDamaged
-        ? "a majority of the site's disks are damaged, so entries may be lost for good"
+    return objection != null
+        ? objection
         : "there is no leader, and no answer from nodes " + absent();
   }
 
@@ -171,9 +175,9 @@ final class Admission {
 
   private void conclude(Collection<Present> all) {
     Present best = best();
-    tooDamaged = all.stream().filter(Present::damaged).count() >= best.members().majority();
-    if (tooDamaged) {
-      return; // Committed entries may be gone for good, and only an operator can accept that.
+    objection = objectionTo(best, all);
+    if (objection != null) {
+      return;
     }
     if (floor == null) {
       floor = best.last();
@@ -183,14 +187,41 @@ final class Admission {
     }
   }
 
+  /** What only an operator can put right. */
+  private static @Nullable String objectionTo(Present best, Collection<Present> all) {
+    if (all.stream().filter(Present::damaged).count() >= best.members().majority()) {
+      return "a majority of the site's disks are damaged, so entries may be lost for good";
+    }
+    // A majority of each list could elect a leader of its own.
+    if (isBlank(best) && !all.stream().map(Present::members).allMatch(best.members()::equals)) {
+      return "this new site's nodes were started with different lists of nodes; restart them";
+    }
+    return null;
+  }
+
+  private static boolean isBlank(Present answer) {
+    return answer.last().equals(Position.ORIGIN);
+  }
+
   private void nextRound() {
     round = random.nextLong();
     earlierAnswers = answers;
     answers = new TreeMap<>();
   }
 
+  /**
+   * If most of the members that the best log names have nothing, the site is new or has moved to
+   * other nodes. Only then are retired nodes awaited, which may be gone for good.
+   */
   private Members roll() {
-    return best().members().and(wanted);
+    Members named = best().members();
+    long blanks =
+        named.nodes().stream()
+            .map(answers::get)
+            .filter(Objects::nonNull)
+            .filter(Admission::isBlank)
+            .count();
+    return named.and(wanted).and(blanks >= named.majority() ? founders : Members.NONE);
   }
 
   private Present best() {

@@ -99,7 +99,10 @@ public final class RaftLog implements ReplicatedLog {
     this(host, founders, machine, Settings.DEFAULT);
   }
 
-  /** The founders are the members of a site whose log is still empty. */
+  /**
+   * The founders are the members of a site whose log is still empty. Name every node that it has
+   * ever had, wanted or not: it is founded only if all of them have nothing, and so only once.
+   */
   public RaftLog(Host host, Set<Integer> founders, StateMachine machine, Settings settings) {
     this.host = host;
     this.founders = Members.of(founders);
@@ -113,7 +116,7 @@ public final class RaftLog implements ReplicatedLog {
     applier = new Applier(host.loop(), replica, this::settle);
     checkpoints = new Checkpoints(host, machine, replica, segments, settings.checkpointBytes());
     consensus = new Consensus(peers.self(), replica, host.loop(), settings.recentBytes());
-    admission = new Admission(peers, replica, random, this::spendVotesThrough);
+    admission = new Admission(peers, replica, this.founders, random, this::spendVotesThrough);
     elections = new Elections(peers, replica, syncer, admission, consensus, random);
     catchUp = new CatchUp(host, peers, replica, syncer, checkpoints, new Copies());
     catchUpSource = new CatchUpSource(host, peers, replica, segments, checkpoints);
@@ -197,8 +200,8 @@ public final class RaftLog implements ReplicatedLog {
   /**
    * {@inheritDoc}
    *
-   * <p>Tell every node, and before {@link #start}: a roll call waits for these nodes too, which is
-   * what stops founders that have all lost their disks from founding the site a second time.
+   * <p>Tell every node, and before {@link #start}: a roll call waits for these nodes too, since an
+   * old disk may name only some of them.
    */
   @Override
   public void wantMembers(Set<Integer> members) {

@@ -64,6 +64,22 @@ class MembershipTest {
     assertThat(site.log(0).progress().members()).containsExactly(0, 1, 2);
   }
 
+  /** Each list has a majority among those who hold it, and each would elect a leader. */
+  @Test
+  void nodesWithDifferentListsOfFoundersFoundNothing() {
+    Site site = new Site(5, 3);
+    site.start(Site.range(0, 2));
+    site.founders = Site.range(0, 7);
+    site.want(site.founders);
+    site.start(Site.range(2, 7));
+    site.assertStalled();
+    assertThat(site.history.length()).isZero();
+
+    site.losePower(Site.range(0, 2));
+    site.start(Site.range(0, 2));
+    site.awaitRecovery();
+  }
+
   private static void assertNoPauseFor(Site site, int entries) {
     for (int entry = 0; entry < entries; entry++) {
       assertThat(site.awaitEntries(1)).isLessThan(50);

@@ -9,9 +9,11 @@ import java.util.stream.IntStream;
  * The whole service, without its addresses.
  *
  * @param secret keys the fingerprints of accounts and request IDs, and can never change
+ * @param listedCounts how many nodes each site has ever been given, retired ones included
  * @param members the numbers of the nodes that each site is meant to have, in order
  */
-public record Cluster(Topology topology, String secret, List<List<Integer>> members) {
+public record Cluster(
+    Topology topology, String secret, List<Integer> listedCounts, List<List<Integer>> members) {
   public static final int MAX_NODES_PER_SITE = 64;
 
   private static final int SPOKESMEN = 5;
@@ -19,9 +21,16 @@ public record Cluster(Topology topology, String secret, List<List<Integer>> memb
   /** A cluster from which no node has been retired. */
   public static Cluster of(Topology topology, String secret, List<Integer> nodeCounts) {
     return new Cluster(
-        topology,
-        secret,
-        nodeCounts.stream().map(count -> IntStream.range(0, count).boxed().toList()).toList());
+        topology, secret, nodeCounts, nodeCounts.stream().map(Cluster::numbersBelow).toList());
+  }
+
+  private static List<Integer> numbersBelow(int count) {
+    return IntStream.range(0, count).boxed().toList();
+  }
+
+  /** Every node that may hold some of the site's data. */
+  List<Integer> listed(int site) {
+    return numbersBelow(listedCounts.get(site));
   }
 
   public List<Integer> nodeCounts() {

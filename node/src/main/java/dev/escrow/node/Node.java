@@ -32,7 +32,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,8 +102,8 @@ public final class Node {
     site = host.self().site();
     translator = new Translator(cluster);
     store = new Store(host, settings.store());
-    Set<Integer> founders = new LinkedHashSet<>(cluster.members().get(site));
-    log = new RaftLog(host, founders, new Replica(), settings.log());
+    log =
+        new RaftLog(host, new LinkedHashSet<>(cluster.listed(site)), new Replica(), settings.log());
     recent = new RecentEntries(loop.nanos());
     attempts = new Attempts(loop, recent);
     forwarding =

@@ -133,7 +133,9 @@ public record ClusterFile(
   }
 
   public Cluster cluster() {
-    return new Cluster(topology(), secret, sites.stream().map(Site::members).toList());
+    List<Integer> listedCounts = sites.stream().map(site -> site.nodes().size()).toList();
+    return new Cluster(
+        topology(), secret, listedCounts, sites.stream().map(Site::members).toList());
   }
 
   public Topology topology() {

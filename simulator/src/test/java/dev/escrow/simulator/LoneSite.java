@@ -1,0 +1,170 @@
+package dev.escrow.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Reply;
+import dev.escrow.core.Topology;
+import dev.escrow.host.Host;
+import dev.escrow.host.Loop;
+import dev.escrow.host.NodeId;
+import dev.escrow.log.RaftLog;
+import dev.escrow.node.Caller;
+import dev.escrow.node.Cluster;
+import dev.escrow.node.Node;
+import dev.escrow.store.Store;
+import dev.escrow.world.Machine;
+import dev.escrow.world.MemoryDisk;
+import dev.escrow.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** One site of whole nodes with small files, whose cluster file can be edited. */
+final class LoneSite {
+  static final String ACCOUNT = "acme";
+  static final String NAME = "lab";
+
+  private static final RaftLog.Settings SMALL_LOG =
+      new RaftLog.Settings(32 << 10, 4 << 10, 16 << 10, false);
+  private static final Topology TOPOLOGY =
+      new Topology(List.of(NAME), List.of(0), new int[1][1], Topology.DEFAULT_RETENTION_SECONDS);
+
+  private record Running(Node node, Loop loop) {}
+
+  final World world;
+
+  private final Node.Settings settings;
+  private final List<Machine> machines = new ArrayList<>();
+  private final Map<Integer, Running> running = new TreeMap<>();
+  private Cluster file;
+
+  LoneSite(long seed, int size, Store.Settings store) {
+    world = new World(seed);
+    world.wires().setDelays((_, _) -> 200_000);
+    settings = new Node.Settings(Node.Settings.DEFAULT.placement(), SMALL_LOG, store);
+    file = Cluster.of(TOPOLOGY, "secret", List.of(size));
+    start(range(0, size));
+    pass(3000);
+  }
+
+  static List<Integer> range(int from, int until) {
+    return IntStream.range(from, until).boxed().toList();
+  }
+
+  Machine machine(int number) {
+    while (machines.size() <= number) {
+      machines.add(world.addMachine(new NodeId(0, machines.size()), this::boot));
+    }
+    return machines.get(number);
+  }
+
+  MemoryDisk disk(int number) {
+    return machine(number).disk();
+  }
+
+  boolean serves(int number) {
+    return machine(number).isUp() && run(number).node().serving();
+  }
+
+  int leader() {
+    return running.keySet().stream()
+        .filter(number -> machine(number).isUp() && run(number).node().leads())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  void start(List<Integer> numbers) {
+    numbers.forEach(number -> machine(number).start());
+  }
+
+  void losePower(List<Integer> numbers) {
+    numbers.forEach(number -> machine(number).losePower());
+  }
+
+  void wipe(List<Integer> numbers) {
+    losePower(numbers);
+    numbers.forEach(number -> disk(number).wipe());
+  }
+
+  List<Integer> members() {
+    return file.members().getFirst();
+  }
+
+  /** Appends any new nodes and retires all others. Only a node that starts reads this so far. */
+  void editFile(List<Integer> members) {
+    int listed = Math.max(file.listedCounts().getFirst(), members.getLast() + 1);
+    file = new Cluster(TOPOLOGY, file.secret(), List.of(listed), List.of(members));
+  }
+
+  void handOutFile() {
+    Cluster edited = file;
+    running.values().forEach(run -> run.loop().execute(() -> run.node().reconfigure(edited)));
+  }
+
+  void pass(long millis) {
+    world.runFor(Duration.ofMillis(millis));
+  }
+
+  CompletableFuture<Reply> send(int at, Call call) {
+    var reply = new CompletableFuture<Reply>();
+    Caller caller =
+        new Caller() {
+          @Override
+          public void reply(long tag, Reply given) {
+            reply.complete(given);
+          }
+
+          @Override
+          public void flush() {}
+        };
+    Node node = run(at).node();
+    long deadlineNanos = run(at).loop().nanos() + Duration.ofSeconds(2).toNanos();
+    machine(at).execute(() -> node.submit(node.prepare(call), deadlineNanos, caller, 0));
+    return reply;
+  }
+
+  Reply ask(int at, Call call) {
+    CompletableFuture<Reply> reply = send(at, call);
+    assertThat(world.runUntil(reply::isDone, Duration.ofSeconds(5))).as("an answer").isTrue();
+    return reply.join();
+  }
+
+  void buy(long units) {
+    assertThat(ask(leader(), Call.purchase(ACCOUNT, "order", units))).isInstanceOf(Reply.Yes.class);
+  }
+
+  /** Each job costs one unit. */
+  static Call job(int number) {
+    return Call.redeem(ACCOUNT, "job-" + number, 1);
+  }
+
+  /** Sends the first so many jobs to the leader, at a pace that it can take. */
+  List<Reply> redeem(int jobs) {
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (int job = 0; job < jobs; job++) {
+      replies.add(send(leader(), job(job)));
+      if (job % 100 == 0) {
+        pass(10);
+      }
+    }
+    pass(2500);
+    assertThat(replies).allMatch(CompletableFuture::isDone);
+    return replies.stream().map(CompletableFuture::join).toList();
+  }
+
+  private Running run(int number) {
+    return requireNonNull(running.get(number));
+  }
+
+  private void boot(Host host) {
+    var node = new Node(file, host, settings);
+    running.put(host.self().number(), new Running(node, host.loop()));
+    host.loop().execute(node::start);
+  }
+}
