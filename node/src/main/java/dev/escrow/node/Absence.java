@@ -109,7 +109,7 @@ final class Absence {
     boolean hears = lookout.hears(site, nowNanos) || (isBlind() && heartbeatsCome);
     if (hears && !heard) {
       // The way out may have healed too. Or a step has held up the news, and holds that up as well.
-      long waitNanos = isLost() ? rttNanos + HEALING_SLACK_NANOS : Lookout.BROKEN_AFTER_NANOS;
+      long waitNanos = isLost() ? rttNanos + HEALING_SLACK_NANOS : Leg.BROKEN_AFTER_NANOS;
       graceEndNanos = later(graceEndNanos, nowNanos + waitNanos);
       stalledNanos = isBlind() ? nowNanos : stalledNanos;
     }
@@ -125,7 +125,7 @@ final class Absence {
 
   /** An overworked node loses beacons, and yet gets a packet there and back now and then. */
   private boolean hasProof(long echoedNanos, long nowNanos) {
-    boolean waited = isLost() || nowNanos - stalledNanos >= DECLARE_AFTER_NANOS;
+    boolean waited = isLost() || nowNanos - provenNanos >= Leg.BROKEN_AFTER_NANOS;
     long byNanos = waited ? nowNanos : nowNanos - DECLARE_AFTER_NANOS;
     return nowNanos - graceEndNanos >= 0 && lookout.wasCut(site, echoedNanos, byNanos, nowNanos);
   }
@@ -142,7 +142,7 @@ final class Absence {
     boolean longGone =
         isLost()
             ? !connected
-            : nowNanos - later(stalledNanos, provenNanos) >= Lookout.BROKEN_AFTER_NANOS;
+            : nowNanos - later(stalledNanos, provenNanos) >= Leg.BROKEN_AFTER_NANOS;
     boolean presumed =
         (partitionedAnyway && longGone) || nowNanos - stalledNanos >= LONGEST_STALL_NANOS;
     if (!provenCut && !(presumed && nowNanos - graceEndNanos >= 0)) {
@@ -161,7 +161,7 @@ final class Absence {
 
   /** Whether the network connects it, and those who wait for its connection are not late yet. */
   boolean isBrieflyStalled(long nowNanos) {
-    return connected && nowNanos - stalledNanos < Lookout.BROKEN_AFTER_NANOS;
+    return connected && nowNanos - stalledNanos < Leg.BROKEN_AFTER_NANOS;
   }
 
   /** Whether its beacons have ever got through. */

@@ -39,6 +39,9 @@ final class Attempt {
   /** Since when its caller has waited, as far as this node knows. */
   long askedNanos;
 
+  /** The most that a slow link has added to a round trip while it waited. */
+  long delayedNanos;
+
   /** Whether a copy may already be in some log. */
   boolean passedOn;
 

@@ -258,7 +258,8 @@ final class Leader {
     int decider = attempt.request.decidedBy(topology, self);
     boolean ownPurchase = attempt.request instanceof Request.Purchase p && !p.id().minted();
     long forwardingNanos = ownPurchase ? 0 : Millis.toNanos(topology.rttMillis(self, decider));
-    long patienceNanos = Attempts.CONNECTED_PATIENCE_NANOS + links.reachability().addedDelayNanos();
+    attempt.delayedNanos = Math.max(attempt.delayedNanos, links.addedDelayNanos());
+    long patienceNanos = Attempts.CONNECTED_PATIENCE_NANOS + attempt.delayedNanos;
     long overdueNanos = nowNanos - attempt.askedNanos - patienceNanos;
     return (overdueNanos >= 0 && links.hiccups().brokenAround(attempt.askedNanos, nowNanos))
         || (overdueNanos >= forwardingNanos

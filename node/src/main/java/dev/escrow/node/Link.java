@@ -232,16 +232,16 @@ final class Link {
     return home.host.loop().wallMillis() / 60_000;
   }
 
-  void receive(Packet packet, boolean isExpress, long nowNanos) {
+  void receive(Packet packet, Envelope.Kind kind, long nowNanos) {
     long lastReign = leader.reign();
     OptionalLong echoedNanos = echoedNanos(packet, nowNanos);
     if (leader.lagNanos(packet) <= 0) {
-      takeStatus(packet, echoedNanos, nowNanos);
+      takeStatus(packet, kind != Envelope.Kind.RELAYED, echoedNanos, nowNanos);
     }
     if (packet.reign() > lastReign) {
       meetNewLeader(lastReign >= 0, nowNanos);
     }
-    if (isExpress) {
+    if (kind == Envelope.Kind.EXPRESS) {
       express.heardDatagram(echoedNanos, nowNanos);
     } else if (leader.heardByConnection(packet)) {
       echoedNanos.ifPresent(this::echoedByConnection);
@@ -270,9 +270,9 @@ final class Link {
         : OptionalLong.empty();
   }
 
-  private void takeStatus(Packet packet, OptionalLong echoedNanos, long nowNanos) {
+  private void takeStatus(Packet packet, boolean direct, OptionalLong echoedNanos, long nowNanos) {
     leader.heardLatest(packet, wallMinutes(), nowNanos);
-    reachability.says(site, packet.hearing(), echoedNanos, nowNanos);
+    reachability.says(site, packet.hearing(), direct, echoedNanos, nowNanos);
     home.hiccups.told(site, packet.calm(), nowNanos);
     for (Lane lane : Lane.ALL) {
       Packet.Position position = packet.lanes().get(lane.ordinal());

@@ -36,6 +36,7 @@ final class Links {
   private final Reachability reachability;
   private final Hiccups hiccups;
   private final List<Link> links = new ArrayList<>();
+  private long addedDelayNanos;
 
   Links(
       Host host,
@@ -87,6 +88,11 @@ final class Links {
     return hiccups;
   }
 
+  /** See {@link Lookout#addedDelayNanos}. */
+  long addedDelayNanos() {
+    return addedDelayNanos;
+  }
+
   void close() {
     links.forEach(link -> link.close(host.loop().nanos()));
   }
@@ -127,6 +133,7 @@ final class Links {
     reign.setBacked(backed);
     hiccups.keepTime(nowNanos);
     reachability.update(nowNanos);
+    addedDelayNanos = lookout.addedDelayNanos(nowNanos);
     boolean news = !before.equals(reign.owns(reachability.hearing()));
     for (Link link : links) {
       if (streams.isFenced(link.site)) {
@@ -198,7 +205,7 @@ final class Links {
       if (envelope.kind() != Envelope.Kind.RELAYED) {
         hiccups.heardDirectly(link.site, packet, now);
       }
-      link.receive(packet, envelope.kind() == Envelope.Kind.EXPRESS, now);
+      link.receive(packet, envelope.kind(), now);
       if (from.site() == link.site && envelope.kind() == Envelope.Kind.DIRECT) {
         link.leader.heardFirstHand(from.number());
       }

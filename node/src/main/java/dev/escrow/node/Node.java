@@ -272,6 +272,8 @@ public final class Node {
 
   private void admit(Attempt attempt) {
     attempt.goesElsewhere = attempt.request.decidedBy(ledger.topology(), site) != site;
+    // Only the leader knows how long another site will take, and it times the attempt too.
+    attempt.patient = leader == null && attempt.goesElsewhere;
     ticker.wake();
     if (attempts.admit(attempt)) {
       route(attempt);
@@ -279,8 +281,6 @@ public final class Node {
   }
 
   private void route(Attempt attempt) {
-    // Only the leader knows how long another site will take, and it times the attempt too.
-    attempt.patient = leader == null && attempt.goesElsewhere;
     if (leader != null) {
       leader.accept(attempt);
     } else if (serving() || (hasServed && !ledger.stopped())) {
@@ -303,6 +303,7 @@ public final class Node {
         attempts.drop(attempt);
       } else {
         attempt.noteResent();
+        attempt.patient = false;
         route(attempt);
       }
     }

@@ -29,9 +29,6 @@ final class Reachability {
   /** A new leader may hear nothing for a round trip and this long, until the others know of it. */
   static final long FINDING_NANOS = Millis.toNanos(100);
 
-  /** An echo waits up to this long for the next packet back. */
-  private static final long ECHO_NANOS = Millis.toNanos(30);
-
   private static final long LONG_AGO_NANOS = Millis.toNanos(3_600_000);
 
   private final Topology topology;
@@ -42,7 +39,6 @@ final class Reachability {
   private Hearing hearing = Hearing.NONE;
   private View view;
   private int doubted;
-  private long addedDelayNanos;
 
   Reachability(
       Topology topology,
@@ -84,12 +80,15 @@ final class Reachability {
     }
   }
 
-  void says(int site, Hearing says, OptionalLong echoedNanos, long nowNanos) {
+  void says(int site, Hearing says, boolean direct, OptionalLong echoedNanos, long nowNanos) {
     Peer peer = peers[site];
     if (peer.absence.believes(echoedNanos)) {
       peer.says = says;
       if (has(says.anyhow(), self) && echoedNanos.orElse(peer.echoedNanos) - peer.echoedNanos > 0) {
-        peer.echoed(echoedNanos.getAsLong(), nowNanos);
+        peer.echoedNanos = echoedNanos.getAsLong();
+        if (direct) {
+          lookout.sawRoundTrip(site, nowNanos - peer.echoedNanos, nowNanos);
+        }
       }
     }
   }
@@ -122,7 +121,6 @@ final class Reachability {
     int watched = 0;
     int blocked = 0;
     doubted = 0;
-    addedDelayNanos = 0;
     for (Peer peer : peers) {
       int bit = 1 << peer.site;
       boolean wasLost = peer.absence.isLost();
@@ -136,9 +134,6 @@ final class Reachability {
         notUp |= bit;
         cut |= reach == Reach.CUT ? bit : 0;
         doubted |= reach == Reach.CUT || !peer.absence.isBrieflyStalled(nowNanos) ? bit : 0;
-      } else {
-        long usualNanos = Millis.toNanos(rttMillis(relayTo(peer.site), peer.site)) + ECHO_NANOS;
-        addedDelayNanos = Math.max(addedDelayNanos, peer.tripNanos - usualNanos);
       }
     }
     view = new View(notUp, cut, watched, blocked);
@@ -161,11 +156,6 @@ final class Reachability {
   /** Whether callers may be owed an answer in 200 ms, on account of one of these sites. */
   boolean mayBePartitioned(int sites) {
     return (doubted & sites) != 0;
-  }
-
-  /** The most that a slow link now adds to a round trip from here. */
-  long addedDelayNanos() {
-    return addedDelayNanos;
   }
 
   View view() {
@@ -206,6 +196,10 @@ final class Reachability {
     return aNanos - bNanos > 0 ? aNanos : bNanos;
   }
 
+  static long earlier(long aNanos, long bNanos) {
+    return aNanos - bNanos < 0 ? aNanos : bNanos;
+  }
+
   private final class Peer {
     final int site;
     final Absence absence;
@@ -215,9 +209,6 @@ final class Reachability {
 
     /** When the latest packet was sent that it is known to have got. */
     long echoedNanos;
-
-    /** How long packets take to get there and back. */
-    long tripNanos;
 
     Peer(int site, View inherited, long nowNanos) {
       this.site = site;
@@ -237,25 +228,16 @@ final class Reachability {
       }
     }
 
-    void echoed(long sentNanos, long nowNanos) {
-      long tookNanos = nowNanos - sentNanos;
-      echoedNanos = sentNanos;
-      // It rises slowly, since a packet that a brief cut has held is no sign of added delay.
-      tripNanos = Math.min(tookNanos, tripNanos + (tookNanos - tripNanos) / 8);
-      lookout.sawRoundTrip(site, tookNanos, nowNanos);
-    }
-
     void brief(Encoder out, long nowNanos) {
       LongStream.of(heardDirectNanos, heardNanos, echoedNanos)
           .forEach(nanos -> out.signed(nanos - nowNanos));
-      absence.brief(says.encode(out.signed(tripNanos)), nowNanos);
+      absence.brief(says.encode(out), nowNanos);
     }
 
     void takeBriefing(Briefing briefing) {
       heardDirectNanos = briefing.time();
       heardNanos = briefing.time();
       echoedNanos = briefing.time();
-      tripNanos = briefing.in().signed();
       says = Hearing.decode(briefing.in());
       absence.takeBriefing(briefing);
     }

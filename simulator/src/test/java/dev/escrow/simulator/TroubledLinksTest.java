@@ -106,6 +106,56 @@ class TroubledLinksTest {
   }
 
   @Test
+  void aSlowLinkDoesNotHideACutOnceItHasBeenGoneRound() {
+    var story = new Story(1, "iad", "nrt", "pnq");
+    story.delayOneWay("nrt", "pnq", 580);
+    story.delayOneWay("pnq", "nrt", 580);
+    story.pass(2000);
+    story.isolate("nrt");
+    story.pass(86);
+    assertThat(story.everyMilli(800, _ -> story.redeem("iad", story.ownId(), 1)))
+        .map(Story.Asked::tookMillis)
+        .allMatch(took -> took <= 200);
+  }
+
+  @Test
+  void aOneWayCutThatClosesInItsFirstSecondGetsNoSecondMore() {
+    var story = new Story(1, "fra", "nrt");
+    story.cutOneWay("nrt", "fra");
+    story.pass(400);
+    story.cutOneWay("fra", "nrt");
+    story.pass(700);
+    story.redeem("nrt", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  @Test
+  void aCutStandsWhenANodeThatHasJustRestartedIsHandedTheLead() {
+    var story = new Story(2, "ord", "dxb");
+    story.isolate("dxb");
+    story.pass(2000);
+    NodeRef next = story.follower("ord", 1);
+    story.cutPower(next);
+    story.cluster.restart(next, Fault.Disk.INTACT, 0);
+    story.pass(200);
+    story.handOver("ord");
+    story.pass(100);
+    story.ask(next, Call.redeem(Story.ACCOUNT, story.ownId(), 1)).gets("cut_off", 200);
+  }
+
+  @Test
+  void aCallForASilentSiteIsNotKeptToTheLastMomentByAHandOver() {
+    for (int afterMillis = 100; afterMillis < 150; afterMillis += 3) {
+      var story = new Story(3, "sin", "dub");
+      story.isolate("sin");
+      story.pass(300 + afterMillis % 10);
+      Story.Asked asked = story.redeem("dub", story.mintedId("sin"), 1);
+      story.pass(afterMillis);
+      story.handOver("dub");
+      asked.gets("unavailable", 180);
+    }
+  }
+
+  @Test
   void aBusyLeaderAtEitherEndIsNotTakenForABriefCut() {
     for (String busy : List.of("gru", "sin")) {
       var story = new Story(3, "gru", "sin");
@@ -150,6 +200,18 @@ class TroubledLinksTest {
     story.losePackets("gru", 80);
     story.pass(500);
     story.redeem("gru", story.ownId(), 1).gets("insufficient", 700);
+  }
+
+  @Test
+  void norTheTimeThatDelayOnAnotherSitesLinkGives() {
+    var story = new Story(1, "jnb", "gru", "syd");
+    story.buy("syd", story.mintedId("syd"), 1000).answer();
+    story.delayOneWay("jnb", "syd", 150);
+    story.delayOneWay("syd", "jnb", 150);
+    story.pass(5000);
+    story.losePackets("gru", 80);
+    story.pass(300);
+    story.redeem("gru", story.ownId(), 1000).gets("yes", 500 + 300);
   }
 
   @Test

@@ -1,0 +1,81 @@
+package dev.escrow.node;
+
+import static dev.escrow.node.Reachability.earlier;
+import static dev.escrow.node.Reachability.later;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Every route from one site to another: the direct one, and those through a third. */
+final class Routes {
+  /** Links that are cut together carry their last beacons within this time. */
+  private static final long TOGETHER_NANOS = Lookout.BEACON_NANOS + Millis.toNanos(30);
+
+  /** The direct route's one leg is both. */
+  private record Route(Leg first, Leg last) {
+    long workedUntilNanos() {
+      return earlier(first.sentNanos(), last.sentNanos());
+    }
+
+    boolean isOverdue(long nowNanos) {
+      return first.isOverdue(nowNanos) || last.isOverdue(nowNanos);
+    }
+
+    long sinceBrokenNanos(long momentNanos, long nowNanos) {
+      return Math.min(
+          first.sinceBrokenNanos(momentNanos, nowNanos),
+          last.sinceBrokenNanos(momentNanos, nowNanos));
+    }
+  }
+
+  private final Route direct;
+  private final List<Route> routes;
+
+  Routes(Leg[][] legs, int from, int to) {
+    direct = new Route(legs[from][to], legs[from][to]);
+    routes =
+        IntStream.range(0, legs.length)
+            .filter(via -> via != from)
+            .mapToObj(via -> via == to ? direct : new Route(legs[from][via], legs[via][to]))
+            .toList();
+  }
+
+  /** Whether there was one moment between those two at which each had a broken leg. */
+  boolean wereAllBroken(long afterNanos, long byNanos, long nowNanos) {
+    for (long momentNanos = byNanos; momentNanos - afterNanos >= 0; ) {
+      long backNanos = 0;
+      for (Route route : routes) {
+        backNanos = Math.max(backNanos, route.sinceBrokenNanos(momentNanos, nowNanos));
+      }
+      if (backNanos == 0 || backNanos == Long.MAX_VALUE) {
+        return backNanos == 0;
+      }
+      momentNanos -= backNanos;
+    }
+    return false;
+  }
+
+  /**
+   * After a cut, old news keeps coming over the longer routes. So a detour must outlast the rest.
+   */
+  boolean anyWorks(long nowNanos) {
+    if (!direct.isOverdue(nowNanos)) {
+      return true;
+    }
+    long stoppedNanos = direct.workedUntilNanos();
+    long workedNanos = stoppedNanos;
+    for (Route route : routes) {
+      if (route.isOverdue(nowNanos)) {
+        stoppedNanos = later(stoppedNanos, route.workedUntilNanos());
+      } else {
+        workedNanos = later(workedNanos, route.workedUntilNanos());
+      }
+    }
+    return workedNanos - stoppedNanos > TOGETHER_NANOS;
+  }
+
+  boolean onlyDetourWorks() {
+    long missedNanos = direct.workedUntilNanos() + Reachability.SILENT_AFTER_NANOS;
+    return routes.stream().anyMatch(route -> route.workedUntilNanos() - missedNanos > 0);
+  }
+}
