@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.escrow.api.v1.Problem;
 import dev.escrow.api.v1.ReplyBatch;
 import dev.escrow.api.v1.TaggedReply;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Replies, as they travel on the batching stream. */
@@ -69,6 +70,14 @@ public final class ReplyBatches {
       batch = ReplyBatch.newBuilder();
       return taken;
     }
+  }
+
+  /**
+   * Loads what a balance's map needs, which is all of protobuf's descriptors. That takes about 100
+   * ms, and would otherwise hold up every call that shares a thread with the first balance.
+   */
+  public static void preload() {
+    toReply(toMessage(0, new Reply.Balance(0, 0, Map.of("site", 0L), true)));
   }
 
   public static NodeHint hint(ReplyBatch batch) {

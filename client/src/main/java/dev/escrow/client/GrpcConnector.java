@@ -43,6 +43,7 @@ final class GrpcConnector implements Connector {
     this.credentials = credentials;
     this.token = token;
     this.clientThread = clientThread;
+    ReplyBatches.preload();
   }
 
   @Override

@@ -35,6 +35,7 @@ public final class DoorRehearsal implements StreamObserver<ReplyBatch> {
    * Closes the lobby first, so that the call never reaches the node. Tells whether it got a reply.
    */
   public static boolean run(Lobby scratch, EventLoopGroup threads) {
+    ReplyBatches.preload();
     scratch.close();
     var door = new GrpcDoor(Address.loopback(0), scratch, null, threads);
     ManagedChannel channel =
