@@ -127,6 +127,11 @@ public final class Book {
     reserved = units;
   }
 
+  /** Whether the rights in reach are more than the waiting requests need. */
+  boolean hasRightsToPlace() {
+    return within(site.upSites()) > reserved;
+  }
+
   long ceiling() {
     return row.get(CEILING);
   }

@@ -23,6 +23,9 @@ public interface Placement {
   /** The steward has heard that a site has served these requests, or has one that it cannot. */
   default void demanded(Book book, int site, long requests, long units) {}
 
-  /** Called after each entry that changed the book, and again when a purchase has settled. */
+  /**
+   * Called after each entry that changed the book, and again when a purchase has settled, unless
+   * waiting requests need all the rights that are left.
+   */
   void place(Book book);
 }

@@ -337,7 +337,7 @@ final class Steward {
         claims.lines.remove(account);
       }
     }
-    if (!offered.containsKey(account)) {
+    if (!offered.containsKey(account) && book.hasRightsToPlace()) {
       placement.place(book);
     }
   }

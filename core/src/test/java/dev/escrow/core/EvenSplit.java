@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** A placement simple enough to do in one's head: equal shares, and one more in the pool. */
-final class EvenSplit implements Placement {
+class EvenSplit implements Placement {
   @Override
   public int notes(int sites) {
     return 0;

@@ -4,6 +4,7 @@ import static dev.escrow.core.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.core.placement.Layered;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +81,27 @@ class LayeredTest {
     }
     sites.isolate(WEST);
     assertThat(waits(WEST, 720)).isZero();
+  }
+
+  @Test
+  void nothingIsPlacedWhileARequestGathersTheWholeBalanceOrAfterIt() {
+    var reviews = new AtomicInteger();
+    var counted =
+        new Sites(
+            SITES,
+            100,
+            new EvenSplit() {
+              @Override
+              public void place(Book book) {
+                reviews.incrementAndGet();
+                super.place(book);
+              }
+            });
+    counted.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 100, EAST));
+    assertThat(reviews.getAndSet(0)).isPositive();
+    assertThat(counted.settle(WEST, new Request.Redeem(ACME, own("all"), 100)))
+        .isInstanceOf(Answer.Yes.class);
+    assertThat(reviews).hasValue(0);
   }
 
   @Test
