@@ -15,9 +15,14 @@ final class Launcher {
   private static final long MIN_HEAP_MIB = 256;
   private static final long MAX_HEAP_MIB = 8192;
   private static final long MAX_TOUCHED_MIB = 2048;
+
+  /** Left alone, it shrinks to a few MiB on a crowded machine, to keep its pauses short. */
+  private static final String ROOMY_NURSERY = "-XX:NewSize=160m";
+
   private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 
-  private final List<String> program = new ArrayList<>();
+  private final Priorities priorities;
+  private final String program;
   private final String flags;
   private final String firstFlags;
   private final List<String> security;
@@ -37,16 +42,22 @@ final class Launcher {
     // With fewer cores, the optimising compilers would take the time that the nodes need.
     boolean optimise = forLoad && 2 * cores >= nodes;
     flags =
-        "-Xmx%dm -Xms128m -XX:ActiveProcessorCount=%d %s"
-            .formatted(heapMib, processors, optimise ? "" : "-XX:TieredStopAtLevel=1");
-    firstFlags = optimise && LINUX ? touching(Math.min(heapMib, MAX_TOUCHED_MIB)) : "";
-    if (forLoad && nodes > cores) {
-      // Real callers and networks do not queue for a node's processors, and this process plays
-      // them.
-      program.addAll(List.of("nice", "-n", "10"));
-    }
+        "-Xmx%dm -Xms%dm -XX:ActiveProcessorCount=%d %s %s"
+            .formatted(
+                heapMib,
+                forLoad ? MIN_HEAP_MIB : MIN_HEAP_MIB / 2,
+                processors,
+                optimise ? "" : "-XX:TieredStopAtLevel=1",
+                forLoad ? ROOMY_NURSERY : "");
+    long touchedMib = optimise ? Math.min(heapMib, MAX_TOUCHED_MIB) : MIN_HEAP_MIB;
+    firstFlags = forLoad && LINUX ? touching(touchedMib) : "";
+    priorities = new Priorities(forLoad && nodes > cores);
     String home = System.getenv().getOrDefault("ESCROW_HOME", ".");
-    program.add(Path.of(home, "escrow").toAbsolutePath().toString());
+    program = Path.of(home, "escrow").toAbsolutePath().toString();
+  }
+
+  Priorities priorities() {
+    return priorities;
   }
 
   /** A heap that grows under load is collected often, and each new page is a fault in a pause. */
@@ -58,10 +69,10 @@ final class Launcher {
 
   /** Only a node's {@code first} life touches its heap, which under load would stall the others. */
   ProcessBuilder node(Path config, String name, Path data, boolean first) {
-    var command = new ProcessBuilder(new ArrayList<>(program));
+    var command = new ProcessBuilder(new ArrayList<>(priorities.prefix(/* restarted= */ !first)));
     command
         .command()
-        .addAll(List.of("node", "--config=" + config, "--name=" + name, "--data=" + data));
+        .addAll(List.of(program, "node", "--config=" + config, "--name=" + name, "--data=" + data));
     command.command().addAll(security);
     String options =
         String.join(
