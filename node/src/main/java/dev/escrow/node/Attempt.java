@@ -60,6 +60,9 @@ final class Attempt {
   /** Whether, in a partition, it waits until the last moment before it is told to retry. */
   boolean patient;
 
+  /** Whether some site was cut off when it came, and none was in doubt. */
+  boolean cameInKnownCut;
+
   boolean done;
 
   Attempt(
@@ -106,6 +109,11 @@ final class Attempt {
     if (passedOn && !isResent()) {
       firstSentNanos = OptionalLong.of(arrivedNanos);
     }
+  }
+
+  /** As far as is known yet. */
+  boolean needsAnotherSite() {
+    return goesElsewhere || ticket != NO_TICKET;
   }
 
   boolean isResent() {

@@ -1,6 +1,7 @@
 package dev.escrow.node;
 
 import dev.escrow.core.Answer;
+import dev.escrow.core.Request;
 import dev.escrow.host.Loop;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -12,6 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The attempts that wait at this node. Each is answered once, and in time. */
 final class Attempts {
+  /**
+   * Half of the promised 200 ms, for one that waits for another site. Its retry finds that wait
+   * further on, so slack costs it little. While a site is only silent it waits longer, since the
+   * verdict on that site may come meanwhile.
+   */
+  private static final long FETCH_PATIENCE_NANOS = Millis.toNanos(100);
+
   /** The promised 200 ms, less a tick, the trips to and from a caller, and a pause of either. */
   private static final long PARTITIONED_PATIENCE_NANOS = Millis.toNanos(150);
 
@@ -157,21 +165,22 @@ final class Attempts {
     if (nowNanos - soonestDueNanos < 0 && oldestFirst.size() <= 2 * waiting) {
       return;
     }
-    soonestDueNanos = nowNanos + PARTITIONED_PATIENCE_NANOS;
+    soonestDueNanos = nowNanos + FETCH_PATIENCE_NANOS;
     boolean backlog = backlogEndNanos - nowNanos > 0;
     for (Attempt attempt : oldestFirst) {
       long waitedNanos = nowNanos - attempt.askedNanos;
-      boolean young = waitedNanos < PARTITIONED_PATIENCE_NANOS;
+      boolean young = waitedNanos < FETCH_PATIENCE_NANOS;
       if (attempt.done || (young && nowNanos - attempt.deadlineNanos < 0)) {
         continue;
       }
-      boolean queued = backlog && attempt.ticket == Attempt.NO_TICKET && !attempt.goesElsewhere;
+      boolean queued = backlog && !attempt.needsAnotherSite();
       boolean timed = !attempt.isRead() && attempt.source != Attempt.Source.OTHER_SITE && !queued;
       boolean spared =
           attempt.passedOn && !attempt.isRead() && waitedNanos < ENTERED_PATIENCE_NANOS;
-      long patienceNanos = attempt.patient ? LAST_MOMENT_NANOS : PARTITIONED_PATIENCE_NANOS;
       if ((nowNanos - attempt.deadlineNanos >= 0 && !spared)
-          || (timed && waitedNanos >= patienceNanos && (partitioned || heldUp.test(attempt)))) {
+          || (timed
+              && waitedNanos >= patienceNanos(attempt)
+              && (partitioned || heldUp.test(attempt)))) {
         answer(attempt, Answer.No.UNDECIDED);
       }
     }
@@ -179,8 +188,20 @@ final class Attempts {
     oldestFirst.forEach(this::noteDue);
   }
 
+  private static long patienceNanos(Attempt attempt) {
+    if (attempt.patient) {
+      return LAST_MOMENT_NANOS;
+    }
+    // A purchase that is parked here fetches nothing, and needs only one round trip.
+    boolean fetching =
+        attempt.request instanceof Request.Redeem
+            ? attempt.needsAnotherSite()
+            : attempt.goesElsewhere;
+    return fetching && attempt.cameInKnownCut ? FETCH_PATIENCE_NANOS : PARTITIONED_PATIENCE_NANOS;
+  }
+
   private void noteDue(Attempt attempt) {
-    long impatientNanos = attempt.askedNanos + PARTITIONED_PATIENCE_NANOS;
+    long impatientNanos = attempt.askedNanos + FETCH_PATIENCE_NANOS;
     long dueNanos =
         attempt.deadlineNanos - impatientNanos < 0 ? attempt.deadlineNanos : impatientNanos;
     if (dueNanos - soonestDueNanos < 0) {

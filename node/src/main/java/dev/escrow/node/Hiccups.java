@@ -38,6 +38,12 @@ final class Hiccups {
 
   static final int MAX_UNITS = 127;
 
+  /**
+   * A short gap is nearly always a busy leader's, and holds nothing up. So until it proves to be a
+   * break, a request may use up its slack in waiting.
+   */
+  static final long DOUBT_NANOS = Millis.toNanos(25);
+
   /** The link from one site. Its times are those at which the news arrived here. */
   private static final class Link {
     final long oneWayNanos;
@@ -194,7 +200,13 @@ final class Hiccups {
         < RESUMING_NANOS;
   }
 
-  /** Whether one may have been, a little earlier too. A busy machine leaves such short gaps. */
+  /** Whether one was, a little earlier too. */
+  boolean recoveringAround(long nanos, long nowNanos) {
+    return nanos - lastBreakAnywhereNanos(Reachability.SILENT_AFTER_NANOS, nowNanos)
+        < RECOVERY_NANOS;
+  }
+
+  /** The same, counting a short gap that has yet to be explained. */
   boolean suspectedAround(long nanos, long nowNanos) {
     return nanos - lastBreakAnywhereNanos(GAP_NANOS, nowNanos) < RECOVERY_NANOS;
   }

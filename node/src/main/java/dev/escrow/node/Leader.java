@@ -261,9 +261,12 @@ final class Leader {
     attempt.delayedNanos = Math.max(attempt.delayedNanos, links.addedDelayNanos());
     long patienceNanos = Attempts.CONNECTED_PATIENCE_NANOS + attempt.delayedNanos;
     long overdueNanos = nowNanos - attempt.askedNanos - patienceNanos;
-    return (overdueNanos >= 0 && links.hiccups().brokenAround(attempt.askedNanos, nowNanos))
+    Hiccups hiccups = links.hiccups();
+    return (overdueNanos >= 0 && hiccups.brokenAround(attempt.askedNanos, nowNanos))
         || (overdueNanos >= forwardingNanos
-            && links.hiccups().suspectedAround(attempt.askedNanos, nowNanos));
+            && hiccups.recoveringAround(attempt.askedNanos, nowNanos))
+        || (overdueNanos >= forwardingNanos + Hiccups.DOUBT_NANOS
+            && hiccups.suspectedAround(attempt.askedNanos, nowNanos));
   }
 
   private long noticeStall() {

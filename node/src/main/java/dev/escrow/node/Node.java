@@ -274,6 +274,7 @@ public final class Node {
     attempt.goesElsewhere = attempt.request.decidedBy(ledger.topology(), site) != site;
     // Only the leader knows how long another site will take, and it times the attempt too.
     attempt.patient = leader == null && attempt.goesElsewhere;
+    attempt.cameInKnownCut = ledger.view().isKnownCut();
     ticker.wake();
     if (attempts.admit(attempt)) {
       route(attempt);
