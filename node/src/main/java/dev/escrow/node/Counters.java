@@ -9,6 +9,8 @@ final class Counters {
   long movedUnits;
   long wanWaits;
   long malformedMessages;
+  long linkRetries;
+  long stalledMillis;
 
   Map<String, Long> byName() {
     Map<String, Long> counters = new LinkedHashMap<>();
@@ -16,6 +18,8 @@ final class Counters {
     counters.put("escrow_moved_units_total", movedUnits);
     counters.put("escrow_wan_waits_total", wanWaits);
     counters.put("escrow_malformed_messages_total", malformedMessages);
+    counters.put(NodeStatus.LINK_RETRIES, linkRetries);
+    counters.put(NodeStatus.STALLED_MILLIS, stalledMillis);
     return counters;
   }
 }

@@ -112,7 +112,7 @@ public final class Node {
     spokesman = new Spokesman(host, lookout);
     interregnum = new Interregnum(loop);
     clockAlarm = new Alarm(loop);
-    ticker = new Ticker(loop, this::tick);
+    ticker = new Ticker(loop, counters, this::tick);
     switchboard =
         new Switchboard(
             this, host, log, translator, lookout, spokesman, interregnum, ticker, counters);
@@ -347,7 +347,9 @@ public final class Node {
   /** A new leader does not know how long a call had waited before it was first sent on. */
   private boolean isHeldUp(Attempt attempt, long nowNanos) {
     if (leader != null) {
-      return leader.isHeldUp(attempt, nowNanos);
+      boolean heldUp = leader.isHeldUp(attempt, nowNanos);
+      counters.linkRetries += heldUp ? 1 : 0;
+      return heldUp;
     }
     // A node that has just been plugged in again cannot tell that from its site being down.
     return log.leaderSilenceNanos() >= SITE_DOWN_NANOS

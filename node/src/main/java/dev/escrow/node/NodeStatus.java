@@ -24,4 +24,10 @@ public record NodeStatus(
     List<String> fenced,
     boolean counting,
     List<String> alarms,
-    Map<String, Long> counters) {}
+    Map<String, Long> counters) {
+  /** The counter of callers who were told to retry for trouble on a link, while connected. */
+  public static final String LINK_RETRIES = "escrow_link_retries_total";
+
+  /** The counter of time for which the loop was kept from its work. */
+  public static final String STALLED_MILLIS = "escrow_stalled_milliseconds_total";
+}

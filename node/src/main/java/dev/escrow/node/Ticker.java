@@ -9,15 +9,20 @@ final class Ticker {
   /** A tick that is this late shows that the node was not running. */
   private static final long PAUSE_NANOS = Millis.toNanos(200);
 
+  /** One that is this late has used up most of a caller's slack. */
+  private static final long STALL_NANOS = Millis.toNanos(30);
+
   private final Loop loop;
+  private final Counters counters;
   private final Runnable tick;
   private long ticksSet;
   private long dueNanos;
   private long resumedNanos;
   private boolean dozing;
 
-  Ticker(Loop loop, Runnable tick) {
+  Ticker(Loop loop, Counters counters, Runnable tick) {
     this.loop = loop;
+    this.counters = counters;
     this.tick = tick;
     dueNanos = loop.nanos();
     resumedNanos = dueNanos - TICK_NANOS;
@@ -25,6 +30,10 @@ final class Ticker {
 
   /** Takes the place of any tick that is set already. */
   void set(long delayNanos) {
+    long lateNanos = loop.nanos() - dueNanos;
+    if (lateNanos >= STALL_NANOS) {
+      counters.stalledMillis += lateNanos / Millis.toNanos(1);
+    }
     if (isOverdue()) {
       resumedNanos = loop.nanos();
     }

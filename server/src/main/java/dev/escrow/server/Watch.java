@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.core.Reach;
 import dev.escrow.host.Loop;
+import dev.escrow.node.NodeStatus;
 import dev.escrow.server.door.View;
 import java.util.HashSet;
 import java.util.Set;
@@ -87,8 +88,19 @@ final class Watch {
     if (now.alarms().isEmpty() && !before.alarms().isEmpty()) {
       LOG.info("All alarms have cleared");
     }
+    logRise(before, now, NodeStatus.STALLED_MILLIS, "Stalled for {} ms. Check the CPU and heap.");
+    logRise(before, now, NodeStatus.LINK_RETRIES, "Told {} callers to retry, for a troubled link");
     if (now.leads()) {
       now.status().reach().forEach(this::logReach);
+    }
+  }
+
+  /** A late answer can then be put down to its node and moment. */
+  private static void logRise(View before, View now, String counter, String message) {
+    long rise =
+        now.counters().getOrDefault(counter, 0L) - before.counters().getOrDefault(counter, 0L);
+    if (rise > 0 && before.ready()) {
+      LOG.info(message, rise);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.escrow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.node.NodeStatus;
 import dev.escrow.workload.faults.NodeRef;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +64,19 @@ class BusyMachinesTest {
     story.overwork(story.leader("nrt"), 110);
     asked.gets("insufficient", 500);
     assertThat(asked.tookMillis()).isGreaterThan(470);
+  }
+
+  @Test
+  void anOperatorCanTellAStalledLoopFromATroubledLink() {
+    var story = new Story(1, "gru", "jnb");
+    story.overwork(story.leader("gru"), 100);
+    story.pass(2000);
+    story.losePackets("jnb", 15);
+    story.redeem("jnb", story.ownId(), 1).gets("unavailable", 500);
+    assertThat(story.counter("gru", NodeStatus.STALLED_MILLIS)).isBetween(90L, 100L);
+    assertThat(story.counter("gru", NodeStatus.LINK_RETRIES)).isZero();
+    assertThat(story.counter("jnb", NodeStatus.STALLED_MILLIS)).isZero();
+    assertThat(story.counter("jnb", NodeStatus.LINK_RETRIES)).isOne();
   }
 
   /** The first site, which is the steward, is cut off. */

@@ -156,6 +156,10 @@ final class Story {
     return node(at).status().ready();
   }
 
+  long counter(String site, String name) {
+    return leadingNode(site).status().counters().getOrDefault(name, 0L);
+  }
+
   private Node leadingNode(String site) {
     return node(leader(site));
   }
