@@ -137,7 +137,11 @@ final class Followers {
   }
 
   private boolean hasMajority(Predicate<Follower> test) {
-    return 1 + members(node -> test.test(get(node))).size() >= replica.members().majority();
+    int passed = 1;
+    for (int node : replica.members().nodes()) {
+      passed += node != self && test.test(get(node)) ? 1 : 0;
+    }
+    return passed >= replica.members().majority();
   }
 
   /** The healthy member that is furthest on, from among the preferred if possible, or nobody. */

@@ -32,6 +32,9 @@ record Members(List<Integer> nodes) {
   }
 
   Members and(Members others) {
+    if (nodes.containsAll(others.nodes)) {
+      return this;
+    }
     return new Members(Stream.concat(nodes.stream(), others.nodes.stream()).toList());
   }
 

@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,10 +190,10 @@ final class RemoteCalls implements Attempt.Origin {
 
   /** Returns the attempts whose answers will not come now. */
   List<Attempt> giveUp() {
-    List<Attempt> lost =
-        Stream.concat(sent.values().stream().map(Sent::attempt), held.stream())
-            .filter(attempt -> !attempt.done)
-            .toList();
+    List<Attempt> lost = new ArrayList<>();
+    sent.values().forEach(call -> lost.add(call.attempt));
+    held.forEach(lost::add);
+    lost.removeIf(attempt -> attempt.done);
     sent.clear();
     inherited.clear();
     unsent.clear();

@@ -167,8 +167,12 @@ final class Shares {
 
   static int largest(double[] values) {
     int best = 0;
+    double most = values[0];
     for (int i = 1; i < values.length; i++) {
-      best = values[i] > values[best] ? i : best;
+      if (values[i] > most) {
+        best = i;
+        most = values[i];
+      }
     }
     return best;
   }
