@@ -66,12 +66,20 @@ final class ClientStream implements Connector.Connection {
     private final SimulatedNode.Running running;
     private List<Tagged> replies = new ArrayList<>();
 
+    /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
+    @SuppressWarnings("UnusedVariable")
+    private int touched;
+
     Door(SimulatedNode.Running running) {
       this.running = running;
     }
 
     void admit(long sentNanos, List<TimedCall> calls) {
       if (calls.isEmpty()) flush();
+      // A real door has just read its calls. These have left the cache, and return faster together.
+      for (TimedCall timed : calls) {
+        touched += timed.call().account().length() + timed.call().id().length();
+      }
       Intake intake = running.node().intake(this);
       calls.forEach(
           timed -> intake.add(timed.call(), sentNanos + timed.timeoutNanos(), timed.tag()));

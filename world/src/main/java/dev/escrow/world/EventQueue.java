@@ -6,13 +6,13 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A calendar queue (Brown, 1988). Events of the next half second wait unsorted in a wheel of short
+ * A calendar queue (Brown, 1988). Events of the next second wait unsorted in a wheel of short
  * slots, and only the slot whose turn has come is sorted, so the cost of an event does not grow
  * with the number that are waiting.
  */
 final class EventQueue {
   private static final int SLOT_NANOS_LOG2 = 16;
-  private static final int SLOTS = 1 << 13;
+  private static final int SLOTS = 1 << 14;
   private static final Comparator<Event> IN_ORDER = Event::compareWith;
 
   private final PriorityQueue<Event> due = new PriorityQueue<>(IN_ORDER);
