@@ -1,9 +1,11 @@
 package dev.escrow.core;
 
+import dev.escrow.core.Request.Redeem;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 
@@ -14,6 +16,12 @@ import java.util.Set;
  */
 final class Borrowing {
   final Set<Long> tickets = new LinkedHashSet<>();
+
+  /**
+   * Asks that the cut has ended, by ticket. They are never charged, but their callers were told
+   * that rights are being fetched, and the retry must not have to begin again.
+   */
+  final Map<Long, Redeem> withdrawn = new LinkedHashMap<>();
 
   /** The sites that have yet to answer each open round. */
   private final SequencedMap<Long, Integer> awaited = new LinkedHashMap<>();
@@ -55,6 +63,7 @@ final class Borrowing {
 
   void save(Encoder out) {
     out.count(lastFinished).all(tickets, out::count);
+    out.all(withdrawn.entrySet(), e -> e.getValue().encode(out.count(e.getKey())));
     out.all(awaited.entrySet(), round -> out.count(round.getKey()).count(round.getValue()));
   }
 
@@ -62,6 +71,7 @@ final class Borrowing {
     Borrowing borrowing = new Borrowing();
     borrowing.lastFinished = in.count();
     borrowing.tickets.addAll(in.all(in::count));
+    in.repeat(() -> borrowing.withdrawn.put(in.count(), (Redeem) Request.decode(in)));
     in.repeat(() -> borrowing.awaited.put(in.count(), (int) in.count()));
     return borrowing;
   }

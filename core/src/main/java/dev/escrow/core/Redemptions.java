@@ -101,11 +101,15 @@ final class Redemptions {
     park(attempt);
     newlyParked.add(attempt);
     if (site.stewardReach(request.account()) == Reach.CUT) {
-      borrowings.computeIfAbsent(request.account(), _ -> new Borrowing()).tickets.add(ticket);
-      changedBorrowings.add(request.account());
+      borrowingFor(request.account()).tickets.add(ticket);
     } else {
       asks.ask(ticket, request);
     }
+  }
+
+  private Borrowing borrowingFor(Key account) {
+    changedBorrowings.add(account);
+    return borrowings.computeIfAbsent(account, _ -> new Borrowing());
   }
 
   /** Null if the request must wait for other sites. */
@@ -301,6 +305,9 @@ final class Redemptions {
       boolean stewardCut = site.stewardReach(attempt.request.account()) == Reach.CUT;
       if (borrowing(attempt) != stewardCut && !asks.isBound(attempt.ticket)) {
         abandon(attempt, No.UNDECIDED);
+        if (stewardCut) {
+          borrowingFor(attempt.request.account()).withdrawn.put(attempt.ticket, attempt.request);
+        }
       }
     }
     borrowings.values().forEach(borrowing -> borrowing.awaitOnly(site.upSites()));
@@ -312,6 +319,17 @@ final class Redemptions {
     int peers = site.upSites() & ~(1 << site.self);
     long wanted = 0;
     long round = 0;
+    borrowing
+        .withdrawn
+        .entrySet()
+        .removeIf(
+            e -> isReadyForRetry(e.getValue(), peers == 0 || borrowing.isOverFor(e.getKey())));
+    for (Map.Entry<Long, Redeem> withdrawn : borrowing.withdrawn.entrySet()) {
+      if (!borrowing.hasAskedFor(withdrawn.getKey())) {
+        wanted = Units.addWants(wanted, withdrawn.getValue().units());
+        round = withdrawn.getKey();
+      }
+    }
     for (long ticket : List.copyOf(borrowing.tickets)) {
       Attempt attempt = parked.get(ticket);
       if (attempt == null) {
@@ -328,7 +346,7 @@ final class Redemptions {
         round = ticket;
       }
     }
-    if (borrowing.tickets.isEmpty()) {
+    if (borrowing.tickets.isEmpty() && borrowing.withdrawn.isEmpty()) {
       borrowings.remove(account);
     } else if (wanted > 0) {
       boolean first = !borrowing.hasOpenRound();
@@ -336,6 +354,18 @@ final class Redemptions {
       site.sendToAll(peers, new Borrow(account, round, lacking, first));
       borrowing.open(round, peers);
     }
+  }
+
+  /** Whether its rights are here, or else a refusal, or it is the steward's affair again. */
+  private boolean isReadyForRetry(Redeem request, boolean noMoreWillCome) {
+    Key account = request.account();
+    if (site.stewardReach(account) != Reach.CUT || holdings.held(account) >= request.units()) {
+      return true;
+    }
+    if (noMoreWillCome && !parkedById.containsKey(request.id().key())) {
+      lateRefusals.keep(request, No.CUT_OFF, site.nowMillis);
+    }
+    return noMoreWillCome;
   }
 
   /** Borrows once for each account of the entry, instead of once for each request. */

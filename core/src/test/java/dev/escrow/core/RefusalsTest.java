@@ -40,6 +40,28 @@ class RefusalsTest {
   }
 
   @Test
+  void theRetryOfAnAskThatACutEndedFindsItsRightsFetched() {
+    askAndCutOffTheSteward(40);
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(100);
+    assertThat(sites.send(EAST, job(40)).isYes()).isTrue();
+  }
+
+  @Test
+  void orIsRefusedAtOnce() {
+    askAndCutOffTheSteward(60); // The two holders have only 50.
+    assertThat(sites.send(EAST, job(60)).answer).isEqualTo(No.CUT_OFF);
+  }
+
+  private void askAndCutOffTheSteward(long units) {
+    buy("first", 100);
+    Pending asked = sites.send(EAST, job(units));
+    sites.isolate(STEWARD);
+    assertThat(asked.answer).isEqualTo(No.UNDECIDED);
+    sites.reload(EAST);
+    sites.runUntilQuiet();
+  }
+
+  @Test
   void whatALookupCallsUnchargedIsNotThenPaidForByAGift() {
     buy("first", 100);
     sites.see(EAST, 0, 1 << STEWARD);
