@@ -35,6 +35,10 @@ def is_yes(call):
     return call["code"] == "yes"
 
 
+def decider(redemption):
+    return minted_site(redemption["id"]) or redemption["site"]
+
+
 def may_charge(call):
     return call["op"] in ("buy", "redeem") and call["code"] not in NOT_CHARGED and call.get("expect") != "invalid"
 
@@ -61,8 +65,7 @@ class Account:
         self.credited_sent = Total((fresh.get(c["id"], c["sent"]), c["id"], c["units"])
                                    for c in buys if self.counted(c, self.bought))
         # Until the sites have reported, an own ID may be on the books once for each of them.
-        self.booked_sent = Total((c["sent"], (c["id"], minted_site(c["id"]) or c["site"]), c["units"])
-                                 for c in spends)
+        self.booked_sent = Total((c["sent"], (c["id"], decider(c)), c["units"]) for c in spends)
 
     def counted(self, attempt, yeses):
         """Whether this attempt may be among those that counted, by all that was learned up to the record's end."""
@@ -155,12 +158,11 @@ class Account:
         elif is_yes(call) and call["units"] and call["reply"]["units"] != call["units"]:
             yield "malformed", call, "a yes for other units than were asked"
         elif is_yes(call) and call["op"] == "redeem":
-            decider = minted_site(call["id"]) or not call["reply"]["replayed"] and call["site"]
-            if decider and call["reply"]["site"] != decider:
-                yield "malformed", call, f"should be decided by {decider}"
+            if (minted_site(call["id"]) or not call["reply"]["replayed"]) and call["reply"]["site"] != decider(call):
+                yield "malformed", call, f"should be decided by {decider(call)}"
 
     def feels_cut(self, call):
-        sites = {call["site"], minted_site(call["id"]) or call["site"]}
+        sites = {call["site"], decider(call)}
         return any(self.timeline.maybe_partitioned(s, call["sent"] - NEWS_S, call["got"]) for s in sites)
 
     def refusal(self, call):
@@ -180,9 +182,9 @@ class Account:
 
     def majority(self, call):
         if call["op"] in ("buy", "redeem") and not call["reply"]["replayed"]:
-            decider = call["reply"].get("site") or minted_site(call["id"])
-            if all(decider in m.dead for m in self.timeline.surely.during(call["sent"], call["got"])):
-                yield "yes_without_majority", call, f"{decider} had no majority throughout"
+            site = call["reply"].get("site") or minted_site(call["id"])
+            if all(site in m.dead for m in self.timeline.surely.during(call["sent"], call["got"])):
+                yield "yes_without_majority", call, f"{site} had no majority throughout"
 
     def read(self, call):
         sent, got, view = call["sent"], call["got"], call["reply"]

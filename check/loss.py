@@ -4,7 +4,7 @@ Every check of answers.py still applies. Each limit of that section moves one bo
 from the moment that it concerns, so an account that the loss did not touch is judged exactly as before.
 """
 
-from answers import Account, Total, is_yes, may_charge
+from answers import Account, Total, decider, is_yes, may_charge
 from wire import minted_site
 
 UNHEARD_S = 2  # What the site did this long before it was cut off or killed must have reached the others.
@@ -41,8 +41,9 @@ class Bereft(Account):
         self.bought_sent, self.credited_sent = (
             Total([*total.events, *((start, "", n) for start, _, n in credits)])
             for total in (self.bought_sent, self.credited_sent))
-        sent_there = {c["id"] for c in calls if may_charge(c) and self.lost in (c["site"], minted_site(c["id"]))}
-        self.spent_by_survivors = Total(event for event in self.spent.events if event[1] not in sent_there)
+        its_to_charge = {c["id"] for c in calls if c["op"] == "redeem" and may_charge(c)
+                         and decider(c) == self.lost and c["sent"] <= self.loss["gone"]}
+        self.spent_by_survivors = Total(event for event in self.spent.events if event[1] not in its_to_charge)
         self.spent = Moved(self.spent, self.fenced_from, -self.spent_of_forgotten_sales())
         self.booked_sent = Moved(self.booked_sent, self.fenced_from, self.written_off)
         self.charged_sent = Moved(self.charged_sent, self.fenced_from, self.written_off + self.paid_twice_unlisted())
@@ -102,10 +103,10 @@ class Bereft(Account):
             return False
         if earlier["op"] == "buy" or minted_site(earlier["id"]):
             return self.may_expire(call) and call["code"] == "expired" or self.may_be_forgotten(earlier)
-        decider = earlier.get("reply", earlier)["site"]
-        only_it_knew = decider == self.lost and earlier["got"] >= self.unheard_from
+        payer = earlier.get("reply", earlier)["site"]
+        only_it_knew = payer == self.lost and earlier["got"] >= self.unheard_from
         it_knew = self.inherited and earlier["sent"] <= self.loss["gone"]
-        return only_it_knew or it_knew and call["op"] == "redeem" and call["site"] != decider
+        return only_it_knew or it_knew and call["op"] == "redeem" and call["site"] != payer
 
     def findings(self):
         yield from super().findings()

@@ -209,6 +209,19 @@ class DoctoredRecords(unittest.TestCase):
         calls["view"]["reply"].update(redeemed=3, remaining=7, complete=False)
         self.assertEqual(wrong(calls, faults), {"unsettled"})
 
+    def test_a_write_off_may_hold_only_ids_that_the_lost_site_could_have_charged(self):
+        def after_trying_it_there(sent, request_id):
+            calls, faults = bereft()
+            for name in "own", "own_again", "replay":
+                calls[name]["id"] = request_id
+            calls["there"] = call(sent, "redeem", "c", request_id, 2, "timeout")
+            calls["view"]["reply"].update(redeemed=22, remaining=96)
+            return broken(calls, faults)
+
+        self.assertNotIn("written_off_twice", after_trying_it_there(9.9, "job"))
+        self.assertIn("written_off_twice", after_trying_it_there(13, "job"))
+        self.assertIn("written_off_twice", after_trying_it_there(9.9, MINTED))
+
     def test_half_of_an_even_site_is_no_majority(self):
         calls, faults = honest()
         self.assertEqual(broken(calls, faults + down("a", 1, start=1.5, end=2.5)), set())
