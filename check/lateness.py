@@ -20,7 +20,7 @@ def judge(call, timeline):
     during = timeline.maybe.during(sent, until)
     lately = timeline.maybe.during(sent - GRACE_S, until)
     partitioned = all(site in m.partitioned for m in timeline.maybe.during(sent, sent + PARTITIONED_S))
-    partitioned &= not timeline.census_is_ending(sent, sent + PARTITIONED_S)
+    partitioned &= not timeline.census_is_ending(site, sent, sent + PARTITIONED_S)
     limit = PARTITIONED_S if partitioned else CONNECTED_S + timeline.rtt_s(site, decider)
     if partitioned:
         began = max(m.start for m in timeline.maybe.during(sent - GRACE_S, sent))

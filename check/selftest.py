@@ -90,7 +90,7 @@ def bereft():
         dry=call(32, "redeem", "a", "one", 1, "insufficient", "drain", "insufficient"),
         replay=call(33, "redeem", "a", "job", 2, phase="replay", replayed=True))
     return calls, [*down("c", 0, 1, 2, 3, start=10, end=math.inf),
-                   dict(do="lose", site="c", start=10, gone=10, fenced_from=15, counting_until=15.5, counted=16,
+                   dict(do="lose", site="c", start=10, gone=10, fenced_from=15, counting_until=dict(a=15.5, b=15.5), counted=16,
                         heir="a", inherited=["x"], written_off={"x": 22}),
                    dict(do="credit", totals={"x": 10}, start=24, end=25)]
 
@@ -221,6 +221,13 @@ class DoctoredRecords(unittest.TestCase):
         self.assertNotIn("written_off_twice", after_trying_it_there(9.9, "job"))
         self.assertIn("written_off_twice", after_trying_it_there(13, "job"))
         self.assertIn("written_off_twice", after_trying_it_there(9.9, MINTED))
+
+    def test_a_site_that_still_counts_owes_200_ms_though_another_has_finished(self):
+        for site, late in ("a", set()), ("b", {"late_partitioned_slow"}):
+            calls, faults = bereft()
+            faults[-2].update(counting_until=dict(a=15.5, b=19), counted=19.1)
+            calls["slow"] = call(17, "redeem", site, "big", 500, "cut_off") | dict(got=17.3)
+            self.assertEqual(broken(calls, faults), late)
 
     def test_half_of_an_even_site_is_no_majority(self):
         calls, faults = honest()

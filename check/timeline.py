@@ -82,9 +82,9 @@ class Timeline:
     def maybe_partitioned(self, site, start, end):
         return any(site in moment.partitioned for moment in self.maybe.during(start, end))
 
-    def census_is_ending(self, start, end):
-        """Each site counts as connected again from a moment of its own, which callers cannot see."""
-        return bool(self.loss) and end >= self.loss["counting_until"] and start <= self.loss["counted"]
+    def census_is_ending(self, site, start, end):
+        """A site is held to the limit of a partition for as long as it was seen to be counting."""
+        return bool(self.loss) and end >= self.loss["counting_until"].get(site, math.inf) and start <= self.loss["counted"]
 
     def leader_failed(self, start, end):
         return any(f["do"] == "down" and f.get("leader", True)

@@ -97,13 +97,13 @@ class Undertaker:
 
     def fence(self, heir):
         """The heir's leader dies as the census begins."""
-        times = dict(fenced_from=now(), counting_until=now())
+        times, counting = dict(fenced_from=now(), counting_until=dict.fromkeys(self.survivors, now())), set(self.survivors)
 
         def is_counted():
             asked = now()
             statuses = [s for s in self.statuses(self.survivors) if s.get("fenced") and not s["counting"]]
-            if not statuses:
-                times["counting_until"] = asked
+            counting.difference_update(s["site"] for s in statuses)
+            times["counting_until"].update(dict.fromkeys(counting, asked))
             return {s["site"] for s in statuses if s["leads"]} == set(self.survivors)
 
         with ThreadPoolExecutor() as pool:
