@@ -4,6 +4,8 @@ Every check of answers.py still applies. Each limit of that section moves one bo
 from the moment that it concerns, so an account that the loss did not touch is judged exactly as before.
 """
 
+import math
+
 from answers import Account, Total, decider, is_yes, may_charge
 from wire import minted_site
 
@@ -66,19 +68,22 @@ class Bereft(Account):
         return min(sum(own.values()), sum(self.shaky.values()))
 
     def paid_twice_unlisted(self):
-        """The two kinds. A duplicate between survivors from before the fence is not among them."""
+        """The two kinds, one charge each. A duplicate between survivors from before the fence is not among them."""
         units = 0
         for (is_buy, request_id), attempts in self.ids.items():
-            charges = [c for c in attempts if may_charge(c)]
+            paid = {c["site"]: c["got"] for c in reversed(attempts)
+                    if c["op"] == "redeem" and is_yes(c) and c["reply"]["site"] == c["site"]}
+            # A site replays its own yes, and the audit's replays meet empty accounts.
+            charges = [c for c in attempts
+                       if may_charge(c) and c["phase"] != "replay" and c["sent"] < paid.get(c["site"], math.inf)]
             if is_buy or minted_site(request_id) or not self.inherited or not charges:
                 continue
             first = min(c["sent"] for c in charges)
             late = {c["site"] for c in charges if c["got"] >= self.fenced_from}
             sites = {c["site"] for c in charges}
             its_own = self.lost in sites and max(c["got"] for c in charges) >= self.unheard_from
-            retried = first <= self.loss["gone"] and late
-            if its_own or retried:
-                units += (len(sites) - 1) * max(c["units"] for c in charges)
+            retries = len(late) if first <= self.loss["gone"] else 0
+            units += min(len(sites) - 1, its_own + retries) * max(c["units"] for c in charges)
         return units
 
     def may_stay_unknown(self, call):

@@ -229,6 +229,16 @@ class DoctoredRecords(unittest.TestCase):
             calls["slow"] = call(17, "redeem", site, "big", 500, "cut_off") | dict(got=17.3)
             self.assertEqual(broken(calls, faults), late)
 
+    def test_a_duplicate_that_the_steward_had_heard_of_is_listed_unless_it_came_after_the_fence(self):
+        for again_at, is_let_off in (9.6, False), (12, False), (17, True):
+            calls, faults = bereft()
+            calls["own"].update(sent=9.5, got=9.51)
+            calls["own_again"].update(sent=again_at, got=again_at + 0.01)
+            calls["retry"] = call(18, "redeem", "a", "job", 2, replayed=True)
+            faults[-2]["written_off"] = {"x": 20}
+            calls["view"]["reply"].update(redeemed=27, remaining=91, held={"a": 50, "b": 41})
+            self.assertEqual("charged_twice" not in broken(calls, faults), is_let_off)
+
     def test_half_of_an_even_site_is_no_majority(self):
         calls, faults = honest()
         self.assertEqual(broken(calls, faults + down("a", 1, start=1.5, end=2.5)), set())
