@@ -66,6 +66,19 @@ class Account:
                                    for c in buys if self.counted(c, self.bought))
         # Until the sites have reported, an own ID may be on the books once for each of them.
         self.booked_sent = Total((c["sent"], (c["id"], decider(c)), c["units"]) for c in spends)
+        self.taken_back = Total(self.refusals_of_undecided_ids())
+
+    def refusals_of_undecided_ids(self):
+        """An undecided ID may be on the books, until its decider refuses it for the last time."""
+        for (is_buy, request_id), attempts in self.ids.items():
+            tries = [c for c in attempts if c["op"] == "redeem"]
+            undecided = [c for c in tries if may_charge(c)]
+            if is_buy or any(c["code"] != "unavailable" or self.counted(c, self.spent) for c in undecided):
+                continue
+            for site, last in {decider(c): c for c in tries}.items():
+                there = [c for c in undecided if decider(c) == site]
+                if there and last["code"] in ("insufficient", "cut_off") and all(c["got"] <= last["sent"] for c in there):
+                    yield last["got"], (request_id, site), max(c["units"] for c in there)
 
     def counted(self, attempt, yeses):
         """Whether this attempt may be among those that counted, by all that was learned up to the record's end."""
@@ -204,6 +217,8 @@ class Account:
             yield "wrong_read", call, "complete, though a site was out of reach throughout"
         elif view["purchased"] < self.bought.at(sent) or view["redeemed"] < self.spent.at(sent):
             yield "wrong_read", call, f"stale: {self.bought.at(sent)} bought and {self.spent.at(sent)} spent before it"
+        elif view["redeemed"] > self.booked_sent.at(got) - self.taken_back.at(sent):
+            yield "wrong_read", call, "counts as redeemed what nobody is asking for"
         elif view["remaining"] < 0:
             yield "wrong_read", call, "shows the account overspent"
 

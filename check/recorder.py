@@ -17,6 +17,7 @@ SETTLE_S = 10
 PATIENCE_S = 40
 AUDIT_CALLS_AT_ONCE = 200
 STALL_S = 0.05
+READS_UNTIL_A_HEAL = 30
 TRIES_AT_AN_HEIR = 4  # It may be unable to decide an own ID for a whole retention period.
 
 
@@ -123,6 +124,17 @@ class Recorder:
         await self.request("redeem", account, units)
         await self.once("read", self.site(), account)
 
+    async def ask_for_most_then_read(self):
+        """In a cut this sets loans moving between holders, and the read ends at the heal, on an idle account."""
+        account, units = await self.open_small()
+        site = self.site()
+        await self.insist("redeem", site, account, self.new_id(site), units - units // self.random.randint(2, 9), roam=0)
+        for _ in range(READS_UNTIL_A_HEAL):
+            read = await self.once("read", self.site(), account)
+            if read.get("reply", {}).get("complete") or self.omens.over.is_set():
+                break
+            await asyncio.sleep(0.1)
+
     async def one_id_at_two_sites(self):
         account, units = await self.open_small()
         site = self.site()
@@ -224,7 +236,7 @@ class Recorder:
         stories = {self.spend: 76, self.top_up: 3, self.read: 8, self.race: 1.5,
                    self.scatter_then_take_all: 1, self.one_id_at_two_sites: 1.5,
                    self.refused_then_topped_up: 1, self.spend_local_rights: 7, self.misbehave: 0.5,
-                   self.cut_off_then_topped_up: 1.5, self.one_id_for_everything: 0.5}
+                   self.cut_off_then_topped_up: 1.5, self.one_id_for_everything: 0.5, self.ask_for_most_then_read: 1.5}
         around_a_loss = {**stories, self.spend: 40, self.sold_as_a_site_is_lost: 14, self.duplicate_as_a_site_is_lost: 22}
         self.wire.phase, self.give_up_at = "load", float("inf")
         running, due = set(), now()

@@ -120,6 +120,7 @@ LIES = [
     ("cut_off_while_connected", "too_much", answer("cut_off"), {}),
     ("wrong_read", "read", {}, dict(redeemed=3, remaining=7)),
     ("wrong_read", "read", dict(sent=16, got=16.1), {}),
+    ("wrong_read", "read", {}, dict(redeemed=8, remaining=2)),
     ("wrong_read", "before", {}, dict(held=6)),
     ("incomplete_while_connected", "read", {}, dict(complete=False)),
     ("unsettled", "a", {}, dict(held=3)),
@@ -238,6 +239,14 @@ class DoctoredRecords(unittest.TestCase):
             faults[-2]["written_off"] = {"x": 20}
             calls["view"]["reply"].update(redeemed=27, remaining=91, held={"a": 50, "b": 41})
             self.assertEqual("charged_twice" not in broken(calls, faults), is_let_off)
+
+    def test_a_refused_request_does_not_explain_what_a_complete_read_calls_redeemed(self):
+        for refused_at, found in (12.7, {"wrong_read"}), (22.5, set()):
+            calls, faults = honest()
+            calls["asked"] = call(10.1, "redeem", "b", "loan", 9, "unavailable")
+            calls["refused"] = call(refused_at, "redeem", "b", "loan", 9, "insufficient")
+            calls["read"]["reply"] = calls["read"]["reply"] | dict(redeemed=9, remaining=1)
+            self.assertEqual(wrong(calls, faults), found)
 
     def test_half_of_an_even_site_is_no_majority(self):
         calls, faults = honest()
