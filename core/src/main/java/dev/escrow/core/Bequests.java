@@ -19,7 +19,7 @@ final class Bequests {
   /** Every request in an entry waits for these. */
   private static final int MAX_PER_ENTRY = 16_000;
 
-  /** How long a holder keeps a payment, at most, while its steward and the heir are in reach. */
+  /** Holders keep their payments about this long, and settling costs two messages for each. */
   private static final long SETTLE_MILLIS = 5_000;
 
   private final Site site;
