@@ -23,6 +23,13 @@ The first three were made while the scene for a lost site was being written.
 | `fb32b0b` | 3 | `--seed 16 --sites iad,fra,sin,gru --lose steward --duration 120 --rate 50` | 87,352 | 40 | 0 | 7 | 1 |
 | `fb32b0b` | 10 | `--seed 15 --nodes 4 --lose steward --duration 120` | 211,421 | 51 | 0 | 0 | 13 |
 | `e7fc41b` | 10 | With no options, after the mending of 14 | 186,427 | 72 | 0 | 3 | 0 |
+| `4f21600` | 5 | Seed 11 as above, after the mending of 15 | 285,532 | 80 | 0 | 1 | 12 |
+| `0f6d950` | 5 | Seed 14 as above. **Spoilt:** the shell that had started it ended while a site was paused, so the system woke that site's nodes and hung up on them | 271,533 | 37 | void | | |
+| `0f6d950` | 5 | `--seed 16 --sites iad,fra,sin,gru --lose steward --duration 120` | 245,885 | 44 | 0 | 74 | 129 |
+| `0f6d950` | 5 | `--seed 17 --sites iad,fra,sin,sjc,gru --lose steward --duration 100` | 204,641 | 32 | 0 | 26 | 17 |
+| `0f6d950` | 5 | `--seed 18 --sites iad,fra,sin,gru --lose gru --cut-first --duration 100` | 226,595 | 34 | 0 | 141 | 45 |
+| `592467b` | 5 | Seed 14 as above | 84,031 | 43 | 0 | 1 | 24 |
+| `592467b` | 5 | Seed 11 as above, on cores so busy that the recorders stalled 1,214 times | 442,854 | 51 | 0 | 3,074 | 20,782 |
 
 It also recorded beside `faults` on 436 one-core machines, at `5682082`, where [the sites kept holding elections](fan-out.md). Of 94,903 calls about 12,000 were late, and **5 accounts were `unsettled`**; nothing else was wrong.
 
@@ -49,9 +56,7 @@ Numbers 1 to 4 have tests in `LedgerTest` or `ServerTest`, and 5 to 10 in `Found
 13. **A write-off of 4 units on an account that had bought 2.** A grant shared by two sites was added to the estate in case both tallied it, though a cut made one withdraw.
     It is now added when the second confirms (`5682082`).
 14. **Finding 1 came back** with `1b0b76f`: the steward's own site charged the duplicate after the read had polled it, and no longer told the steward at once. A read now polls that site last.
-15. **After a fence, three accounts of 5,879 were each wrong by one duplicate own ID. Not mended, and the check still fails for them.** One had 1 unit written off although the others had spent all of it;
-    a grant had been withdrawn after its duplicate was returned. One had 14 written off for a duplicate of 7 that was made during the census. One read 2 purchased and 2 redeemed for 1 of each;
-    two sites had shared a grant 100 ms before the loss. Those causes are inferred from the record. No yes was wrong, and no unit was lost.
+15. **After a fence, three accounts of 5,879 were each wrong by one duplicate own ID,** in the write-off or in `purchased`. [Duplicates are now counted by payment](losing-a-site.md), and `FenceTest` has all three.
 
 Earlier rounds made some 20 runs of up to 360,000 calls. In the last four, at `dd2dc3b` and `a6c672a` on 17 cores, none of 768,000 calls was wrong, and 89 were late.
 By hand: a site whose disks were all rolled back over three minted redemptions did not stop, and spent them again, as it had sent nothing about them.

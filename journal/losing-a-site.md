@@ -49,7 +49,8 @@ The steward and the census use one rule, and none of 270,000 games fails. A dupl
 | Name the steward's own payments to its heir | It would find the last hidden kind, at 20 bytes and an ID's storage for each. Instead, a surplus that they could explain is not called a purchase |
 | After a fence, ask every site about each own ID | It would end `insufficient` for a charged ID, at 22 messages for each refusal, for a day |
 
-It costs about 21 bytes for each grant to an own ID, and two small messages for each holder that has paid in the last 5 s. While an heir is cut off, its steward's holders keep their payments on disk.
+It costs about 21 bytes for each grant to an own ID, and two small messages for each holder that has paid in the last 5 s: `smoke` went from 243 bytes a request to 249.
+While an heir is cut off, its steward's holders keep their payments on disk.
 
 The read-back first took the urgent lane. With 60,000 IDs on a 100 kB/s link, 124 of 144 callers who needed it were told `unavailable`, and in the bulk lane none of 135, though
 they waited 121 ms, not 25. At 1 MB/s it was 4 of 19, and is 1 of 15. The census took no longer.
