@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +32,10 @@ public final class Retrier {
   private static final long MAX_ATTEMPT_NANOS = MILLISECONDS.toNanos(2000);
   private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** These can be said without a look at the ledger. */
+  private static final Set<Code> OBJECTIONS =
+      EnumSet.of(Code.INVALID, Code.UNAUTHENTICATED, Code.FORBIDDEN, Code.TOO_LARGE);
 
   private final Dispatcher dispatcher;
   private final Timers timers;
@@ -91,8 +96,10 @@ public final class Retrier {
 
     @Override
     public void answered(int node, Reply reply) {
-      if (!(reply instanceof Reply.Problem problem) || !problem.code().unresolved()) {
+      if (!(reply instanceof Reply.Problem problem)) {
         done.accept(reply);
+      } else if (!problem.code().unresolved()) {
+        done.accept(verdict(problem));
       } else if (problem.code() == Code.OVERLOADED) {
         turnedAway = true;
         detail = problem.detail();
@@ -100,6 +107,18 @@ public final class Retrier {
       } else {
         outwait(problem.detail());
       }
+    }
+
+    /** A door that turns a retry away, as when a token expires, knows of no earlier attempt. */
+    private Reply verdict(Reply.Problem problem) {
+      return writes && mayHaveCounted && OBJECTIONS.contains(problem.code())
+          ? new Reply.Problem(
+              Code.UNAVAILABLE,
+              "it may have counted, and its retry was "
+                  + problem.code().text()
+                  + ": "
+                  + problem.detail())
+          : problem;
     }
 
     @Override

@@ -124,7 +124,10 @@ final class FakeSite implements Connector, Timers {
     }
 
     void kill() {
-      var why = new Reply.Problem(Code.UNAVAILABLE, "connection refused");
+      turnAway(new Reply.Problem(Code.UNAVAILABLE, "connection refused"));
+    }
+
+    void turnAway(Reply.Problem why) {
       turnsAway = why;
       streams.forEach(stream -> schedule(MS, () -> stream.closed(why)));
       streams.clear();

@@ -103,6 +103,26 @@ class RetrierTest {
   }
 
   @Test
+  void aTokenThatExpiresUnderACallDoesNotMakeItUncharged() {
+    site.decisionMillis = 50;
+    call(5000);
+    site.runMillis(20);
+
+    var expired = new Reply.Problem(Code.UNAUTHENTICATED, "the token has expired");
+    site.nodes.forEach(node -> node.turnAway(expired));
+    site.runMillis(1000);
+    call(5000);
+    site.runMillis(1000);
+
+    assertThat(site.admitted).hasSize(1);
+    assertThat(results)
+        .extracting(result -> (Reply.Problem) result.reply())
+        .allMatch(problem -> problem.detail().contains(expired.detail()))
+        .extracting(Reply.Problem::code)
+        .containsExactly(Code.UNAVAILABLE, Code.UNAUTHENTICATED);
+  }
+
+  @Test
   void closingEndsEveryCallOnce() {
     site.decide = call -> new Reply.Problem(Code.UNAVAILABLE, "");
     callEachMilli(100);
