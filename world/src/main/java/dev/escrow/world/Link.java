@@ -17,7 +17,7 @@ final class Link {
   private static final int PACKET_BYTES = 1448;
   private static final int TCP_IP_HEADER_BYTES = 52;
 
-  private static final int DATAGRAM_HEADER_BYTES = 38;
+  private static final int DATAGRAM_HEADER_BYTES = 42;
   private static final int SEAL_BYTES = 24;
 
   private static final long MAX_JITTER_NANOS = 500_000;

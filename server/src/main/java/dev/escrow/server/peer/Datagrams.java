@@ -6,7 +6,6 @@ import dev.escrow.host.NodeId;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.machine.NettyLoop;
 import dev.escrow.server.machine.Sockets;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,16 +21,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The channels that are UDP, on the peers' port. Only {@link Channel#EXPRESS} is sealed: a forged
- * beacon or pulse can only put off a verdict. Where UDP is blocked the node does without.
+ * The channels that are UDP, on the peers' port. Each datagram ends with a CRC32C. Only {@link
+ * Channel#EXPRESS} is sealed: a forged beacon or pulse can sway a verdict on who is in reach, but
+ * moves no rights. Where UDP is blocked the node does without.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A datagram that cannot be sent is just lost.
 final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
-  private static final byte VERSION = 3;
+  private static final byte VERSION = 4;
   private static final int CLUSTER_BYTES = 6;
+
+  /** The version and the cluster, then the sender's site and number, and the channel. */
+  private static final int HEAD_BYTES = 1 + CLUSTER_BYTES + 3;
+
   private static final Channel[] CHANNELS = Channel.values();
 
   private final NettyLoop loop;
@@ -57,7 +62,7 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
             .put(VERSION)
             .put(HexFormat.of().parseHex(cluster), 0, CLUSTER_BYTES)
             .array();
-    pulse = new Pulse(ByteBufUtil.getBytes(head(Unpooled.buffer(), Channel.PULSE)));
+    pulse = new Pulse(datagram(Channel.PULSE, new byte[0]));
   }
 
   void open(Address own) {
@@ -76,9 +81,9 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
     InetSocketAddress address = find(at);
     boolean fits = message.length <= Network.MAX_DATAGRAM_BYTES;
     if (fits && address != null && socket.isActive() && socket.isWritable()) {
-      ByteBuf bytes = head(socket.alloc().ioBuffer(), channel);
-      bytes.writeBytes(channel == Channel.EXPRESS ? seals.seal(to, message) : message);
-      socket.writeAndFlush(new DatagramPacket(bytes, address));
+      byte[] body = channel == Channel.EXPRESS ? seals.seal(to, message) : message;
+      socket.writeAndFlush(
+          new DatagramPacket(Unpooled.wrappedBuffer(datagram(channel, body)), address));
     }
   }
 
@@ -93,23 +98,33 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
     return address == null || address.isUnresolved() ? null : address;
   }
 
-  private ByteBuf head(ByteBuf bytes, Channel channel) {
-    bytes.writeBytes(preamble).writeByte(self.site()).writeByte(self.number());
-    return bytes.writeByte(channel.ordinal());
+  private byte[] datagram(Channel channel, byte[] body) {
+    var bytes = ByteBuffer.allocate(HEAD_BYTES + body.length + Integer.BYTES).put(preamble);
+    bytes.put((byte) self.site()).put((byte) self.number()).put((byte) channel.ordinal()).put(body);
+    return bytes.putInt(checksum(bytes.array(), bytes.position())).array();
+  }
+
+  private static int checksum(byte[] bytes, int length) {
+    var crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
     byte[] bytes = ByteBufUtil.getBytes(packet.content());
     int end = preamble.length;
-    if (bytes.length < end + 3 || !Arrays.equals(bytes, 0, end, preamble, 0, end)) {
+    int bodyEnd = bytes.length - Integer.BYTES;
+    if (bodyEnd < HEAD_BYTES
+        || !Arrays.equals(bytes, 0, end, preamble, 0, end)
+        || ByteBuffer.wrap(bytes).getInt(bodyEnd) != checksum(bytes, bodyEnd)) {
       return;
     }
     var from = new NodeId(bytes[end], bytes[end + 1]);
     int type = Byte.toUnsignedInt(bytes[end + 2]);
     if (type < CHANNELS.length && CHANNELS[type].isDatagram()) {
       Channel channel = CHANNELS[type];
-      byte[] body = Arrays.copyOfRange(bytes, end + 3, bytes.length);
+      byte[] body = Arrays.copyOfRange(bytes, HEAD_BYTES, bodyEnd);
       byte[] message = channel == Channel.EXPRESS ? seals.open(from, body) : body;
       if (message != null) {
         loop.runNow(() -> receiver.receive(from, channel, message));

@@ -22,10 +22,13 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -34,6 +37,7 @@ import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -286,6 +290,38 @@ class PeerNetworkTest {
         .isNotEmpty()
         .allMatch(
             heard -> heard.from().equals(IAD_1) && heard.text().equals(heard.channel().name()));
+  }
+
+  @Test
+  @Timeout(60)
+  void damagedDatagramsDeliverOnlyWhatWasSent() throws Exception {
+    Peer receiver = new Peer(file, IAD_0, null);
+    Peer sender = new Peer(file, FRA_0, null);
+    try (var tap = DatagramChannel.open().bind(file.member(IAD_1).peer().resolve())) {
+      tap.configureBlocking(false);
+      var datagram = ByteBuffer.allocate(100);
+      while (tap.receive(datagram) == null) {
+        sender.send(IAD_1, Channel.BEACON, "ping");
+        sender.sendUntilHeard(receiver, Channel.BEACON);
+        Thread.sleep(5);
+      }
+
+      for (int at = 0; at < datagram.position(); at++) {
+        byte[] damaged = Arrays.copyOf(datagram.array(), datagram.position());
+        damaged[at] ^= 1;
+        tap.send(ByteBuffer.wrap(damaged), file.member(IAD_0).peer().resolve());
+      }
+      await(
+          "a later one",
+          () -> {
+            sender.send(IAD_0, Channel.BEACON, "last");
+            return receiver.texts(Channel.BEACON).contains("last");
+          });
+    }
+
+    assertThat(receiver.heard)
+        .containsOnly(
+            new Heard(FRA_0, Channel.BEACON, "ping"), new Heard(FRA_0, Channel.BEACON, "last"));
   }
 
   private static void assertNeitherHears(Peer honest, Peer intruder) {
