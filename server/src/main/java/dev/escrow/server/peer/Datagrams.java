@@ -17,12 +17,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The channels that are UDP, on the peers' port. Each datagram ends with a CRC32C. Only {@link
@@ -46,7 +43,7 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
   private final byte[] preamble;
   private final NodeId self;
   private final Pulse pulse;
-  private final Map<Address, InetSocketAddress> resolved = new ConcurrentHashMap<>();
+  private final AddressBook addresses;
 
   interface Receiver {
     void receive(NodeId from, Channel channel, byte[] message);
@@ -57,6 +54,7 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
     this.self = self;
     this.loop = loop;
     this.receiver = receiver;
+    addresses = new AddressBook(loop, Address::resolve);
     preamble =
         ByteBuffer.allocate(1 + CLUSTER_BYTES)
             .put(VERSION)
@@ -72,13 +70,12 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
     socket.closeFuture().addListener(_ -> pulse.close());
   }
 
-  /** Looks addresses up off the loop, since that may block. */
   void learn(List<Address> peers) {
-    Thread.startVirtualThread(() -> peers.forEach(peer -> resolved.put(peer, peer.resolve())));
+    addresses.list(peers);
   }
 
   void send(NodeId to, Address at, Channel channel, byte[] message) {
-    InetSocketAddress address = find(at);
+    InetSocketAddress address = addresses.find(at);
     boolean fits = message.length <= Network.MAX_DATAGRAM_BYTES;
     if (fits && address != null && socket.isActive() && socket.isWritable()) {
       byte[] body = channel == Channel.EXPRESS ? seals.seal(to, message) : message;
@@ -89,13 +86,8 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
 
   void pulseWhileBusy(Stream<Address> peers) {
     if (socket.isActive()) {
-      pulse.renew(peers.map(this::find).filter(Objects::nonNull).toList());
+      pulse.renew(peers.map(addresses::find).filter(Objects::nonNull).toList());
     }
-  }
-
-  private @Nullable InetSocketAddress find(Address peer) {
-    InetSocketAddress address = resolved.get(peer);
-    return address == null || address.isUnresolved() ? null : address;
   }
 
   private byte[] datagram(Channel channel, byte[] body) {
