@@ -83,7 +83,9 @@ final class Dialer {
             socket.close();
           }
         };
-    Runnable connect = () -> socket.connect(address.resolve()).addListener(outcome);
+    // A listener that another thread added afterwards could hear of the success after the close.
+    ChannelPromise promise = socket.newPromise().addListener(outcome);
+    Runnable connect = () -> socket.connect(address.resolve(), promise);
     if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
       connect.run();
     } else {
