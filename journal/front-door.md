@@ -53,7 +53,8 @@ The price is that under heavy loss a connection is dropped with the messages in 
 | Health calls, which need no token | 4,096, of 1 KiB | `RESOURCE_EXHAUSTED` |
 | Bytes waiting for one peer | 16 MiB, and 1 s while connecting | Dropped |
 
-A caller with a valid token that opens thousands of streams and reads none can still multiply the bounds for one stream; revoke its token.
+A review ran a node out of memory with 900 streams that were never read. Unread replies now share 64 MiB, of which a stream may take only as much as it leaves, or its connection is closed.
+A caller with a valid token can still leave thousands of large messages unfinished; revoke its token.
 
 Netty's HTTP decoder keeps reading with auto-read off until it has produced a message, so pausing a connection took a subclass.
 An unknown path is 404 with the code `invalid`, and a lookup with a stray `?` is 400: `not_found` for either would tell a caller that it had not been charged.

@@ -16,17 +16,21 @@ import dev.escrow.api.v1.CallBatch;
 import dev.escrow.api.v1.EscrowGrpc;
 import dev.escrow.api.v1.RedeemRequest;
 import dev.escrow.api.v1.StatusRequest;
+import dev.escrow.api.v1.TaggedCall;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
 import io.grpc.Metadata;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
+import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -143,6 +147,32 @@ class GrpcDoorTest {
       Thread.sleep(300);
     } while (server.node.seen.size() > served);
     assertThat(served).isLessThan(300_000);
+  }
+
+  @Test
+  void aCallerWithManyStreamsThatItDoesNotReadIsHungUpOn() throws Exception {
+    // A fixed window, or the caller's own buffers might grow to take everything.
+    var deaf =
+        NettyChannelBuilder.forAddress(server.member.grpc().resolve())
+            .usePlaintext()
+            .flowControlWindow(16_384)
+            .build();
+    var invalid = TaggedCall.newBuilder().setKindValue(99).build();
+    var batch = CallBatch.newBuilder().addAllCalls(nCopies(32_768, invalid)).build();
+    await("it is connected", () -> deaf.getState(true) == ConnectivityState.READY);
+    var hungUp = new AtomicBoolean();
+    deaf.notifyWhenStateChanged(ConnectivityState.READY, () -> hungUp.set(true));
+    for (int streams = 0; streams < 200 && !hungUp.get(); streams++) {
+      var headers = new Metadata();
+      headers.put(Messages.AUTHORIZATION, "Bearer " + server.admin);
+      var call = deaf.newCall(EscrowGrpc.getExchangeMethod(), CallOptions.DEFAULT);
+      call.start(new ClientCall.Listener<>() {}, headers);
+      call.sendMessage(batch);
+    }
+
+    await("it is hung up on", hungUp::get);
+    deaf.shutdownNow();
+    assertThat(stub.redeem(redemption("acme")).getUnits()).isEqualTo(3);
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerTransportFilter;
 import io.grpc.StatusRuntimeException;
+import java.net.SocketAddress;
 import java.util.Objects;
 import java.util.function.Supplier;
 
@@ -21,6 +22,9 @@ import java.util.function.Supplier;
 final class Credentials extends ServerTransportFilter implements ServerInterceptor {
   /** What the call's token is worth at the moment of asking. */
   static final Context.Key<Supplier<Access>> ACCESS = Context.key("access");
+
+  /** Closes the call's connection. */
+  static final Context.Key<Runnable> HANG_UP = Context.key("hang up");
 
   private static final Attributes.Key<Guard.Checker> CHECKER = Attributes.Key.create("checker");
 
@@ -47,8 +51,12 @@ final class Credentials extends ServerTransportFilter implements ServerIntercept
       call.close(error.getStatus(), Objects.requireNonNull(error.getTrailers()));
       return new ServerCall.Listener<>() {};
     }
-    limit.trust(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
-    Context context = Context.current().withValue(ACCESS, () -> checker.check(authorization));
+    SocketAddress remote = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
+    limit.trust(remote);
+    Context context =
+        Context.current()
+            .withValues(
+                ACCESS, () -> checker.check(authorization), HANG_UP, () -> limit.hangUp(remote));
     return Contexts.interceptCall(context, call, headers, next);
   }
 }

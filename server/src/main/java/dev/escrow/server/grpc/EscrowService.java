@@ -30,6 +30,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** The service of escrow.proto. Its methods run on the thread of the caller's connection. */
@@ -42,6 +43,7 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
   private final Lobby lobby;
   private final EventLoopGroup threads;
   private final Set<Exchange> streams = ConcurrentHashMap.newKeySet();
+  private final AtomicLong unreadBytes = new AtomicLong();
 
   EscrowService(Lobby lobby, EventLoopGroup threads) {
     this.lobby = lobby;
@@ -103,8 +105,10 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
   @Override
   public StreamObserver<CallBatch> exchange(StreamObserver<ReplyBatch> replies) {
     var out = (ServerCallStreamObserver<ReplyBatch>) replies;
+    var unread = new Unread(unreadBytes, Credentials.HANG_UP.get());
     var stream =
-        new Exchange(lobby, currentThread(), Credentials.ACCESS.get(), this::batchGapNanos, out);
+        new Exchange(
+            lobby, currentThread(), Credentials.ACCESS.get(), this::batchGapNanos, unread, out);
     if (streams.size() < MAX_STREAMS) {
       streams.add(stream);
       stream.start(() -> streams.remove(stream));

@@ -33,6 +33,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private final Supplier<Access> access;
   private final LongSupplier batchGapNanos;
   private final ServerCallStreamObserver<ReplyBatch> out;
+  private final Unread unread;
   private final Lobby.Session session;
   private final ReplyBatches.Writer replies;
   private long leastAgeNanos = Long.MAX_VALUE;
@@ -46,11 +47,13 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
       ScheduledExecutorService thread,
       Supplier<Access> access,
       LongSupplier batchGapNanos,
+      Unread unread,
       ServerCallStreamObserver<ReplyBatch> out) {
     this.lobby = lobby;
     this.thread = thread;
     this.access = access;
     this.batchGapNanos = batchGapNanos;
+    this.unread = unread;
     this.out = out;
     this.session = lobby.open(thread, this);
     this.replies = new ReplyBatches.Writer(lobby.view().site(), lobby.view().number());
@@ -58,13 +61,19 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
 
   void start(Runnable onEnd) {
     out.disableAutoRequest();
-    out.setOnReadyHandler(this::flush);
-    out.setOnCloseHandler(onEnd);
-    out.setOnCancelHandler(
+    out.setOnReadyHandler(
+        () -> {
+          unread.clear();
+          flush();
+        });
+    Runnable closed =
         () -> {
           ended = true;
+          unread.clear();
           onEnd.run();
-        });
+        };
+    out.setOnCloseHandler(closed);
+    out.setOnCancelHandler(closed);
     send();
     flush();
   }
@@ -181,6 +190,9 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
         replies.take(view.status().leader(), view.ready(), lobby.nanos(), session.behindNanos());
     if (!ended) {
       out.onNext(batch);
+      if (!out.isReady()) {
+        unread.add(batch.getSerializedSize());
+      }
     }
   }
 }

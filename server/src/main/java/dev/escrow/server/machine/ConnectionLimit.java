@@ -5,7 +5,9 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.net.SocketAddress;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   private final int limit;
   private final SequencedMap<SocketAddress, Channel> strangers = new LinkedHashMap<>();
-  private int open;
+  private final Map<SocketAddress, Channel> open = new HashMap<>();
 
   public ConnectionLimit(int limit) {
     this.limit = limit;
@@ -27,6 +29,14 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   /** The connection from this address has shown its right to be here. */
   public synchronized void trust(@Nullable SocketAddress remote) {
     strangers.remove(remote);
+  }
+
+  /** Closes the socket itself, since the protocol's own farewell would wait to be read. */
+  public synchronized void hangUp(@Nullable SocketAddress remote) {
+    Channel connection = open.get(remote);
+    if (connection != null) {
+      connection.eventLoop().execute(() -> connection.pipeline().firstContext().close());
+    }
   }
 
   @Override
@@ -43,11 +53,12 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
 
   private synchronized @Nullable Channel admit(SocketAddress remote, Channel connection) {
     strangers.put(remote, connection);
-    return ++open > limit ? strangers.pollFirstEntry().getValue() : null;
+    open.put(remote, connection);
+    return open.size() > limit ? strangers.pollFirstEntry().getValue() : null;
   }
 
   private synchronized void forget(SocketAddress remote, Channel connection) {
     strangers.remove(remote, connection);
-    open--;
+    open.remove(remote, connection);
   }
 }
