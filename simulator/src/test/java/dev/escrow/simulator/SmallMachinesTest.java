@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import dev.escrow.workload.faults.NodeRef;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,6 +46,20 @@ class SmallMachinesTest {
     story.pass(1_000);
 
     assertEverySiteServes();
+  }
+
+  @Test
+  void whenTheSpokesmanDiesTooAnotherTakesOverBeforeItsSiteIsMissed() {
+    var leader = story.leader("fra");
+    story.overwork(leader, 700);
+    story.pass(300);
+
+    story.cutPower(new NodeRef(leader.site(), leader.node() == 4 ? 3 : 4));
+
+    for (int millis = 0; millis < 350; millis += 5) {
+      story.pass(5);
+      assertThat(story.ledger("iad").view().notUp()).isZero();
+    }
   }
 
   /** Each connection costs a handshake, and they would all come at the heal. */
