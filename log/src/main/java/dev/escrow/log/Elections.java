@@ -14,8 +14,11 @@ import java.util.random.RandomGenerator;
  *
  * <p>A leader that is silent but has a pulse is overworked. Any successor would be more so, since
  * it would meet every caller's retry at once, in code that it has not yet run. So that one is given
- * longer, and a dead one is not. Where leaders keep changing it is given longer still, since the
- * changes themselves may be what keeps them busy.
+ * longer, and a dead one is not.
+ *
+ * <p>A machine may be too full to get even a pulse out. But a leader that was replaced alive says
+ * so, and each such mistake makes the site wait over twice as long for the next (as the eventually
+ * perfect detector of Chandra and Toueg does, 1996). Deaths, however many, cost no patience.
  */
 final class Elections {
   static final int SILENCE_TICKS = 10;
@@ -23,10 +26,11 @@ final class Elections {
   /** A loop that has been silent for longer is taken to hang, and its pulse is ignored. */
   private static final int LONGEST_BUSY_TICKS = 30;
 
-  /** Each reign in a row that was briefer than this doubles that for the next. */
-  private static final int SETTLED_TICKS = 400;
+  /** What the first mistake adds to the silence. A failover still takes well under a second. */
+  private static final int MISTAKE_TICKS = 8;
 
-  private static final int MAX_BRIEF_REIGNS = 2;
+  private static final int MAX_MISTAKES = 4;
+  private static final int FORGET_MISTAKE_TICKS = 400;
 
   /** For this long after a pulse, a node that has missed it gets no help from this one. */
   private static final int LOYAL_TICKS = 6;
@@ -57,8 +61,8 @@ final class Elections {
   private int jitterTicks;
   private int heldBackTicks;
   private int lastLeadersTerm;
-  private int briefReigns;
-  private long reignBeganTick = NEVER;
+  private int mistakes;
+  private long mistakesChangedTick;
 
   /** The node last heard to lead, or voted for. */
   private int leader = ReplicatedLog.NOBODY;
@@ -90,19 +94,23 @@ final class Elections {
   void heardLeader(int node) {
     expect(node);
     patienceTicks = SILENCE_TICKS + jitterTicks;
-    if (ticks - reignBeganTick >= SETTLED_TICKS) {
-      briefReigns = 0;
-    } else if (replica.term() != lastLeadersTerm) {
-      briefReigns = Math.min(briefReigns + 1, MAX_BRIEF_REIGNS);
-    }
-    if (replica.term() != lastLeadersTerm) {
-      reignBeganTick = ticks;
-    }
     lastLeadersTerm = replica.term();
   }
 
+  /** A leader, which may be this node, has lost its place against its will. */
+  void noteMistake() {
+    mistakes = Math.min(mistakes + 1, MAX_MISTAKES);
+    mistakesChangedTick = ticks;
+  }
+
+  /** Whether the node that it expects to lead is owed more time because of those. */
+  private boolean forbears() {
+    return mistakes > 0
+        && ticks - heardTick < SILENCE_TICKS + MISTAKE_TICKS * ((1 << mistakes) - 1);
+  }
+
   void feltPulse(int node) {
-    if (node == leader && ticks - heardTick < LONGEST_BUSY_TICKS << briefReigns) {
+    if (node == leader && ticks - heardTick < LONGEST_BUSY_TICKS) {
       patienceTicks = Math.max(patienceTicks, SILENCE_TICKS + jitterTicks);
       loyalUntilTick = ticks + LOYAL_TICKS;
     }
@@ -115,7 +123,11 @@ final class Elections {
 
   void tick() {
     ticks++;
-    if (!mayStand()) {
+    if (mistakes > 0 && ticks - mistakesChangedTick >= FORGET_MISTAKE_TICKS) {
+      mistakes--;
+      mistakesChangedTick = ticks;
+    }
+    if (!mayStand() || forbears()) {
       patienceTicks = Math.max(patienceTicks - 1, jitterTicks);
     } else if (holdsBack()) {
       heldBackTicks++;
@@ -163,7 +175,7 @@ final class Elections {
         ticks - polledTick <= 1
             && candidate > peers.self()
             && canvass.last().equals(replica.last());
-    return canvass.poll() == Poll.STRAW && (outranked || ticks < loyalUntilTick);
+    return canvass.poll() == Poll.STRAW && (outranked || ticks < loyalUntilTick || forbears());
   }
 
   void count(int voter, Vote vote) {

@@ -62,6 +62,9 @@ sealed interface Message {
   /** The leader asks a follower that has its whole log to stand for election. */
   record TakeOver(int term, Position last) implements Message {}
 
+  /** From a leader that has lost its place against its will, and so was not dead. */
+  record Deposed() implements Message {}
+
   /** The leader no longer has in memory what the follower lacks, and names a node to copy from. */
   record Behind(int source) implements Message {}
 

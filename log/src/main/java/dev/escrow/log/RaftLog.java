@@ -249,6 +249,7 @@ public final class RaftLog implements ReplicatedLog {
         elections.consider(from, canvass);
       }
       case Message.Vote vote -> elections.count(from, vote);
+      case Message.Deposed _ -> elections.noteMistake();
       case Message.TakeOver takeOver -> elections.takeOver(from, takeOver);
       case Message.RollCall call -> {
         greet(from);
@@ -356,6 +357,10 @@ public final class RaftLog implements ReplicatedLog {
     if (leadership != null && !consensus.isLeader()) {
       successor = leadership.end();
       leadership = null;
+      if (successor == NOBODY) {
+        elections.noteMistake();
+        peers.sendAll(replica.members().nodes(), new Message.Deposed());
+      }
     } else if (leadership == null && consensus.isLeader()) {
       boolean afterOutage = !admission.caughtUp() && !replica.committed().equals(Position.ORIGIN);
       leadership =

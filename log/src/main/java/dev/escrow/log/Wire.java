@@ -65,6 +65,7 @@ final class Wire {
         m.group().write(out.tag(15).count(m.leader()));
         write(m.append(), out);
       }
+      case Message.Deposed _ -> out.tag(18);
       case ForRelay m -> write(m.standing(), out.tag(16));
       case Reports m ->
           out.tag(17).all(m.gathered(), r -> write(r.standing(), out.count(r.node())));
@@ -132,6 +133,7 @@ final class Wire {
       case 14 -> new Nothing(in.word());
       case 15 -> new Relayed(Members.readNode(in), Members.read(in), readAppend(in));
       case 16 -> new ForRelay(readStanding(in));
+      case 18 -> new Message.Deposed();
       case 17 -> new Reports(in.all(() -> new Report(Members.readNode(in), readStanding(in))));
       default -> throw new MalformedException("unknown kind of message");
     };

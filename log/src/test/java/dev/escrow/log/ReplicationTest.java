@@ -107,17 +107,22 @@ class ReplicationTest {
   }
 
   @Test
-  void aSiteWhoseLeadersKeepChangingWaitsLongerForABusyOne() {
+  void aSiteThatKeepsReplacingLiveLeadersLearnsToWaitAndLaterForgets() {
     Site site = Site.running(12, 5);
-    site.runMillis(10_000);
     long term = site.log(site.leader()).term();
 
     for (int stall = 0; stall < 6; stall++) {
-      site.machine(site.leader()).overwork(1_300_000_000);
-      site.runMillis(1_500);
+      var leader = site.machine(site.leader());
+      leader.pause();
+      site.runMillis(700);
+      leader.resume();
+      site.runMillis(300);
     }
 
     assertThat(site.log(site.leader()).term()).isEqualTo(term + 2);
+    site.runMillis(20_000);
+    site.machine(site.leader()).losePower();
+    assertThat(site.awaitEntries(3)).isLessThan(500);
   }
 
   @Test
