@@ -24,6 +24,9 @@ import java.util.function.IntFunction;
  * copies go by {@link Express}.
  */
 final class Link {
+  /** More are not sent again on a change of route, since a leader that they swamp is silent too. */
+  private static final int FEW_IDS_BYTES = 32 << 10;
+
   /**
    * This end, which all of a leader's links share.
    *
@@ -130,9 +133,10 @@ final class Link {
   void tick(long nowNanos, boolean news) {
     Reach newReach = reachability.view().of(site);
     int newRelay = reachability.relayTo(site);
-    if (newRelay != relay || (newReach == Reach.UP && reach != Reach.UP)) {
-      // IDs wait for proof of a loss, since their window must be timed before it can grow, and
-      // since a leader that they have swamped falls silent too.
+    if (newRelay != relay && lanes.get(Lane.BULK.ordinal()).inFlightBytes() <= FEW_IDS_BYTES) {
+      lanes.forEach(LaneSender::rewind);
+    } else if (newRelay != relay || (newReach == Reach.UP && reach != Reach.UP)) {
+      // IDs wait for proof of a loss, since their window must be timed before it can grow.
       lanes.get(Lane.URGENT.ordinal()).rewind();
     }
     Packet.Hearing hearing = reachability.hearing();
