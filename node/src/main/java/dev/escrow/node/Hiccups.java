@@ -19,6 +19,11 @@ import java.util.stream.IntStream;
 final class Hiccups {
   private static final long GAP_NANOS = Millis.toNanos(50);
 
+  /**
+   * A shorter gap may be only the wait for a heartbeat, and at each end a pause too brief to count.
+   */
+  private static final long BREAK_NANOS = Millis.toNanos(80);
+
   /** What a gap owes to the usual pause between two heartbeats. */
   private static final long PAUSE_NANOS = Millis.toNanos(40);
 
@@ -127,7 +132,7 @@ final class Hiccups {
     // And a machine that is busy enough to pause leaves short gaps between its pauses too.
     boolean explicable = newLeader || nowNanos - link.heardNanos < Reachability.SILENT_AFTER_NANOS;
     if (link.everHeard
-        && nowNanos - link.heardNanos >= GAP_NANOS
+        && nowNanos - link.heardNanos >= BREAK_NANOS
         && bothRanNanos >= (explicable ? RECOVERY_NANOS : GAP_NANOS)) {
       link.gapNanos = nowNanos - link.heardNanos;
       link.gapEndNanos = nowNanos;

@@ -55,13 +55,18 @@ class BusyMachinesTest {
   @Test
   void aPauseAtAThirdSiteDoesNotTurnAwayARequestThatIsNearlyDone() {
     var story = new Story(1, "gru", "sin", "nrt");
-    Story.Asked asked = story.redeem("sin", story.ownId(), 1);
-    story.pass(0);
-    story.overwork(story.leader("sin"), 65);
-    story.pass(225);
-    story.overwork(story.leader("gru"), 82);
+    Story.Asked asked = slowRequest(story);
     story.pass(135);
     story.overwork(story.leader("nrt"), 110);
+    asked.gets("insufficient", 500);
+    assertThat(asked.tookMillis()).isGreaterThan(470);
+  }
+
+  @Test
+  void norDoesJitterOnAnotherLink() {
+    var story = new Story(1, "gru", "sin", "nrt", "syd");
+    Story.Asked asked = slowRequest(story);
+    story.losePackets("syd", 40);
     asked.gets("insufficient", 500);
     assertThat(asked.tookMillis()).isGreaterThan(470);
   }
@@ -77,6 +82,16 @@ class BusyMachinesTest {
     assertThat(story.counter("gru", NodeStatus.LINK_RETRIES)).isZero();
     assertThat(story.counter("jnb", NodeStatus.STALLED_MILLIS)).isZero();
     assertThat(story.counter("jnb", NodeStatus.LINK_RETRIES)).isOne();
+  }
+
+  /** Pauses at both ends make it take about 475 ms, of which 225 have passed. */
+  private static Story.Asked slowRequest(Story story) {
+    Story.Asked asked = story.redeem("sin", story.ownId(), 1);
+    story.pass(0);
+    story.overwork(story.leader("sin"), 65);
+    story.pass(225);
+    story.overwork(story.leader("gru"), 82);
+    return asked;
   }
 
   /** The first site, which is the steward, is cut off. */
