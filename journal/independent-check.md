@@ -30,6 +30,7 @@ The first three were made while the scene for a lost site was being written.
 | `0f6d950` | 5 | `--seed 18 --sites iad,fra,sin,gru --lose gru --cut-first --duration 100` | 226,595 | 34 | 0 | 141 | 45 |
 | `592467b` | 5 | Seed 14 as above | 84,031 | 43 | 0 | 1 | 24 |
 | `592467b` | 5 | Seed 11 as above, on cores so busy that the recorders stalled 1,214 times | 442,854 | 51 | 0 | 3,074 | 20,782 |
+| `e541786` | 5 | `--seed 19 --sites iad,fra,sin,gru --lose steward --cut-first --duration 100 --rate 80`; they stalled 292 times | 179,455 | 32 | 0 | 193 | 2,089 |
 
 It also recorded beside `faults` on 436 one-core machines, at `5682082`, where [the sites kept holding elections](fan-out.md). Of 94,903 calls about 12,000 were late, and **5 accounts were `unsettled`**; nothing else was wrong.
 
