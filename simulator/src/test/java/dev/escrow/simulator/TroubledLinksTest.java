@@ -23,16 +23,11 @@ class TroubledLinksTest {
     story.pass(2_000);
     cut.heal();
     story.pass(900);
-    var datagrams = new AtomicInteger();
-    story
-        .world
-        .wires()
-        .filter(
-            (_, _, channel, _) -> channel == Channel.EXPRESS && datagrams.incrementAndGet() < 0);
+    var datagrams = List.of(countCopiesFrom(0, story), countCopiesFrom(1, story));
 
     story.pass(1_000);
 
-    assertThat(datagrams).hasValue(0);
+    assertThat(datagrams).allMatch(count -> count.get() == 0);
   }
 
   @Test
@@ -41,13 +36,7 @@ class TroubledLinksTest {
     story.buy("iad", story.ownId(), 1_000_000).gets("yes", 500);
     story.world.wires().filter((_, _, channel, _) -> channel == Channel.SITES);
     story.pass(500);
-    var datagrams = new AtomicInteger();
-    story
-        .world
-        .wires()
-        .filter(
-            (from, _, channel, _) ->
-                from.site() == 1 && channel == Channel.EXPRESS && datagrams.incrementAndGet() < 0);
+    var datagrams = countCopiesFrom(1, story);
 
     List<String> ways = List.of("iad", "fra");
     var asked =
@@ -395,5 +384,16 @@ class TroubledLinksTest {
         .world
         .wires()
         .filter((from, to, channel, _) -> from.site() != to.site() && channel == Channel.SITES);
+  }
+
+  private static AtomicInteger countCopiesFrom(int site, Story story) {
+    var copies = new AtomicInteger();
+    story
+        .world
+        .wires()
+        .filter(
+            (from, _, channel, _) ->
+                from.site() == site && channel == Channel.EXPRESS && copies.incrementAndGet() < 0);
+    return copies;
   }
 }
