@@ -55,7 +55,7 @@ holds up has longer, and should wait. Both begin as a gap; after a step in delay
 
 **Elections.** The design had several nodes of each site send heartbeats all the time. Here followers
 speak only when their own leader has missed two beats, and only while a majority of them is there
-([simulator.md](simulator.md)). That costs nothing while all is well. A leader whose own loop has stalled discounts
+([simulator.md](simulator.md)). That costs nothing while all is well, and [little when it is not](election-storm.md). A leader whose own loop has stalled discounts
 that much silence.
 
 **Patience.** A partitioned caller is told to retry after 150 ms. At 170, the pauses of a busy machine

@@ -26,7 +26,7 @@ away for seconds would have to copy a day's IDs. **A site with a large ledger st
 | The successor of a brief reign (`6836501`) | Two deaths in a row still took over the contract's second |
 | **Any leader with a pulse** | When a leader's loop is 50 ms late, another thread sends its followers empty datagrams. A process that is dead, frozen or unplugged sends none |
 
-A pulse costs nothing while the loop keeps time, and a forged one can only put an election off by those 750 ms. A collector's pause stops that thread too, so a long one still costs the lead.
+A pulse costs nothing while the loop keeps time, and a forged one can only put an election off by those 750 ms. A collector's pause stops that thread too, so a long one still costs the lead. A site that has replaced a live leader [waits longer for the next](election-storm.md#patience).
 A closed connection would have shown only a kill, and not a loss of power.
 
 **Elections** had two more flaws, which seeds found. Two nodes that polled at once gave each other their straw votes and then split the real one; now the higher number gives way.

@@ -70,15 +70,4 @@ went from 35, 118 and 233 ms at 100,000 a second to 25, 67 and 90. What remains 
 
 [BENCHMARKS.md](../BENCHMARKS.md) has the figures. One site of 60 now carries 200,000 a second, at which its leader sends 39 MB a second and a relay 76. At 300,000 every size collapses.
 
-**Twelve sites cost a leader half of its core before any call does.** Even at a site of 20 with 4,000 calls a second it handles 5,900 packets a second. At one that we counted, 2,200 were to and from the other sites (two fifths of them bare acknowledgements),
-and 400 were beacons passed on by its own spokesmen. An idle leader of 48 was full too, with 3,500 heartbeats and answers; those now go through the relays.
-The cure that we would try next is to let a follower keep the links to other sites, as fronts keep those to callers.
-
-## A storm of elections
-
-**This is not cured.** `faults` on 436 one-core machines, at a quarter of its rate, kept up until the cut between the Americas and the rest healed, at 142 s. Ten sites then changed leader every second or two, for 15 s to a minute or more,
-and iad did so 61 times in all, until after the load. The first nodes of the sites that we looked at were full of small packets: 4,500 a second in, and up to 8,000 out.
-
-Those nodes have three duties. They are the gateways that other sites call, the spokesmen who ask round and speak up when the leader is in doubt, and a new leader's first choice of relays.
-We infer a circle: doubt makes them busy, so they relay late, so the leader loses its majority. Sending idle heartbeats through relays may have tightened it, and cold paths between the machines may have started it.
-The simulator charges nothing for a packet, so it cannot show this. We would first keep relays and spokesmen apart, and then have spokesmen say less in a large cluster.
+**Twelve sites cost a leader a third of its core before any call does.** It was half, and under faults it led to [a storm of elections](election-storm.md), where the cures are.

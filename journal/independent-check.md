@@ -32,7 +32,7 @@ The first three were made while the scene for a lost site was being written.
 | `592467b` | 5 | Seed 11 as above, on cores so busy that the recorders stalled 1,214 times | 442,854 | 51 | 0 | 3,074 | 20,782 |
 | `e541786` | 5 | `--seed 19 --sites iad,fra,sin,gru --lose steward --cut-first --duration 100 --rate 80`; they stalled 292 times | 179,455 | 32 | 0 | 193 | 2,089 |
 
-It also recorded beside `faults` on 436 one-core machines, at `5682082`, where [the sites kept holding elections](fan-out.md). Of 94,903 calls about 12,000 were late, and **5 accounts were `unsettled`**; nothing else was wrong.
+It also recorded beside `faults` on 436 one-core machines, at `5682082`, where [the sites kept holding elections](election-storm.md). Of 94,903 calls about 12,000 were late, and **5 accounts were `unsettled`**; nothing else was wrong. Beside two later runs, near `1129d2a` and `612a6f2`, it found no wrong answer and nothing unsettled; 1,135 of 56,054 calls were late, and 1,647 of 58,786, with one balance incomplete.
 
 Without UDP, the 467 were a prompt `unavailable` after a cut's first second, and the alarm was raised, as [the guarantees](../docs/guarantees.md) say.
 A lost steward's limits are real: in the run at `b665759`, of 2,293 accounts, 55 lacked an acknowledged purchase at the end, 78 had one credited anew,

@@ -15,7 +15,7 @@ The question was when to send them.
 | That, and repeat the urgent lane under any added delay, in case the delay ends | 17, against 16 |
 | **Race only while the echo is overdue, and copy once the connection is silent** (`126a990`) | 64 late of 493 lossy seeds, against 63. A leader that stalls once a second draws under 50 datagrams in 10 s, against 949 |
 
-A lane sends at most 32 KB of copies in a round trip, so at full load they keep a site up but do not carry its traffic. When an added delay ends, what is sent next still waits behind
+A lane sends at most 32 KB of copies in a round trip, and [IDs fewer](election-storm.md), so at full load they keep a site up but do not carry its traffic. When an added delay ends, what is sent next still waits behind
 what was sent before, for about a round trip.
 
 `check/run` has since had no wrong answer. On five cores of a busy machine:
