@@ -37,6 +37,8 @@ That run also refused 3% of 100,000 a second, in its second step, while the node
   keys each removal scanned every open call, so the further behind a node fell, the slower it became.
 - *That a window may narrow at the first bad news, and refuse after 120 ms.* A site at a tenth of its capacity then refused
   8,125 calls of an audit. It now lets 150 ms pass before it narrows, and refuses only from a queue that has stood for 450 ms.
+- *That a queue which empties has stopped standing.* One large batch of answers emptied it for 11 ms, and refusals then took up to 313 ms instead of 160:
+  `FloodedSiteTest`'s flood showed it in 2 of 24 worlds. A queue that has stood now counts as standing for 900 ms more, and 0 of 25 do.
 - *That the oldest calls should always go first.* After an outage they ran out of time at the node, which freed their places in the
   window for more of the same, and nothing was served for 4 s. A full window now refuses them at once.
 

@@ -40,9 +40,11 @@ public final class Window {
   private long behindSinceNanos;
   private boolean holding;
   private long holdingSinceNanos;
+  private long standingUntilNanos;
 
   public Window(long nowNanos) {
     steeredNanos = nowNanos;
+    standingUntilNanos = nowNanos;
   }
 
   /** Takes the node's word, before the answers that came with it are taken off the open calls. */
@@ -73,6 +75,8 @@ public final class Window {
   public void noteHolding(boolean callsAreHeld, long nowNanos) {
     if (!holding) {
       holdingSinceNanos = nowNanos;
+    } else if (hasStood(nowNanos)) {
+      standingUntilNanos = nowNanos + 2 * STANDING_NANOS; // Until a new one could have stood.
     }
     holding = callsAreHeld;
   }
@@ -88,10 +92,15 @@ public final class Window {
 
   /**
    * What a stall has piled up is sent, since it soon drains. Only a standing queue is cut short,
-   * and calls so old that they would run out of time at the node.
+   * and calls so old that they would run out of time at the node. A queue that stood a moment ago still
+   * does, though a large batch of answers may have emptied it meanwhile.
    */
   public boolean turnsAway(long arrivedNanos, long nowNanos) {
-    boolean standing = nowNanos - holdingSinceNanos > STANDING_NANOS;
+    boolean standing = standingUntilNanos - nowNanos > 0 || hasStood(nowNanos);
     return holding && nowNanos - arrivedNanos > (standing ? PATIENCE_NANOS : STANDING_NANOS);
+  }
+
+  private boolean hasStood(long nowNanos) {
+    return holding && nowNanos - holdingSinceNanos > STANDING_NANOS;
   }
 }

@@ -28,4 +28,16 @@ class WindowTest {
     assertThat(window.turnsAway(300 * MS, 500 * MS)).isTrue();
     assertThat(window.turnsAway(450 * MS, 500 * MS)).isFalse();
   }
+
+  @Test
+  void aStandingQueueThatEmptiesForAMomentIsNotTakenForAStall() {
+    window.noteHolding(true, 0);
+    window.noteHolding(false, 500 * MS);
+    window.noteHolding(true, 510 * MS);
+    assertThat(window.turnsAway(510 * MS, 700 * MS)).isTrue();
+
+    window.noteHolding(false, 710 * MS);
+    window.noteHolding(true, 2000 * MS);
+    assertThat(window.turnsAway(2000 * MS, 2300 * MS)).isFalse();
+  }
 }
