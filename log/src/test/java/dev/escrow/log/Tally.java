@@ -91,9 +91,10 @@ final class Tally implements StateMachine {
         .schedule(
             SAVE_NANOS,
             () -> {
-              host.disk().open(folder + "/empty").close();
-              Disk.File file = host.disk().open(folder + "/state");
+              Disk.File file;
               try {
+                host.disk().open(folder + "/empty").close();
+                file = host.disk().open(folder + "/state");
                 file.write(0, ByteBuffer.wrap(state(savedCount)));
               } catch (UncheckedIOException diskFull) {
                 save(folder, savedCount, done);

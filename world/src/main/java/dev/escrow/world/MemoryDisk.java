@@ -138,6 +138,7 @@ public final class MemoryDisk implements Disk {
     Inode inode = existing(from);
     Inode replaced = names.get(to);
     if (replaced == inode) return;
+    if (replaced == null) requireRoomForAName();
     changeNames(
         folder -> {
           folder.remove(from);
@@ -204,7 +205,12 @@ public final class MemoryDisk implements Disk {
         });
   }
 
+  private void requireRoomForAName() {
+    if (freeBytes() == 0) throw failure("the disk is full");
+  }
+
   private void bind(String path, Inode inode) {
+    requireRoomForAName();
     changeNames(folder -> folder.put(path, inode));
     countNames(inode, 1);
   }

@@ -82,6 +82,16 @@ class MemoryDiskTest {
     assertThatThrownBy(() -> write("file", 3, "de")).isInstanceOf(UncheckedIOException.class);
   }
 
+  @Test
+  void aFullDiskRefusesNewNames() {
+    save("file", "abc");
+    disk.setCapacity(3);
+    assertThatThrownBy(() -> disk.open("new")).isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> disk.link("file", "new")).isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> disk.rename("file", "new")).isInstanceOf(UncheckedIOException.class);
+    assertThat(disk.list("")).containsExactly("file");
+  }
+
   private void save(String path, String text) {
     write(path, 0, text).sync(() -> disk.syncNames(() -> {}));
     world.runFor(ofSeconds(1));
