@@ -98,7 +98,7 @@ final class Checkpoints {
         try {
           restore(number);
           return damaged;
-        } catch (MalformedException | UncheckedIOException e) {
+        } catch (MalformedException e) {
           LOG.warn("{} cannot use {}: {}", host.self(), folder(number), e.getMessage());
           damaged = true;
         }
@@ -114,6 +114,8 @@ final class Checkpoints {
     Manifest manifest;
     try (Disk.File file = host.disk().open(folder(number) + MANIFEST)) {
       manifest = Manifest.read(Seal.open(Files.read(file, 0, file.size()), 0, 0));
+    } catch (UncheckedIOException unreadable) {
+      throw new MalformedException(unreadable.toString());
     }
     if (!partsOf(number).containsAll(manifest.parts())) {
       throw new MalformedException("a file is missing or has the wrong size");
@@ -195,10 +197,13 @@ final class Checkpoints {
   void seal(long number, Manifest manifest, Runnable done, Runnable diskFull) {
     Disk disk = host.disk();
     String draft = folder(number) + ".draft";
-    try (Disk.File file = disk.open(draft)) {
-      file.write(0, Seal.around(manifest::write, new Encoder(), 0));
-    } catch (UncheckedIOException e) {
-      LOG.error("{} cannot save a checkpoint: {}", host.self(), e.getMessage());
+    Runnable write =
+        () -> {
+          try (Disk.File file = disk.open(draft)) {
+            file.write(0, Seal.around(manifest::write, new Encoder(), 0));
+          }
+        };
+    if (!hadRoomTo(write)) {
       diskFull.run();
       return;
     }
@@ -206,10 +211,23 @@ final class Checkpoints {
     Runnable publish =
         () -> {
           file.close();
-          disk.rename(draft, folder(number) + MANIFEST);
-          disk.syncNames(done);
+          if (hadRoomTo(() -> disk.rename(draft, folder(number) + MANIFEST))) {
+            disk.syncNames(done);
+          } else {
+            diskFull.run();
+          }
         };
     file.sync(() -> disk.syncNames(publish));
+  }
+
+  private boolean hadRoomTo(Runnable change) {
+    try {
+      change.run();
+      return true;
+    } catch (UncheckedIOException e) {
+      LOG.error("{} cannot save a checkpoint: {}", host.self(), e.getMessage());
+      return false;
+    }
   }
 
   /** Keeps a checkpoint, and the log after it, for as long as the peer goes on asking. */

@@ -20,7 +20,8 @@ public interface StateMachine {
   /**
    * Replaces the state with a checkpoint, this node's or a copy of another's, or with the empty
    * state if there is no folder. It is called before the first entry, and never while a checkpoint
-   * is being saved. The folder may be deleted once it returns.
+   * is being saved. It must work on a full disk. The folder stays until a later checkpoint has been
+   * saved or restored.
    *
    * @throws dev.escrow.core.bytes.MalformedException if the files are damaged
    */

@@ -155,6 +155,20 @@ class StorageTest {
   }
 
   @Test
+  void aDiskThatFillsAsACheckpointIsSealedStopsNothing() {
+    Site site = Site.running(11, 3);
+    site.disk(0).setSyncNanos(5_000_000);
+    site.awaitMillis(
+        "a manifest is drafted",
+        () -> site.disk(0).list("checkpoints/").stream().anyMatch(path -> path.endsWith("draft")));
+    site.disk(0).setCapacity(0);
+    site.awaitEntries(200);
+
+    site.disk(0).setCapacity(1 << 30);
+    site.awaitRecovery();
+  }
+
+  @Test
   void aLeaderWithAFullDiskHandsOver() {
     Site site = Site.running(10, 3);
     int full = site.leader();

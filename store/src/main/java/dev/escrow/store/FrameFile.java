@@ -38,6 +38,10 @@ final class FrameFile {
   private final String name;
   private final byte[] nameBytes;
   private final String path;
+
+  /** The checkpoint's name for a restored file, until there is room for it to have its own. */
+  private @Nullable String borrowedPath;
+
   private Disk.@Nullable File handle;
   private ByteBuffer unflushed = buffer(0);
   private long size;
@@ -151,15 +155,24 @@ final class FrameFile {
 
   /** Repeatable. */
   void linkInto(String folder) {
+    takeOwnPath();
     workspace.disk().delete(folder + name);
     workspace.disk().link(path, folder + name);
   }
 
   /** Makes this the file of the same name in the folder. */
   void linkFrom(String folder) {
-    workspace.disk().link(folder + name, path);
-    handle = workspace.disk().open(path);
+    borrowedPath = folder + name;
+    handle = workspace.disk().open(borrowedPath);
     size = handle.size();
+    workspace.writeNow(this::takeOwnPath);
+  }
+
+  private void takeOwnPath() {
+    if (borrowedPath != null) {
+      workspace.disk().link(borrowedPath, path);
+      borrowedPath = null;
+    }
   }
 
   /** The payload of the frame at this position. */

@@ -65,7 +65,8 @@ public final class Store {
 
   /**
    * Replaces the shelf with a checkpoint's, or with an empty one, and returns the blocks of the
-   * checkpoint's image. The folder may be deleted as soon as this returns.
+   * checkpoint's image. It needs no room on the disk. The folder must stay until a later
+   * checkpoint is saved or restored.
    *
    * @throws MalformedException if the checkpoint is damaged; the shelf is then empty
    */
