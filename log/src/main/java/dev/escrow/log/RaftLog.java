@@ -217,10 +217,14 @@ public final class RaftLog implements ReplicatedLog {
         leadership == null ? Map.of() : leadership.lagByMember());
   }
 
+  /**
+   * What was read is durable before anybody hears of it. That takes no write, so a node with a full
+   * disk still answers the roll call.
+   */
   private void load(Replay.Outcome outcome) {
     Replay.Outcome resume =
         damaged ->
-            syncer.onceSynced(
+            host.disk().syncNames(
                 () -> {
                   consensus.rebuild();
                   loading = false;

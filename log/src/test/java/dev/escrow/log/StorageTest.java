@@ -168,6 +168,18 @@ class StorageTest {
     site.awaitRecovery();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneFullDiskDoesNotHoldUpTheRollCall(boolean ofTheLeader) {
+    Site site = Site.running(12, 5);
+    int full = ofTheLeader ? site.leader() : site.followers().getFirst();
+    site.disk(full).setCapacity(0);
+    site.awaitEntries(200);
+    site.losePower(site.founders);
+    site.start(site.founders);
+    site.awaitEntries(10);
+  }
+
   @Test
   void aLeaderWithAFullDiskHandsOver() {
     Site site = Site.running(10, 3);

@@ -32,6 +32,20 @@ class BadDisksTest {
     assertEveryJobIsRemembered(site);
   }
 
+  @Test
+  void oneFullDiskOfFiveDoesNotHoldUpTheSiteAfterALossOfPower() {
+    LoneSite site = withJobs(5);
+    site.losePower(site.members());
+    site.disk(4).setCapacity(0);
+    site.start(site.members());
+    site.pass(2000);
+    assertThat(LoneSite.range(0, 4)).allMatch(site::serves);
+
+    site.disk(4).setCapacity(1L << 40);
+    site.pass(2000);
+    assertEveryJobIsRemembered(site);
+  }
+
   private static LoneSite withJobs(int nodes) {
     var site = new LoneSite(1, nodes, LARGE);
     site.buy(JOBS);
