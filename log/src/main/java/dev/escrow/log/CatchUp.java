@@ -52,7 +52,7 @@ final class CatchUp {
   private int source = ReplicatedLog.NOBODY;
   private long ticket;
   private @Nullable Request unanswered;
-  private int waitedTicks;
+  private long waitedTicks;
   private @Nullable Download download;
 
   CatchUp(
@@ -83,13 +83,15 @@ final class CatchUp {
   }
 
   void tick() {
-    if (unanswered == null) {
+    if (++waitedTicks % REPEAT_EVERY_TICKS != 0) {
       return;
     }
-    if (++waitedTicks == GIVE_UP_TICKS) {
+    if (unanswered != null && waitedTicks == GIVE_UP_TICKS) {
       stop();
-    } else if (waitedTicks % REPEAT_EVERY_TICKS == 0) {
+    } else if (unanswered != null) {
       peers.send(source, unanswered);
+    } else if (download != null) {
+      download.keepLoan();
     }
   }
 
@@ -168,12 +170,35 @@ final class CatchUp {
     }
 
     void proceed() {
-      if (part < offer.manifest().parts().size()) {
+      if (part < partCount()) {
         ask(new WantChunk(++ticket, offer.checkpoint(), part, offset));
       } else {
+        checkpoints.verify(number, this::verified);
+      }
+    }
+
+    /** Verifying can take minutes, and the source must keep its log. The answer is ignored. */
+    void keepLoan() {
+      peers.send(source, new WantChunk(ticket, offer.checkpoint(), partCount(), 0));
+    }
+
+    private int partCount() {
+      return offer.manifest().parts().size();
+    }
+
+    /** Chunks are checked only on the wire, and may have been damaged on the source's disk. */
+    private void verified(boolean sound) {
+      if (sound) {
         checkpoints.seal(
             number, offer.manifest(), () -> listener.reload(this::reloaded), CatchUp.this::stop);
+      } else {
+        complain();
       }
+    }
+
+    private void complain() {
+      peers.send(source, new Complaint(offer.checkpoint()));
+      stop();
     }
 
     void write(byte[] bytes) {
@@ -222,8 +247,7 @@ final class CatchUp {
     private void reloaded() {
       Checkpoint latest = checkpoints.latest();
       if (latest == null || latest.number() != number) {
-        peers.send(source, new Complaint(offer.checkpoint()));
-        stop();
+        complain();
         return;
       }
       download = null;

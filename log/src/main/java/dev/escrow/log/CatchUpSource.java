@@ -43,10 +43,9 @@ final class CatchUpSource {
       case WantEntries want -> serveEntries(peer, want);
       case WantChunk want -> serveChunk(peer, want);
       case Complaint complaint -> {
-        Checkpoint latest = checkpoints.latest();
-        if (latest != null && latest.number() == complaint.checkpoint()) {
-          checkpoints.hasten();
-        }
+        String folder = Checkpoints.folder(complaint.checkpoint());
+        LOG.warn("{} hears that node {}'s copy of {} is damaged", host.self(), peer, folder);
+        checkpoints.doubt();
       }
     }
   }
@@ -74,7 +73,7 @@ final class CatchUpSource {
       return;
     }
     Checkpoint latest = checkpoints.latest();
-    if (latest != null && latest.index() > after) {
+    if (latest != null && latest.index() > after && !checkpoints.inDoubt()) {
       checkpoints.lend(peer, latest);
       peers.send(peer, new Offer(ticket, latest.number(), latest.manifest()));
     } else {
@@ -112,7 +111,7 @@ final class CatchUpSource {
         made -> peers.send(peer, made),
         failure -> {
           LOG.warn("{} found {} damaged: {}", host.self(), range.path(), failure.getMessage());
-          checkpoints.hasten();
+          checkpoints.doubt();
           unreadable.run();
         });
   }

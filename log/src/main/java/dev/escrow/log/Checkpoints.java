@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,7 @@ final class Checkpoints {
   private final Replica replica;
   private final Segments segments;
   private final long maxIntervalBytes;
+  private final Runnable onDamagedState;
   private final Map<Integer, Loan> loansByPeer = new TreeMap<>();
   private @Nullable Checkpoint latest;
   private long keepLogAfterIndex;
@@ -58,14 +60,21 @@ final class Checkpoints {
   private long ticks;
   private long restUntilTick;
   private boolean filling;
+  private boolean inDoubt;
 
   Checkpoints(
-      Host host, StateMachine machine, Replica replica, Segments segments, long maxIntervalBytes) {
+      Host host,
+      StateMachine machine,
+      Replica replica,
+      Segments segments,
+      long maxIntervalBytes,
+      Runnable onDamagedState) {
     this.host = host;
     this.machine = machine;
     this.replica = replica;
     this.segments = segments;
     this.maxIntervalBytes = maxIntervalBytes;
+    this.onDamagedState = onDamagedState;
   }
 
   static String folder(long number) {
@@ -84,6 +93,7 @@ final class Checkpoints {
   boolean restore(Members founders) {
     boolean damaged = restoreLatest(founders);
     loansByPeer.clear();
+    inDoubt = false;
     postpone();
     return damaged;
   }
@@ -130,10 +140,17 @@ final class Checkpoints {
     bytesUntilDue -= entry.bytes();
   }
 
-  /** Has the next checkpoint taken soon, to supersede something found damaged. */
-  void hasten() {
-    bytesUntilDue = 0;
-    restUntilTick = 0;
+  /**
+   * Something on this disk seems damaged, so a new checkpoint is taken to supersede it, and is
+   * verified. If that fails, the damage is in files that the machine itself is using.
+   */
+  void doubt() {
+    inDoubt = true;
+    bytesUntilDue = 0; // One that is under way may be too early.
+  }
+
+  boolean inDoubt() {
+    return inDoubt;
   }
 
   void tick(boolean roomToSave) {
@@ -141,7 +158,8 @@ final class Checkpoints {
     if (loansByPeer.values().removeIf(loan -> loan.untilTick() < now)) {
       discardUnused();
     }
-    if (bytesUntilDue <= 0 && now >= restUntilTick && roomToSave && !filling) {
+    boolean due = inDoubt || (bytesUntilDue <= 0 && now >= restUntilTick);
+    if (due && roomToSave && !filling) {
       save();
     }
   }
@@ -151,14 +169,39 @@ final class Checkpoints {
     Position position = replica.committed();
     Members members = replica.committedMembers();
     long startTick = ticks;
+    boolean verifies = inDoubt;
     postpone();
     machine.checkpoint(
         folder(number),
         () -> {
           restUntilTick = ticks + Math.min(MAX_REST_TICKS, REST_PER_SAVING * (ticks - startTick));
-          Manifest manifest = new Manifest(position, members, partsOf(number));
-          seal(number, manifest, () -> adopt(new Checkpoint(number, manifest)), this::endFolder);
+          var saved = new Checkpoint(number, new Manifest(position, members, partsOf(number)));
+          if (verifies) {
+            verify(number, sound -> verified(saved, sound));
+          } else {
+            seal(number, saved.manifest(), () -> adopt(saved), this::endFolder);
+          }
         });
+  }
+
+  private void verified(Checkpoint saved, boolean sound) {
+    if (sound) {
+      Runnable done =
+          () -> {
+            inDoubt = false;
+            adopt(saved);
+          };
+      seal(saved.number(), saved.manifest(), done, this::endFolder);
+    } else {
+      LOG.error("{} has damaged files, and will copy from a peer what it must", host.self());
+      endFolder();
+      onDamagedState.run();
+    }
+  }
+
+  /** Tells whether the folder being filled is sound. */
+  void verify(long number, Consumer<Boolean> sound) {
+    machine.verify(folder(number), sound);
   }
 
   private void adopt(Checkpoint checkpoint) {

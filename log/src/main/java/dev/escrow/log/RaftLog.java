@@ -114,7 +114,9 @@ public final class RaftLog implements ReplicatedLog {
     segments = new Segments(host.disk(), settings.segmentBytes());
     syncer = new Syncer(host, replica, segments, settings.reserveBytes(), this::synced);
     applier = new Applier(host.loop(), replica, this::settle);
-    checkpoints = new Checkpoints(host, machine, replica, segments, settings.checkpointBytes());
+    checkpoints =
+        new Checkpoints(
+            host, machine, replica, segments, settings.checkpointBytes(), () -> reload(() -> {}));
     consensus = new Consensus(peers.self(), replica, host.loop(), settings.recentBytes());
     admission = new Admission(peers, replica, this.founders, random, this::spendVotesThrough);
     elections = new Elections(peers, replica, syncer, admission, consensus, random);
@@ -224,13 +226,31 @@ public final class RaftLog implements ReplicatedLog {
   private void load(Replay.Outcome outcome) {
     Replay.Outcome resume =
         damaged ->
-            host.disk().syncNames(
-                () -> {
-                  consensus.rebuild();
-                  loading = false;
-                  outcome.replayed(damaged);
-                });
+            host.disk()
+                .syncNames(
+                    () -> {
+                      consensus.rebuild();
+                      loading = false;
+                      outcome.replayed(damaged);
+                    });
     new Replay(host, replica, segments, checkpoints.restore(founders), resume).start();
+  }
+
+  /** Starts again from the disk, which has a new checkpoint or has proved damaged. */
+  private void reload(Runnable done) {
+    consensus.standDown(replica.term());
+    settle();
+    loading = true;
+    Position before = replica.last();
+    Replay.Outcome outcome =
+        damaged -> {
+          following.reloaded();
+          if (!replica.last().reaches(before)) {
+            admission.begin(damaged, false);
+          }
+          done.run();
+        };
+    syncer.onceSynced(() -> host.loop().execute(() -> load(outcome)));
   }
 
   private void receive(int from, Message message) {
@@ -470,19 +490,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public void reload(Runnable done) {
-      consensus.standDown(replica.term());
-      settle();
-      loading = true;
-      Position before = replica.last();
-      Replay.Outcome outcome =
-          damaged -> {
-            following.reloaded();
-            if (!replica.last().reaches(before)) {
-              admission.begin(damaged, false);
-            }
-            done.run();
-          };
-      syncer.onceSynced(() -> host.loop().execute(() -> load(outcome)));
+      RaftLog.this.reload(done);
     }
 
     @Override

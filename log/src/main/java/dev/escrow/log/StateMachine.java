@@ -1,5 +1,6 @@
 package dev.escrow.log;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the log drives. All calls are on the loop. */
@@ -13,6 +14,13 @@ public interface StateMachine {
    * files and their names are durable. One runs at a time.
    */
   void checkpoint(String folder, Runnable done);
+
+  /**
+   * Reads every byte of a checkpoint in the background, which a restore need not, and tells whether
+   * it is sound. If it is not, the next restore refuses any checkpoint that shares the damage.
+   * Nothing is saved or restored meanwhile.
+   */
+  void verify(String folder, Consumer<Boolean> sound);
 
   /** About how much a checkpoint would have to write afresh, however little had changed. */
   long imageBytes();

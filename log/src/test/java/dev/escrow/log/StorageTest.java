@@ -48,6 +48,17 @@ class StorageTest {
   }
 
   @Test
+  void aSourceKeepsItsLogWhileTheCopyIsVerified() {
+    Site site = Site.running(3, 3);
+    site.awaitEntries(2000);
+    int empty = site.followers().getFirst();
+    site.wipeAndRestart(empty);
+    site.tally(empty).verifyNanos = 12_000_000_000L;
+    site.awaitRecovery();
+    assertThat(site.tally(empty).restores).as("the empty state and one copy").isEqualTo(2);
+  }
+
+  @Test
   void aCopyGoesOnFromAnotherPeerWhenItsSourceDies() {
     Site site = new Site(4, 5);
     site.stateBytes = 3 << 20;

@@ -10,8 +10,10 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a node whose state is how many entries it has applied. It checks what it is told. */
@@ -21,6 +23,7 @@ final class Tally implements StateMachine {
   final RaftLog log;
   int count;
   int restores;
+  long verifyNanos = SAVE_NANOS;
 
   private final Host host;
   private final History history;
@@ -116,13 +119,28 @@ final class Tally implements StateMachine {
     restores++;
     count = 0;
     if (folder != null) {
-      try (Disk.File file = host.disk().open(folder + "/state")) {
-        byte[] state = Files.read(file, 0, file.size());
-        count = ByteBuffer.wrap(state).getInt();
-        if (!Arrays.equals(state, state(count))) {
-          throw new MalformedException("the state is damaged");
-        }
-      }
+      count = countIn(folder).orElseThrow(() -> new MalformedException("the state is damaged"));
+    }
+  }
+
+  @Override
+  public void verify(String folder, Consumer<Boolean> sound) {
+    expect(!saving, "nothing is verified while saving");
+    saving = true;
+    host.loop()
+        .schedule(
+            verifyNanos,
+            () -> {
+              saving = false;
+              sound.accept(countIn(folder).isPresent());
+            });
+  }
+
+  private OptionalInt countIn(String folder) {
+    try (Disk.File file = host.disk().open(folder + "/state")) {
+      byte[] state = Files.read(file, 0, file.size());
+      int saved = ByteBuffer.wrap(state).getInt();
+      return Arrays.equals(state, state(saved)) ? OptionalInt.of(saved) : OptionalInt.empty();
     }
   }
 

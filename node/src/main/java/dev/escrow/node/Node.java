@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -473,6 +474,11 @@ public final class Node {
     @Override
     public void checkpoint(String folder, Runnable done) {
       store.checkpoint(folder, ledger.image(), done);
+    }
+
+    @Override
+    public void verify(String folder, Consumer<Boolean> sound) {
+      store.verify(folder, sound);
     }
 
     @Override

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Reply;
 import dev.escrow.store.Store;
+import dev.escrow.world.MemoryDisk;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Whole nodes, whose log and store share a disk that is full or damaged. */
@@ -46,8 +50,55 @@ class BadDisksTest {
     assertEveryJobIsRemembered(site);
   }
 
+  /** Were it copied, a retry of an old job would stop two nodes of three, and both for good. */
+  @Test
+  void damageIsNotCopiedToAnEmptyNode() {
+    LoneSite site = withJobs(3);
+    int source = (site.leader() + 1) % 3;
+    int empty = (site.leader() + 2) % 3;
+    damageIds(site, source);
+    site.wipe(List.of(empty));
+    site.start(List.of(empty));
+    assertThat(site.world.runUntil(() -> site.serves(empty), Duration.ofSeconds(10))).isTrue();
+
+    site.pass(5000);
+    assertEveryJobIsRemembered(site);
+  }
+
+  @Test
+  void aSourceThatIsToldOfDamageMendsItselfFromItsPeers() {
+    var site = withJobs(new LoneSite(1, 3, Store.Settings.DEFAULTS));
+    int leader = site.leader();
+    int source = (leader + 1) % 3;
+    int empty = (leader + 2) % 3;
+    damageIds(site, source);
+    site.wipe(List.of(empty));
+    site.start(List.of(empty));
+    site.pass(10_000);
+    assertThat(site.members()).allMatch(site::serves);
+
+    site.wipe(List.of(leader));
+    site.start(List.of(leader));
+    site.pass(10_000);
+    assertEveryJobIsRemembered(site);
+  }
+
+  /** Flips a bit in the first page of the largest run, which every later checkpoint shares. */
+  private static void damageIds(LoneSite site, int node) {
+    MemoryDisk disk = site.disk(node);
+    String run =
+        disk.list("checkpoints/").stream()
+            .filter(path -> path.contains("charges"))
+            .max(Comparator.comparingInt(disk::syncedSize))
+            .orElseThrow();
+    disk.corrupt(run, 100);
+  }
+
   private static LoneSite withJobs(int nodes) {
-    var site = new LoneSite(1, nodes, LARGE);
+    return withJobs(new LoneSite(1, nodes, LARGE));
+  }
+
+  private static LoneSite withJobs(LoneSite site) {
     site.buy(JOBS);
     assertThat(site.redeem(JOBS)).containsOnly(new Reply.Yes(1, LoneSite.NAME, false));
     return site;

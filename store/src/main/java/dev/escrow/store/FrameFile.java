@@ -218,8 +218,21 @@ final class FrameFile {
 
   /** Checks every frame. */
   void scrub() {
-    for (long position = 0; position < size; ) {
+    scrub(0, size);
+  }
+
+  /** Checks the frames that begin in so many bytes from one on, and returns where the last ends. */
+  long scrub(long start, long bytes) {
+    long position = start;
+    while (position < Math.min(size, start + bytes)) {
       position += HEADER_BYTES + read(position).length;
+    }
+    return position;
+  }
+
+  void requireSize(long expected) {
+    if (size != expected) {
+      throw damaged(size, "the file should not end here");
     }
   }
 

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The file that says what a checkpoint's other files hold: the charges, the spools, then the image.
- * A file is mentioned by a number, which the first time is followed by its name and size.
+ * The file that lists a checkpoint's other files, with their sizes, and says what they hold: the
+ * charges, the spools, then the image. Those mention a file by its place in the list.
  */
 final class Manifest {
   private static final String NAME = "manifest";
@@ -31,12 +31,7 @@ final class Manifest {
     }
 
     void file(FrameFile file) {
-      Integer known = numbers.putIfAbsent(file, numbers.size());
-      if (known != null) {
-        out.count(known);
-      } else {
-        out.count(numbers.size() - 1).text(file.name()).count(file.size());
-      }
+      out.count(numbers.computeIfAbsent(file, _ -> numbers.size()));
     }
 
     /** Puts the manifest and the files that it mentions into the folder, durably. */
@@ -48,7 +43,9 @@ final class Manifest {
         }
       }
       FrameFile manifest = workspace.createNamed(NAME);
-      manifest.add(out.take());
+      var list = new Encoder();
+      list.all(List.copyOf(numbers.keySet()), file -> list.text(file.name()).count(file.size()));
+      manifest.add(list.blob(out.take()).take());
       Runnable linkAll =
           () -> {
             numbers.keySet().forEach(file -> file.linkInto(prefixOf(folder)));
@@ -74,9 +71,14 @@ final class Manifest {
       this.workspace = workspace;
       prefix = prefixOf(folder);
       present = Set.copyOf(workspace.disk().list(prefix));
-      FrameFile manifest = adopt(NAME);
-      in = new Decoder(manifest.read(0));
-      manifest.release();
+      try {
+        var list = new Decoder(adopt(NAME).read(0));
+        list.repeat(() -> adopt(list.text()).requireSize(list.count()));
+        in = new Decoder(list.blob());
+      } catch (MalformedException damage) {
+        release();
+        throw damage;
+      }
     }
 
     Decoder in() {
@@ -84,20 +86,16 @@ final class Manifest {
     }
 
     FrameFile file() {
-      int number = in.below(files.size() + 1);
-      if (number == files.size()) {
-        FrameFile file = adopt(in.text());
-        if (file.size() != in.count()) {
-          throw file.damaged(file.size(), "the file should not end here");
-        }
-        files.add(file);
-      }
-      return files.get(number);
+      return files.get(1 + in.below(files.size() - 1));
     }
 
-    /** The files mentioned so far, each of which the caller must release. */
+    /** The manifest itself, and then those that it lists. */
     List<FrameFile> files() {
       return files;
+    }
+
+    void release() {
+      files.forEach(FrameFile::release);
     }
 
     private FrameFile adopt(String name) {
@@ -105,6 +103,7 @@ final class Manifest {
         throw new MalformedException(prefix + name + " is missing");
       }
       FrameFile file = workspace.createNamed(name);
+      files.add(file);
       file.linkFrom(prefix);
       return file;
     }

@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,9 +65,17 @@ public final class Store {
   }
 
   /**
+   * Reads all of a checkpoint in the background, whatever its size, and tells whether it is sound.
+   * If not, the next restore reads all of its own too, since the two may share files.
+   */
+  public void verify(String folder, Consumer<Boolean> sound) {
+    new Scrub(workspace, folder, sound).start();
+  }
+
+  /**
    * Replaces the shelf with a checkpoint's, or with an empty one, and returns the blocks of the
-   * checkpoint's image. It needs no room on the disk. The folder must stay until a later
-   * checkpoint is saved or restored.
+   * checkpoint's image. It needs no room on the disk. The folder must stay until a later checkpoint
+   * is saved or restored.
    *
    * @throws MalformedException if the checkpoint is damaged; the shelf is then empty
    */
@@ -93,7 +102,7 @@ public final class Store {
     workspace.clearSuspicion();
 
     Iterator<byte[]> blocks = image.drain();
-    files.forEach(FrameFile::release);
+    manifest.release();
     return blocks;
   }
 

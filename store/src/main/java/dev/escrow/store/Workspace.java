@@ -83,6 +83,15 @@ final class Workspace {
 
   /** Runs work that may read files, off the loop. */
   <T> void compute(Supplier<T> work, Consumer<T> then) {
+    compute(
+        work,
+        then,
+        damage -> {
+          throw fatal(damage);
+        });
+  }
+
+  <T> void compute(Supplier<T> work, Consumer<T> then, Consumer<MalformedException> damaged) {
     var outcome = new AtomicReference<Runnable>();
     loop.offload(
         () -> {
@@ -90,10 +99,7 @@ final class Workspace {
             T result = work.get();
             outcome.set(() -> then.accept(result));
           } catch (MalformedException damage) {
-            outcome.set(
-                () -> {
-                  throw fatal(damage);
-                });
+            outcome.set(() -> damaged.accept(damage));
           }
         },
         unlessAbandoned(() -> requireNonNull(outcome.get()).run()));
@@ -157,13 +163,19 @@ final class Workspace {
 
   /**
    * Turns damage found while running into an error that stops the node, and that no caller mistakes
-   * for a bad message. The mark makes the next restore read everything, and so refuse the
-   * checkpoint that shares the file. Should the mark be lost, the same read finds the damage again.
+   * for a bad message.
    */
   IllegalStateException fatal(MalformedException damage) {
-    var fatal = new IllegalStateException("the store is damaged", damage);
-    attempt(() -> disk.open(DAMAGE_MARK).close()).ifPresent(fatal::addSuppressed);
-    return fatal;
+    suspectDamage();
+    return new IllegalStateException("the store is damaged", damage);
+  }
+
+  /**
+   * Leaves a mark that makes the next restore read everything, and so refuse a checkpoint that
+   * shares the file. Should the mark be lost, the same read finds the damage again.
+   */
+  void suspectDamage() {
+    writeNow(() -> disk.open(DAMAGE_MARK).close());
   }
 
   boolean damageSuspected() {

@@ -48,6 +48,26 @@ class DamageTest {
   }
 
   @Test
+  void aCheckpointOfAnySizeCanBeVerified() {
+    assertThat(isSound(copy(TRUSTING))).isTrue();
+    for (int trial = 0; trial < TRIALS / 4; trial++) {
+      Rig rig = copy(TRUSTING);
+      damage(rig);
+      assertThat(isSound(rig)).isFalse();
+      assertThat(rig.disk.list("store/")).containsExactly("store/damaged");
+      assertThatThrownBy(() -> rig.restore("saved")).isInstanceOf(MalformedException.class);
+    }
+  }
+
+  private static boolean isSound(Rig rig) {
+    List<Boolean> verdicts = new ArrayList<>();
+    rig.store().verify("saved", verdicts::add);
+    rig.settle();
+    assertThat(verdicts).hasSize(1);
+    return verdicts.getFirst();
+  }
+
+  @Test
   void damageFoundByAReadStopsTheNodeAndFailsTheNextRestore() {
     int foundLate = 0;
     for (int trial = 0; trial < TRIALS / 4; trial++) {

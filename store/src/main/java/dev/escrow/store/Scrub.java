@@ -1,0 +1,59 @@
+package dev.escrow.store;
+
+import dev.escrow.core.bytes.MalformedException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One checkpoint being read in full, a step at a time so that other work has its turn. */
+final class Scrub {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
+  private static final int STEP_BYTES = 4 << 20;
+
+  private final Workspace workspace;
+  private final String folder;
+  private final Consumer<Boolean> sound;
+
+  Scrub(Workspace workspace, String folder, Consumer<Boolean> sound) {
+    this.workspace = workspace;
+    this.folder = folder;
+    this.sound = sound;
+  }
+
+  void start() {
+    try {
+      step(new Manifest.Reader(workspace, folder), 0, 0);
+    } catch (MalformedException damage) {
+      workspace.loop().execute(() -> fail(damage));
+    }
+  }
+
+  private void step(Manifest.Reader manifest, int number, long position) {
+    if (number == manifest.files().size()) {
+      manifest.release();
+      workspace.clearSuspicion();
+      sound.accept(true);
+      return;
+    }
+    FrameFile file = manifest.files().get(number);
+    workspace.compute(
+        () -> file.scrub(position, STEP_BYTES),
+        end -> {
+          if (end < file.size()) {
+            step(manifest, number, end);
+          } else {
+            step(manifest, number + 1, 0);
+          }
+        },
+        damage -> {
+          manifest.release();
+          fail(damage);
+        });
+  }
+
+  private void fail(MalformedException damage) {
+    LOG.warn("{} is damaged: {}", folder, damage.getMessage());
+    workspace.suspectDamage();
+    sound.accept(false);
+  }
+}
