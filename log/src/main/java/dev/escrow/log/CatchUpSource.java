@@ -54,7 +54,6 @@ final class CatchUpSource {
     long ticket = want.ticket();
     long after = want.afterIndex();
     long through = Math.min(replica.committed().index(), replica.syncedIndex());
-    checkpoints.renew(peer);
     checkpoints.passed(peer, after);
     Segment.Reading reading =
         after < through && after >= unreadableIndex ? segments.reading(after + 1, through) : null;

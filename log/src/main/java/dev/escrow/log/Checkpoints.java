@@ -27,6 +27,9 @@ final class Checkpoints {
   private static final String MANIFEST = ".manifest";
   private static final int LOAN_TICKS = 200;
 
+  /** A loan keeps at most as much log as its checkpoint weighs, and this many intervals more. */
+  private static final int LOAN_INTERVALS = 8;
+
   /**
    * A busy node with a large ledger would otherwise be saving all the time. It rests this many
    * times as long as it took, within a limit that keeps the log short enough to replay.
@@ -44,7 +47,8 @@ final class Checkpoints {
     }
   }
 
-  private record Loan(Checkpoint checkpoint, long untilTick) {}
+  /** What is kept for a peer: a checkpoint, and the log after what it has copied so far. */
+  private record Loan(Checkpoint checkpoint, long afterIndex, long untilTick) {}
 
   private final Host host;
   private final StateMachine machine;
@@ -155,13 +159,19 @@ final class Checkpoints {
 
   void tick(boolean roomToSave) {
     long now = ++ticks;
-    if (loansByPeer.values().removeIf(loan -> loan.untilTick() < now)) {
+    if (loansByPeer.values().removeIf(loan -> loan.untilTick() < now || isOutgrown(loan))) {
       discardUnused();
     }
     boolean due = inDoubt || (bytesUntilDue <= 0 && now >= restUntilTick);
     if (due && roomToSave && !filling) {
       save();
     }
+  }
+
+  /** A peer that copies slower than the log grows would otherwise fill this node's disk. */
+  private boolean isOutgrown(Loan loan) {
+    long allowedBytes = loan.checkpoint().manifest().bytes() + LOAN_INTERVALS * maxIntervalBytes;
+    return segments.bytesAfter(loan.afterIndex()) > allowedBytes;
   }
 
   private void save() {
@@ -273,21 +283,25 @@ final class Checkpoints {
     }
   }
 
-  /** Keeps a checkpoint, and the log after it, for as long as the peer goes on asking. */
+  /** Keeps a checkpoint, and the log after it, for as long as the peer asks and keeps up. */
   void lend(int peer, Checkpoint checkpoint) {
-    loansByPeer.put(peer, new Loan(checkpoint, ticks + LOAN_TICKS));
+    loansByPeer.put(peer, new Loan(checkpoint, checkpoint.index(), ticks + LOAN_TICKS));
   }
 
   /** Extends the peer's loan, if it has one. */
   @Nullable Checkpoint renew(int peer) {
     Loan loan =
         loansByPeer.computeIfPresent(
-            peer, (same, old) -> new Loan(old.checkpoint(), ticks + LOAN_TICKS));
+            peer, (same, old) -> new Loan(old.checkpoint(), old.afterIndex(), ticks + LOAN_TICKS));
     return loan == null ? null : loan.checkpoint();
   }
 
-  /** Ends the loan of a peer that has copied the log beyond the latest checkpoint. */
+  /** Notes how far a peer has copied the log. Beyond the latest checkpoint it needs no loan. */
   void passed(int peer, long index) {
+    loansByPeer.computeIfPresent(
+        peer,
+        (same, old) ->
+            new Loan(old.checkpoint(), Math.max(old.afterIndex(), index), ticks + LOAN_TICKS));
     if (latest != null && index > latest.index() && loansByPeer.remove(peer) != null) {
       discardUnused();
     }
@@ -305,7 +319,7 @@ final class Checkpoints {
     }
     for (Loan loan : loansByPeer.values()) {
       kept.add(loan.checkpoint().number());
-      trimIndex = Math.min(trimIndex, loan.checkpoint().index());
+      trimIndex = Math.min(trimIndex, loan.afterIndex());
     }
     List<String> unused = segments.releaseThrough(trimIndex, maxIntervalBytes);
     for (String path : host.disk().list(FOLDER)) {

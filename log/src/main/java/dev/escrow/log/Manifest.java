@@ -18,6 +18,10 @@ record Manifest(Position position, Members members, List<Part> parts) {
     }
   }
 
+  long bytes() {
+    return parts.stream().mapToLong(Part::bytes).sum();
+  }
+
   void write(Encoder out) {
     position.write(out);
     members.write(out);

@@ -89,6 +89,14 @@ final class Segments {
     return null;
   }
 
+  /** The size of the files that hold anything after the index. */
+  long bytesAfter(long index) {
+    return segments.stream()
+        .filter(segment -> segment.holdsAnyAfter(index))
+        .mapToLong(segment -> segment.endOffset)
+        .sum();
+  }
+
   /** Gives up files that hold nothing after the index, down to so much log. Returns their paths. */
   List<String> releaseThrough(long index, long keptBytes) {
     long spareBytes = segments.stream().mapToLong(segment -> segment.endOffset).sum() - keptBytes;

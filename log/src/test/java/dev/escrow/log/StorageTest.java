@@ -59,6 +59,24 @@ class StorageTest {
   }
 
   @Test
+  void aFollowerThatCopiesSlowerThanTheLogGrowsDoesNotFillItsSourcesDisk() {
+    Site site = Site.running(3, 3);
+    site.entryBytes = 5000; // 1 MB a second.
+    site.awaitEntries(200);
+    int slow = site.followers().getFirst();
+    int source = site.followers().getLast();
+    var narrow = site.world.wires().throttle((from, to) -> to.number() == slow, 500 << 10);
+    site.wipeAndRestart(slow);
+    for (int second = 0; second < 30; second++) {
+      site.runMillis(1000);
+      assertThat(site.disk(source).usedBytes()).isLessThan(20 * Site.SMALL.checkpointBytes());
+    }
+
+    narrow.heal();
+    site.awaitRecovery();
+  }
+
+  @Test
   void aCopyGoesOnFromAnotherPeerWhenItsSourceDies() {
     Site site = new Site(4, 5);
     site.stateBytes = 3 << 20;
