@@ -95,6 +95,7 @@ final class Checkpoints {
    * @return whether a later one was damaged
    */
   boolean restore(Members founders) {
+    discardUnsealed();
     boolean damaged = restoreLatest(founders);
     loansByPeer.clear();
     inDoubt = false;
@@ -102,11 +103,18 @@ final class Checkpoints {
     return damaged;
   }
 
-  private boolean restoreLatest(Members founders) {
+  /** What a crash left half made may be why there is no room to make it again. */
+  private void discardUnsealed() {
     List<String> paths = host.disk().list(FOLDER);
     paths.forEach(path -> lastNumber = Math.max(lastNumber, Files.numberOf(FOLDER, path)));
+    paths.stream()
+        .filter(path -> !paths.contains(folder(Files.numberOf(FOLDER, path)) + MANIFEST))
+        .forEach(host.disk()::delete);
+  }
+
+  private boolean restoreLatest(Members founders) {
     boolean damaged = false;
-    for (String path : paths.reversed()) {
+    for (String path : host.disk().list(FOLDER).reversed()) {
       long number = Files.numberOf(FOLDER, path);
       if (path.equals(folder(number) + MANIFEST)) {
         try {
@@ -235,7 +243,7 @@ final class Checkpoints {
   }
 
   long beginFolder() {
-    discardUnused(); // What a crash left half made.
+    discardUnused(); // Any that proved damaged.
     filling = true;
     return ++lastNumber;
   }

@@ -210,6 +210,22 @@ class StorageTest {
   }
 
   @Test
+  void whatACrashLeftOfACopyDoesNotKeepTheDiskFull() {
+    Site site = new Site(13, 3);
+    site.stateBytes = 3 << 20;
+    site.settings = new RaftLog.Settings(32 << 10, 4 << 10, 2 << 20, false);
+    site.found().awaitEntries(2000);
+    int node = site.followers().getFirst();
+    site.wipeAndRestart(node);
+    site.awaitMillis("a copy is under way", () -> site.disk(node).usedBytes() > 2 << 20);
+    site.machine(node).kill();
+    site.disk(node).setCapacity(site.disk(node).usedBytes() + (1 << 20));
+    site.disk(node).setSyncNanos(30_000_000); // So it sees how full it is before it has loaded.
+    site.machine(node).start();
+    site.awaitMillis("there is room", () -> site.disk(node).freeBytes() > 2 << 20);
+  }
+
+  @Test
   void aLeaderWithAFullDiskHandsOver() {
     Site site = Site.running(10, 3);
     int full = site.leader();
