@@ -2,17 +2,7 @@ package dev.escrow.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.world.Machine;
-import dev.escrow.world.MemoryDisk;
-import dev.escrow.world.Wires;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.UnaryOperator;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +21,14 @@ class RandomFaultsTest {
   void everyPromiseHoldsWithLargeEntries() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 10))
         .parallel()
-        .forEach(seed -> run(seed, storm -> storm.withEntriesOf(Applier.LARGE_BYTES)));
+        .forEach(seed -> run(seed, same -> new Storm(same).withEntriesOf(Applier.LARGE_BYTES)));
+  }
+
+  @Test
+  void everyPromiseHoldsOnWorseDisks() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
+        .parallel()
+        .forEach(seed -> run(seed, DiskStorm::new));
   }
 
   @Test
@@ -40,174 +37,15 @@ class RandomFaultsTest {
   }
 
   private static long run(long seed) {
-    return run(seed, storm -> storm);
+    return run(seed, Storm::new);
   }
 
-  private static long run(long seed, UnaryOperator<Storm> variation) {
+  private static long run(long seed, LongFunction<Storm> storm) {
     try {
-      return variation.apply(new Storm(seed)).blow();
+      return storm.apply(seed).blow();
     } catch (RuntimeException | AssertionError e) {
       String replay = "mvn -pl log -am test -Dseed=" + seed + " -Dseeds=1";
       throw new AssertionError("replay with: " + replay, e);
-    }
-  }
-
-  private static final class Storm {
-    private static final int[] SIZES = {1, 2, 3, 3, 3, 3, 4, 5, 5, 6, 7, 20};
-    private static final int FAULTS = 80;
-
-    private final SplittableRandom random;
-    private final Site site;
-    private final int machines;
-    private final List<Runnable> cures = new ArrayList<>();
-    private final Map<Integer, MemoryDisk.Snapshot> oldDisks = new TreeMap<>();
-
-    /** Nodes that lost data and have not been ready since. They stay a minority. */
-    private final Set<Integer> forgetful = new TreeSet<>();
-
-    private boolean changing;
-
-    Storm(long seed) {
-      random = new SplittableRandom(seed);
-      int size = SIZES[random.nextInt(SIZES.length)];
-      site = new Site(seed, size);
-      machines = size + random.nextInt(3);
-      site.entryBytes = random.nextBoolean() ? 50 : 600;
-      site.entryEveryNanos = random.nextInt(4) == 0 ? 200_000_000 : 4_000_000;
-      for (int node = 0; node < machines; node++) {
-        site.disk(node).setSyncNanos(random.nextLong(100_000, 5_000_000));
-      }
-    }
-
-    Storm withEntriesOf(int bytes) {
-      site.entryBytes = bytes;
-      site.settings = RaftLog.Settings.DEFAULT.checkpointingEvery(64L * bytes);
-      return this;
-    }
-
-    long blow() {
-      site.start(Site.range(0, machines));
-      for (int fault = 0; fault < FAULTS; fault++) {
-        site.runMillis(random.nextInt(1 << random.nextInt(1, 11)));
-        forgetful.removeIf(site::ready);
-        if (random.nextInt(8) == 0) {
-          cureAll();
-        } else if (!cures.isEmpty() && random.nextInt(3) == 0) {
-          cures.remove(random.nextInt(cures.size())).run();
-        } else {
-          strike();
-        }
-      }
-      cureAll();
-      site.awaitRecovery();
-      return site.world.trace();
-    }
-
-    private void cureAll() {
-      cures.forEach(Runnable::run);
-      cures.clear();
-    }
-
-    private void strike() {
-      int node =
-          site.leader() >= 0 && random.nextBoolean() ? site.leader() : random.nextInt(machines);
-      Machine machine = site.machine(node);
-      Wires wires = site.world.wires();
-      long mask = random.nextLong();
-      switch (random.nextInt(16)) {
-        case 0 -> stop(node, machine::kill);
-        case 1 -> stop(node, machine::losePower);
-        case 2 ->
-            Site.range(0, machines).forEach(each -> stop(each, site.machine(each)::losePower));
-        case 3 -> loseData(node);
-        case 4 -> Site.range(0, machines / 2).forEach(i -> loseData((node + i) % machines));
-        case 5 -> oldDisks.put(node, machine.disk().snapshot());
-        case 6 -> {
-          machine.pause();
-          cures.add(machine::resume);
-        }
-        case 7 -> impair(site.unplug(Set.of(node)));
-        case 8 -> impair(wires.unplug(id -> ((mask >> id.number()) & 1) == 0));
-        case 9 ->
-            impair(wires.cut((from, to) -> ((mask >> (from.number() * 7 + to.number())) & 3) == 0));
-        case 10 -> impair(wires.degrade((from, to) -> from.number() == node, mask >>> 35, 0.05));
-        case 11 -> impair(wires.filter((from, to, channel, message) -> random.nextInt(10) == 0));
-        case 12 -> {
-          machine.disk().slowDown(mask >>> 36);
-          cures.add(() -> machine.disk().slowDown(-(mask >>> 36)));
-        }
-        case 13 -> {
-          machine.disk().setCapacity(machine.disk().usedBytes() + (mask >>> 47));
-          cures.add(() -> machine.disk().setCapacity(1L << 40));
-        }
-        case 14 -> machine.execute(() -> site.log(node).handOver(() -> {}));
-        default -> changeMembers(mask);
-      }
-    }
-
-    private void impair(Wires.Fault fault) {
-      cures.add(fault::heal);
-    }
-
-    private void stop(int node, Runnable how) {
-      how.run();
-      Runnable restart =
-          () -> {
-            if (!site.machine(node).isUp()) {
-              site.machine(node).start();
-            }
-          };
-      if (random.nextBoolean()) {
-        restart.run();
-      } else {
-        cures.add(restart);
-      }
-    }
-
-    private void loseData(int node) {
-      if (!site.wanted().contains(node)
-          || 2 * (forgetful.size() + 1) >= site.wanted().size()
-          || !membersSettled()) {
-        return;
-      }
-      forgetful.add(node);
-      stop(
-          node,
-          () -> {
-            site.machine(node).losePower();
-            spoil(node, site.disk(node));
-          });
-    }
-
-    private void spoil(int node, MemoryDisk disk) {
-      List<String> paths =
-          disk.list("").stream().filter(path -> disk.open(path).size() > 0).toList();
-      MemoryDisk.Snapshot old = oldDisks.get(node);
-      int how = random.nextInt(4);
-      if (how == 0 && old != null) {
-        disk.restore(old);
-      } else if (how == 1 && !paths.isEmpty()) {
-        disk.corrupt(paths.get(random.nextInt(paths.size())));
-      } else if (how == 2 && !paths.isEmpty()) {
-        disk.delete(paths.get(random.nextInt(paths.size())));
-      } else {
-        disk.wipe();
-      }
-    }
-
-    private boolean membersSettled() {
-      int leader = site.leader();
-      changing &= leader < 0 || !site.log(leader).progress().members().equals(site.wanted());
-      return !changing;
-    }
-
-    private void changeMembers(long mask) {
-      Set<Integer> members = Site.range(0, machines);
-      members.removeIf(node -> ((mask >> (2 * node)) & 3) == 0);
-      if (!members.isEmpty() && forgetful.isEmpty() && membersSettled()) {
-        changing = !members.equals(site.wanted());
-        site.want(members);
-      }
     }
   }
 }

@@ -21,6 +21,7 @@ class BadDisksTest {
   void aRestartOnFullDisksDoesNotTakeTheCheckpointsForDamaged() {
     LoneSite site = withJobs(3);
     site.losePower(site.members());
+    List<String> restored = site.disk(0).list("checkpoints/");
     site.members().forEach(node -> site.disk(node).setCapacity(0));
     site.start(site.members());
     site.pass(2000);
@@ -28,8 +29,8 @@ class BadDisksTest {
     site.members().forEach(node -> site.disk(node).setCapacity(1L << 40));
     site.pass(5000);
     assertEveryJobIsRemembered(site);
+    assertThat(site.disk(0).list("checkpoints/")).doesNotContainAnyElementsOf(restored);
 
-    // The checkpoints that they started from are gone by now.
     site.losePower(site.members());
     site.start(site.members());
     site.pass(5000);

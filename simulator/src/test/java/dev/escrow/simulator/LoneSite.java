@@ -16,6 +16,7 @@ import dev.escrow.node.Node;
 import dev.escrow.store.Store;
 import dev.escrow.world.Machine;
 import dev.escrow.world.MemoryDisk;
+import dev.escrow.world.NodeFailedException;
 import dev.escrow.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** One site of whole nodes with small files, whose cluster file can be edited. */
@@ -38,6 +40,12 @@ final class LoneSite {
   private record Running(Node node, Loop loop) {}
 
   final World world;
+
+  /** What becomes of a node that stops by itself while time passes. */
+  Consumer<NodeFailedException> supervisor =
+      failure -> {
+        throw failure;
+      };
 
   private final Node.Settings settings;
   private final List<Machine> machines = new ArrayList<>();
@@ -92,13 +100,18 @@ final class LoneSite {
     numbers.forEach(number -> disk(number).wipe());
   }
 
+  /** Retired nodes included. */
+  List<Integer> listed() {
+    return range(0, file.listedCounts().getFirst());
+  }
+
   List<Integer> members() {
     return file.members().getFirst();
   }
 
   /** Appends any new nodes and retires all others. Only a node that starts reads this so far. */
   void editFile(List<Integer> members) {
-    int listed = Math.max(file.listedCounts().getFirst(), members.getLast() + 1);
+    int listed = Math.max(listed().size(), members.getLast() + 1);
     file = new Cluster(TOPOLOGY, file.secret(), List.of(listed), List.of(members));
   }
 
@@ -108,7 +121,14 @@ final class LoneSite {
   }
 
   void pass(long millis) {
-    world.runFor(Duration.ofMillis(millis));
+    long endNanos = world.nanos() + Duration.ofMillis(millis).toNanos();
+    while (world.nanos() < endNanos) {
+      try {
+        world.runTo(endNanos);
+      } catch (NodeFailedException failure) {
+        supervisor.accept(failure);
+      }
+    }
   }
 
   CompletableFuture<Reply> send(int at, Call call) {

@@ -27,6 +27,7 @@ public final class MemoryDisk implements Disk {
   private final NavigableMap<String, Inode> syncedNames = new TreeMap<>();
   private final Queue<Consumer<Map<String, Inode>>> unsyncedNameChanges = new ArrayDeque<>();
   private long nameChanges;
+  private int nameChangesUntilCrash;
 
   private long capacityBytes = 1L << 40;
   private long usedBytes;
@@ -46,6 +47,19 @@ public final class MemoryDisk implements Disk {
     private final Map<String, Pages> files = new TreeMap<>();
 
     private Snapshot() {}
+  }
+
+  /** Ends the task that meets it, halfway. Whoever set it up then kills the machine. */
+  public static final class Crash extends RuntimeException {
+    private Crash() {}
+  }
+
+  /**
+   * Has the nth next creation, deletion, renaming or link throw a {@link Crash} instead, since
+   * other faults come only between tasks. 0 calls it off.
+   */
+  public void crashAtNameChange(int nth) {
+    nameChangesUntilCrash = nth;
   }
 
   /** Each sync takes half to one and a half times this; 0.5 ms unless set. */
@@ -216,6 +230,7 @@ public final class MemoryDisk implements Disk {
   }
 
   private void changeNames(Consumer<Map<String, Inode>> change) {
+    if (nameChangesUntilCrash > 0 && --nameChangesUntilCrash == 0) throw new Crash();
     change.accept(names);
     unsyncedNameChanges.add(change);
     nameChanges++;
