@@ -10,7 +10,18 @@ gigabyte (argued, not compared).
 filters, fences and image, because reading 60 GB would keep a node away for minutes. A page found bad
 later stops the node and leaves a mark, and the next restore then reads everything and refuses the
 checkpoint. We first thought of truncating the bad file, but it may be the last copy. Nothing scrubs
-in the background, so a page that is never read can be bad, and be copied to a peer, unnoticed.
+by the clock, so a page that is never read can be bad unnoticed.
+
+We thought that harmless, until an independent review copied such a page to a wiped node: one retry then
+stopped two nodes of three for good. So **every copy is read in full** (`Scrub`), off the loop and before
+the node gives up its own state. Its source, told of damage, saves a new checkpoint and scrubs that. If
+that is bad too, the damage is in a run that all its checkpoints share, so it reloads with the mark set and
+copies from a peer. Reloading at the first complaint would be simpler, but one copier with a bad disk
+could then keep a healthy node away.
+
+**A restore needs no room.** It links the checkpoint's files into the working folder, and a full disk
+refuses even that. The log took the refusal for damage, and the site stayed down after room was made.
+Now a file is read under the checkpoint's name, and is linked by the next checkpoint at the latest.
 
 **Spools** keep their tail in memory, and write it in the background past 4 MiB. We argued that the
 tail could not outrun the disk. `StoreBenchmark`, spooling 2 GB flat out, ran out of heap twice: first

@@ -32,7 +32,26 @@ rests on its argument and its test.
 
 **Random faults.** 20,000 seeds of `RandomFaultsTest` (1 to 20 nodes, 80 steps each, changes of members included) broke no promise and all recovered. `mvn verify` runs 300.
 
+**Bad disks.** An independent review found six faults where no random test went. Two storms now go there, with crashes between two calls to the disk, disks that refuse
+even a name, rot under a running node, and disks lost while members change: `DiskStorm` on the log alone, and `DiskStormTest` on whole nodes whose file is edited.
+
+| Planted by hand | Seeds that failed, of those in `mvn verify` |
+|---|---|
+| Retired nodes are not founders | 5 of 60, whole nodes |
+| A copy is not verified | 1 of 60, whole nodes |
+| A restore needs room | 7 of 60, whole nodes |
+| Sealing a checkpoint needs room | 1 of 100, log |
+| No voting rule | 9 of 60, and 3 of 100 |
+| A damaged source does not reload | None in a first version, since a retry stops it anyway. Only `BadDisksTest` covers that |
+
+**Founding.** A site is founded by a roll call in which every log is blank. The roll was first the nodes that were wanted, so one edit that added
+three nodes and retired the old three let the newcomers found the site again: 200 units were redeemed of 100. Always awaiting retired nodes would cure that,
+but they may be gone for good. So they are awaited only when most of the members that the best log names are blank. Blank nodes must also agree on the
+list, or a majority of each list could elect a leader (`FoundingTest`, `MembershipTest`).
+
 **Limits.**
+- Retired nodes must be stopped, and come back only on empty disks. A majority of some earlier list of members, all rolled back and all wanted again, would look like the site.
+- A node with a full disk answers the roll call. But if it alone has the best log and cannot even save a vote, the site waits until it has room.
 - When too few nodes are proven to commit, the site waits for *all* its members: with one of 3 dead, restarting another stops the site until the first returns.
   For a machine that never will, an operator starts the others once with `trustDisk`, and takes the risk.
 - An old disk may name only yesterday's members, so the roll also covers those that the node is told are wanted. Without that, three founders of a site of 20 could found it again.

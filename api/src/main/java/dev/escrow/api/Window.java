@@ -92,8 +92,8 @@ public final class Window {
 
   /**
    * What a stall has piled up is sent, since it soon drains. Only a standing queue is cut short,
-   * and calls so old that they would run out of time at the node. A queue that stood a moment ago still
-   * does, though a large batch of answers may have emptied it meanwhile.
+   * and calls so old that they would run out of time at the node. A queue that stood a moment ago
+   * still does, though a large batch of answers may have emptied it meanwhile.
    */
   public boolean turnsAway(long arrivedNanos, long nowNanos) {
     boolean standing = standingUntilNanos - nowNanos > 0 || hasStood(nowNanos);
