@@ -170,7 +170,7 @@ class DiskStormTest {
     private void supervise(NodeFailedException failure) {
       int node = failure.node().number();
       boolean foundRot =
-          rotten.contains(node) && failure.getMessage().endsWith("the store is damaged");
+          rotten.contains(node) && failure.toString().endsWith("the store is damaged");
       if (!foundRot && !(failure.getCause() instanceof MemoryDisk.Crash)) {
         throw failure;
       }
