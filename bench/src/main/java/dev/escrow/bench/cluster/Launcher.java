@@ -21,8 +21,7 @@ final class Launcher {
 
   private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 
-  private final Priorities priorities;
-  private final String program;
+  private final List<String> program = new ArrayList<>();
   private final String flags;
   private final String firstFlags;
   private final List<String> security;
@@ -51,13 +50,13 @@ final class Launcher {
                 forLoad ? ROOMY_NURSERY : "");
     long touchedMib = optimise ? Math.min(heapMib, MAX_TOUCHED_MIB) : MIN_HEAP_MIB;
     firstFlags = forLoad && LINUX ? touching(touchedMib) : "";
-    priorities = new Priorities(forLoad && nodes > cores);
+    if (forLoad && nodes > cores) {
+      // Real callers and networks do not queue for a node's processors, and this process plays
+      // them.
+      program.addAll(List.of("nice", "-n", "10"));
+    }
     String home = System.getenv().getOrDefault("ESCROW_HOME", ".");
-    program = Path.of(home, "escrow").toAbsolutePath().toString();
-  }
-
-  Priorities priorities() {
-    return priorities;
+    program.add(Path.of(home, "escrow").toAbsolutePath().toString());
   }
 
   /** A heap that grows under load is collected often, and each new page is a fault in a pause. */
@@ -69,10 +68,10 @@ final class Launcher {
 
   /** Only a node's {@code first} life touches its heap, which under load would stall the others. */
   ProcessBuilder node(Path config, String name, Path data, boolean first) {
-    var command = new ProcessBuilder(new ArrayList<>(priorities.prefix(/* restarted= */ !first)));
+    var command = new ProcessBuilder(new ArrayList<>(program));
     command
         .command()
-        .addAll(List.of(program, "node", "--config=" + config, "--name=" + name, "--data=" + data));
+        .addAll(List.of("node", "--config=" + config, "--name=" + name, "--data=" + data));
     command.command().addAll(security);
     String options =
         String.join(

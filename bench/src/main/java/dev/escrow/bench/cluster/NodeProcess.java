@@ -89,15 +89,12 @@ public final class NodeProcess {
     if (shim != null) {
       command.environment().putAll(shim.environment());
     }
+    hasLived = true;
     try {
       process = reaper.start(command);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    if (hasLived) {
-      launcher.priorities().promoteOnceReady(process, endpoint::isReady);
-    }
-    hasLived = true;
   }
 
   public synchronized void kill() {
@@ -205,9 +202,7 @@ public final class NodeProcess {
   }
 
   private boolean signal(String name) {
-    return process != null
-        && process.isAlive()
-        && Shell.succeeds("kill -" + name + " " + process.pid());
+    return process != null && process.isAlive() && succeeds("kill -" + name + " " + process.pid());
   }
 
   /** A signal takes effect a little after it is sent. */
@@ -216,10 +211,19 @@ public final class NodeProcess {
     String isFrozen =
         "grep -qs '^State:.T' /proc/%1$d/status || ps -o stat= -p %1$d | grep -q T"
             .formatted(process.pid());
-    while (process.isAlive() && !Shell.succeeds(isFrozen)) {
+    while (process.isAlive() && !succeeds(isFrozen)) {
       if (System.nanoTime() - limitNanos > 0) {
         throw new IllegalStateException("process " + process.pid() + " did not freeze");
       }
+    }
+  }
+
+  private static boolean succeeds(String script) {
+    try {
+      var shell = new ProcessBuilder("sh", "-c", script).redirectError(Redirect.DISCARD);
+      return shell.start().onExit().join().exitValue() == 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }
