@@ -55,7 +55,9 @@ final class Late {
       verdicts.late(
           causes.of(attempt, inTime, allowedNanos), attempt, "no answer within " + limitMs + " ms");
     } else {
-      attempt.fetching = excuse == Excuse.FETCHING_RIGHTS;
+      // A node that is still starting says `unavailable` too, and has begun no fetch.
+      attempt.fetching =
+          excuse == Excuse.FETCHING_RIGHTS && !metFaultyNode(attempt, attempt.endedNanos);
       verdicts.excuse(excuse, attempt);
     }
   }
@@ -128,11 +130,16 @@ final class Late {
     return false;
   }
 
+  private boolean metFaultyNode(Attempt attempt, long untilNanos) {
+    int node = attempt.node();
+    return node != Attempt.ANY_NODE
+        && past.ever(attempt.sentNanos, untilNanos, era -> era.isFaulty(attempt.site(), node));
+  }
+
   private @Nullable Excuse whyExcused(Attempt attempt, long untilNanos, long allowedNanos) {
     int site = attempt.site();
-    int node = attempt.node();
     long sent = attempt.sentNanos;
-    if (node != Attempt.ANY_NODE && past.ever(sent, untilNanos, era -> era.isFaulty(site, node))) {
+    if (metFaultyNode(attempt, untilNanos)) {
       return Excuse.FAULTY_NODE;
     }
     if (past.ever(sent, untilNanos, era -> era.lacksMajority(site))) {
