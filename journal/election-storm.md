@@ -41,7 +41,7 @@ We had assumed that a busy leader has [a pulse](failover.md). We infer that thes
 | **Any leader, after the site has replaced one that was alive** (`612a6f2`) | One election at iad, after the same heal |
 
 A leader that loses its place against its will says so, which a dead one cannot. Each such mistake lengthens the silence that the site sits out: by 0.2, 0.6, 1.4 and then 3 s. One is forgotten every 10 s.
-Deaths in a row are as quick as ever. **The price:** a leader that dies soon after two or more mistakes is not replaced within the contract's second.
+Deaths in a row are as quick as ever, and a leader that had itself lost touch with its majority does not count. **The price:** a leader that dies soon after two or more mistakes is not replaced within the contract's second.
 
 ## Fewer packets in calm
 

@@ -110,6 +110,10 @@ final class Leadership {
     return replica.committed().index() >= opening.index();
   }
 
+  boolean deserted() {
+    return followers.deserted();
+  }
+
   boolean backed() {
     return followers.backedWithin(BACKED_TICKS);
   }

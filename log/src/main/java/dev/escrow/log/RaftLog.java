@@ -380,8 +380,9 @@ public final class RaftLog implements ReplicatedLog {
     }
     if (leadership != null && !consensus.isLeader()) {
       successor = leadership.end();
+      boolean ousted = successor == NOBODY && !leadership.deserted();
       leadership = null;
-      if (successor == NOBODY) {
+      if (ousted) {
         elections.noteMistake();
         peers.sendAll(replica.members().nodes(), new Message.Deposed());
       }

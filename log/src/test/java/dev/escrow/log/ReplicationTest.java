@@ -126,6 +126,22 @@ class ReplicationTest {
   }
 
   @Test
+  void leadersThatWereTrulyOutOfReachCostNoPatience() {
+    Site site = Site.running(12, 5);
+    for (int fault = 0; fault < 4; fault++) {
+      int leader = site.leader();
+      var unplugged = site.world.wires().unplug(node -> node.number() == leader);
+      site.runMillis(1_000);
+      unplugged.heal();
+      site.runMillis(500);
+    }
+
+    site.machine(site.leader()).losePower();
+
+    assertThat(site.awaitEntries(3)).isLessThan(500);
+  }
+
+  @Test
   void aLeaderThatMissesItsFollowersReportsAsksOnlyAFewAtATime() {
     Site site = Site.running(12, 60);
     int leader = site.leader();
