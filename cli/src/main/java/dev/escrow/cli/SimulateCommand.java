@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
     footer = {"", "Example: ./escrow simulate --seeds 20"})
 final class SimulateCommand implements Callable<Integer> {
   private static final int LATE_SEEDS_SHOWN = 6;
-  private static final String CAUSE_ROW = "%-14s %6s %9s  %s%n";
+  private static final String CAUSE_ROW = "%-14s %5s %6s %9s  %s%n";
 
   @Parameters(arity = "0..1", paramLabel = "WORKLOAD", description = "A file of workloads/.")
   @Nullable Path workloadFile;
@@ -52,6 +52,11 @@ final class SimulateCommand implements Callable<Integer> {
 
   @Option(names = "--threads", paramLabel = "N", description = "How many of them run at once.")
   int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--strict",
+      description = "Fail them for any late answer that is no proven limit.")
+  boolean strict;
 
   @Option(names = "--policy", paramLabel = "P", description = "How rights are placed.")
   String policy = Policies.SHIPPED;
@@ -118,19 +123,25 @@ final class SimulateCommand implements Callable<Integer> {
         randomScenarios().run(firstSeed, count, threads, System.out::println);
     printCauses(results);
     long failed = count(Seeds.Verdict.FAILED, results);
+    long beyondLimits = results.stream().filter(Seeds.Result::wasLateBeyondLimits).count();
     System.out.printf(
-        "%d seeds in %.0f s: %d failed, %d more had a late answer%n",
-        count, (System.nanoTime() - startNanos) / 1e9, failed, count(Seeds.Verdict.LATE, results));
-    return failed == 0;
+        "%d seeds in %.0f s: %d failed, %d more had a late answer, %d one that is no proven limit%n",
+        count,
+        (System.nanoTime() - startNanos) / 1e9,
+        failed,
+        count(Seeds.Verdict.LATE, results),
+        beyondLimits);
+    return failed == 0 && !(strict && beyondLimits > 0);
   }
 
   private static void printCauses(List<Seeds.Result> results) {
-    System.out.printf(CAUSE_ROW, "late because", "seeds", "attempts", "such as");
+    System.out.printf(CAUSE_ROW, "late because", "limit", "seeds", "attempts", "such as");
     for (Cause cause : Cause.values()) {
       List<Seeds.Result> late = results.stream().filter(r -> r.late().containsKey(cause)).toList();
       System.out.printf(
           CAUSE_ROW,
           cause.name().toLowerCase(Locale.ROOT),
+          cause.isLimit() ? "yes" : "no",
           late.size(),
           late.stream().mapToLong(r -> Objects.requireNonNull(r.late().get(cause)).count()).sum(),
           late.stream().map(Seeds.Result::seed).limit(LATE_SEEDS_SHOWN).toList());

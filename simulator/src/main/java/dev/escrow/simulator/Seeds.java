@@ -33,6 +33,10 @@ public record Seeds(Wan network, String policy, boolean udpBlocked) {
       String reason,
       Map<Cause, Findings.Cases> late,
       String replayCommand) {
+    public boolean wasLateBeyondLimits() {
+      return !late.keySet().stream().allMatch(Cause::isLimit);
+    }
+
     @Override
     public String toString() {
       return "seed %d: %s%n  replay it: %s".formatted(seed, reason, replayCommand);

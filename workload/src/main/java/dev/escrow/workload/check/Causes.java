@@ -34,7 +34,6 @@ final class Causes {
   /** An attempt that ended {@code inTime} was late for want of an answer. */
   Cause of(Attempt attempt, boolean inTime, long allowedNanos) {
     boolean unavailable = attempt.got(Code.UNAVAILABLE);
-    long leastNanos = leastWithSlowDisksNanos(attempt);
     Cause lookalike = unavailable ? lookalikes.of(attempt) : null;
     if (unavailable && hasFarDecider(attempt)) {
       return Cause.FAR_DECIDER;
@@ -44,8 +43,12 @@ final class Causes {
       return Cause.LONG_DELAY;
     } else if (unavailable && wasRacingAsCutBegan(attempt)) {
       return Cause.RACE_CUT_SHORT;
-    } else if (leastNanos > 0) {
-      return leastNanos > allowedNanos ? Cause.SLOW_DISKS : Cause.EXTRA_SYNC;
+    } else if (unavailable && lookalikes.metStepOnOneLink(attempt)) {
+      return Cause.LINK_STEP;
+    } else if (hadNoTimeForOneSync(attempt, allowedNanos)) {
+      return Cause.SLOW_DISKS;
+    } else if (metSlowDisks(attempt)) {
+      return Cause.EXTRA_SYNC;
     } else if (tookOneTripMore(attempt)) {
       return Cause.EXTRA_HOP;
     }
@@ -80,23 +83,33 @@ final class Causes {
             != null;
   }
 
-  /**
-   * The least that any service needs if the attempt depends on the worst of the slow sites, or 0 if
-   * there is none. A sync that began slow stays slow, and holds up those behind it.
-   */
-  private long leastWithSlowDisksNanos(Attempt attempt) {
+  /** Only a new yes must be written, and a sync that starts once the fault is over is quick. */
+  private boolean hadNoTimeForOneSync(Attempt attempt, long allowedNanos) {
+    return attempt.isFreshYes()
+        && !past.ever(
+            attempt.sentNanos,
+            attempt.sentNanos + allowedNanos,
+            era -> leastWithSlowDisksNanos(attempt, era) <= allowedNanos);
+  }
+
+  /** A sync that began slow stays slow, and holds up those behind it. */
+  private boolean metSlowDisks(Attempt attempt) {
+    return past.ever(
+        attempt.sentNanos - CONNECTED_NANOS,
+        attempt.endedNanos,
+        era -> leastWithSlowDisksNanos(attempt, era) > 0);
+  }
+
+  /** What it takes if the rights are at the worst of the slow sites, or 0 if there is none. */
+  private long leastWithSlowDisksNanos(Attempt attempt, Era era) {
     int decider = attempt.decidingSite();
     long leastNanos = 0;
-    for (Stretch s = past.at(attempt.sentNanos - CONNECTED_NANOS);
-        s != null;
-        s = s.nextBy(attempt.endedNanos)) {
-      for (int slow = 0; slow < sites; slow++) {
-        long syncNanos = s.era.syncDelayNanos(slow);
-        if (syncNanos >= SLOW_SYNC_NANOS) {
-          long travelNanos =
-              roundTripNanos(s.era, attempt.site(), decider) + roundTripNanos(s.era, decider, slow);
-          leastNanos = Math.max(leastNanos, syncNanos + travelNanos);
-        }
+    for (int slow = 0; slow < sites; slow++) {
+      long syncNanos = era.syncDelayNanos(slow);
+      if (syncNanos >= SLOW_SYNC_NANOS) {
+        long travelNanos =
+            roundTripNanos(era, attempt.site(), decider) + roundTripNanos(era, decider, slow);
+        leastNanos = Math.max(leastNanos, syncNanos + travelNanos);
       }
     }
     return leastNanos;

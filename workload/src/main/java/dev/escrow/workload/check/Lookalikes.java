@@ -35,7 +35,8 @@ final class Lookalikes {
 
   /** For an attempt that was told {@code unavailable}. */
   @Nullable Cause of(Attempt attempt) {
-    long stepNanos = best(attempt, (before, after) -> stepAsCut(attempt, before, after));
+    long stepNanos =
+        best(attempt, (before, after) -> stepAsCut(attempt, before, after, after::quickestNanos));
     long farNanos = cutAsStep(attempt);
     long widerNanos = best(attempt, (before, after) -> widerCutAsHeal(attempt, before, after));
     if (stepNanos >= 0) {
@@ -48,16 +49,23 @@ final class Lookalikes {
     return Math.max(stepNanos, Math.max(farNanos, widerNanos)) >= -SLACK_NANOS ? Cause.SLACK : null;
   }
 
+  /** Whether it would have been a step in delay, or nearly, if news took no detour. */
+  boolean metStepOnOneLink(Attempt attempt) {
+    return best(attempt, (before, after) -> stepAsCut(attempt, before, after, after::travelNanos))
+        >= -SLACK_NANOS;
+  }
+
   /** Had every route been cut instead, either way, an answer would be due before any news came. */
-  private long stepAsCut(Attempt attempt, Era before, Era after) {
+  private long stepAsCut(
+      Attempt attempt, Era before, Era after, ToLongBiFunction<Integer, Integer> news) {
     int site = attempt.site();
     long marginNanos = NONE;
     for (int other = 0; other < sites; other++) {
       if (other == site || before.isPartitioned(site) || after.isPartitioned(site)) {
         continue;
       }
-      long inNanos = after.quickestNanos(other, site);
-      long outNanos = after.quickestNanos(site, other);
+      long inNanos = news.applyAsLong(other, site);
+      long outNanos = news.applyAsLong(site, other);
       long gapInNanos = gapMargin(attempt, after, before.travelNanos(other, site), inNanos);
       long gapOutNanos =
           gapMargin(attempt, after, before.travelNanos(site, other) + inNanos, outNanos + inNanos);

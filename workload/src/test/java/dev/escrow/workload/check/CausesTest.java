@@ -1,5 +1,6 @@
 package dev.escrow.workload.check;
 
+import static dev.escrow.api.Code.INSUFFICIENT;
 import static dev.escrow.api.Code.UNAVAILABLE;
 import static dev.escrow.workload.Examples.EAST;
 import static dev.escrow.workload.Examples.FAR;
@@ -45,7 +46,8 @@ class CausesTest {
     var link = new Links(List.of(WEST), List.of(FAR), false);
     var h = new History(during(new Fault.Degrade(link, 500, 0)));
     h.redeem(1).at(WEST, 10_150).gets(UNAVAILABLE, 150);
-    blames(h, Cause.UNEXPLAINED);
+    h.redeem(1).at(WEST, 12_000).gets(UNAVAILABLE, 150);
+    blames(h, Cause.LINK_STEP, Cause.UNEXPLAINED);
   }
 
   @Test
@@ -83,6 +85,14 @@ class CausesTest {
   void disksThatLeaveTimeForOneSyncAreNoLimit() {
     var h = new History(during(new Fault.SlowDisk(Nodes.of(FAR, Pick.ALL), 100)));
     h.redeem(1).at(EAST, 15_000).yes(900);
+    blames(h, Cause.EXTRA_SYNC);
+  }
+
+  @Test
+  void norAreAnyForAnAnswerThatWritesNothingOrOutlivesThem() {
+    var h = new History(during(new Fault.SlowDisk(Nodes.of(FAR, Pick.ALL), 400)));
+    h.redeem(1000).at(EAST, 15_000).gets(INSUFFICIENT, 900);
+    h.redeem(1).at(EAST, 19_900).yes(900);
     blames(h, Cause.EXTRA_SYNC);
   }
 
