@@ -5,13 +5,12 @@ and an election, a pause or a lost packet is silent for longer than 200 ms. No o
 here are argued from the contract's limits; the simulator and `bench` check them.
 
 **Two stages.** After 140 ms without a heartbeat a site is *silent*: callers who wait get `unavailable`, which claims nothing.
-It is *cut* 900 ms after the network last carried news each way, directly or through a third, which fits the contract's first second.
-On a long route that would leave too short a gap, so the gap is never under 690 ms, and 50 more for each stop on the way. A false alarm in the first stage costs a retry.
+It is *cut* once [that is proven](../docs/guarantees.md#when-a-site-is-called-cut), 950 ms after it began if the news allows. A false alarm in the first stage costs a retry.
 
 **Beacons decide the second stage** (`Lookout`). TCP turns a lost packet into a stall, and what then arrives is old. So leaders also send each other a
-UDP datagram every 50 ms, and every other one by way of another node. A beacon tells *ages*: how long ago its sender saw the receiver, and any site that either of them misses.
-So one beacon makes up for all that were lost, and news that has only come the long way round is not taken for new. Every node reads them, so a site between leaders
-tells the truth too. Beacons never make a site up, so a forged one can only turn `cut_off` into `unavailable`. A connection that stays stalled for 10 s is a cut after all.
+UDP datagram every 50 ms, and every other one by way of another node. A beacon reports which links to its sender are silent or slow, and passes on the reports of sites that the receiver misses.
+It tells ages, so one makes up for all that were lost. Every node reads them, so a site between leaders reports too. Beacons never make a site up, and the latest news of a link stands,
+so while real ones get through a forged one can only turn `cut_off` into `unavailable`. A connection that stays stalled for 10 s is a cut after all.
 
 | Option | Random seeds with a wrong refusal | With a late answer |
 |---|---|---|
@@ -19,36 +18,50 @@ tells the truth too. Beacons never make a site up, so a forged one can only turn
 | TCP only, with 3 s of grace for a link that has stalled before | 1 of 800; later 2 of 3,000 | 14%; 16% |
 | Beacons from leader to leader on direct links, which earn that grace | `cut_off` while connected: 1 of about 6,900, and 4 of 2,000 chosen for having delay or loss | 167 of seeds 1 to 1,000 |
 | Beacons of yes or no on every route, which restart the heartbeats' clock, as do a heal, a detour and an election (`3270255`) | 0 of 10,000, and 0 of the same 2,000 | 184; later 165 |
-| **Beacons of ages, and one clock** (`7c12bb5`) | Of seeds chosen for over 8% loss or 400 ms of delay: 2 of 889, and after their cures 0 of 1,303 | 75 of those 165 |
+| Beacons of ages, and one clock (`7c12bb5`) | Of seeds chosen for over 8% loss or 400 ms of delay: 2 of 889, and after their cures 0 of 1,303 | 75 of those 165 |
 | The same with UDP blocked, and the 3 s of grace (`6836501`) | 3 of 800, and 1 of them when run again; 14 of 355 chosen for loss or delay | 15% of the 800 |
 | **With UDP blocked, 10 s of grace and an alarm** | 0 of the 800; 0 of the 355 | 38% of the 800 |
 
 The rows are from different commits, with other cures between them; the first two count every kind of wrong refusal.
-[Late answers](late-answers.md) has what followed. Telling every age in every beacon would be simpler, and cost about 0.3 bytes a request at `peak` (argued).
+[Late answers](late-answers.md) has what followed.
+
+**From no news to a proof.** Until `ddb9c48` a site was cut when *good news* of it had been missing for long enough. That news crosses up to four links, and each may hold it up.
+Every fresh batch of heavy seeds found a new way for two gaps to add up (five in 8,700), and each got a rule of its own. Now it takes *bad news*, from the end of each link, so one bound on one link is all that is assumed.
+Most of those rules went. To see the difference we crowded a step in delay, cuts and a leader's death into one second (`CrowdedFaults`), which ordinary seeds do about once in thousands.
+
+| Crowded scenarios | With `cut_off` while connected |
+|---|---|
+| No good news (`b4fdf4d`) | 14 of 16,000 |
+| The proof, at first | 13 of 12,000 |
+| Allowing for the beacons that go to a dead leader | 4 of 12,000 |
+| The same, where no step begins within 50 ms after a heal | **0 of @CROWD@** |
+
+- **The first proof was no better,** since its assumption was false in an election. Beacons "by way of another node" went to the leader in its turn, so five in a row could go to a dead one.
+- **The last four are forced.** In each a step began within 7 ms of a heal, so no beacon crossed, and an unhealed cut looks the same. The check calls that wrong, and we left it so. The scenarios now avoid it; seven of the old 14 had a step that soon after a heal.
+- **A proof needs one clock.** A report may be 600 ms older than its route suggests, and then two breaks that never met seem to. Beacons carry their sender's clock, so a change in their trip is known.
+  A round trip bounds the error. We first let one by a relay do so, which made a slow link seem quick.
+- **It costs** five bytes a beacon, and a slow third site now puts off a verdict, since its link may be the one that still works.
 
 **Without UDP there is no right answer in time.** A connection that loses one packet twice is silent for three round trips and more, with no warning, and that is all that a cut shows too.
 Spreading beacons over several connections was worked out and not built: at 30% loss and the longest delay, each is stalled about two thirds of the time, so eight would all be in one second of thirty.
-So such a site says `unavailable`, promptly, for a cut's first 10 s, and raises an alarm (`./escrow simulate --seeds 800 --block-udp`). The log keeps which sites' beacons get through,
-since a node that starts during a cut could not tell. Few seeds have a cut of 10 s, so they say little of what follows one: there `cut_off` outlasts the heal until TCP has connected.
+So we treat UDP as a requirement: **a site whose beacons have never passed does not call itself ready.** Going unready when they stop later would turn a firewall's mistake into an outage.
+Such a site says `unavailable`, promptly, for a cut's first 10 s, and raises an alarm (`./escrow simulate --seeds 800 --block-udp`). The log keeps which sites' beacons get through,
+since a node that starts during a cut could not tell. Few seeds have a cut of 10 s, so they say little of what follows one.
 
 **What we got wrong.**
 - We first gave every link without beacons 3 s. The simulator was content, and `check/run` had 1,846 late answers: the demo's proxy carried no UDP,
   so **no run on one machine had ever used a beacon**. The proxy now carries them.
 - With the clock left to beacons alone, a node that had lost them for 700 ms was cut at its next hiccup. An overworked node does lose them.
-  So each packet echoes the last one heard, and no site is cut within 800 ms of an echo.
-- One of 1,272 seeds chosen for loss or delay said `cut_off` while connected: a link was cut, and 80 ms later its only detour slowed by 590 ms. The two gaps added up.
-  Now a third site that falls silent while it still sees the far end stands in for it. Of 1,000 seeds, 91 were late after that, and 93 before.
-- Two of the next 4,374 did too. A new leader that had seen no beacon gave up after 550 ms, which is less than a step that we promise to sit out. It now waits 800; at 850 a cut missed its first second.
-  A restarted node also no longer says that it has missed a site for longer than it has run.
-- So did two of 3,045 more. News that resumes after a gap may have met a step, and the way out may have met it too, so that now gets a fresh 690 ms.
-  **Each new batch of such seeds found a new way for two gaps to add up.** There may be others, though the last 1,957 had none.
-  One more seed of the 3,045 failed, 134799 at `726ce43`, through a flaw of the simulator: it let a resent packet bring rights 2.2 s into a total cut. Such a packet is now lost (`5a1393b`).
+  So each packet echoes the last one heard, and a proof must be of a moment since the last echo.
+- Seed 134799 at `726ce43` failed through a flaw of the simulator: it let a resent packet bring rights 2.2 s into a total cut. Such a packet is now lost (`5a1393b`).
 - Packets from before a cut or a pause turn up long after, and made a site up for a moment. Now only an echo of something sent since does.
 
-**A stall is no reason to hurry.** While beacons get there and back the site is connected, so for the first 500 ms of a stall nobody is told to retry. By then [datagrams have gone round it](round-a-stall.md).
+**A stall is no reason to hurry.** While beacons get there and back the site is connected, so for the first 700 ms of a stall nobody is told to retry. By then [datagrams have gone round it](round-a-stall.md).
 
 **Brief cuts** (`Hiccups`). A request that a brief cut holds up must still be answered in 500 ms, so it gets `unavailable` at 460. One that added delay
 holds up has longer, and should wait. Both begin as a gap; after a step in delay the heartbeats stay behind by its length. A frame that was lost shows a cut too brief to leave a gap.
+- The added delay is the most that beacons show on any link. It used to come from this site's own round trips, which missed other sites' links, and took packets held by a brief cut for delay.
+- Waiting longer for a cut that is still going round its detour (970 ms, not 750) put one seed on time and made three later, since reports of it also come by the detour. We took it out.
 - A busy leader leaves gaps too, and on real processes they were nine in ten of all late answers. So heartbeats say for how long their sender has run without a pause.
 - The contract gives a healing link 500 ms, with nothing for forwarding. We allowed for it, and `check/run` found those calls late. Taking it away for all of the 750 ms after a break
   then made 820 calls late in `wipe`, so only those made within 400 ms lose it.
