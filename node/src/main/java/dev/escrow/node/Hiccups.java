@@ -151,9 +151,9 @@ final class Hiccups {
         && nowNanos - packet.clockNanos() - link.transitNanos >= GAP_NANOS;
   }
 
-  /** A break may be too brief to leave a gap, and still cost a round trip. */
-  void lostFrame(long sentNanos) {
-    brokeNanos = later(brokeNanos, sentNanos);
+  /** A break may be too brief to leave a gap, or a new leader have no packet from before it. */
+  void wasBrokenAt(long nanos) {
+    brokeNanos = later(brokeNanos, nanos);
   }
 
   /** Runs with every tick and packet. */

@@ -15,7 +15,7 @@ final class Leg {
   static final long BROKEN_AFTER_NANOS = Millis.toNanos(700);
 
   /** Half of all beacons go to the leader, so this many more may be missed when it has gone. */
-  private static final long MISADDRESSED_NANOS = 4 * BEACON_NANOS;
+  private static final long MISADDRESSED_NANOS = 2 * BEACON_NANOS;
 
   /** The site at the end of a leg. */
   interface Witness {

@@ -58,6 +58,10 @@ final class Link {
 
   private Reach reach = Reach.UP;
   private int relay = Reachability.NO_RELAY;
+
+  /** Whether it has been cut since it was last up. */
+  private boolean wasCut;
+
   private long beaconNanos;
 
   Link(Home home, Cluster cluster, int site) {
@@ -143,6 +147,10 @@ final class Link {
     if (!Reachability.has(hearing.heardBy() & hearing.direct(), site)) {
       express.connectionIsSilent(nowNanos);
     }
+    if (wasCut && newReach == Reach.UP && newRelay == Reachability.NO_RELAY) {
+      home.hiccups.wasBrokenAt(nowNanos - Millis.toNanos(reachability.rttMillis(newRelay, site)));
+    }
+    wasCut = newReach == Reach.CUT || (wasCut && newReach != Reach.UP);
     reach = newReach;
     relay = newRelay;
     if (reach == Reach.CUT) {
@@ -292,7 +300,7 @@ final class Link {
     for (LaneSender lane : lanes) {
       OptionalLong lostNanos = lane.rewindIfOvertaken(sentNanos);
       if (!leader.wasNewAt(sentNanos)) {
-        lostNanos.ifPresent(home.hiccups::lostFrame);
+        lostNanos.ifPresent(home.hiccups::wasBrokenAt);
       }
     }
   }

@@ -95,6 +95,19 @@ class TroubledLinksTest {
   }
 
   @Test
+  void aCallThatAHealHoldsUpIsAnsweredIn500MillisThoughBothLeadersAreNew() {
+    var story = new Story(3, "gru", "sin");
+    Wires.Fault cut = story.isolate("sin");
+    story.pass(2000);
+    story.handOver("gru");
+    story.handOver("sin");
+    story.pass(1500);
+    cut.heal();
+    story.pass(300);
+    story.redeem("gru", story.mintedId("sin"), 1).gets("unavailable", 500);
+  }
+
+  @Test
   void aSlowLinkDoesNotHideACutOnceItHasBeenGoneRound() {
     var story = new Story(1, "iad", "nrt", "pnq");
     story.delayOneWay("nrt", "pnq", 580);
