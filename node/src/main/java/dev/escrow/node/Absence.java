@@ -61,20 +61,16 @@ final class Absence {
   private boolean watched;
   private boolean blocked;
 
-  /**
-   * @param foundNanos by when a site that is connected will have found this leader
-   */
-  Absence(
-      Lookout lookout, int site, long rttNanos, View inherited, long foundNanos, long nowNanos) {
+  Absence(Lookout lookout, int site, long rttNanos, View inherited, long nowNanos) {
     this.lookout = lookout;
     this.site = site;
     this.rttNanos = rttNanos;
     watched = Reachability.has(inherited.watched(), site);
     blocked = Reachability.has(inherited.blocked(), site);
     lostNanos = inherited.up(site) ? OptionalLong.empty() : OptionalLong.of(nowNanos);
-    // Even a cut may have healed during the election, so it is only silence until then.
+    // Even a cut may have healed unseen. But then beacons come often, and need no waiting for.
     boolean wasCut = inherited.of(site) == Reach.CUT;
-    graceEndNanos = wasCut ? foundNanos : nowNanos + FIRST_LOOK_NANOS;
+    graceEndNanos = nowNanos + (wasCut ? Leg.BROKEN_AFTER_NANOS : FIRST_LOOK_NANOS);
     stalledNanos = wasCut && isBlind() ? nowNanos - LONGEST_STALL_NANOS : nowNanos;
     provenNanos = nowNanos;
   }

@@ -68,10 +68,13 @@ final class Leg {
     return end.lookedNanos(nowNanos) - arrivedNanos;
   }
 
+  long unreportedNanos(long nowNanos) {
+    return end.unreportedNanos(nowNanos);
+  }
+
   /** Its end has missed a beacon or two, or its reports are missed here. */
   boolean isOverdue(long nowNanos) {
-    return silenceNanos(nowNanos) + end.unreportedNanos(nowNanos)
-        >= Reachability.SILENT_AFTER_NANOS;
+    return silenceNanos(nowNanos) + unreportedNanos(nowNanos) >= Reachability.SILENT_AFTER_NANOS;
   }
 
   /** How long before that moment it was last known to be broken, if ever. */

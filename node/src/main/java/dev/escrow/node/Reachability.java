@@ -215,7 +215,7 @@ final class Reachability {
       long rttNanos = Millis.toNanos(topology.rttMillis(self, site));
       long foundNanos = nowNanos + rttNanos + FINDING_NANOS;
       long neverNanos = nowNanos - LONG_AGO_NANOS;
-      absence = new Absence(lookout, site, rttNanos, inherited, foundNanos, nowNanos);
+      absence = new Absence(lookout, site, rttNanos, inherited, nowNanos);
       heardNanos = neverNanos;
       heardDirectNanos = neverNanos;
       echoedNanos = neverNanos;

@@ -11,8 +11,12 @@ final class Routes {
   /** Links that are cut together carry their last beacons within this time. */
   private static final long TOGETHER_NANOS = Lookout.BEACON_NANOS + Millis.toNanos(30);
 
-  /** The direct route's one leg is both. */
-  private record Route(Leg first, Leg last) {
+  /**
+   * The direct route's one leg is all three.
+   *
+   * @param back the last leg the other way
+   */
+  private record Route(Leg first, Leg last, Leg back) {
     long workedUntilNanos() {
       return earlier(first.sentNanos(), last.sentNanos());
     }
@@ -21,10 +25,18 @@ final class Routes {
       return first.isOverdue(nowNanos) || last.isOverdue(nowNanos);
     }
 
+    /**
+     * Only the third site could say that the first leg has healed, so its word lapses when it falls
+     * silent: within the time that the way back would add to that news anyway. It stands if the
+     * third was cut off from both.
+     */
     long sinceBrokenNanos(long momentNanos, long nowNanos) {
-      return Math.min(
-          first.sinceBrokenNanos(momentNanos, nowNanos),
-          last.sinceBrokenNanos(momentNanos, nowNanos));
+      long lastNanos = last.sinceBrokenNanos(momentNanos, nowNanos);
+      long goodForNanos = Reachability.SILENT_AFTER_NANOS + first.usualNanos + last.usualNanos;
+      return first.unreportedNanos(nowNanos) < goodForNanos
+              || back.silenceNanos(nowNanos) >= Leg.BROKEN_AFTER_NANOS
+          ? Math.min(first.sinceBrokenNanos(momentNanos, nowNanos), lastNanos)
+          : lastNanos;
     }
   }
 
@@ -32,11 +44,13 @@ final class Routes {
   private final List<Route> routes;
 
   Routes(Leg[][] legs, int from, int to) {
-    direct = new Route(legs[from][to], legs[from][to]);
+    direct = new Route(legs[from][to], legs[from][to], legs[from][to]);
     routes =
         IntStream.range(0, legs.length)
             .filter(via -> via != from)
-            .mapToObj(via -> via == to ? direct : new Route(legs[from][via], legs[via][to]))
+            .mapToObj(
+                via ->
+                    via == to ? direct : new Route(legs[from][via], legs[via][to], legs[to][via]))
             .toList();
   }
 

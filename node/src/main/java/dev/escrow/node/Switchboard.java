@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import dev.escrow.core.Reach;
 import dev.escrow.core.Rules;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.MalformedException;
@@ -79,7 +80,9 @@ final class Switchboard {
       return;
     }
     passToLeader(from, Channel.BEACON, bytes);
-    if (log.leaderSilenceNanos() >= Node.LEADER_DOUBTED_NANOS) {
+    // The first news of a heal must outlive the leader, or a spokesman would report the cut anew.
+    if (log.leaderSilenceNanos() >= Node.LEADER_DOUBTED_NANOS
+        || node.ledger().view().of(from.site()) == Reach.CUT) {
       for (int other : node.cluster().spokesmen(site)) {
         if (other != host.self().number()) {
           host.network().send(new NodeId(site, other), Channel.BEACON, bytes);

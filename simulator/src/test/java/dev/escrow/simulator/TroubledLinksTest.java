@@ -320,6 +320,44 @@ class TroubledLinksTest {
   }
 
   @Test
+  void aCutIsNotTakenToLastWhileAStepHoldsUpAThirdSitesNewsOfItsEnd() {
+    var story = new Story(1, "jnb", "nrt", "iad");
+    Wires.Fault cut = story.isolate("iad");
+    story.cutOneWay("iad", "nrt");
+    story.cutOneWay("nrt", "iad");
+    story.pass(2000);
+    cut.heal();
+    story.pass(90);
+    story.delayOneWay("jnb", "nrt", 590);
+    story.pass(220 + 248 + 200 - 90);
+    assertThat(story.ledger("nrt").view().cut()).isZero();
+  }
+
+  @Test
+  void norWhileOneHoldsUpWhatALeaderHeardJustBeforeItDied() {
+    for (int phaseMillis = 0; phaseMillis < 200; phaseMillis += 10) {
+      var story = new Story(3, "fra", "dub");
+      Wires.Fault cut = story.isolate("dub");
+      story.pass(2000 + phaseMillis);
+      NodeRef survivor = story.follower("dub", 1);
+      cut.heal();
+      story.pass(21); // So a beacon has left each site.
+      story.cutPower(story.leader("dub"));
+      story.pass(30);
+      story.delayOneWay("fra", "dub", 590);
+      story.delayOneWay("dub", "fra", 590);
+      story.pass(27 + 200 - 51);
+      Call call = Call.redeem(Story.ACCOUNT, "job", 1);
+      assertThat(
+              story.everyMilli(
+                  1000, i -> story.ask(i % 2 == 0 ? survivor : story.leader("fra"), call)))
+          .as("in phase %d", phaseMillis)
+          .map(Story.Asked::answer)
+          .doesNotContain("cut_off");
+    }
+  }
+
+  @Test
   void aClusterWhoseDatagramsHaveNeverPassedIsNotReadyUntilTheyDo() {
     var firewall = new ArrayList<Wires.Fault>();
     var story = new Story(world -> firewall.add(world.wires().blockUdp()), 3, "iad", "syd");
