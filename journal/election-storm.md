@@ -41,7 +41,8 @@ We had assumed that a busy leader has [a pulse](failover.md). We infer that thes
 | **Any leader, after the site has replaced one that was alive** (`612a6f2`) | One election at iad, after the same heal |
 
 A leader that loses its place against its will says so, which a dead one cannot. Each such mistake lengthens the silence that the site sits out: by 0.2, 0.6, 1.4 and then 3 s. One is forgotten every 10 s.
-Deaths in a row are as quick as ever, and a leader that had itself lost touch with its majority does not count. **The price:** a leader that dies soon after two or more mistakes is not replaced within the contract's second.
+Deaths in a row are as quick as ever. At first every leader that came back counted, and a review found that four long pauses made the next failover take 3.3 s. So one that had lost its majority,
+or whose loop stood still for 750 ms, does not count; **that rule has not been run on the 436.** **The price:** after two mistakes a failover takes nearly the contract's second, and after more it takes longer.
 
 ## Fewer packets in calm
 

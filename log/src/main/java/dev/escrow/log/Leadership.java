@@ -1,5 +1,6 @@
 package dev.escrow.log;
 
+import dev.escrow.host.Loop;
 import dev.escrow.log.Followers.Follower;
 import dev.escrow.log.Message.Append;
 import dev.escrow.log.Message.Behind;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,12 +39,16 @@ final class Leadership {
   /** Followers fall behind together, and resending to all at once would silence the heartbeats. */
   private static final long RESEND_BYTES_PER_TICK = 512 << 10;
 
+  /** A site that has made two mistakes sits out any shorter pause, so pauses cause no third. */
+  private static final long ABSENT_NANOS = 750_000_000;
+
   static final int HAND_OVER_TICKS = 20;
 
   private final Peers peers;
   private final Replica replica;
   private final Syncer syncer;
   private final Consensus consensus;
+  private final Loop loop;
   private final Followers followers;
   private final FanOut fanOut;
   private final Position opening;
@@ -55,6 +59,8 @@ final class Leadership {
   private final long[] recentCommits = new long[NEAR_TICKS];
 
   private long resendAllowanceBytes = RESEND_BYTES_PER_TICK;
+  private long tickedNanos;
+  private long wokeNanos;
   private int turn;
   private int slowDiskTicks;
   private int handOverTicksLeft;
@@ -67,14 +73,17 @@ final class Leadership {
       Replica replica,
       Syncer syncer,
       Consensus consensus,
-      RandomGenerator random,
+      Loop loop,
       boolean afterOutage) {
     this.peers = peers;
     this.replica = replica;
     this.syncer = syncer;
     this.consensus = consensus;
     this.afterOutage = afterOutage;
-    turn = random.nextInt();
+    this.loop = loop;
+    turn = loop.random().nextInt();
+    tickedNanos = loop.nanos();
+    wokeNanos = tickedNanos - ABSENT_NANOS;
     followers = new Followers(peers.self(), replica);
     fanOut = new FanOut(peers, replica, followers);
     opening = replica.last();
@@ -110,8 +119,13 @@ final class Leadership {
     return replica.committed().index() >= opening.index();
   }
 
-  boolean deserted() {
-    return followers.deserted();
+  /**
+   * Whether it has lately been frozen or out of reach, so that the site was right to replace it.
+   */
+  boolean wasAbsent() {
+    return followers.deserted()
+        || loop.nanos() - tickedNanos >= ABSENT_NANOS
+        || loop.nanos() - wokeNanos < ABSENT_NANOS;
   }
 
   boolean backed() {
@@ -177,6 +191,10 @@ final class Leadership {
   }
 
   void tick() {
+    if (loop.nanos() - tickedNanos >= ABSENT_NANOS) {
+      wokeNanos = loop.nanos();
+    }
+    tickedNanos = loop.nanos();
     peers.pulseWhileBusy(replica.members().nodes());
     watchOwnDisk();
     followers.tick();

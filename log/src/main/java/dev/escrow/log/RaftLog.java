@@ -380,7 +380,7 @@ public final class RaftLog implements ReplicatedLog {
     }
     if (leadership != null && !consensus.isLeader()) {
       successor = leadership.end();
-      boolean ousted = successor == NOBODY && !leadership.deserted();
+      boolean ousted = successor == NOBODY && !leadership.wasAbsent();
       leadership = null;
       if (ousted) {
         elections.noteMistake();
@@ -388,8 +388,7 @@ public final class RaftLog implements ReplicatedLog {
       }
     } else if (leadership == null && consensus.isLeader()) {
       boolean afterOutage = !admission.caughtUp() && !replica.committed().equals(Position.ORIGIN);
-      leadership =
-          new Leadership(peers, replica, syncer, consensus, host.loop().random(), afterOutage);
+      leadership = new Leadership(peers, replica, syncer, consensus, host.loop(), afterOutage);
       LOG.info("{} leads in term {}", host.self(), replica.term());
     }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationTest {
@@ -139,6 +140,23 @@ class ReplicationTest {
     site.machine(site.leader()).losePower();
 
     assertThat(site.awaitEntries(3)).isLessThan(500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600, 1000", "720, 1000", "800, 500", "1500, 500", "5000, 500"})
+  void noRunOfPausesMakesAFailoverLate(int pauseMillis, int failoverMillis) {
+    Site site = Site.running(12, 5);
+    for (int fault = 0; fault < 5; fault++) {
+      var leader = site.machine(site.leader());
+      leader.pause();
+      site.runMillis(pauseMillis);
+      leader.resume();
+      site.runMillis(1_000);
+    }
+
+    site.machine(site.leader()).losePower();
+
+    assertThat(site.awaitEntries(3)).isLessThan(failoverMillis);
   }
 
   @Test
