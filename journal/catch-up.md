@@ -6,7 +6,7 @@ gigabytes of files, and 9 of 20 nodes may need it at once. The choices below wer
 **Catching up.** The alternative was to put a manifest in MicroRaft's snapshot and fetch the files inside its installation, which blocks it. Instead:
 - A follower reports its commit index, which always matches the leader's log, so nothing is probed. The leader resends from memory, where it keeps the last 4 to 8 MB, or 4,096 entries at most.
 - Further back, the leader names a random follower as the source, which spares its own link. The node copies committed entries from that peer's disk, after its
-  checkpoint if need be, and rebuilds MicroRaft from the result. It can vote all the while, except as it reloads.
+  checkpoint if need be, and rebuilds MicroRaft from the result. It can vote all the while, except as it reloads. After an outage, [copies wait for the rush of callers](after-an-outage.md).
 - A copied checkpoint is installed by the same code as a restart, so there is one path to get right. The source keeps it, and the log after it, while it is being copied.
   It lets go once that log outweighs the checkpoint by 8 intervals: a follower slower than the log had pinned 235 MB in two minutes, against the leader's 171 KB.
 - A copy is read in full, in the background, before it becomes a checkpoint. A source that hears that it was damaged [checks and mends itself](store-checkpoints.md).

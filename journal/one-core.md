@@ -28,12 +28,12 @@ These machines vary: `6836501` had 52,000 to 215,000 late answers on one set, an
 | **A faster set:** the same, with a first heap of 768 MiB | 199,450 | 0 |
 
 \* And 83 in a run on two cores: a balance was called incomplete because IDs trailed its poll. Reads now wait for them.
-[BENCHMARKS.md](../BENCHMARKS.md) has the last runs, beside those on two and four cores.
+About `05ff1e4`, two cores had 459 late answers and four had 2,113; two had 959 about `8348e87`. [Later runs](after-an-outage.md) were traced answer by answer.
 
 **The backlog is above capacity.** The site is without power for 12 s and takes 9 to 12 s more to start. Requests with minted IDs cannot go
 elsewhere, so about 250,000 are then waiting. Each is retried every 3 s, and with the new calls that offers over 100,000 a second.
 A cold one-core leader serves about half of that, and every refused attempt counts as late. No pacing can change when the workload retries.
-With two cores the same site serves nearly all of the backlog in time.
+With two cores, or a quicker one, the same site may serve nearly all of the backlog in time.
 
 **Where a start goes.** 3 to 6 s pass before the ports open, over a third of it in the quick compiler. Replaying the log takes 2 to 9 s more, while the
 door answers retries on the same core, and a site waits for its slowest node. We removed what was plainly waste: reading every command's options, stretching

@@ -23,11 +23,11 @@ Each row is one run of `faults` cut to 10 s with no faults, at scale 0.1. `Hiccu
 
 **Waiting longer for an entry made the answers faster.** Hurrying the links bought nothing, and took a simulated 40 s of `churn` from 43 to 51 bytes a request, so the budgets stay.
 
-**The choice** (`EntryGap`). A fixed 8 ms would slow sites that have time to spare (argued). So the gap grows only with the time by which commits exceed the term's
+**The choice** (`EntryGap`, held to it by `EntryGapTest`). A fixed 8 ms would slow sites that have time to spare (argued). So the gap grows only with the time by which commits exceed the term's
 fastest, up to 8 ms, and not once entries hold 512 requests. The slowest drain has since mostly been under 450 ms.
 The audit had late answers in a run from which the host took 344 CPU s, and with [idle compilers](cold-starts.md). `Hiccups` also no longer takes a busy leader for a broken link.
 
-**Kept refusals.** In `faults`, some retries in a partition found no refusal waiting. One had come back 6.6 s later by way of another site, so refusals are now kept
-for 12 s, not 5. They are also kept after 100 ms in the ledger, not 130, since slow commits use up a caller's 150 (argued). Neither has a scripted test, and a few such retries remain.
+**Kept refusals.** In `faults`, some retries in a partition found no refusal waiting. One had come back 6.6 s later by way of another site, so refusals were kept
+for 12 s, not 5, and [now for a minute](after-an-outage.md). They are also kept after 50 ms in the ledger, not 130, since slow commits use up a caller's patience (argued).
 
 **What is left.** The first quarter second of `peak`, and the 200 ms of a partition while nodes restart: see [the runs](../BENCHMARKS.md#every-workload-on-real-processes).
