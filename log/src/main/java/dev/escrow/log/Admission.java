@@ -43,6 +43,7 @@ final class Admission {
   private final Peers peers;
   private final Replica replica;
   private final Members founders;
+  private final Checkpoints checkpoints;
   private final RandomGenerator random;
   private final Listener listener;
   private Members wanted = Members.NONE;
@@ -58,10 +59,16 @@ final class Admission {
   private int ticks;
 
   Admission(
-      Peers peers, Replica replica, Members founders, RandomGenerator random, Listener listener) {
+      Peers peers,
+      Replica replica,
+      Members founders,
+      Checkpoints checkpoints,
+      RandomGenerator random,
+      Listener listener) {
     this.peers = peers;
     this.replica = replica;
     this.founders = founders;
+    this.checkpoints = checkpoints;
     this.random = random;
     this.listener = listener;
   }
@@ -192,6 +199,10 @@ final class Admission {
     if (all.stream().filter(Present::damaged).count() >= best.members().majority()) {
       return "a majority of the site's disks are damaged, so entries may be lost for good";
     }
+    // A blank log names newcomers too, so the damaged may be all the members that the site had.
+    if (isBlank(best) && all.stream().anyMatch(Present::founded)) {
+      return "the only copies of the site's data are damaged; it must not be founded again";
+    }
     // A majority of each list could elect a leader of its own.
     if (isBlank(best) && !all.stream().map(Present::members).allMatch(best.members()::equals)) {
       return "this new site's nodes were started with different lists of nodes; restart them";
@@ -230,6 +241,13 @@ final class Admission {
 
   private Present present(long inRound) {
     Members members = replica.members().and(replica.committedMembers());
-    return new Present(inRound, run, replica.term(), replica.last(), members, damaged && !proven());
+    return new Present(
+        inRound,
+        run,
+        replica.term(),
+        replica.last(),
+        members,
+        damaged && !proven(),
+        checkpoints.anyWasBegun());
   }
 }

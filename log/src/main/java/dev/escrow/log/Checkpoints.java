@@ -89,6 +89,11 @@ final class Checkpoints {
     return latest;
   }
 
+  /** Even one that is damaged or half made shows that entries were once committed. */
+  boolean anyWasBegun() {
+    return lastNumber > 0;
+  }
+
   /**
    * Resets the machine and the replica to the latest sound checkpoint, or else to nothing.
    *

@@ -75,8 +75,16 @@ sealed interface Message {
    *
    * @param members who may be voting, by this node's log
    * @param damaged whether it knows that it has lost entries
+   * @param founded whether its disk shows that the site once had committed entries
    */
-  record Present(long round, long run, int term, Position last, Members members, boolean damaged)
+  record Present(
+      long round,
+      long run,
+      int term,
+      Position last,
+      Members members,
+      boolean damaged,
+      boolean founded)
       implements Message {}
 
   /** A request made to catch up. Its answer carries the same ticket. */

@@ -118,7 +118,8 @@ public final class RaftLog implements ReplicatedLog {
         new Checkpoints(
             host, machine, replica, segments, settings.checkpointBytes(), () -> reload(() -> {}));
     consensus = new Consensus(peers.self(), replica, host.loop(), settings.recentBytes());
-    admission = new Admission(peers, replica, this.founders, random, this::spendVotesThrough);
+    admission =
+        new Admission(peers, replica, this.founders, checkpoints, random, this::spendVotesThrough);
     elections = new Elections(peers, replica, syncer, admission, consensus, random);
     catchUp = new CatchUp(host, peers, replica, syncer, checkpoints, new Copies());
     catchUpSource = new CatchUpSource(host, peers, replica, segments, checkpoints);

@@ -48,7 +48,7 @@ final class Wire {
       case Present m -> {
         m.last().write(out.tag(7).word(m.round()).word(m.run()).count(m.term()));
         m.members().write(out);
-        out.flag(m.damaged());
+        out.flag(m.damaged()).flag(m.founded());
       }
       case WantEntries m -> out.tag(8).word(m.ticket()).count(m.afterIndex());
       case WantChunk m ->
@@ -123,6 +123,7 @@ final class Wire {
               Position.readTerm(in),
               Position.read(in),
               Members.read(in),
+              in.flag(),
               in.flag());
       case 8 -> new WantEntries(in.word(), in.count());
       case 9 -> new WantChunk(in.word(), in.count(), in.below(Integer.MAX_VALUE), in.count());
@@ -133,8 +134,8 @@ final class Wire {
       case 14 -> new Nothing(in.word());
       case 15 -> new Relayed(Members.readNode(in), Members.read(in), readAppend(in));
       case 16 -> new ForRelay(readStanding(in));
-      case 18 -> new Message.Deposed();
       case 17 -> new Reports(in.all(() -> new Report(Members.readNode(in), readStanding(in))));
+      case 18 -> new Message.Deposed();
       default -> throw new MalformedException("unknown kind of message");
     };
   }

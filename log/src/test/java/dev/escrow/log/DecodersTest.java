@@ -42,7 +42,7 @@ class DecodersTest {
         new Message.TakeOver(9, HERE),
         new Message.Behind(19),
         new Message.RollCall(-4),
-        new Message.Present(-4, -5, 9, HERE, THREE, true),
+        new Message.Present(-4, -5, 9, HERE, THREE, true, false),
         new Message.WantEntries(-6, 300),
         new Message.WantChunk(-7, 12, 3, 1L << 32),
         new Message.Complaint(12),

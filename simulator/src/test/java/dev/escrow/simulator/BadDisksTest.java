@@ -84,6 +84,23 @@ class BadDisksTest {
     assertEveryJobIsRemembered(site);
   }
 
+  @Test
+  void newcomersDoNotFoundASiteAgainWhoseOnlyCopyIsDamaged() {
+    LoneSite site = withJobs(1);
+    damageIds(site, 0);
+    site.editFile(LoneSite.range(0, 3));
+    site.handOutFile();
+    site.start(List.of(1, 2));
+    site.pass(5000);
+    List<String> checkpoint = site.disk(0).list("checkpoints/");
+
+    site.losePower(site.members());
+    site.start(site.members());
+    site.pass(5000);
+    assertThat(site.members()).noneMatch(site::serves);
+    assertThat(site.disk(0).list("checkpoints/")).isNotEmpty().isEqualTo(checkpoint);
+  }
+
   /** Flips a bit in the first page of the largest run, which every later checkpoint shares. */
   private static void damageIds(LoneSite site, int node) {
     MemoryDisk disk = site.disk(node);
