@@ -17,7 +17,8 @@ stopped two nodes of three for good. So **every copy is read in full** (`Scrub`)
 the node gives up its own state. Its source, told of damage, saves a new checkpoint and scrubs that. If
 that is bad too, the damage is in a run that all its checkpoints share, so it reloads with the mark set and
 copies from a peer. Reloading at the first complaint would be simpler, but one copier with a bad disk
-could then keep a healthy node away.
+could then keep a healthy node away. The price: if a site of three has lost one machine and a second proves
+damaged in this way, it stops until the lost one's replacement, under the same name, answers the roll call.
 
 **A restore needs no room.** It links the checkpoint's files into the working folder, and a full disk
 refuses even that. The log took the refusal for damage, and the site stayed down after room was made.
