@@ -30,7 +30,7 @@ final class FrameFile {
   /** They write in smaller steps, so that none keeps a core for long or needs a huge buffer. */
   static final int STEP_BYTES = 256 << 10;
 
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
   private static final int VERSION_AT = 4;
   private static final int LENGTH_AT = 5;
 
@@ -211,7 +211,8 @@ final class FrameFile {
         throw damaged(position + at, "the checksum is wrong");
       }
       if (into.get(at + VERSION_AT) != VERSION) {
-        throw damaged(position + at, "version " + into.get(at + VERSION_AT) + " is unknown");
+        // This is no damage. If it were taken for that, every node would discard its data.
+        throw new IllegalStateException(path + " was written by another release; start that one");
       }
     }
   }

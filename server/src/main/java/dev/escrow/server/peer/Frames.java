@@ -16,7 +16,7 @@ final class Frames {
   /** The type of the first frame. Any other has the ordinal of its channel. */
   static final int HELLO = 15;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private Frames() {}
 
