@@ -40,17 +40,18 @@ final class Launcher {
     int processors = Math.clamp(2L * cores / nodes, 2, 8);
     // With fewer cores, the optimising compilers would take the time that the nodes need.
     boolean optimise = forLoad && 2 * cores >= nodes;
+    boolean crowded = forLoad && nodes > cores;
     flags =
         "-Xmx%dm -Xms%dm -XX:ActiveProcessorCount=%d %s %s"
             .formatted(
                 heapMib,
-                forLoad ? MIN_HEAP_MIB : MIN_HEAP_MIB / 2,
+                crowded ? MIN_HEAP_MIB : MIN_HEAP_MIB / 2,
                 processors,
                 optimise ? "" : "-XX:TieredStopAtLevel=1",
-                forLoad ? ROOMY_NURSERY : "");
+                crowded ? ROOMY_NURSERY : "");
     long touchedMib = optimise ? Math.min(heapMib, MAX_TOUCHED_MIB) : MIN_HEAP_MIB;
     firstFlags = forLoad && LINUX ? touching(touchedMib) : "";
-    if (forLoad && nodes > cores) {
+    if (crowded) {
       // Real callers and networks do not queue for a node's processors, and this process plays
       // them.
       program.addAll(List.of("nice", "-n", "10"));
