@@ -72,7 +72,7 @@ speak only when their own leader has missed two beats, and only while a majority
 that much silence.
 
 **Patience.** A partitioned caller is told to retry after 150 ms. At 170, the pauses of a busy machine
-took many answers past 200.
+took many answers past 200. Some still were, so a fetch in a known cut [gives up at 100](crowded-machine.md).
 
 **Far answers during a cut.** While any site is cut off, all are partitioned and owe answers in 200 ms,
 though a steward may be 275 ms away. The caller is told to retry, and the request stays parked. A yes
