@@ -27,17 +27,21 @@ The rows are from different commits, with other cures between them; the first tw
 
 **From no news to a proof.** Until `ddb9c48` a site was cut when *good news* of it had been missing for long enough. That news crosses up to four links, and each may hold it up.
 Every fresh batch of heavy seeds found a new way for two gaps to add up (five in 8,700), and each got a rule of its own. Now it takes *bad news*, from the end of each link, so one bound on one link is all that is assumed.
-Most of those rules went. To see the difference we crowded a step in delay, cuts and a leader's death into one second (`CrowdedFaults`), which ordinary seeds do about once in thousands.
+Most of those rules went, and 2,530 heavy seeds then had none. To see the difference we crowded a step in delay, cuts and a leader's death into one second (`CrowdedFaults`), which ordinary seeds do about once in thousands.
 
 | Crowded scenarios | With `cut_off` while connected |
 |---|---|
 | No good news (`b4fdf4d`) | 14 of 16,000 |
 | The proof, at first | 13 of 12,000 |
 | Allowing for the beacons that go to a dead leader | 4 of 12,000 |
-| The same, where no step begins within 50 ms after a heal | **0 of @CROWD@** |
+| The same, where no step begins within 50 ms after a heal | 0 of 16,000; later 2 of 12,000 |
+| **With reports that lapse, and a new leader that looks afresh** (`86fbcbe`) | **0 of 12,000** |
 
 - **The first proof was no better,** since its assumption was false in an election. Beacons "by way of another node" went to the leader in its turn, so five in a row could go to a dead one.
 - **The last four are forced.** In each a step began within 7 ms of a heal, so no beacon crossed, and an unhealed cut looks the same. The check calls that wrong, and we left it so. The scenarios now avoid it; seven of the old 14 had a step that soon after a heal.
+- **The later two were gaps in the argument,** not new sums. A proof outlived a heal that only a silent third site knew of, and one that only a dead leader knew of.
+  So a report lapses, followers share the beacons of a site that is cut, and a new leader waits 700 ms before it repeats a cut. That costs late answers after an election in a partition.
+  The report of a third site that was itself cut off one way does not lapse, since that would put off every verdict when such a cut closes. No scenario has met that gap.
 - **A proof needs one clock.** A report may be 600 ms older than its route suggests, and then two breaks that never met seem to. Beacons carry their sender's clock, so a change in their trip is known.
   A round trip bounds the error. We first let one by a relay do so, which made a slow link seem quick.
 - **It costs** five bytes a beacon, and a slow third site now puts off a verdict, since its link may be the one that still works.

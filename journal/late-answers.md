@@ -6,26 +6,32 @@ timeline alone, so `bench` reports them too. A cause excuses nothing: `late` cou
 ## What is left
     ./escrow simulate --seeds 10000
 
-At `e7fc41b` **none failed, and 1,004 had a late answer**. A few commits earlier, of 1,010, 217 had one that is not shown to be a limit. A seed can have several causes.
-The 383 of `a6c672a` left out racers that a cut caught, which were then excused, and had no handovers. Without those racers it is now about 250.
+At `86fbcbe` **none failed, and 1,067 had a late answer. In 245 one is not shown to be a limit,** which is what `--strict` fails on. A seed can have several causes.
+At `e7fc41b` it was 1,004 and about 210, so this is no better. Some flaws went, but [a cut now takes a proof](cut-or-hiccup.md), which is slower after a change of leader, and `slow_disks` is told more narrowly.
 
 | Cause | Seeds | Attempts | A limit? |
 |---|--:|--:|---|
-| `race_cut_short` | 802 | 23,347 | **[Yes](racers.md).** A cut caught a racer's verdict on its way |
-| `wider_cut` | 49 | 1,651 | **[Yes](lookalikes.md), as the check reads the contract.** A one-way cut that closes looks like its heal and a step in delay |
-| `slow_disks` | 31 | 1,746 | **[The disks'](slow-disks.md).** One sync at a slow site and the trip there do not fit |
-| `delay_step` | 18 | 1,945 | **[Yes](lookalikes.md).** Every route to some site grew longer, and for 200 ms that looks like a cut |
-| `long_delay` | 11 | 279 | **Yes.** Added travel alone outlasted the caller's timeout |
-| `far_cut` | 2 | 105 | **[Yes](lookalikes.md).** News of a cut took over 500 ms, so a step in delay could not yet be ruled out |
-| `slack` | 71 | 1,133 | No. Within 80 ms of a delay step, a far cut or a wider cut: the margin that we keep for a busy machine |
-| `extra_sync` | 61 | 1,935 | [No](slow-disks.md). A request waits for the sync under way, and may need two commits at a slow site |
-| `far_decider` | 21 | 388 | [No](lookalikes.md). A partitioned site cannot get a refusal from a decider over about 175 ms away and back |
-| `extra_hop` | 16 | 129 | No, though it is a miss of under 200 ms: units made [one trip too many](racers.md) |
-| `unexplained` | 60 | 701 | Not shown to be. Most of those traced had added delay, a long detour, or a cut on a link that was already slow. A few had a change of leader and another fault within a round trip |
+| `race_cut_short` | 856 | 29,514 | **[Yes](racers.md).** A cut caught a racer's verdict on its way |
+| `wider_cut` | 47 | 1,644 | **[Yes](lookalikes.md), as the check reads the contract.** A one-way cut that closes looks like its heal and a step in delay |
+| `delay_step` | 19 | 1,929 | **[Yes](lookalikes.md).** Every route to some site grew longer, and for 200 ms that looks like a cut |
+| `slow_disks` | 19 | 180 | **[The disks'](slow-disks.md).** One sync at a slow site and the trip there do not fit |
+| `long_delay` | 15 | 380 | **Yes.** The caller left before an answer was due, since added travel had extended its time |
+| `far_cut` | 2 | 109 | **[Yes](lookalikes.md).** News of a cut took over 500 ms, so a step in delay could not yet be ruled out |
+| `slack` | 75 | 1,258 | No. Within 80 ms of a delay step, a far cut or a wider cut: the margin that we keep for a busy machine |
+| `extra_sync` | 74 | 3,837 | [No](slow-disks.md). A request waits for the sync under way, and may need two commits at a slow site |
+| `far_decider` | 31 | 495 | [No](lookalikes.md). A partitioned site cannot get a refusal from a decider over about 175 ms away and back |
+| `extra_hop` | 20 | 396 | No, though it is a miss of under 200 ms: units made [one trip too many](racers.md) |
+| `link_step` | 15 | 78 | [No](lookalikes.md). One link slowed, and a third site vouched for its far end too late |
+| `unexplained` | 70 | 2,135 | Not shown to be. See below |
 | `no_fault` | 0 | 0 | It fails the seed |
 
-**So not every late answer is the network's limit**, and `--seeds` fails only on the last row. The causes are told by when a fault was near, not by tracing
-each request, so a limit can hide a flaw of ours in the same second.
+**So not every late answer is the network's limit.** The causes are told from the timeline and what the caller got, not by tracing each request, so a limit can hide a flaw of ours in the same second.
+
+The `unexplained` that we traced were of these kinds:
+- **A proof of a cut that came late.** A leader changed, a one-way cut closed, or a third site's link was slow. Some of these are limits, but `Lookalikes` looks at only one change at a time.
+- **A link that had just stopped being slow.** What is sent next waits behind what was sent before.
+- **A long detour, or two steps,** where we guessed at a brief cut and turned callers away early, or did not and answered late.
+- **A site that could not commit for 3 s** (seed 4226), while both of its followers copied a checkpoint file by file. It told the others that it was alive all along.
 
 ## What was removed
 Each but the last has a scripted test, which failed before its cure. Of seeds 1 to 1,000, 165 were late at `2f33b06`.
@@ -45,6 +51,10 @@ Each but the last has a scripted test, which failed before its cure. Of seeds 1 
 | A change of leader that was no fault cost a round trip | [A briefing](handing-over.md) |
 | An answer that had waited out a pause misled a follower about its leader's clock, and its next calls expired at once | The best reading stands |
 | In a site of 20, a retry waited in the client for 8 ms for each other node | A longer gap has more turns |
+| Callers were turned away at 460 ms though delay on another site's link gave them longer | Beacons tell the delay of every link |
+| A heal went unnoticed by leaders that had begun during the cut | The end of a cut counts as a break |
+| A node that had just been plugged in again took its site for down, and turned callers away at 150 ms | It waits 460 |
+| A handover left a forwarded call waiting until the last moment | It gets the usual slack |
 | Requests that chased purchases, with no fault at all | [See racers](racers.md) |
 
 On real processes, `check/run --duration 170` (68 faults, 176,278 calls, a busy machine) then had no wrong answer and 11 late ones, against 53 before. Eight were racers caught by a cut.

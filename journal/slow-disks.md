@@ -3,7 +3,8 @@
 **The problem.** A yes is synced by a majority at each site that it needs, and the contract does not excuse a caller whose request needs a slow site. The log makes one sync at a time,
 so a request first waits for the sync under way, and takes up to twice what the disk does. A steward may also commit twice for one request.
 
-`Causes` calls such a late answer `slow_disks` only if one sync and the shortest trip to that site do not fit, which no service could help. The rest is `extra_sync`, and is ours.
+`Causes` calls such a late answer `slow_disks` only if it is a new yes, and one sync and the trip to that site did not fit at any time while it waited. No service that keeps rights there could help that,
+though callers cannot see whether these were the rights that it needed. The rest is `extra_sync`, and is counted as ours. The table below is from before refusals and timeouts went there.
 No other answer is allowed meanwhile: slowness is not a partition, so `cut_off` would be wrong, and `unavailable` is no answer.
 
 We built the obvious cure as a prototype (`3dbf380`): a slow sync holds up the next for only a quarter of its time, and the leader makes entries without waiting for commits.
