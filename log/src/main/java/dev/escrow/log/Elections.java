@@ -16,9 +16,10 @@ import java.util.random.RandomGenerator;
  * it would meet every caller's retry at once, in code that it has not yet run. So that one is given
  * longer, and a dead one is not.
  *
- * <p>A machine may be too full to get even a pulse out. But a leader that was replaced alive says
- * so, and each such mistake makes the site wait over twice as long for the next (as the eventually
- * perfect detector of Chandra and Toueg does, 1996). Deaths, however many, cost no patience.
+ * <p>A machine may be too full to get even a pulse out. But a leader that was replaced while at
+ * work says so, and each such mistake makes the site wait over twice as long for the next (as the
+ * eventually perfect detector of Chandra and Toueg does, 1996). Deaths, however many, cost no
+ * patience.
  */
 final class Elections {
   static final int SILENCE_TICKS = 10;
@@ -97,7 +98,7 @@ final class Elections {
     lastLeadersTerm = replica.term();
   }
 
-  /** A leader, which may be this node, has lost its place against its will. */
+  /** A leader, which may be this node, was replaced while it was running and in reach. */
   void noteMistake() {
     mistakes = Math.min(mistakes + 1, MAX_MISTAKES);
     mistakesChangedTick = ticks;

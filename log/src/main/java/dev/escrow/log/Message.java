@@ -62,7 +62,7 @@ sealed interface Message {
   /** The leader asks a follower that has its whole log to stand for election. */
   record TakeOver(int term, Position last) implements Message {}
 
-  /** From a leader that has lost its place against its will, and so was not dead. */
+  /** From a leader that was replaced while it was running and in reach. */
   record Deposed() implements Message {}
 
   /** The leader no longer has in memory what the follower lacks, and names a node to copy from. */

@@ -266,9 +266,13 @@ public final class Node {
     return leader != null ? leader.view() : ledger.view();
   }
 
-  /** One that is cut off cannot be tried. */
-  private int sitesWithoutBeacons() {
-    return ledger.topology().roster().members() & ~(1 << site | view().watched() | view().cut());
+  /**
+   * One site's are enough, or a newcomer's firewall would keep every site unready. A site that is
+   * cut off from all the others is still ready.
+   */
+  private boolean beaconsHavePassed() {
+    int others = ledger.topology().roster().members() & ~(1 << site);
+    return (others & view().watched()) != 0 || (others & ~view().cut()) == 0;
   }
 
   private void admit(Attempt attempt) {
@@ -315,7 +319,7 @@ public final class Node {
     long now = loop.nanos();
     long pauseNanos = TICK_NANOS;
     hasServed |= serving();
-    hasBeacons |= serving() && sitesWithoutBeacons() == 0;
+    hasBeacons |= serving() && beaconsHavePassed();
     forwarding.tick();
     if (leader != null) {
       leader.tick();

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Answers that stay on time while connections stall, links break, and leaders are busy. */
@@ -368,6 +369,26 @@ class TroubledLinksTest {
     firewall.getFirst().heal();
     story.pass(500);
     assertThat(nodes).allMatch(story::isReady);
+  }
+
+  @Test
+  void oneSitesFirewallKeepsOnlyThatSiteUnready() {
+    var story =
+        new Story(
+            world ->
+                world
+                    .wires()
+                    .filter(
+                        (from, to, channel, _) ->
+                            channel.isDatagram() && (from.site() == 2 || to.site() == 2)),
+            3,
+            "iad",
+            "fra",
+            "syd");
+    story.pass(20_000);
+    List<String> ready =
+        Stream.of("iad", "fra", "syd").filter(site -> story.isReady(story.leader(site))).toList();
+    assertThat(ready).hasSize(2);
   }
 
   @Test
