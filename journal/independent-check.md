@@ -4,38 +4,34 @@
 the promises and how each is tested. A seed fixes the draws, not the timing, so only a scripted test shows that a finding is mended.
 
 ## The latest round
-Every run is here, and none was repeated without a change. *Wrong* counts accounts, with the number of the finding below. Each was on real processes, on a few cores of a busy machine, so its late answers say little.
-The first three were made while the scene for a lost site was being written.
+Every run is here, on real processes, and none was repeated without a change. **None that was judged had a wrong answer.** The last three are of the last change to the service.
+The others shared their few cores with other work, so their late answers say little.
 
 | Commit | Cores | `check/run` | Calls | Faults | Wrong | Late: connected | partitioned |
 |---|--:|---|--:|--:|--:|--:|--:|
-| `2ef2b19` | 3 | `--lose iad --duration 20 --faults isolate,kill_leader --rate 40` | 24,237 | 8 | **2** (12) | 0 | 0 |
-| `2ef2b19` | 3 | The same with `--seed 2 --cut-first --rate 50` | 35,001 | 8 | 0 | 0 | 3 |
-| `39cc34b` | 3 | `--seed 5 --sites iad,fra,sin,gru --lose fra --cut-first --duration 100 --rate 50` | 72,349 | 44 | 0 | 0 | 10 |
-| `39cc34b` | 3 | `--seed 4 --duration 120 --rate 50`, with UDP blocked | 45,647 | 39 | 0 | 1 | 467 |
-| `acdc53e` | 3 | `--rate 60` | 77,713 | 67 | 0 | 0 | 0 |
-| `acdc53e` | 3 | `--seed 12 --nodes 4 --lose iad --cut-first --duration 120 --rate 50` | 78,573 | 49 | 0 | 0 | 0 |
-| `acdc53e` | 3 | `--seed 13 --sites iad,fra,sin,sjc --lose iad --duration 120 --rate 50` | 72,742 | 47 | 0 | 1 | 3 |
-| `b665759` | 3 | `--seed 14 --lose steward --cut-first --duration 120 --rate 60` | 88,699 | 45 | **1** (13) | 0 | 0 |
-| `fb32b0b` | 3 | The same, after the mending of 13 | 90,568 | 43 | 0 | 1 | 0 |
-| `fb32b0b` | 10 | With no options | 186,921 | 77 | **1** (14) | 10 | 0 |
-| `fb32b0b` | 10 | `--seed 11 --sites iad,fra,sin,sjc,gru,syd --lose steward --cut-first --duration 150` | 276,346 | 80 | **3** (15) | 0 | 3 |
-| `fb32b0b` | 3 | `--seed 16 --sites iad,fra,sin,gru --lose steward --duration 120 --rate 50` | 87,352 | 40 | 0 | 7 | 1 |
-| `fb32b0b` | 10 | `--seed 15 --nodes 4 --lose steward --duration 120` | 211,421 | 51 | 0 | 0 | 13 |
-| `e7fc41b` | 10 | With no options, after the mending of 14 | 186,427 | 72 | 0 | 3 | 0 |
-| `4f21600` | 5 | Seed 11 as above, after the mending of 15 | 285,532 | 80 | 0 | 1 | 12 |
-| `0f6d950` | 5 | Seed 14 as above. **Spoilt:** the shell that had started it ended while a site was paused, so the system woke that site's nodes and hung up on them | 271,533 | 37 | void | | |
+| `4f21600` | 5 | `--seed 11 --sites iad,fra,sin,sjc,gru,syd --lose steward --cut-first --duration 150`, which had shown finding 15 | 285,532 | 80 | 0 | 1 | 12 |
+| `0f6d950` | 5 | `--seed 14 --lose steward --cut-first --duration 120 --rate 60`. **Spoilt:** the shell that had started it ended while a site was paused, so the system woke that site's nodes and hung up on them | 271,533 | 37 | void | | |
 | `0f6d950` | 5 | `--seed 16 --sites iad,fra,sin,gru --lose steward --duration 120` | 245,885 | 44 | 0 | 74 | 129 |
 | `0f6d950` | 5 | `--seed 17 --sites iad,fra,sin,sjc,gru --lose steward --duration 100` | 204,641 | 32 | 0 | 26 | 17 |
 | `0f6d950` | 5 | `--seed 18 --sites iad,fra,sin,gru --lose gru --cut-first --duration 100` | 226,595 | 34 | 0 | 141 | 45 |
 | `592467b` | 5 | Seed 14 as above | 84,031 | 43 | 0 | 1 | 24 |
 | `592467b` | 5 | Seed 11 as above, on cores so busy that the recorders stalled 1,214 times | 442,854 | 51 | 0 | 3,074 | 20,782 |
 | `e541786` | 5 | `--seed 19 --sites iad,fra,sin,gru --lose steward --cut-first --duration 100 --rate 80`; they stalled 292 times | 179,455 | 32 | 0 | 193 | 2,089 |
+| `554028a` | 5 | `--rate 80` | 110,584 | 56 | 0 | 57 | 20 |
+| `e541786` | 5 | `--seed 21 --sites iad,fra,sin,gru --lose steward --cut-first --duration 100 --rate 80` | 152,993 | 28 | 0 | 55 | 893 |
+| `a56aa71` | 5 | `--seed 4 --duration 120 --rate 50`, with UDP blocked | 46,688 | 39 | 0 | 0 | 395 |
+| `a56aa71` | 5 | `--seed 22 --nodes 4 --lose steward --duration 120 --rate 60` | 97,160 | 43 | 0 | 0 | 2 |
+| `6dcc624` | 10 | With no options | 200,336 | 68 | 0 | 0 | 4 |
+| `6dcc624` | 10 | `--seed 23 --nodes 4 --duration 150` | 163,219 | 50 | 0 | 0 | 0 |
+| `6dcc624` | 10 | Seed 11 as above | 300,525 | 74 | 0 | 0 | 6 |
+
+Of the last ten late answers, eight were retries of two [racers that a cut left undecided](racers.md). Two were minted IDs that `fra` forwarded to `syd`, 267 ms there and back,
+a quarter of a second before its status showed its census over. They took 278 and 496 ms, where 200 were still owed.
 
 It also recorded beside `faults` on 436 one-core machines, at `5682082`, where [the sites kept holding elections](election-storm.md). Of 94,903 calls about 12,000 were late, and **5 accounts were `unsettled`**; nothing else was wrong. Beside two later runs, near `1129d2a` and `612a6f2`, it found no wrong answer and nothing unsettled; 1,135 of 56,054 calls were late, and 1,647 of 58,786, with one balance incomplete.
 
-Without UDP, the 467 were a prompt `unavailable` after a cut's first second, and the alarm was raised, as [the guarantees](../docs/guarantees.md) say.
-A lost steward's limits are real: in the run at `b665759`, of 2,293 accounts, 55 lacked an acknowledged purchase at the end, 78 had one credited anew,
+Without UDP, all but one of the 395 were a prompt `unavailable` after a cut's first second, and the alarm was raised, as [the guarantees](../docs/guarantees.md) say.
+A lost steward's limits are real: in an earlier run, at `b665759`, of 2,293 accounts, 55 lacked an acknowledged purchase at the end, 78 had one credited anew,
 35 showed fewer units redeemed than had been told yes, and 74 had own-ID purchases held back. The scene crowds purchases into the seconds for which the steward sells while cut off.
 
 ## What it has found
@@ -59,28 +55,32 @@ Numbers 1 to 4 have tests in `LedgerTest` or `ServerTest`, and 5 to 10 in `Found
 14. **Finding 1 came back** with `1b0b76f`: the steward's own site charged the duplicate after the read had polled it, and no longer told the steward at once. A read now polls that site last.
 15. **After a fence, three accounts of 5,879 were each wrong by one duplicate own ID,** in the write-off or in `purchased`. [Duplicates are now counted by payment](losing-a-site.md), and `FenceTest` has all three.
 
-Earlier rounds made some 20 runs of up to 360,000 calls. In the last four, at `dd2dc3b` and `a6c672a` on 17 cores, none of 768,000 calls was wrong, and 89 were late.
+Earlier rounds made some 35 runs of up to 360,000 calls.
 By hand: a site whose disks were all rolled back over three minted redemptions did not stop, and spent them again, as it had sent nothing about them.
 
 ## Corrections to the check itself
 - **It reported `lost` 45 times beside [`wipe` on one-core machines](one-core.md), by an unsound rule** that held the closing read to what callers learned later. Two were traced to that;
   the other 43 records are gone. On a starved site here the old rule gave 43 again, all traced, and the new one none. That makes the same cause likely, and does not prove it.
 - A global read sets rights moving, so the audit's local reads now go first.
-- The first run with a lost site also reported `written_off_twice` for 12 accounts. Each had an ID that the lost site had charged too, which the write-off may hold. Such IDs are now left out of that bound.
-- The second was held to 200 ms while the census was ending, when some sites were connected again. Either limit is now accepted from the first site's end of it to the last's.
+- The first runs with a lost site showed two rules to be wrong, and a second reader found both corrections too loose. A write-off may now hold only IDs that the lost site could have charged,
+  not all that were sent to it. Each site owes 200 ms until its own census ends, not the first site's; the old rule would have passed the two forwarded calls above.
+- **It let off every duplicate begun before a loss,** since it took the audit's own replay for a retry after the fence. The six judged runs up to `592467b` were judged again without that, and pass.
+- It could have missed [a loan read as redeemed](what-reviews-found.md), since the undecided request that caused the loan counted towards its bound for ever. That now ends at its refusal, and idle accounts are read as a cut heals.
+  Only a doctored record has shown this rule to fire.
 
 ## Second readings of changed tests
-Every change to a test, a check or a fault injector since `6836501` was read by someone who had not written it. Those not named here were as strict or stricter.
+Every change to a test, a check or a fault injector since `1834556` was read by someone who had not written it. Those not named here were as strict or stricter.
 
 | Change | As strict? | Now |
 |---|---|---|
-| `dd299a8`: without UDP, `cut_off` is due after 10 s, not one | **No.** But a stall looks the same, and late is better than wrong. It also judged one answer only by its time | A stated limit; `516e752` judges the answer |
-| `e5bfe5d`: an undecided racer is late | Stricter, but one case was dropped as its tests moved | Restored in `6a034fe` |
-| `5afbf39`: entries at once, given spare processors | No seed ran that path | A tenth do, since `20df25f` |
-| `d5cf375`, `3ce3480`: `bench` touches heaps, runs nodes under `nice`, and warms its driver | No check moved, but the setting is kinder | Figures from before are not like for like |
-| `5a1393b`: a packet that is sent again into a cut is lost | Yes. It followed a failed seed, but the model was wrong: such a packet crossed the cut | Unchanged |
+| `a04787d`: on a crowded machine, `bench` has restarted nodes yield, and gives nodes a larger nursery | **No.** It followed a failed run, and slower restarts meant more excused calls | The yielding is undone (`ac0248f`). The nursery and `nice` stay, so [figures are not like for like](../BENCHMARKS.md) |
+| `7ceedff`: an attempt at a faulty node does not start a fetch's 500 ms | Yes, at every sound node. The old rule was wrong, as the contract excuses that attempt | Behind a slow disk the clock starts one attempt later |
+| `ddb9c48`: the new `CrowdedFaults` puts no step in delay within 50 ms of a heal | No older test is looser, but it was narrowed after 4 of 12,000 failed. Nothing can tell those from no heal | A stated limit |
+| `612a6f2`: a test of patience with leaders uses pauses, not overwork | Not the same case. It followed a change of design, and both are from this round | Unchanged |
+| `6effd58`: `one-site-deaths` has a new seed | Yes. The old one no longer killed a relay | It has not been run with the new one |
 
-Of the earlier rounds' changes, several were looser. Two were reverted, and the rest have been made strict again, except that planted bugs may take 1,000 seeds to catch, not 500.
+Of the earlier rounds' changes, several were looser. Two were reverted, and the rest have been made strict again, with three exceptions: planted bugs may take 1,000 seeds to catch, not 500;
+without UDP, `cut_off` is due after 10 s, not one; and `bench` warms its driver and touches the nodes' heaps.
 
 ## Excuses in `workload` that are looser than the contract
 
