@@ -20,6 +20,10 @@ Milliseconds from the heal to the last ID, over five runs of two simulated sites
 
 The third row still flooded a link of 500 KB/s, since its best time was taken behind a queue. The last made frames too large for a link that then slowed down, so frames now follow what has really been in flight.
 
+**It is not cured.** `partition-2h` then passed once, and at `7ceedff` had seven late answers. The five that it printed were sent 0.86 to 1.0 s after the heal, and answered at about 1.6 s.
+We have not traced them. The first column, with 3 nodes a site, took 1,090 to 1,175 ms by then. Three things are suspect. A frame that a datagram has overtaken is not timed, so the window does not grow by it.
+Among 12 sites a backlog may start by a relay. And fra takes in about 25 MB from all the others, at 128 KB an entry. The 0.75 s could also be nearer 1, which would have spared four of those five.
+
 | Argued, and not built | Why not |
 |---|---|
 | Send the IDs of the account that is asked for first | It needs an index of the backlog by account, or a scan of up to 30 MB in the ledger |
