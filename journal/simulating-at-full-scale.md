@@ -7,7 +7,7 @@ The same code ran a tenth to a half slower on one core, or in one minute, than i
 | Run | Live heap, at most | Earlier | Latest |
 |---|--:|--:|--:|
 | `hot-drain` | Under 8 GB | 108 s | 114 s |
-| `peak` | 22 GB | 624 s alone on four cores; 725 to 781 s on two | 585 s alone; 645 s sharing |
+| `peak` | 22 GB | 624 s alone on four cores; 725 to 781 s on two | 585 s alone; 645 and 699 s sharing |
 | `partition-2h` | 18 GB | 1,618 and 1,864 s | 1,295 to 1,528 s |
 | `churn` | About 16 GB | 1,320 s | 1,110 and 1,240 s |
 | `faults` | Over 30 GB | 1,550 and 2,108 s | Out of memory |
