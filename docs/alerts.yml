@@ -63,7 +63,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is down or cannot catch up"
+          summary: "{{ $labels.instance }} is down, cannot catch up, or has no leader"
           action: Read its log. While the rest of its site is well, it can start on an empty disk.
 
       - alert: EscrowSlowAnswers

@@ -357,7 +357,7 @@ paths:
   /readyz:
     get:
       operationId: ready
-      summary: Whether to send calls here. A site that is cut off is still ready.
+      summary: Whether to send calls here. A site that is cut off is still ready. A node that has had no leader for 4 s is not.
       security: []
       responses:
         "200": {$ref: "#/components/responses/Text"}

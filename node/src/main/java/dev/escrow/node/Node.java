@@ -50,6 +50,9 @@ public final class Node {
   /** A site that has had no leader for this long is down. */
   private static final long SITE_DOWN_NANOS = Millis.toNanos(1_500);
 
+  /** A node that has had no leader for this long is not ready. The slowest failover takes 3.5 s. */
+  private static final long UNREADY_AFTER_NANOS = Millis.toNanos(4_000);
+
   private final Host host;
   private final Loop loop;
   private final int site;
@@ -234,7 +237,7 @@ public final class Node {
       alarms.addAll(leader.links().alarms());
     }
     return new NodeStatus(
-        serving() && hasBeacons,
+        serving() && hasBeacons && hadLeaderLately(),
         log.leader(),
         log.term(),
         log.progress(),
@@ -243,6 +246,11 @@ public final class Node {
         ledger.isCounting(),
         alarms,
         counters.byName());
+  }
+
+  /** Whether this node has led, or has heard from a leader, in the last few seconds. */
+  private boolean hadLeaderLately() {
+    return Math.min(log.leaderSilenceNanos(), loop.nanos() - ledNanos) < UNREADY_AFTER_NANOS;
   }
 
   /** This and {@link #serving} are the parts of the {@link #status} that go with every reply. */

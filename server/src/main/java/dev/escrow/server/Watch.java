@@ -82,7 +82,11 @@ final class Watch {
 
   private void log(View before, View now) {
     if (now.ready() != before.ready()) {
-      LOG.info(now.ready() ? "{} is ready" : "{} is catching up with its site", now.name());
+      LOG.info(
+          now.ready()
+              ? "{} is ready"
+              : "{} is not ready: it is catching up, or its site has no leader or has stopped",
+          now.name());
     }
     now.alarms().stream().filter(alarm -> !before.alarms().contains(alarm)).forEach(LOG::error);
     if (now.alarms().isEmpty() && !before.alarms().isEmpty()) {

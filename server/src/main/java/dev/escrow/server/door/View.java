@@ -9,7 +9,8 @@ import java.util.SortedMap;
  * A node as it was a moment ago, for threads other than its loop.
  *
  * @param file the latest edition that it has taken up
- * @param ready whether callers should come here: it has caught up, and is not stuck or stopping
+ * @param ready whether callers should come here: it has caught up, has had a leader lately, and is
+ *     not stuck or stopping
  * @param alarms the node's, and those of the server around it
  * @param counters likewise
  */

@@ -33,7 +33,7 @@ final class Router {
   private static final Reply.Problem UNREADY =
       new Reply.Problem(
           Code.UNAVAILABLE,
-          "this node is catching up, stuck or stopping, or UDP has never reached another site");
+          "this node is catching up, stuck or stopping, its site has no leader, or UDP has never reached another site");
   private static final JsonFactory JSON = new JsonFactory();
 
   /** Who answers a request. */
