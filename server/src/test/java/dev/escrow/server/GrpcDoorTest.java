@@ -20,6 +20,7 @@ import dev.escrow.api.v1.TaggedCall;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
@@ -29,6 +30,7 @@ import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
@@ -194,6 +196,30 @@ class GrpcDoorTest {
     assertThat(catchThrowable(() -> health.check(request))).hasMessageNotContaining("NOT_FOUND");
     for (int call = 0; call < 4_200; call++) { // Those that end make room again.
       health.check(HealthCheckRequest.getDefaultInstance());
+    }
+  }
+
+  @Test
+  void strangersWhoKeepHealthCallsOpenDoNotKeepOthersOut() throws Exception {
+    var request = HealthCheckRequest.getDefaultInstance();
+    List<ManagedChannel> strangers = new ArrayList<>();
+    try {
+      for (int connection = 0; connection < 5; connection++) {
+        strangers.add(
+            NettyChannelBuilder.forAddress(server.member.grpc().resolve()).usePlaintext().build());
+        for (int call = 0; call < 1_000; call++) {
+          var watch = HealthGrpc.newBlockingStub(strangers.getLast()).watch(request);
+          var _ = catchThrowable(watch::next); // Whether it is admitted or not, the server has it.
+        }
+      }
+
+      var health = HealthGrpc.newBlockingStub(server.grpc(""));
+      assertThat(health.check(request).getStatus()).isEqualTo(ServingStatus.SERVING);
+      assertThat(
+              catchThrowable(() -> HealthGrpc.newBlockingStub(strangers.getFirst()).check(request)))
+          .hasMessageContaining("too many health calls");
+    } finally {
+      strangers.forEach(ManagedChannel::shutdownNow);
     }
   }
 

@@ -55,7 +55,8 @@ public final class GrpcDoor {
             .addService(
                 ServerInterceptors.intercept(ProtoReflectionServiceV1.newInstance(), credentials))
             .addService(ServerInterceptors.intercept(health.getHealthService(), healthLimit))
-            .addStreamTracerFactory(healthLimit)
+            .addTransportFilter(healthLimit)
+            .addStreamTracerFactory(new HealthLimit.Size())
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .handshakeTimeout(10, SECONDS)
