@@ -17,6 +17,7 @@ import dev.escrow.api.v1.EscrowGrpc;
 import dev.escrow.api.v1.PurchaseRequest;
 import dev.escrow.api.v1.StatusRequest;
 import dev.escrow.server.security.Access;
+import dev.escrow.server.security.Guard;
 import dev.escrow.server.security.Keyring;
 import dev.escrow.server.security.Role;
 import io.grpc.netty.NettyChannelBuilder;
@@ -29,6 +30,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,6 +98,26 @@ class AccessTest {
     assertThat(((Reply.Problem) stream.ask(Call.balance("acme"))).code()).isEqualTo(Code.FORBIDDEN);
     assertThat(stream.ask(Call.balance("globex"))).isInstanceOf(Reply.Balance.class);
     assertThat(server.node.calls()).containsExactly(Call.balance("globex"));
+  }
+
+  @Test
+  void aTokenIsGoodOnlyFromItsStartEvenOnOneConnection() {
+    Keyring.Key key = server.keyring.keys().getFirst();
+    String header =
+        "Bearer "
+            + JWT.create()
+                .withKeyId(key.id())
+                .withJWTId("1")
+                .withClaim("roles", List.of("admin"))
+                .withNotBefore(tomorrow)
+                .withExpiresAt(tomorrow.plusSeconds(60))
+                .sign(Algorithm.HMAC256(key.secret()));
+    var now = new AtomicReference<>(tomorrow.minusSeconds(1));
+    Guard.Checker connection = new Guard(server.keys, now::get).newChecker();
+
+    assertThat(connection.check(header)).isInstanceOf(Access.Denied.class);
+    now.set(tomorrow);
+    assertThat(connection.check(header)).isInstanceOf(Access.Granted.class);
   }
 
   @Test

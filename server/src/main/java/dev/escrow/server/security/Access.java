@@ -46,10 +46,16 @@ public sealed interface Access {
    * A valid token.
    *
    * @param accounts the only accounts that it is good for, or null for all
+   * @param start when it becomes good, which is its {@code nbf}
    */
-  record Granted(Set<Role> roles, @Nullable Set<String> accounts, Instant expiry)
+  record Granted(Set<Role> roles, @Nullable Set<String> accounts, Instant start, Instant expiry)
       implements Access {
     public static final Granted EVERYTHING = new Granted(EnumSet.of(Role.ADMIN), null, Instant.MAX);
+
+    /** A token that is good at once, whatever the clock of the node that checks it. */
+    public Granted(Set<Role> roles, @Nullable Set<String> accounts, Instant expiry) {
+      this(roles, accounts, Instant.MIN, expiry);
+    }
 
     @Override
     public Reply.@Nullable Problem objection(Call call) {

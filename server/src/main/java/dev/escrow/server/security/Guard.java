@@ -2,6 +2,7 @@ package dev.escrow.server.security;
 
 import dev.escrow.server.config.SetupException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.Set;
@@ -12,6 +13,7 @@ public final class Guard {
   private static final String SCHEME = "Bearer ";
   private static final Access MISSING = new Access.Denied("send 'Authorization: Bearer <token>'");
   private static final Access EXPIRED = new Access.Denied("this token has expired");
+  private static final Access EARLY = new Access.Denied("this token is not valid yet: see its nbf");
 
   private final @Nullable Path file;
   private final InstantSource clock;
@@ -85,9 +87,14 @@ public final class Guard {
         lastHeader = authorization;
         lastKeyring = current;
       }
-      return lastAccess instanceof Access.Granted grant && clock.instant().isAfter(grant.expiry())
-          ? EXPIRED
-          : lastAccess;
+      return lastAccess instanceof Access.Granted grant ? at(clock.instant(), grant) : lastAccess;
+    }
+
+    private static Access at(Instant now, Access.Granted grant) {
+      if (now.isBefore(grant.start())) {
+        return EARLY;
+      }
+      return now.isAfter(grant.expiry()) ? EXPIRED : grant;
     }
 
     /** In constant time, since a proxy may put two callers on one connection. */

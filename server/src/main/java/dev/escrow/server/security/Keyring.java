@@ -22,7 +22,7 @@ import java.util.TreeSet;
 
 /**
  * The keys that sign and verify tokens, which are JWTs under HS256 with the claims {@code jti},
- * {@code roles}, {@code exp} and perhaps {@code accounts}.
+ * {@code roles}, {@code exp}, and perhaps {@code nbf} and {@code accounts}.
  *
  * @param keys any of them verifies, and the last signs
  * @param revoked the {@code jti} of each token that is no longer good
@@ -101,13 +101,16 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
             .withJWTId(SecretFiles.randomHex(8))
             .withClaim("roles", grant.roles().stream().sorted().map(Role::text).toList())
             .withExpiresAt(grant.expiry());
+    if (grant.start().isAfter(Instant.MIN)) {
+      token.withNotBefore(grant.start());
+    }
     if (grant.accounts() != null) {
       token.withClaim("accounts", grant.accounts().stream().sorted().toList());
     }
     return token.sign(Algorithm.HMAC256(key.secret()));
   }
 
-  /** Checks all but the expiry, which must be checked again at each use anyway. */
+  /** Checks all but the start and the expiry, which must be checked again at each use anyway. */
   Access verify(String text) {
     try {
       DecodedJWT token = JWT.decode(text);
@@ -135,6 +138,9 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
     roles.removeIf(role -> !named.contains(role.text()));
     Claim accounts = token.getClaim("accounts");
     return new Access.Granted(
-        roles, accounts.isMissing() ? null : Set.copyOf(accounts.asList(String.class)), expiry);
+        roles,
+        accounts.isMissing() ? null : Set.copyOf(accounts.asList(String.class)),
+        requireNonNullElse(token.getNotBeforeAsInstant(), Instant.MIN),
+        expiry);
   }
 }
