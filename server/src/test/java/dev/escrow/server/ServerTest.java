@@ -12,10 +12,14 @@ import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.SetupException;
 import dev.escrow.server.machine.DataFolder;
+import dev.escrow.server.machine.FileDisk;
+import dev.escrow.server.machine.NettyLoop;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -64,6 +68,26 @@ class ServerTest {
     assertThat(data.resolve("owner.json")).hasContent(owner);
     assertThat(owner).doesNotContain("secret");
     DataFolder.claim(data, Clusters.of(2), SELF).close(); // Addresses may change.
+  }
+
+  @Test
+  void onlyItsOwnerCanReadWhatANodeWrites() throws Exception {
+    try (var claimed = DataFolder.claim(data, file, SELF);
+        var loop = new NettyLoop(_ -> {})) {
+      var disk = new FileDisk(claimed.state(), loop);
+      disk.open("log/segment").close();
+      disk.link("log/segment", "checkpoint/1/segment");
+    }
+
+    try (Stream<Path> written = Files.walk(data)) {
+      assertThat(written.toList())
+          .hasSizeGreaterThan(8)
+          .allSatisfy(
+              path ->
+                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                      .as(path.toString())
+                      .endsWith("------"));
+    }
   }
 
   @Test

@@ -29,7 +29,7 @@ public final class SecretFiles {
   public static void write(Path path, String text) {
     Path folder = requireNonNull(path.toAbsolutePath().getParent());
     try {
-      Files.createDirectories(folder);
+      Files.createDirectories(folder, OwnerOnly.FOLDER);
       Path draft = Files.createTempFile(folder, ".draft", "");
       Files.writeString(draft, text, WRITE, SYNC);
       Files.move(draft, path, ATOMIC_MOVE);

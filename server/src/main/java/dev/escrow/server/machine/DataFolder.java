@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.JsonFiles;
+import dev.escrow.server.config.OwnerOnly;
 import dev.escrow.server.config.SetupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +16,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -64,7 +66,8 @@ public final class DataFolder implements AutoCloseable {
     DataFolder claimed;
     try {
       create(folder.toAbsolutePath());
-      claimed = new DataFolder(folder, FileChannel.open(folder.resolve("lock"), CREATE, WRITE));
+      var lock = FileChannel.open(folder.resolve("lock"), Set.of(CREATE, WRITE), OwnerOnly.FILE);
+      claimed = new DataFolder(folder, lock);
     } catch (IOException e) {
       throw new SetupException("cannot use the data folder " + folder, e);
     }
@@ -88,7 +91,7 @@ public final class DataFolder implements AutoCloseable {
     Path parent = folder.getParent();
     if (parent != null && !Files.isDirectory(folder)) {
       create(parent);
-      Files.createDirectories(folder);
+      Files.createDirectories(folder, OwnerOnly.FOLDER);
       try (var names = FileChannel.open(parent, READ)) {
         names.force(true);
       }

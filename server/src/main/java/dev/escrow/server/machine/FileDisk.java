@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.escrow.host.Disk;
 import dev.escrow.host.Loop;
+import dev.escrow.server.config.OwnerOnly;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,7 +45,7 @@ public final class FileDisk implements Disk {
   public FileDisk(Path root, Loop loop) {
     this.root = root.toAbsolutePath().normalize();
     this.loop = loop;
-    run(() -> Files.createDirectories(this.root));
+    run(() -> Files.createDirectories(this.root, OwnerOnly.FOLDER));
     // A process that was killed may have left names that can be seen but are not yet durable.
     changedFolders.add(this.root);
     list("").forEach(path -> noteChanged(resolve(path)));
@@ -53,7 +54,8 @@ public final class FileDisk implements Disk {
   @Override
   public File open(String path) {
     Path file = resolve(path);
-    return new OpenFile(create(file, () -> FileChannel.open(file, CREATE, READ, WRITE)));
+    return new OpenFile(
+        create(file, () -> FileChannel.open(file, Set.of(CREATE, READ, WRITE), OwnerOnly.FILE)));
   }
 
   @Override
@@ -119,7 +121,7 @@ public final class FileDisk implements Disk {
   }
 
   private synchronized <T> T create(Path file, Io<T> creation) {
-    run(() -> Files.createDirectories(file.getParent()));
+    run(() -> Files.createDirectories(file.getParent(), OwnerOnly.FOLDER));
     noteChanged(file);
     return call(creation);
   }
