@@ -46,6 +46,8 @@ final class InitCommand implements Callable<Void> {
   private static final int HTTP_PORT = 8100;
   private static final int GRPC_PORT = 8200;
   private static final Duration TOKEN_LIFE = Duration.ofDays(365);
+  private static final List<String> SECRETS =
+      List.of("/cluster.json", "/token-keys.json", "/tls/", "/tokens/");
 
   @Parameters(paramLabel = "DIR", description = "Where to put them.")
   Path dir;
@@ -83,6 +85,7 @@ final class InitCommand implements Callable<Void> {
     if (!hostsBySite.isEmpty()) {
       describeCluster().write(clusterFile);
     }
+    keepOutOfGit();
     if (!hostsByNewSite.isEmpty()) {
       grow(ClusterFile.read(clusterFile)).write(clusterFile);
     }
@@ -103,6 +106,16 @@ final class InitCommand implements Callable<Void> {
         """,
         dir, file.sites().getFirst().nodes().getFirst().name());
     return null;
+  }
+
+  /** The folder may hold the operator's own files too, so the secrets are named one by one. */
+  private void keepOutOfGit() throws IOException {
+    Path ignored = dir.resolve(".gitignore");
+    var lines = new ArrayList<>(Files.exists(ignored) ? Files.readAllLines(ignored) : List.of());
+    List<String> missing = SECRETS.stream().filter(secret -> !lines.contains(secret)).toList();
+    if (lines.addAll(missing)) {
+      Files.write(ignored, lines);
+    }
   }
 
   private ClusterFile describeCluster() throws IOException {
@@ -166,7 +179,7 @@ final class InitCommand implements Callable<Void> {
     Keyring keyring = Keyring.fresh();
     for (Role role : Role.values()) {
       var grant = new Access.Granted(EnumSet.of(role), null, Instant.now().plus(TOKEN_LIFE));
-      SecretFiles.write(dir.resolve("tokens").resolve(role.text()), keyring.issue(grant) + "\n");
+      SecretFiles.write(dir.resolve("tokens").resolve(role.text()), keyring.issue(grant));
     }
     keyring.write(keys);
   }

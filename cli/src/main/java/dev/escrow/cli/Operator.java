@@ -2,6 +2,7 @@ package dev.escrow.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.escrow.api.BearerToken;
 import dev.escrow.bench.demo.DemoFile;
 import dev.escrow.core.Loss;
 import dev.escrow.server.config.ClusterFile;
@@ -198,7 +199,7 @@ final class Operator {
             .timeout(PATIENCE)
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     if (token != null) {
-      request.header("Authorization", "Bearer " + token);
+      request.header("Authorization", BearerToken.header(token));
     }
     try {
       var response = client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());

@@ -1,5 +1,6 @@
 package dev.escrow.client;
 
+import dev.escrow.api.BearerToken;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.MintedId;
@@ -61,7 +62,8 @@ public final class EscrowClient implements AutoCloseable {
     nodeCount = settings.addresses.size();
     timeout = settings.timeout;
     thread = new ClientThread("escrow-client-" + site);
-    connector = new GrpcConnector(settings.addresses, settings.credentials, settings.token, thread);
+    connector =
+        new GrpcConnector(settings.addresses, settings.credentials, settings.authorization, thread);
     var random = new SplittableRandom(idRandom.nextLong());
     dispatcher =
         CompletableFuture.supplyAsync(
@@ -223,7 +225,7 @@ public final class EscrowClient implements AutoCloseable {
 
     private final String site;
     private final List<String> addresses;
-    private String token = "";
+    private String authorization = BearerToken.header("");
     private ChannelCredentials credentials = InsecureChannelCredentials.create();
     private Duration timeout = Duration.ofSeconds(10);
     private int maxUnfinished = 100_000;
@@ -241,9 +243,9 @@ public final class EscrowClient implements AutoCloseable {
       this.addresses = List.copyOf(addresses);
     }
 
-    /** The bearer token that every call carries. */
+    /** The bearer token that every call carries. White space round it is ignored. */
     public Builder token(String token) {
-      this.token = token;
+      authorization = BearerToken.header(token);
       return this;
     }
 

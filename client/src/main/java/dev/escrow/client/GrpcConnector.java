@@ -34,14 +34,17 @@ final class GrpcConnector implements Connector {
 
   private final List<String> addresses;
   private final ChannelCredentials credentials;
-  private final String token;
+  private final String authorization;
   private final Executor clientThread;
 
   GrpcConnector(
-      List<String> addresses, ChannelCredentials credentials, String token, Executor clientThread) {
+      List<String> addresses,
+      ChannelCredentials credentials,
+      String authorization,
+      Executor clientThread) {
     this.addresses = addresses;
     this.credentials = credentials;
-    this.token = token;
+    this.authorization = authorization;
     this.clientThread = clientThread;
     ReplyBatches.preload();
   }
@@ -95,7 +98,7 @@ final class GrpcConnector implements Connector {
 
   private Metadata headers() {
     var headers = new Metadata();
-    headers.put(Messages.AUTHORIZATION, "Bearer " + token);
+    headers.put(Messages.AUTHORIZATION, authorization);
     return headers;
   }
 

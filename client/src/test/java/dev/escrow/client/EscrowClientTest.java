@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.Messages;
 import dev.escrow.api.Reply;
 import io.grpc.InsecureServerCredentials;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
 import io.grpc.ServerCredentials;
+import io.grpc.ServerInterceptor;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
@@ -23,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 import javax.net.ssl.KeyManagerFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -35,6 +41,7 @@ class EscrowClientTest {
   private static final List<String> NOBODY = List.of("127.0.0.1:1");
 
   private final List<Server> servers = new ArrayList<>();
+  private final List<String> authorizations = new CopyOnWriteArrayList<>();
 
   @AfterEach
   void stopServers() {
@@ -95,6 +102,21 @@ class EscrowClientTest {
   }
 
   @Test
+  void sendsATokenWithoutTheNewlineOfItsFile() throws IOException {
+    try (var client = clientOf(InsecureServerCredentials.create()).token("a.b.c\n").build()) {
+      assertThat(client.call(REDEEM)).isInstanceOf(Reply.Yes.class);
+    }
+    assertThat(authorizations).containsOnly("Bearer a.b.c");
+  }
+
+  @Test
+  void refusesATokenThatNoHeaderCanCarryAndDoesNotRepeatIt() {
+    assertThatThrownBy(() -> EscrowClient.builder("iad", NOBODY).token("secret\nsecret"))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageNotContaining("secret");
+  }
+
+  @Test
   void refusesToBlockItsOwnThread() {
     var client = EscrowClient.builder("iad", NOBODY).build();
     CompletableFuture<Reply> nested =
@@ -105,8 +127,20 @@ class EscrowClientTest {
 
   private EscrowClient.Builder clientOf(ServerCredentials credentials) throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    var recorder =
+        new ServerInterceptor() {
+          @Override
+          public <Q, R> ServerCall.Listener<Q> interceptCall(
+              ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            authorizations.add(String.valueOf(headers.get(Messages.AUTHORIZATION)));
+            return next.startCall(call, headers);
+          }
+        };
     Server server =
-        NettyServerBuilder.forAddress(address, credentials).addService(new AgreeableNode()).build();
+        NettyServerBuilder.forAddress(address, credentials)
+            .addService(new AgreeableNode())
+            .intercept(recorder)
+            .build();
     servers.add(server.start());
     return EscrowClient.builder("iad", List.of("localhost:" + server.getPort()))
         .timeout(Duration.ofSeconds(30));

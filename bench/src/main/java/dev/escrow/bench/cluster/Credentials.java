@@ -1,5 +1,6 @@
 package dev.escrow.bench.cluster;
 
+import dev.escrow.api.BearerToken;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.security.Access;
@@ -77,7 +78,7 @@ public final class Credentials {
   }
 
   HttpResponse<String> get(URI uri) throws IOException, InterruptedException {
-    var request = HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token);
+    var request = HttpRequest.newBuilder(uri).header("Authorization", BearerToken.header(token));
     return http.send(request.timeout(PATIENCE).build(), BodyHandlers.ofString());
   }
 }
