@@ -18,6 +18,11 @@ So tokens are HS256 JWTs, which a customer's own systems can mint too. The price
 Keys and revoked token IDs are in that one file, which each node reads again every second. Replicating them through the log was rejected without a trial: it would
 not reach a cut-off site either, and operators already have a way to copy files. A stream's token is checked again with every batch, so revoking it ends open streams. A broken file raises an alarm and changes nothing.
 
+A token's `nbf` and `exp` are compared with the node's clock at each use, with no leeway. Our own tokens carry no `nbf`, so a slow clock refuses none of them.
+
+The token files of `init` once ended in a newline. gRPC drops a header with such a character, and logs its value. Now the files have none, and `BearerToken` strips white space
+and refuses any other bad character before a library can see it.
+
 `/livez`, `/readyz`, `/metrics` and gRPC health need no token and name no account. `/v1/status` and reflection take any valid one.
 
 ## Peers
@@ -37,3 +42,7 @@ new authority with rolling restarts; `ca.pem` may hold both meanwhile.
 `DoorFuzzTest` and `PeerNetworkTest` send damaged copies of valid HTTP requests, gRPC batches, HTTP/2 frames and peer frames over real sockets. They are seeded, not guided by coverage.
 The build runs 2,000 of each (500 for HTTP/2). One run of 25,000 with another seed found nothing. The one hole found so far came from reading:
 health calls need no token, so a stranger could have parked megabytes in each of a thousand unfinished ones. `HealthLimit` closes it.
+
+Its first form allowed 4,096 open health calls in all, so five connections of a stranger's could take them all, and a load balancer would then have called the node dead.
+Now each connection may have four, and `ConnectionLimit` bounds the connections, where the oldest stranger's makes room for a new one. Ending the oldest call instead was only argued:
+a call may be closed only from its own connection's thread, and an honest `Watch` would be the first to go.
