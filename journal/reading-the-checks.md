@@ -23,6 +23,10 @@ measured. Most have a test with a legal history and a wrong one a millisecond or
 - Every ID with an unresolved attempt for more than its yeses is looked up, in every account. A purchase has no lookup,
   so its amounts are replayed. The audit also replays a sample of yeses, with each site's last 8 before every change in
   the faults, and looks up a sample of refusals. The retention period is taken to outlast the run.
+- **A refusal is final.** An attempt that was told `unavailable` is *ruled out* by a call sent after that answer: by `insufficient` or `cut_off` for the same units
+  (for an own ID, at the same site), or by a lookup's 404, which covers every site and any units. A lookup or a replay that reveals a charge is `charged_twice`
+  if every attempt for those units was refused or ruled out. An attempt that got no reply at all is not ruled out, since the contract does not say so.
+- A 404 after a yes is `lost` at any time. A lookup that finds less than a yes is `lost` only in the audit, since two sites may have accepted different amounts.
 
 ## `wrong_refusal`
 - `insufficient`: a charge dates from its first attempt that was not refused. A duplicate charge explains nothing.

@@ -109,6 +109,27 @@ public class Attempt {
     return isWrite() && !isRefusal() && !got(Code.OVERLOADED);
   }
 
+  /** Whether it is a lookup that found no charge. */
+  final boolean foundNoCharge() {
+    return call.kind() == Call.Kind.LOOKUP && got(Code.NOT_FOUND);
+  }
+
+  /**
+   * Whether it was told {@code unavailable}, and a call sent after that has ruled out its charge. A
+   * lookup's 404 does so for every earlier attempt. A refusal does so for those that asked for the
+   * same units and, if the ID is the caller's own, asked at the same site.
+   */
+  final boolean isRuledOut() {
+    return got(Code.UNAVAILABLE)
+        && request.earliest(later -> endedBefore(later) && later.rulesOut(this)) != null;
+  }
+
+  private boolean rulesOut(Attempt earlier) {
+    boolean refused = got(Code.INSUFFICIENT) || got(Code.CUT_OFF);
+    return foundNoCharge()
+        || (refused && call.units() == earlier.call.units() && sharesDecider(earlier));
+  }
+
   /** The site that a redemption is decided by. */
   final int decidingSite() {
     return request.isMinted() ? request.mintedAt : site;

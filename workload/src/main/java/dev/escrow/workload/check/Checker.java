@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the contract's checks to a history as it unfolds. It reads only what clients sent and got
- * back, and the fault timeline. Times are nanoseconds from the start of load. Lookups and global
- * balances are judged as settled figures, so make them only in the closing audit.
+ * back, and the fault timeline. Times are nanoseconds from the start of load. Global balances are
+ * judged as settled figures, so read them only in the closing audit.
  *
  * <p>{@code journal/reading-the-checks.md} says how each open point of the contract is read.
  */
@@ -121,6 +121,15 @@ public final class Checker {
     }
   }
 
+  /** The audit's lookup of an ID, which must find the largest amount that had a yes. */
+  public void settledLookup(Attempt lookup) {
+    if (lookup.reply instanceof Reply.Yes found) {
+      lost.settled(lookup, found);
+    } else if (!lookup.foundNoCharge()) {
+      unsettled.unanswered(lookup);
+    }
+  }
+
   /** The audit's redemption of all that remains. */
   public void drained(Attempt attempt) {
     unsettled.drained(attempt);
@@ -170,11 +179,11 @@ public final class Checker {
   }
 
   private void lookedUp(Attempt lookup) {
-    if (lookup.isYes() || lookup.got(Code.NOT_FOUND)) {
-      long units = lookup.reply instanceof Reply.Yes yes ? yes.units() : 0;
-      lost.lookedUp(lookup, units);
-      chargedTwice.lookedUp(lookup, units);
-      count(lookup, units);
+    if (lookup.reply instanceof Reply.Yes yes) {
+      chargedTwice.found(lookup, yes.units());
+      count(lookup, yes.units());
+    } else if (lookup.foundNoCharge()) {
+      lost.notFound(lookup);
     }
   }
 

@@ -24,9 +24,16 @@ final class Lost {
     }
   }
 
-  /** A lookup made after settling, which found this many units or none. */
-  void lookedUp(Attempt lookup, long units) {
-    if (units < lookup.request.countedUnits) {
+  /** A lookup that says 404 claims to be certain, even during a cut. */
+  void notFound(Attempt lookup) {
+    if (lookup.request.earliest(yes -> yes.isYes() && yes.endedBefore(lookup)) != null) {
+      verdicts.violation(Check.LOST, lookup, "a lookup does not find an ID that had a yes");
+    }
+  }
+
+  /** Until it has settled, an own ID that two sites accepted may show the smaller charge. */
+  void settled(Attempt lookup, Reply.Yes found) {
+    if (found.units() < lookup.request.countedUnits) {
       verdicts.violation(Check.LOST, lookup, "a lookup finds less than had a yes");
     }
   }

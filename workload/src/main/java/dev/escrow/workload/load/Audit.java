@@ -1,7 +1,6 @@
 package dev.escrow.workload.load;
 
 import dev.escrow.api.Call;
-import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.workload.check.Attempt;
 import dev.escrow.workload.check.Checker;
@@ -190,8 +189,9 @@ final class Audit {
   }
 
   private void requireAnswer(Attempt attempt) {
-    boolean lookup = attempt.call().kind() == Call.Kind.LOOKUP;
-    if (!attempt.isYes() && !(lookup ? attempt.got(Code.NOT_FOUND) : attempt.isRefusal())) {
+    if (attempt.call().kind() == Call.Kind.LOOKUP) {
+      checker.settledLookup(attempt);
+    } else if (!attempt.isFinal()) {
       checker.unanswered(attempt);
     }
   }

@@ -138,10 +138,14 @@ final class History {
 
     /** The audit's lookup, which finds this many units, or nothing for 0. */
     void isFoundCharged(long units) {
-      var lookup = new Attempt(request, Call.lookup("acme", request.call.id()), EAST, 1);
-      Reply found =
-          units > 0 ? new Reply.Yes(units, "east", true) : new Reply.Problem(Code.NOT_FOUND, "");
-      new Try(this, lookup, 50_000).ends(5, found);
+      Try lookup = lookUp(EAST, 50_000);
+      lookup.finds(units);
+      events.add(new Event(50_005, () -> checker.settledLookup(lookup.attempt)));
+    }
+
+    Try lookUp(int site, long sentMs) {
+      Call call = Call.lookup("acme", request.call.id());
+      return new Try(this, new Attempt(request, call, site, 1), sentMs);
     }
   }
 
@@ -172,6 +176,11 @@ final class History {
 
     Id gets(Code code, long waitMs) {
       return ends(waitMs, new Reply.Problem(code, ""));
+    }
+
+    /** Ends a lookup with this many units, or with a 404 for 0. */
+    Id finds(long units) {
+      return units > 0 ? ends(5, new Reply.Yes(units, "east", true)) : gets(Code.NOT_FOUND, 5);
     }
 
     Id timesOut() {
