@@ -7,6 +7,7 @@ import dev.escrow.client.core.Dispatcher;
 import dev.escrow.client.core.Timers;
 import dev.escrow.workload.check.Attempt;
 import dev.escrow.workload.load.Service;
+import dev.escrow.workload.model.Client;
 import dev.escrow.workload.model.Workload;
 import dev.escrow.world.World;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ final class Clients implements Service {
   }
 
   private final World world;
-  private final long timeoutNanos;
+  private final Client client;
   private final DeadlinesKept deadlines;
   private final Listener listener;
   private final List<Dispatcher> dispatchers = new ArrayList<>();
@@ -34,7 +35,7 @@ final class Clients implements Service {
       Listener listener) {
     this.deadlines = deadlines;
     this.world = world;
-    this.timeoutNanos = workload.client().timeoutNanos();
+    this.client = workload.client();
     this.listener = listener;
     Timers timers =
         new Timers() {
@@ -61,13 +62,14 @@ final class Clients implements Service {
   @Override
   public void send(Attempt attempt) {
     long sentNanos = world.nanos();
-    deadlines.sent(attempt.call(), sentNanos + timeoutNanos);
+    long deadlineNanos = sentNanos + client.timeoutNanos(attempt.call());
+    deadlines.sent(attempt.call(), deadlineNanos);
     dispatchers
         .get(attempt.site())
         .attempt(
             attempt.call(),
             attempt.node() == Attempt.ANY_NODE ? Dispatcher.ANY_NODE : attempt.node(),
-            sentNanos + timeoutNanos,
+            deadlineNanos,
             new AttemptListener() {
               @Override
               public void answered(int node, Reply reply) {

@@ -29,7 +29,6 @@ final class DriverThread implements AutoCloseable {
   private final Shard shard;
   private final List<EscrowClient> clients;
   private final List<Silences> silences;
-  private final long timeoutNanos;
   private final Driver driver;
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -52,7 +51,6 @@ final class DriverThread implements AutoCloseable {
     this.shard = shard;
     this.clients = clients;
     this.silences = silences;
-    timeoutNanos = workload.client().timeoutNanos();
     driver = new Driver(workload, shard, timeline, this::send);
     Thread.ofPlatform().name("driver-" + shard.index()).daemon().start(this::run);
   }
@@ -113,6 +111,7 @@ final class DriverThread implements AutoCloseable {
   private void send(Attempt attempt) {
     var ending = new Ending(attempt);
     int node = attempt.node() == Attempt.ANY_NODE ? EscrowClient.ANY_NODE : attempt.node();
+    long timeoutNanos = workload.client().timeoutNanos(attempt.call());
     if (!clients.get(attempt.site()).attempt(attempt.call(), node, timeoutNanos, ending)) {
       ending.answered(attempt.node(), TOO_MANY);
     }

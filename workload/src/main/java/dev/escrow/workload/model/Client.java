@@ -2,11 +2,13 @@ package dev.escrow.workload.model;
 
 import static dev.escrow.workload.model.InvalidWorkloadException.require;
 
+import dev.escrow.api.Call;
 import java.util.List;
 
 /** How long callers wait for an attempt, and how they retry. */
 public record Client(double timeoutMs, double backoffMs, List<Target> retryTo) {
   private static final double LONGEST_BACKOFF_MS = 4000;
+  private static final long LEAST_READ_TIMEOUT_NANOS = 1_000_000_000;
 
   public Client {
     retryTo = List.copyOf(retryTo);
@@ -16,6 +18,11 @@ public record Client(double timeoutMs, double backoffMs, List<Target> retryTo) {
 
   public long timeoutNanos() {
     return Math.round(timeoutMs * 1e6);
+  }
+
+  /** A read gets at least a second, since it may have to ask every site. */
+  public long timeoutNanos(Call call) {
+    return call.units() > 0 ? timeoutNanos() : Math.max(timeoutNanos(), LEAST_READ_TIMEOUT_NANOS);
   }
 
   /** The pause before retry number {@code retry}, counted from 0. */
