@@ -8,6 +8,9 @@ final class Limits {
   /** What it allows for a cut, a heal, a detour or a failover to be dealt with. */
   static final long ADJUST_NANOS = 1_000_000_000;
 
+  /** Delay that is added this soon after a heal may hold up the first news of that heal. */
+  static final long FIRST_NEWS_OF_HEAL_NANOS = 50_000_000;
+
   /** A cut longer than this, at a higher rate than that, may leave a backlog. */
   static final long LONG_CUT_NANOS = 600_000_000_000L;
 

@@ -54,6 +54,15 @@ final class Past {
   }
 
   /**
+   * Whether the site may answer {@code cut_off}. Delay that is added just after a heal lets it do
+   * so for longer than it {@link #mayFeelCutOff}, which is all that the other checks allow for.
+   */
+  boolean maySayCutOff(int site, Attempt attempt) {
+    return mayFeelCutOff(site, attempt)
+        || at(attempt.endedNanos).healHiddenUntilNanos[site] >= attempt.sentNanos;
+  }
+
+  /**
    * Whether the site of a later attempt must be taken to know of an earlier yes. Among connected
    * sites it must at once. News from a partitioned site needs a path that stays open while it
    * travels and is taken in.

@@ -25,6 +25,12 @@ final class Stretch {
   /** By site: until when it may believe itself partitioned; {@link #FOR_NOW} while it is. */
   final long[] feelsCutOffUntilNanos;
 
+  /** By site: when it last stopped being partitioned. */
+  private final long[] healedNanos;
+
+  /** By site: until when delay that was added just after a heal may hide that heal from it. */
+  final long[] healHiddenUntilNanos;
+
   /** By site: when its leader failed or its majority returned. */
   final long[] failoverNanos;
 
@@ -45,6 +51,8 @@ final class Stretch {
     Arrays.fill(cutBeganNanos, NEVER);
     cutNoticeableNanos = cutBeganNanos.clone();
     feelsCutOffUntilNanos = cutBeganNanos.clone();
+    healedNanos = cutBeganNanos.clone();
+    healHiddenUntilNanos = cutBeganNanos.clone();
     failoverNanos = cutBeganNanos.clone();
   }
 
@@ -53,6 +61,8 @@ final class Stretch {
     cutBeganNanos = before.cutBeganNanos.clone();
     cutNoticeableNanos = before.cutNoticeableNanos.clone();
     feelsCutOffUntilNanos = before.feelsCutOffUntilNanos.clone();
+    healedNanos = before.healedNanos.clone();
+    healHiddenUntilNanos = before.healHiddenUntilNanos.clone();
     failoverNanos = before.failoverNanos.clone();
     long now = era.fromNanos();
     reroutedNanos = era.reroutedSince(before.era) ? now : before.reroutedNanos;
@@ -63,6 +73,7 @@ final class Stretch {
     boolean stalled = isStalled();
     for (int site = 0; site < workload.sites(); site++) {
       noteCuts(site, before.era);
+      noteHeal(site, before.era);
       if (era.isPartitioned(site) || stalled) {
         feelsCutOffUntilNanos[site] = FOR_NOW;
       } else if (feelsCutOffUntilNanos[site] == FOR_NOW) {
@@ -100,6 +111,16 @@ final class Stretch {
         cutBeganNanos[site] = fromNanos();
         cutNoticeableNanos[site] = Math.max(cutNoticeableNanos[site], fromNanos() + lag);
       }
+    }
+  }
+
+  private void noteHeal(int site, Era before) {
+    if (before.isPartitioned(site) && !era.isPartitioned(site)) {
+      healedNanos[site] = fromNanos();
+    } else if (fromNanos() - healedNanos[site] <= Limits.FIRST_NEWS_OF_HEAL_NANOS
+        && era.isSlowerThan(before)) {
+      long heardNanos = healedNanos[site] + slowestRoundTrip() + PARTITIONED_NANOS;
+      healHiddenUntilNanos[site] = Math.max(healHiddenUntilNanos[site], heardNanos);
     }
   }
 

@@ -53,7 +53,7 @@ final class WrongRefusal {
 
   private void cutOff(Attempt attempt) {
     int site = attempt.decidingSite();
-    if (!past.mayFeelCutOff(site, attempt) && !past.mayFeelCutOff(attempt.site(), attempt)) {
+    if (!past.maySayCutOff(site, attempt) && !past.maySayCutOff(attempt.site(), attempt)) {
       wrong(attempt, "cut_off while connected");
     } else if (past.ever(attempt.sentNanos, attempt.endedNanos, era -> era.isPartitioned(site))) {
       rights.refused(attempt);

@@ -154,6 +154,15 @@ public final class Era {
     return where(a -> where(b -> reroutedSince(earlier, a, b)) != 0) != 0;
   }
 
+  /** Whether delay has been added to some link since then. */
+  public boolean isSlowerThan(Era earlier) {
+    return where(a -> where(b -> isSlowerThan(earlier, a, b)) != 0) != 0;
+  }
+
+  private boolean isSlowerThan(Era earlier, int from, int to) {
+    return links[from][to].addedDelayNanos() > earlier.links[from][to].addedDelayNanos();
+  }
+
   private boolean reroutedSince(Era earlier, int from, int to) {
     boolean healed =
         links[from][to].loss() == 0

@@ -215,6 +215,49 @@ class WrongRefusalTest {
     h.failsOnce(Check.WRONG_REFUSAL);
   }
 
+  /** The cut heals at 20 s, and the delay makes the longest round trip 840 ms. */
+  private static History delayAfterHeal(double afterMs) {
+    var delay = new Fault.Degrade(Links.around(FAR), 300, 0);
+    return new History(isolate(FAR), Fault.once(20 + afterMs / 1e3, 10, delay));
+  }
+
+  @Test
+  void delayAddedWithin50MsOfAHealCountsInItsRoundTrip() {
+    var h = delayAfterHeal(50);
+    h.redeem(5).at(FAR, 21_040).gets(CUT_OFF, 5);
+    h.passes(Excuse.HEAL_UNHEARD);
+  }
+
+  @Test
+  void thatRoundTripStillRunsFromTheHeal() {
+    var h = delayAfterHeal(50);
+    h.redeem(5).at(FAR, 21_041).gets(CUT_OFF, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void delayAddedLaterDoesNotCount() {
+    var h = delayAfterHeal(51);
+    h.redeem(5).at(FAR, 20_441).gets(CUT_OFF, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void aDetourThatBeginsJustAfterAHealDoesNotCount() {
+    var link = new Fault.Cut(new Links(List.of(WEST), List.of(FAR), false));
+    var h = new History(isolate(FAR), Fault.once(20.01, 10, link));
+    h.redeem(5).at(FAR, 20_441).gets(CUT_OFF, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void delayAddedJustAfterAHealDoesNotExcuseInsufficient() {
+    var h = delayAfterHeal(6);
+    h.buyMinted(FAR, 50).at(FAR, 20_441).yes(5);
+    h.redeem(150).at(EAST, 20_450).gets(INSUFFICIENT, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
   @Test
   void cutOffAndThenSpendingAsMuch() {
     var h = new History(isolate(FAR));
