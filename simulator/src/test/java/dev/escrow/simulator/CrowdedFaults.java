@@ -21,7 +21,6 @@ import java.util.SplittableRandom;
  */
 public final class CrowdedFaults {
   private static final double MOMENT_S = 3.5;
-  private static final double BEACON_S = 0.05;
   private static final double DURATION_S = 7;
 
   private CrowdedFaults() {}
@@ -40,7 +39,6 @@ public final class CrowdedFaults {
       var leader = Fault.Nodes.of(dice.between(0, sites - 1), Fault.Pick.LEADER);
       faults.add(near(dice, new Fault.Stop(leader, true, Fault.Disk.INTACT, 0)));
     }
-    faults.set(0, clearOfHeals(faults.getFirst(), faults));
     var workload =
         new Workload(
             "crowded faults " + seed,
@@ -61,17 +59,6 @@ public final class CrowdedFaults {
     double edgeS = MOMENT_S + dice.between(-400, 400) / 1e3;
     double forS = dice.between(50, 3000) / 1e3;
     return Fault.once(dice.chance(0.5) ? edgeS : edgeS - forS, forS, action);
-  }
-
-  /** A step that lets no beacon through after a heal looks the same as no heal, to any service. */
-  private static Fault clearOfHeals(Fault step, List<Fault> faults) {
-    for (Fault other : faults) {
-      double sinceHealS = step.atS() - other.atS() - other.forS();
-      if (sinceHealS >= 0 && sinceHealS < BEACON_S) {
-        return clearOfHeals(Fault.once(step.atS() + BEACON_S, step.forS(), step.action()), faults);
-      }
-    }
-    return step;
   }
 
   private static Links links(Dice dice, int sites) {
