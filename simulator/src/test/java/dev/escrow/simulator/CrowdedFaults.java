@@ -39,11 +39,17 @@ public final class CrowdedFaults {
       var leader = Fault.Nodes.of(dice.between(0, sites - 1), Fault.Pick.LEADER);
       faults.add(near(dice, new Fault.Stop(leader, true, Fault.Disk.INTACT, 0)));
     }
+    return scenario(seed, network.only(dice.someOf(network.sites(), sites)), nodes, faults);
+  }
+
+  /** The same load under the given faults, with this many nodes at each site. */
+  static Scenario scenario(long seed, Wan wan, int nodes, List<Fault> faults) {
+    int sites = wan.size();
     var workload =
         new Workload(
             "crowded faults " + seed,
             seed,
-            network.only(dice.someOf(network.sites(), sites)),
+            wan,
             Collections.nCopies(sites, nodes),
             DURATION_S,
             0,

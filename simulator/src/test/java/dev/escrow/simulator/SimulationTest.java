@@ -3,6 +3,7 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.workload.model.Fault;
+import dev.escrow.workload.model.Wan;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -31,6 +32,21 @@ class SimulationTest {
                   .as("seed %d: %s", seed, outcome.reason())
                   .isNotEqualTo(Seeds.Verdict.FAILED);
             });
+  }
+
+  /** Seed 7003178 found this. No beacon crosses in the 6 ms between the heal and the delay. */
+  @Test
+  void aHealThatAStepInDelayHidesCountsOnceItsNewsCanHaveCrossed() {
+    var cut = new Fault.Cut(new Fault.Links(List.of(1), List.of(0), true));
+    var delay = new Fault.Degrade(Fault.Links.around(1), 542, 0);
+    List<Fault> faults = List.of(Fault.once(1.565, 0.696, cut), Fault.once(2.267, 4.733, delay));
+    Wan wan = Story.NETWORK.only(List.of("ord", "pnq"));
+
+    var outcome =
+        (Outcome.Finished) new Simulation(CrowdedFaults.scenario(1, wan, 3, faults)).run();
+
+    assertThat(Seeds.judge(outcome)).as(outcome.reason()).isNotEqualTo(Seeds.Verdict.FAILED);
+    assertThat(outcome.report().summary()).contains("heal_unheard");
   }
 
   @Test
