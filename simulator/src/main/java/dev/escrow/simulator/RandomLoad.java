@@ -40,6 +40,7 @@ final class RandomLoad {
             this::boughtAndSpentAtOnce,
             this::hedged,
             this::boughtElsewhere,
+            this::resubmitted,
             this::ample);
     dice.someOf(kinds, dice.between(1, 4)).forEach(Runnable::run);
   }
@@ -109,6 +110,25 @@ final class RandomLoad {
     add(Op.REDEEM, List.of(new Phase(durationS, rate, Weights.of(spender))), Dist.between(1, 3));
     var everywhere = new Phase(durationS, rate / dice.scale(5, 20), Weights.even(sites));
     add(Op.BUY, List.of(everywhere), Dist.between(1, 5), IdForm.MINTED, null, List.of());
+  }
+
+  /**
+   * Requests that need other sites' rights, which are sent again from another site and then at the
+   * first. In a cut the first site refuses while the other's attempt is held up, and after the heal
+   * the balance would cover that attempt.
+   */
+  private void resubmitted() {
+    int balance = dice.between(100, 1000);
+    int accounts = dice.between(10, 30);
+    addGroup("resubmitted", accounts, Dist.constant(balance));
+    double rate = dice.scale(5, 30);
+    List<Repeat> repeats =
+        List.of(
+            new Repeat(1, Dist.between(1, 300), Target.OTHER_SITE, 0),
+            new Repeat(0.5, Dist.between(300, 2500), Target.ANY_NODE, 0));
+    IdForm ids = dice.chance(0.7) ? IdForm.MINTED : IdForm.UUID;
+    add(Op.REDEEM, steady(rate), Dist.between(balance / 2, balance), ids, null, repeats);
+    add(Op.BUY, steady(rate * dice.scale(0.3, 1)), Dist.constant(balance));
   }
 
   private void ample() {

@@ -62,7 +62,8 @@ public record Scenario(
         new Client(
             dice.chance(0.7) ? 1000 : 4000,
             dice.scale(20, 200),
-            dice.someOf(List.of(Target.values()), dice.between(1, 4)));
+            dice.someOf(List.of(Target.values()), dice.between(1, 4)),
+            dice.chance(0.4) ? dice.scale(0.05, 1) : 0);
     var workload =
         new Workload(
             "seed " + seed,

@@ -133,27 +133,49 @@ final class Load {
     Job job = (Job) attempt.request();
     heard(job, attempt);
     job.waitedOnWan |= attempt.waitedOnWan();
-    long nowNanos = dispatcher.loadTime();
     if (attempt.isFinal()) {
-      meter.answered(job, attempt.isYes(), nowNanos);
-      if (isOverdue(nowNanos)) {
-        checker.unanswered(attempt);
-      }
-      finish(job);
-      return;
+      conclude(job, attempt);
+    } else {
+      retry(job, attempt);
     }
+  }
+
+  private void lookupEnded(Attempt lookup) {
+    Job job = (Job) lookup.request();
+    if (lookup.isYes() || lookup.got(Code.NOT_FOUND)) {
+      conclude(job, lookup);
+    } else {
+      retry(job, lookup);
+    }
+  }
+
+  private void conclude(Job job, Attempt answer) {
+    long nowNanos = dispatcher.loadTime();
+    meter.answered(job, answer.isYes(), nowNanos);
+    if (isOverdue(nowNanos)) {
+      checker.unanswered(answer);
+    }
+    finish(job);
+  }
+
+  private void retry(Job job, Attempt last) {
     Client client = workload.client();
     int retry = job.retries++;
     long draws = hash(job.place.hash(workload.seed(), job.followsPurchase() ? 9 : 8), retry);
     long backoffNanos = client.backoffNanos(retry, uniform(draws, 0));
-    if (isOverdue(nowNanos + backoffNanos)) {
-      checker.unanswered(attempt);
+    if (isOverdue(dispatcher.loadTime() + backoffNanos)) {
+      checker.unanswered(last);
       finish(job);
-    } else {
-      dispatcher.after(
-          backoffNanos,
-          () -> resend(job, job.call(), client.target(retry), uniform(draws, 1), onAttemptEnd));
+      return;
     }
+    boolean looksUp =
+        last.call().kind() == Call.Kind.REDEEM
+            && last.got(Code.UNAVAILABLE)
+            && uniform(draws, 2) < client.lookupShare();
+    Call call = looksUp ? Call.lookup(job.call().account(), job.call().id()) : job.call();
+    Consumer<Attempt> onEnd = looksUp ? this::lookupEnded : onAttemptEnd;
+    dispatcher.after(
+        backoffNanos, () -> resend(job, call, client.target(retry), uniform(draws, 1), onEnd));
   }
 
   private boolean isOverdue(long nanos) {

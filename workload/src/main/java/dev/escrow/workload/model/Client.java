@@ -5,8 +5,14 @@ import static dev.escrow.workload.model.InvalidWorkloadException.require;
 import dev.escrow.api.Call;
 import java.util.List;
 
-/** How long callers wait for an attempt, and how they retry. */
-public record Client(double timeoutMs, double backoffMs, List<Target> retryTo) {
+/**
+ * How long callers wait for an attempt, and how they retry.
+ *
+ * @param lookupShare how often a caller whose redemption was told {@code unavailable} looks its ID
+ *     up in place of the next retry, and stops at a yes or a 404. Workload files have no such
+ *     callers.
+ */
+public record Client(double timeoutMs, double backoffMs, List<Target> retryTo, double lookupShare) {
   private static final double LONGEST_BACKOFF_MS = 4000;
   private static final long LEAST_READ_TIMEOUT_NANOS = 1_000_000_000;
 
@@ -14,6 +20,10 @@ public record Client(double timeoutMs, double backoffMs, List<Target> retryTo) {
     retryTo = List.copyOf(retryTo);
     require(timeoutMs > 0 && backoffMs > 0, "timeout_ms and backoff_ms must be above 0");
     require(!retryTo.isEmpty(), "retry_to needs a target");
+  }
+
+  public Client(double timeoutMs, double backoffMs, List<Target> retryTo) {
+    this(timeoutMs, backoffMs, retryTo, 0);
   }
 
   public long timeoutNanos() {
