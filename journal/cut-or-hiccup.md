@@ -38,7 +38,7 @@ Most of those rules went, and 2,530 heavy seeds then had none. To see the differ
 | **With reports that lapse, and a new leader that looks afresh** (`86fbcbe`) | **0 of 12,000** |
 
 - **The first proof was no better,** since its assumption was false in an election. Beacons "by way of another node" went to the leader in its turn, so five in a row could go to a dead one.
-- **The last four are forced.** In each a step began within 7 ms of a heal, so no beacon crossed, and an unhealed cut looks the same. The check calls that wrong, and we left it so. The scenarios now avoid it; seven of the old 14 had a step that soon after a heal.
+- **The last four are forced.** In each a step began within 7 ms of a heal, so no beacon crossed, and an unhealed cut looks the same. Seven of the old 14 had a step that soon after a heal. For a time the scenarios avoided the case, [but no longer](#when-a-heal-counts).
 - **The later two were gaps in the argument,** not new sums. A proof outlived a heal that only a silent third site knew of, and one that only a dead leader knew of.
   So a report lapses, followers share the beacons of a site that is cut, and a new leader waits 700 ms before it repeats a cut. That costs late answers after an election in a partition.
   The report of a third site that was itself cut off one way does not lapse, since that would put off every verdict when such a cut closes. No scenario has met that gap.
@@ -85,3 +85,21 @@ site therefore [keeps a late refusal](racers.md) for the retry. A late yes from 
 
 **One link.** Its two ends cannot tell its failure from a one-way cut until news has been round the detour and back, which takes longer than the 200 ms that a cut would allow.
 Until then their waiting callers are told to retry, including those who did not need that link. Asking a third site [gained little](lookalikes.md).
+
+## When a heal counts
+
+**Decision.** `cut_off` is not wrong until the longest round trip plus 200 ms after a heal, and delay that is added within 50 ms after the heal counts in that round trip.
+The service is unchanged. The contract and the check changed, and the crowded scenarios no longer avoid the case.
+
+At `30e40c5`, seed 7003178 healed a one-way cut and added 542 ms of delay 6 ms later. Beacons leave every 50 ms, so none crossed in between, and the site saw exactly what it would have seen
+had the cut gone on. It said `cut_off`, as it must in a cut, and the check counted 14 wrong refusals. Moving the scenarios' steps away from heals had only hidden this from one test.
+
+| Option | Result |
+|---|---|
+| Say `unavailable` in place of `cut_off` whenever a heal could be hidden (argued) | A heal could be hidden at any moment of any cut, so no site could ever say `cut_off` |
+| Send beacons more often (argued) | The window gets shorter and never closes |
+| Count any later delay in the round trip (argued) | It would excuse a site that had heard of the heal and ignored it |
+| **Count delay that is added within one beacon interval** | Of crowded scenarios 1 to 30,000, 882 have a step within 60 ms after another fault ends. The old check failed 12 of them, and the new one none. Seed 7003178 passes |
+
+The checks had one notion, that a site may feel cut off, for two purposes: to excuse `cut_off`, and to excuse `insufficient` when a purchase could not have been heard of.
+Only the first may grow, so `cut_off` now has its own (`Past.maySayCutOff`). The seed is kept as a scripted scenario in `SimulationTest`, where the old check counts 7 wrong refusals.

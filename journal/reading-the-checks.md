@@ -13,6 +13,8 @@ measured. Most have a test with a legal history and a wrong one a millisecond or
   exchange shows a link to work both ways, and 200 ms is the contract's time to act on what a site knows.
   After a site's majority returns it is at least the contract's 1 s for an election. A link with 1 s or more of added
   delay cannot be told from a cut. `cut_off` at these times is counted as `heal_unheard`; later it is wrong.
+- Delay that is added within 50 ms after a site's heal counts in that round trip, which still runs from the heal. This excuses `cut_off` alone:
+  it does not lengthen the time in which a purchase may go unheard. A detour that begins in those 50 ms does not count.
 
 ## `overspent`, `lost`, `charged_twice`
 - An ID counts once, at the largest amount that had a yes or that a lookup found. A purchase covers spending from
@@ -27,6 +29,8 @@ measured. Most have a test with a legal history and a wrong one a millisecond or
   (for an own ID, at the same site), or by a lookup's 404, which covers every site and any units. A lookup or a replay that reveals a charge is `charged_twice`
   if every attempt for those units was refused or ruled out. An attempt that got no reply at all is not ruled out, since the contract does not say so.
 - A 404 after a yes is `lost` at any time. A lookup that finds less than a yes is `lost` only in the audit, since two sites may have accepted different amounts.
+- Callers must be made to meet this rule. With the random seeds' earlier callers it caught a service that charged stale forwards in 1 of 300 seeds. Some callers now resubmit
+  a large request at another site and then at the first, and some look an ID up and stop at a 404. With them it caught the same service in 8 of 500.
 
 ## `wrong_refusal`
 - `insufficient`: a charge dates from its first attempt that was not refused. A duplicate charge explains nothing.
