@@ -243,6 +243,61 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/accounts/{account}/blocked-purchases/{id}:
+    get:
+      operationId: findPurchase
+      summary: Find whether a purchase under an own ID is credited, blocked or unknown.
+      description: Takes the role `admin`, for all accounts. The account's steward answers.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/PurchaseId"
+      responses:
+        "200": {$ref: "#/components/responses/PurchaseState"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: blockPurchase
+      summary: Block a purchase that a lost steward may have credited, unless it is known to be credited.
+      description: >-
+        Takes the role `admin`, for all accounts. The account must be suspended. For the retention
+        period, a purchase under a blocked ID is answered `expired`.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/PurchaseId"
+      responses:
+        "200": {$ref: "#/components/responses/PurchaseState"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/sites/{site}/reopen:
+    put:
+      operationId: reopen
+      summary: Let the accounts that a fenced site stewarded at first take new own-ID purchases again.
+      description: >-
+        Takes the role `admin`, for all accounts. Send it to the site that lists that one under
+        `suspended` in its losses, after blocking every purchase that the lost site may have credited.
+      parameters:
+        - $ref: "#/components/parameters/Site"
+      responses:
+        "200":
+          description: The reopening is durable at this site.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [replayed]
+                additionalProperties: false
+                properties:
+                  replayed: {type: boolean, description: They were open already.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/status:
     get:
       operationId: status
@@ -386,6 +441,12 @@ components:
       required: true
       schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$"}
     Site: {name: site, in: path, required: true, schema: {type: string}}
+    PurchaseId:
+      name: id
+      in: path
+      required: true
+      description: A caller's own ID, percent-encoded.
+      schema: {$ref: "#/components/schemas/Id"}
     From:
       name: from
       in: query
@@ -466,13 +527,24 @@ components:
               units: {type: integer}
               site: {type: string, description: The site that decided it.}
               replayed: {type: boolean, description: An earlier attempt had already counted.}
+    PurchaseState:
+      description: What the account's steward knows of the ID.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [state, units]
+            additionalProperties: false
+            properties:
+              state: {type: string, enum: [credited, blocked, unknown]}
+              units: {type: integer, description: "What was credited, or 0."}
     Losses:
       description: One page, which may be empty and yet not the last. An account may come twice.
       content:
         application/json:
           schema:
             type: object
-            required: [accounts, parts, lost_books]
+            required: [accounts, parts, lost_books, suspended]
             additionalProperties: false
             properties:
               accounts:
@@ -499,6 +571,10 @@ components:
                 type: array
                 items: {type: string}
                 description: First stewards whose books are gone, so that their accounts' losses are unknown.
+              suspended:
+                type: array
+                items: {type: string}
+                description: First stewards whose accounts take no new own-ID purchase until they are reopened at this site.
               next: {type: integer, description: Absent from the last page.}
               heir: {type: string, description: The site that would take over as steward.}
     Text:
@@ -520,7 +596,7 @@ components:
       description: "`not_found`: it was not charged."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Expired:
-      description: "`expired`: the minted ID is older than the retention period, or names a fenced site."
+      description: "`expired`: the minted ID is older than the retention period, or names a fenced site; or an operator has blocked the purchase."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     TooLarge:
       description: "`too_large`: over 4 KiB of body or request line, or 8 KiB of headers."

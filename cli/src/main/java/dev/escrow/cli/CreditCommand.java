@@ -2,9 +2,6 @@ package dev.escrow.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.core.Loss;
-import dev.escrow.core.Topology;
-import dev.escrow.node.Cluster;
-import dev.escrow.node.Translator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,15 +96,10 @@ final class CreditCommand implements Callable<Integer> {
 
   /** No site that is left may know these accounts by name, so the operator must supply them. */
   private int listUnknown(Path file, Set<String> lostBooks) throws IOException {
-    Cluster cluster = operator.clusterFile().cluster();
-    Topology topology = cluster.topology();
-    var translator = new Translator(cluster);
-    Predicate<String> unknown =
-        account ->
-            lostBooks.contains(
-                topology.sites().get(topology.firstStewardOf(translator.account(account))));
+    UnaryOperator<String> firstStewards = operator.firstStewards();
     try (Stream<String> lines = Files.lines(file)) {
-      List<String> accounts = lines.filter(unknown).toList();
+      List<String> accounts =
+          lines.filter(account -> lostBooks.contains(firstStewards.apply(account))).toList();
       output.print(Map.of("accounts", accounts), String.join("\n", accounts));
     }
     return Exit.YES;

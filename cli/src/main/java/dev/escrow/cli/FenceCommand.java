@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -37,6 +38,10 @@ final class FenceCommand implements Callable<Integer> {
   private static final String BOOKS_LOST =
       "If a steward is lost together with its heir, so are its books: its accounts' losses will be"
           + " unknown. Compare balances with your payments, and make up the rest by purchases.";
+
+  private static final String SUSPENDED =
+      "\nThe accounts that it stewarded take no new own-ID purchase until you have compared them"
+          + " with your payments: see ./escrow reopen --help";
 
   static final class Resolve {
     @Option(names = "--dry-run", required = true, description = "Only show what it last held.")
@@ -90,10 +95,11 @@ final class FenceCommand implements Callable<Integer> {
     JsonNode settled = awaitSettled(witnesses.getFirst());
     Operator.Survey survey = operator.survey(Operator.members(settled), "/v1/losses");
     var report = new LossReport(survey.losses().values(), survey.lostBooks());
+    Set<String> suspended = operator.suspended(Operator.members(settled)).keySet();
     output.print(
-        report.json().put("fenced", site),
-        "%s is fenced.%n%s%nTo give them back at your own cost, see ./escrow credit --help"
-            .formatted(site, report.text("written off")));
+        report.json().put("fenced", site).putPOJO("suspended", suspended),
+        "%s is fenced.%n%s%nTo give them back at your own cost, see ./escrow credit --help%s"
+            .formatted(site, report.text("written off"), suspended.isEmpty() ? "" : SUSPENDED));
     return Exit.YES;
   }
 

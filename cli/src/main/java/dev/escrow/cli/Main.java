@@ -26,6 +26,7 @@ public final class Main {
           AuditCommand.class,
           FenceCommand.class,
           CreditCommand.class,
+          ReopenCommand.class,
           SimulateCommand.class,
           InitCommand.class,
           NodeCommand.class,

@@ -5,6 +5,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.escrow.api.BearerToken;
 import dev.escrow.bench.demo.DemoFile;
 import dev.escrow.core.Loss;
+import dev.escrow.core.Topology;
+import dev.escrow.node.Cluster;
+import dev.escrow.node.Translator;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.security.Tls;
 import java.io.IOException;
@@ -24,6 +27,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -163,7 +167,28 @@ final class Operator {
     return new Survey(losses, heir, lostBooks);
   }
 
-  ClusterFile clusterFile() {
+  /**
+   * The first stewards whose accounts are suspended, each with the site that has taken them over.
+   */
+  Map<String, String> suspended(List<String> members) throws InterruptedException {
+    Map<String, String> heirs = new TreeMap<>();
+    for (String member : members) {
+      call(member, "GET", "/v1/losses", "")
+          .path("suspended")
+          .forEach(firstSteward -> heirs.put(firstSteward.asText(), member));
+    }
+    return heirs;
+  }
+
+  /** Tells which site was an account's steward before any fence. */
+  UnaryOperator<String> firstStewards() {
+    Cluster cluster = clusterFile().cluster();
+    Topology topology = cluster.topology();
+    var translator = new Translator(cluster);
+    return account -> topology.sites().get(topology.firstStewardOf(translator.account(account)));
+  }
+
+  private ClusterFile clusterFile() {
     return ClusterFile.read(config == null ? dir.resolve("cluster.json") : config);
   }
 

@@ -132,6 +132,46 @@ class LostSiteIT {
                 .toList());
   }
 
+  @Test
+  void aPurchaseThatOnlyALostStewardKnewOfIsBlockedBeforeItsAccountsReopen() throws Exception {
+    init("--site=iad=127.0.0.1", "--site=fra=127.0.0.1", "--site=sin=127.0.0.1");
+    start("iad", "fra", "sin");
+    Cluster cluster = file().cluster();
+    String account =
+        ACCOUNTS.stream()
+            .filter(
+                name -> cluster.topology().stewardOf(new Translator(cluster).account(name)) == 2)
+            .findFirst()
+            .orElseThrow();
+    assertThat(client("sin").purchase(account, "heard", BOUGHT)).isInstanceOf(Reply.Yes.class);
+    SharedDemo.await("the heir has heard of it", () -> heldAt("iad", account) > 0);
+    for (String site : List.of("iad", "fra")) {
+      requireNonNull(nodes.get(site)).destroyForcibly().onExit().join();
+    }
+    assertThat(client("sin").purchase(account, "a/b+c?", 100)).isInstanceOf(Reply.Yes.class);
+    requireNonNull(nodes.get("sin")).destroyForcibly().onExit().join();
+    start("iad", "fra");
+    SharedDemo.await(
+        "sin is fenced",
+        () -> order("admin", "fence", "sin", "--for-ever").out().contains("./escrow reopen"));
+
+    Path payments =
+        Files.write(
+            dir.resolve("payments.txt"),
+            List.of(account + " heard " + BOUGHT, account + " a/b+c? 100"));
+    assertThat(order("admin", "reopen", "--payments=" + payments, "--dry-run").out())
+        .containsPattern("a/b\\+c\\? +100 +0 +unknown")
+        .doesNotContain("heard");
+    JsonNode report = order("admin", "reopen", "--payments=" + payments, "--json").json();
+    assertThat(report.at("/unmatched/0/state").asText()).isEqualTo("blocked");
+
+    assertThat(client("fra").purchase(account, "a/b+c?", 100))
+        .extracting("code")
+        .isEqualTo(Code.EXPIRED);
+    assertThat(client("fra").purchase(account, "new", 1)).isInstanceOf(Reply.Yes.class);
+    assertThat(order("admin", "reopen", "--payments=" + payments).out()).contains("No accounts");
+  }
+
   /** Runs the command, and moves any new site to free ports. */
   private void init(String... options) throws Exception {
     List<Object> words = new ArrayList<>(List.of("init", dir));

@@ -26,8 +26,11 @@ public sealed interface Answer {
     /** The other side of the cut could fence this one in turn. */
     NO_MAJORITY,
     NOT_WRITTEN_OFF,
-    /** A lost steward may have credited this ID, and its rights may have outlived it. */
-    SALE_IN_DOUBT,
+    /** A lost steward may have credited this ID: see {@link Suspensions}. */
+    SUSPENDED,
+    /** An operator has ruled that this ID is not to be credited, for the same reason. */
+    BLOCKED,
+    NOT_SUSPENDED,
     /** Nothing is known yet, and the caller should ask again. */
     UNDECIDED;
 

@@ -25,7 +25,6 @@ final class Bequests {
   private final Site site;
   private final Shelf.Spool waiting;
   private int heir;
-  private boolean soldAlone;
   private long allowed = IDLE_PER_LAP;
   private long sent;
 
@@ -46,7 +45,6 @@ final class Bequests {
 
   void add(Message bequest) {
     if (heir == Topology.NOBODY) {
-      soldAlone = true;
       return;
     }
     if (isEmpty() && maySend()) {
@@ -98,7 +96,7 @@ final class Bequests {
     if (site.topology.isSteward(site.self)) {
       unsettled = site.topology.roster().members() & ~(1 << site.self);
       settle();
-      add(new Restated(heir, site.topology.succeededBy(site.self), soldAlone));
+      add(new Restated(heir, site.topology.succeededBy(site.self)));
     }
   }
 
@@ -121,7 +119,7 @@ final class Bequests {
   }
 
   void save(Encoder out) {
-    out.count(allowed).count(sent).count(unsettled).count(settledMillis).flag(soldAlone);
+    out.count(allowed).count(sent).count(unsettled).count(settledMillis);
   }
 
   void load(Decoder in) {
@@ -129,6 +127,5 @@ final class Bequests {
     sent = in.count();
     unsettled = (int) in.count();
     settledMillis = in.count();
-    soldAlone = in.flag();
   }
 }

@@ -117,23 +117,6 @@ final class Census {
     return passes;
   }
 
-  /**
-   * Whether crediting the purchase could give the members one sale's units twice. An account that
-   * has no more than its known purchases can take any forgotten one again.
-   */
-  boolean mayRepeatALostSale(Request.Purchase purchase) {
-    Key account = purchase.account();
-    if (!site.inheritedLately(account)
-        || purchase.id().minted()
-        || ids.charge(purchase.id()) != null) {
-      return false;
-    }
-    boolean uncounted =
-        site.topology.fencing(writtenOff).stewardOf(account) != site.self
-            && !reached(site.self, site.topology.roster(), Stage.CLOSED);
-    return uncounted || losses.hadSurplusLately(account) || estates.lacksIds(account);
-  }
-
   /** The fenced sites that must still count as cut off. */
   int missedSites() {
     return site.topology.roster().fenced() & ~writtenOff;

@@ -47,9 +47,6 @@ final class Estates {
   /** The first stewards whose accounts' estates are whole here, though others were their heirs. */
   private int restated;
 
-  /** When that last grew. This site has only the IDs of the sales since. */
-  private long restatedMillis;
-
   Estates(Site site, RequestIds ids, Names names, Bequests bequests) {
     this.site = site;
     this.ids = ids;
@@ -131,19 +128,9 @@ final class Estates {
   }
 
   void onRestated(Restated news) {
-    int fromTheStart = news.soldAlone() ? 0 : site.topology.foundedWithHeir(site.self);
-    int more = news.firstStewards() & ~restated & ~fromTheStart;
-    if (more != 0 && news.heir() == site.self) {
-      restated |= more;
-      restatedMillis = site.nowMillis;
+    if (news.heir() == site.self) {
+      restated |= news.firstStewards();
     }
-  }
-
-  /** Whether some of the account's recent purchase IDs were left only with an earlier heir. */
-  boolean lacksIds(Key account) {
-    int first = 1 << site.topology.firstStewardOf(account);
-    return (lostBooks() & first) != 0
-        || ((restated & first) != 0 && site.isRetained(restatedMillis));
   }
 
   /** The first stewards whose accounts have come to this site without their estates. */
@@ -194,12 +181,11 @@ final class Estates {
   }
 
   void save(Encoder out) {
-    bequests.save(out.count(restated).count(restatedMillis));
+    bequests.save(out.count(restated));
   }
 
   void load(Decoder in) {
     restated = (int) in.count();
-    restatedMillis = in.count();
     bequests.load(in);
   }
 }

@@ -62,6 +62,7 @@ public final class Ledger {
   private final Reads reads;
   private final Estates estates;
   private final Losses losses;
+  private final Suspensions suspensions;
   private final Census census;
   private boolean fenced;
   private long entries;
@@ -81,7 +82,8 @@ public final class Ledger {
     estates = new Estates(site, ids, names, bequests);
     steward = new Steward(site, books, placement, claims, estates, names);
     asks = new Asks(site, holdings);
-    purchases = new Purchases(site, ids, holdings, asks, steward, estates);
+    suspensions = new Suspensions(site, ids);
+    purchases = new Purchases(site, ids, holdings, asks, steward, estates, suspensions);
     reads = new Reads(site, holdings, steward, claims, ids);
     redemptions = new Redemptions(site, holdings, purchases, asks, ids, reads);
     losses = new Losses(site, holdings, steward, claims, estates, names);
@@ -217,6 +219,7 @@ public final class Ledger {
     redemptions.giveUpOn(lost);
     holdings.forgetPledgesTo(lost);
     setRoster(roster);
+    suspensions.suspendInherited(site.topology.with(before));
     census.begin();
     for (int other = 0; other < roster.size(); other++) {
       if ((lost >> other & 1) != 0) {
@@ -244,12 +247,12 @@ public final class Ledger {
     boolean ours = request.decidedBy(site.topology, site.self) == site.self;
     switch (request) {
       case Request.Redeem redeem when ours -> redemptions.redeem(ticket, redeem);
-      case Request.Purchase purchase when ours && census.mayRepeatALostSale(purchase) ->
-          site.answer(ticket, Answer.No.SALE_IN_DOUBT);
       case Request.Purchase purchase when ours -> purchases.purchase(ticket, purchase);
       case Request.Credit credit when ours -> site.answer(ticket, losses.credit(credit));
       case Request.Fence fence -> site.answer(ticket, fence(fence));
-      case Request.Redeem _, Request.Purchase _, Request.Credit _ ->
+      case Request.Reconcile order when ours -> site.answer(ticket, suspensions.reconcile(order));
+      case Request.Reopen order -> site.answer(ticket, suspensions.reopen(order.firstSteward()));
+      case Request.Redeem _, Request.Purchase _, Request.Credit _, Request.Reconcile _ ->
           site.answer(ticket, Answer.No.UNDECIDED);
       case Request.Lookup lookup when ours && !lookup.id().minted() -> reads.poll(ticket, lookup);
       case Request.Lookup lookup when !ours && lookup.id().minted() ->
@@ -393,6 +396,11 @@ public final class Ledger {
     return estates.lostBooks();
   }
 
+  /** The first stewards whose accounts take no new own-ID purchase here until they are reopened. */
+  public List<Integer> suspended() {
+    return suspensions.suspended();
+  }
+
   /** What a fence of that site would write off, as far as this one can tell. */
   public Loss.Page lastHeldAt(int holder, long from) {
     return losses.lastHeldAt(holder, from);
@@ -439,6 +447,7 @@ public final class Ledger {
         .count(site.tracedMillis);
     census.save(out);
     estates.save(out);
+    suspensions.save(out);
     site.streams.save(out);
     site.congestion.save(out);
     ids.save(out);
@@ -483,6 +492,7 @@ public final class Ledger {
     site.tracedMillis = in.count();
     census.load(in);
     estates.load(in);
+    suspensions.load(in);
     site.streams.load(in);
     site.congestion.load(in);
     ids.load(in);

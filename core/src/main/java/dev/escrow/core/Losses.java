@@ -14,11 +14,6 @@ final class Losses {
   private static final int WRITTEN_OFF = 0;
   private static final int CREDITED = 1;
 
-  /**
-   * One more than the time at which the members were found to have more than was known to be sold.
-   */
-  private static final int SURPLUS_MILLIS = 2;
-
   /** A page is read on the node's one thread, while callers wait. */
   private static final int PAGE_ACCOUNTS = 5_000;
 
@@ -57,18 +52,12 @@ final class Losses {
       table.findOrAdd(account).add(WRITTEN_OFF, lost);
       steward.reviewLine(account);
     } else if (lost < 0) {
-      table.findOrAdd(account).set(SURPLUS_MILLIS, site.nowMillis + 1);
       book.inherit(Math.max(0, -lost - hidden), 0); // Only a forgotten purchase explains that much.
     }
     // A grant is in nobody's tally until it is taken up, and a loss must outlive this site too.
     long owed = figure(account, WRITTEN_OFF) - figure(account, CREDITED);
     long unspent = book.ceiling() + granted.getOrDefault(account, 0L) + owed;
     estates.restate(account, steward.purchased(account), unspent);
-  }
-
-  boolean hadSurplusLately(Key account) {
-    long millis = figure(account, SURPLUS_MILLIS);
-    return millis != 0 && site.isRetained(millis - 1);
   }
 
   /** A credit states a total, so that it counts once however late it is repeated. */

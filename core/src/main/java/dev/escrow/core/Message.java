@@ -88,12 +88,8 @@ sealed interface Message {
 
   // From a steward to its heir.
 
-  /**
-   * That heir has now been sent the whole estate of every account of these first stewards.
-   *
-   * @param soldAlone whether the sender made sales before it had any heir
-   */
-  record Restated(int heir, int firstStewards, boolean soldAlone) implements Leisurely {}
+  /** That heir has now been sent the whole estate of every account of these first stewards. */
+  record Restated(int heir, int firstStewards) implements Leisurely {}
 
   /** A duplicate: see {@link Payments}. */
   record Voided(Key account, Key id, int payer, long units) implements About, Leisurely {}

@@ -152,8 +152,7 @@ final class MessageCodec {
       case Step m -> m.encode(out.tag(CENSUS).tag(0));
       case Holding m -> begin(CENSUS, m).tag(1).count(m.held()).count(m.bought()).count(m.spent());
       case Recounted m -> m.id().encode(beginInFull(CENSUS, m).tag(2).count(m.units()));
-      case Restated m ->
-          out.tag(CENSUS).tag(3).count(m.heir()).count(m.firstStewards()).flag(m.soldAlone());
+      case Restated m -> out.tag(CENSUS).tag(3).count(m.heir()).count(m.firstStewards());
       case Voided m -> m.id().encode(begin(CENSUS, m).tag(4).count(m.payer()).count(m.units()));
       case Settled m ->
           out.tag(CENSUS)
@@ -357,8 +356,7 @@ final class MessageCodec {
         long units = Units.decodePositive(in);
         yield new Recounted(named(account), Key.decode(in), units);
       }
-      case 3 ->
-          new Restated(in.below(Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES), in.flag());
+      case 3 -> new Restated(in.below(Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES));
       case 4 -> {
         int payer = in.below(Topology.MAX_SITES);
         long units = Units.decodePositive(in);

@@ -32,17 +32,25 @@ final class Purchases {
   private final Asks asks;
   private final Steward steward;
   private final Estates estates;
+  private final Suspensions suspensions;
   private final Map<Key, Unheard> unheard = new LinkedHashMap<>();
   private final Map<Key, Long> unheardUnits = new HashMap<>();
 
   Purchases(
-      Site site, RequestIds ids, Holdings holdings, Asks asks, Steward steward, Estates estates) {
+      Site site,
+      RequestIds ids,
+      Holdings holdings,
+      Asks asks,
+      Steward steward,
+      Estates estates,
+      Suspensions suspensions) {
     this.site = site;
     this.ids = ids;
     this.holdings = holdings;
     this.asks = asks;
     this.steward = steward;
     this.estates = estates;
+    this.suspensions = suspensions;
   }
 
   void purchase(long ticket, Purchase request) {
@@ -57,6 +65,10 @@ final class Purchases {
   }
 
   private Answer credit(Purchase request) {
+    Answer objection = suspensions.objectionTo(request);
+    if (objection != null) {
+      return objection;
+    }
     Key account = request.account();
     long units = request.units();
     boolean minted = request.id().minted();

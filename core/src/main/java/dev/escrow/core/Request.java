@@ -47,6 +47,21 @@ public sealed interface Request {
   /** An operator's order to give back written-off units, until so many have been in all. */
   record Credit(Key account, long totalUnits) implements Request {}
 
+  /**
+   * An operator's question whether a purchase under an own ID has been credited.
+   *
+   * @param block whether to see to it that it never is, if it has not been
+   */
+  record Reconcile(Key account, RequestId id, boolean block) implements Request {}
+
+  /** An operator's order to this site to end the suspension of a first steward's accounts. */
+  record Reopen(int firstSteward) implements Request {
+    @Override
+    public Key account() {
+      return new Key(0, 1);
+    }
+  }
+
   /** The ID that the request is made under or asks about, if any. */
   default @Nullable RequestId id() {
     return null;
@@ -59,8 +74,8 @@ public sealed interface Request {
       return topology.roster().isFenced(id.mintedFor()) ? here : id.mintedFor();
     }
     return switch (this) {
-      case Redeem _, LocalBalance _, Fence _ -> here;
-      case Purchase _, Lookup _, Balance _, Credit _ -> topology.stewardOf(account());
+      case Redeem _, LocalBalance _, Fence _, Reopen _ -> here;
+      case Purchase _, Lookup _, Balance _, Credit _, Reconcile _ -> topology.stewardOf(account());
     };
   }
 
@@ -69,7 +84,7 @@ public sealed interface Request {
     return switch (this) {
       case Redeem r -> new Redeem(r.account, r.id, r.units, true);
       case Purchase p -> new Purchase(p.account, p.name, p.id, p.units, site);
-      case Lookup _, Balance _, LocalBalance _, Fence _, Credit _ -> this;
+      case Lookup _, Balance _, LocalBalance _, Fence _, Credit _, Reconcile _, Reopen _ -> this;
     };
   }
 
@@ -83,6 +98,8 @@ public sealed interface Request {
       case LocalBalance _ -> out.tag(4);
       case Fence f -> out.tag(6).count(f.site).flag(f.asMinority);
       case Credit c -> out.tag(7).count(c.totalUnits);
+      case Reconcile r -> r.id.encode(out.tag(8).flag(r.block));
+      case Reopen r -> out.tag(9).count(r.firstSteward);
     }
   }
 
@@ -104,6 +121,11 @@ public sealed interface Request {
       case 4 -> new LocalBalance(account);
       case 6 -> new Fence(in.below(Topology.MAX_SITES), in.flag());
       case 7 -> new Credit(account, Units.decodePositive(in));
+      case 8 -> {
+        boolean block = in.flag();
+        yield new Reconcile(account, RequestId.decode(in), block);
+      }
+      case 9 -> new Reopen(in.below(Topology.MAX_SITES));
       default -> throw new MalformedException("unknown kind of request");
     };
   }

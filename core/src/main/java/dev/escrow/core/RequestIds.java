@@ -146,6 +146,19 @@ final class RequestIds {
     return first == null || first.site() != site.self || lapsed(first) ? 0 : first.units();
   }
 
+  /** Keeps a purchase's own ID from being credited here, for the retention period. */
+  void block(RequestId id) {
+    shelf.put(blockedKey(id.key()), new Charge(1, site.self, site.nowSecond()));
+  }
+
+  boolean isBlocked(RequestId id) {
+    return shelf.charge(blockedKey(id.key())) != null;
+  }
+
+  private static Key blockedKey(Key id) {
+    return new Key(~id.high(), id.low());
+  }
+
   private static Key payerKey(Key id, int payer) {
     return new Key(Long.rotateLeft(id.high(), payer + 1), ~id.low());
   }

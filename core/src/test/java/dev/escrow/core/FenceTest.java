@@ -153,9 +153,9 @@ class FenceTest {
     sites.isolate(STEWARD);
     sites.send(HEIR, new Request.Fence(STEWARD, false));
 
-    assertThat(sites.send(HEIR, order).answer).isEqualTo(No.SALE_IN_DOUBT);
+    assertThat(sites.send(HEIR, order).answer).isEqualTo(No.SUSPENDED);
     sites.runUntilSettled();
-    assertThat(sites.settle(HEIR, order)).isEqualTo(No.SALE_IN_DOUBT);
+    assertThat(sites.settle(HEIR, order)).isEqualTo(No.SUSPENDED);
     assertThat(sites.settle(HEIR, new Request.Purchase(ACME, "acme", own("other"), 1, HEIR)))
         .isInstanceOf(Yes.class);
     assertThat(
@@ -186,7 +186,7 @@ class FenceTest {
 
     assertThat(sites.ledger(WEST).lostBooks()).isZero();
     assertThat(lossesAt(WEST)).contains(new Loss("acme", 75, 0));
-    assertThat(sites.settle(WEST, ORDER)).isEqualTo(No.SALE_IN_DOUBT);
+    assertThat(sites.settle(WEST, ORDER)).isEqualTo(No.SUSPENDED);
   }
 
   @Test
@@ -331,7 +331,7 @@ class FenceTest {
     pair.send(HEIR, new Request.Fence(STEWARD, true));
     pair.runUntilSettled();
 
-    assertThat(pair.settle(HEIR, ORDER)).isEqualTo(No.SALE_IN_DOUBT);
+    assertThat(pair.settle(HEIR, ORDER)).isEqualTo(No.SUSPENDED);
   }
 
   @Test

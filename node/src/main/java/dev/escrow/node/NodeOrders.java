@@ -7,6 +7,7 @@ import dev.escrow.core.Topology;
 import dev.escrow.host.Loop;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Puts an operator's orders through the log, and answers questions from this node's replica. */
@@ -15,12 +16,24 @@ record NodeOrders(Node node, Loop loop, Translator translator) implements Orders
 
   @Override
   public void fence(String site, boolean asMinority, Consumer<Reply> done) {
+    submit(aboutSite(site, position -> new Request.Fence(position, asMinority)), done);
+  }
+
+  @Override
+  public void reconcile(String account, String id, boolean block, Consumer<Reply> done) {
+    submit(translator.reconcile(account, id, block), done);
+  }
+
+  @Override
+  public void reopen(String firstSteward, Consumer<Reply> done) {
+    submit(aboutSite(firstSteward, Request.Reopen::new), done);
+  }
+
+  private Submission aboutSite(String site, IntFunction<Request> order) {
     int position = translator.site(site);
-    submit(
-        position < 0
-            ? new Submission.Invalid("the cluster file has no such site")
-            : new Submission.Valid(new Request.Fence(position, asMinority)),
-        done);
+    return position < 0
+        ? new Submission.Invalid("the cluster file has no such site")
+        : new Submission.Valid(order.apply(position));
   }
 
   @Override
@@ -49,7 +62,11 @@ record NodeOrders(Node node, Loop loop, Translator translator) implements Orders
 
   @Override
   public Survey writtenOff(long from) {
-    return new Survey(node.ledger().writtenOff(from), null, lostBooks());
+    return new Survey(node.ledger().writtenOff(from), null, lostBooks(), suspended());
+  }
+
+  private List<String> suspended() {
+    return node.ledger().suspended().stream().map(translator::name).toList();
   }
 
   private List<String> lostBooks() {
@@ -70,6 +87,7 @@ record NodeOrders(Node node, Loop loop, Translator translator) implements Orders
     return new Survey(
         node.ledger().lastHeldAt(holder, from),
         heir == Topology.NOBODY ? null : translator.name(heir),
-        lostBooks());
+        lostBooks(),
+        suspended());
   }
 }

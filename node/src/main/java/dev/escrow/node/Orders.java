@@ -13,14 +13,27 @@ public interface Orders {
    *
    * @param heir who would take over from the site in question, if that is a steward
    * @param lostBooks the first stewards whose accounts this site took over without their books
+   * @param suspended those whose accounts take no new own-ID purchase until they are reopened here
    */
-  record Survey(Loss.Page page, @Nullable String heir, List<String> lostBooks) {}
+  record Survey(
+      Loss.Page page, @Nullable String heir, List<String> lostBooks, List<String> suspended) {}
 
   /** Gives up on a site for ever. It must be cut off from this one, and most sites must not be. */
   void fence(String site, boolean asMinority, Consumer<Reply> done);
 
   /** Gives back units that were written off, until so many have been in all. */
   void credit(String account, long totalUnits, Consumer<Reply> done);
+
+  /**
+   * Replies yes if a purchase was credited under this own ID, {@code expired} if the ID is blocked,
+   * and otherwise {@code not_found}.
+   *
+   * @param block whether to block the ID unless it was credited; the account must be suspended
+   */
+  void reconcile(String account, String id, boolean block, Consumer<Reply> done);
+
+  /** Ends the suspension of a first steward's accounts, which this site must have taken over. */
+  void reopen(String firstSteward, Consumer<Reply> done);
 
   Survey writtenOff(long from);
 

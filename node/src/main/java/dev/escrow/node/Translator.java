@@ -72,6 +72,17 @@ public final class Translator {
     return new Request.Purchase(account, call.account(), id, call.units(), decider);
   }
 
+  /** An operator's order about a purchase under an own ID. */
+  Submission reconcile(String account, String id, boolean block) {
+    Submission prepared = prepare(Call.purchase(account, id, 1));
+    if (!(prepared instanceof Submission.Valid(Request.Purchase purchase))) {
+      return prepared;
+    }
+    return purchase.id().minted()
+        ? new Submission.Invalid("a minted ID counts only at the site that it names")
+        : new Submission.Valid(new Request.Reconcile(purchase.account(), purchase.id(), block));
+  }
+
   private RequestId id(Key account, Call call, @Nullable MintedId minted) {
     Key key =
         call.kind() == Call.Kind.PURCHASE
@@ -124,10 +135,18 @@ public final class Translator {
       case NOT_CUT_OFF ->
           new Reply.Problem(
               Code.INVALID, "only a site that is cut off can be fenced; stop its nodes first");
-      case SALE_IN_DOUBT ->
+      case SUSPENDED ->
           new Reply.Problem(
               Code.UNAVAILABLE,
-              "a site that is lost may have credited this ID already; make a new purchase under a minted ID");
+              "a site that is lost may have credited this ID; retry with the same ID once an operator has run ./escrow reopen. A purchase that was never sent before can be made now under a minted ID");
+      case BLOCKED ->
+          new Reply.Problem(
+              Code.EXPIRED,
+              "a site that is lost may have credited this ID, so an operator has blocked it; ask the operator to settle the payment, and do not send it under another ID");
+      case NOT_SUSPENDED ->
+          new Reply.Problem(
+              Code.INVALID,
+              "these purchases are not suspended here; /v1/losses at each site lists those that are");
       case NO_MAJORITY ->
           new Reply.Problem(
               Code.INVALID,

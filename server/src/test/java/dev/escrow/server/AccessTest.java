@@ -79,6 +79,24 @@ class AccessTest {
     assertThat(server.node.ordered).containsExactly("fence fra", "credit acme");
   }
 
+  @Test
+  void onlyAnAdminMayBlockAPurchaseOrReopenAccounts() {
+    assertThat(reopening(server.token(Role.PURCHASE))).containsOnly(403);
+    assertThat(server.node.ordered).isEmpty();
+
+    assertThat(reopening(server.admin)).containsOnly(200);
+    assertThat(http.put(ACME + "/blocked-purchases/a?b", "").status()).isEqualTo(400);
+    assertThat(server.node.ordered).containsExactly("find a/b", "block a/b", "reopen fra");
+  }
+
+  private List<Integer> reopening(String token) {
+    http.token = token;
+    return List.of(
+        http.get(ACME + "/blocked-purchases/a%2Fb").status(),
+        http.put(ACME + "/blocked-purchases/a%2Fb", "").status(),
+        http.put("/v1/sites/fra/reopen", "").status());
+  }
+
   private List<Integer> orders(String token) {
     http.token = token;
     return List.of(

@@ -64,7 +64,8 @@ class OpenApiTest {
       await(
           "the node's state shows", () -> (http.get("/readyz").status() == 503) == (status == 503));
     }
-    if (status == 403 && (!path.contains("{account}") || method.equals("put"))) {
+    if (status == 403
+        && (!path.contains("{account}") || method.equals("put") || path.contains("blocked"))) {
       http.token = server.token(Role.REDEEM);
     }
     String account =

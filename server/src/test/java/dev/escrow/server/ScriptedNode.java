@@ -123,15 +123,29 @@ public final class ScriptedNode implements Backend, Orders {
   }
 
   @Override
+  public void reconcile(String account, String id, boolean block, Consumer<Reply> done) {
+    ordered.add((block ? "block " : "find ") + id);
+    done.accept(reply(Call.purchase(account, id, 1)));
+  }
+
+  @Override
+  public void reopen(String firstSteward, Consumer<Reply> done) {
+    ordered.add("reopen " + firstSteward);
+    done.accept(reply(Call.purchase(firstSteward, "reopen", 1)));
+  }
+
+  @Override
   public Survey writtenOff(long from) {
     var part = new Loss.Part(new Key(1, 2), "globex", 5);
     var page = new Loss.Page(List.of(new Loss("acme", 30, 10)), List.of(part), from + 1);
-    return new Survey(page, null, List.of("sin"));
+    return new Survey(page, null, List.of("sin"), List.of("sin"));
   }
 
   @Override
   public @Nullable Survey lastHeldAt(String site, long from) {
-    return site.equals("invalid") ? null : new Survey(writtenOff(from).page(), "iad", List.of());
+    return site.equals("invalid")
+        ? null
+        : new Survey(writtenOff(from).page(), "iad", List.of(), List.of());
   }
 
   @Override

@@ -22,7 +22,19 @@ final class Errands {
         orders.fence(
             site,
             asMinority,
-            reply -> respond.accept(logged(reply, "fenced site " + site, Responses::fenced)));
+            reply -> respond.accept(logged(reply, "fenced site " + site, Responses::done)));
+  }
+
+  static Errand reopen(String firstSteward) {
+    String deed = "reopened the accounts of " + firstSteward + " for purchases";
+    return (orders, respond) ->
+        orders.reopen(firstSteward, reply -> respond.accept(logged(reply, deed, Responses::done)));
+  }
+
+  static Errand reconcile(String account, String id, boolean block) {
+    return (orders, respond) ->
+        orders.reconcile(
+            account, id, block, reply -> respond.accept(() -> Responses.purchaseState(reply)));
   }
 
   static Errand credit(String account, long totalUnits) {

@@ -70,8 +70,29 @@ final class Responses {
     };
   }
 
-  static FullHttpResponse fenced(Reply.Yes yes) {
+  static FullHttpResponse done(Reply.Yes yes) {
     return json(out -> out.writeBooleanField("replayed", yes.replayed()));
+  }
+
+  /** The reply to {@link Orders#reconcile}. */
+  static FullHttpResponse purchaseState(Reply reply) {
+    if (reply instanceof Reply.Yes yes) {
+      return purchaseState("credited", yes.units());
+    }
+    var problem = (Reply.Problem) reply;
+    return switch (problem.code()) {
+      case EXPIRED -> purchaseState("blocked", 0);
+      case NOT_FOUND -> purchaseState("unknown", 0);
+      default -> problem(problem);
+    };
+  }
+
+  private static FullHttpResponse purchaseState(String state, long units) {
+    return json(
+        out -> {
+          out.writeStringField("state", state);
+          out.writeNumberField("units", units);
+        });
   }
 
   static FullHttpResponse survey(Orders.Survey survey) {
@@ -84,6 +105,7 @@ final class Responses {
           }
           out.writeEndArray();
           out.writeObjectField("lost_books", survey.lostBooks());
+          out.writeObjectField("suspended", survey.suspended());
           if (survey.page().next() != Loss.Page.END) {
             out.writeNumberField("next", survey.page().next());
           }

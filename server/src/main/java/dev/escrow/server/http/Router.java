@@ -89,6 +89,7 @@ final class Router {
       case "holdings" -> get(request, survey(site, query, access));
       case "fence" -> order(request, query, access, Errands.fence(site, false));
       case "fence-as-minority" -> order(request, query, access, Errands.fence(site, true));
+      case "reopen" -> order(request, query, access, Errands.reopen(site));
       default -> noSuchPath();
     };
   }
@@ -123,6 +124,9 @@ final class Router {
     if (steps.length == 2 && steps[1].equals("credit")) {
       return order(request, query, access, Errands.credit(account, units(body)));
     }
+    if (steps.length == 3 && steps[1].equals("blocked-purchases")) {
+      return blockedPurchase(request, account, decoded(steps[2]), access);
+    }
     boolean redemptions = steps[1].equals("redemptions");
     if (steps.length == 3 && redemptions) {
       // Ignoring a query here would look up part of an ID, and wrongly say "not charged".
@@ -147,6 +151,19 @@ final class Router {
     return units > 0
         ? new ToNode(new Call(kind, account, ids.getFirst(), units))
         : invalid(kind, access, "the body is {\"units\": N}, N from 1 to " + Call.MAX_UNITS);
+  }
+
+  /** A GET only asks what is known of the ID. A query could be a part of it, so none is taken. */
+  private static Route blockedPurchase(
+      HttpRequest request, String account, String id, Access access) {
+    boolean block = request.method().equals(HttpMethod.PUT);
+    if (!block && !request.method().equals(HttpMethod.GET)) {
+      return wrongMethod("GET, PUT");
+    }
+    var queried = new Reply.Problem(Code.INVALID, "percent-encode the ID; this takes no query");
+    return unless(
+        access.objectionToOrders(),
+        request.uri().contains("?") ? problem(queried) : Errands.reconcile(account, id, block));
   }
 
   /** The N of exactly <code>{"units": N}</code>, or 0. */

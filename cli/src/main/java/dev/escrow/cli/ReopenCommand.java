@@ -1,0 +1,167 @@
+package dev.escrow.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.escrow.api.Call;
+import dev.escrow.api.MintedId;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "reopen",
+    description = {
+      "Let a fenced steward's accounts take own-ID purchases again. It takes the role admin.",
+      "The lost site may have credited purchases that no other site heard of. This compares your"
+          + " payments with the cluster, and blocks those that the cluster does not know, so that a"
+          + " retry cannot credit them twice. You must then settle the blocked payments yourself."
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      Exit.YES + ":done",
+      Exit.BAD_INPUT + ":bad input or token",
+      Exit.UNDECIDED + ":not all was decided; run it again"
+    },
+    footer = {
+      "",
+      "Example:",
+      "  ./escrow reopen --payments payments.txt --dry-run",
+      "  ./escrow reopen --payments payments.txt"
+    })
+@SuppressWarnings("NullAway.Init") // picocli fills in what is required.
+final class ReopenCommand implements Callable<Integer> {
+  private static final int PAYMENTS_AT_ONCE = 100;
+  private static final String LINE = "%-24s %-32s %12s %12s  %s%n";
+
+  /** A payment, with what the account's steward knows of it. */
+  record Comparison(String account, String id, long units, long credited, String state) {}
+
+  @Option(
+      names = "--payments",
+      required = true,
+      paramLabel = "FILE",
+      description =
+          "A line ACCOUNT ID UNITS for every purchase, acknowledged or not, that may have reached the lost site within the retention period.")
+  Path file;
+
+  @Option(names = "--dry-run", description = "Only list the payments that do not match.")
+  boolean dryRun;
+
+  @Mixin Operator operator = new Operator();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    List<Call> payments = readPayments();
+    JsonNode status =
+        operator.open().values().stream()
+            .findFirst()
+            .orElseThrow(() -> new Operator.Undecided("no node is ready"));
+    Map<String, String> heirs = operator.suspended(Operator.members(status));
+    List<Comparison> comparisons = compareAll(payments, heirs);
+    List<Comparison> unmatched =
+        comparisons.stream().filter(payment -> payment.credited != payment.units).toList();
+    try {
+      if (!dryRun) {
+        for (var heir : heirs.entrySet()) {
+          operator.call(heir.getValue(), "PUT", "/v1/sites/" + heir.getKey() + "/reopen", "");
+        }
+      }
+    } catch (Operator.Undecided e) {
+      // The order may have taken effect, and a second run skips accounts that are open.
+      System.err.print(table(unmatched));
+      throw e;
+    }
+    output.print(
+        Output.object()
+            .putPOJO("suspended", heirs.keySet())
+            .put("reopened", !dryRun)
+            .put("compared", comparisons.size())
+            .putPOJO("unmatched", unmatched),
+        heirs.isEmpty()
+            ? "No accounts are suspended."
+            : "%s%d of %d payments do not match. The accounts that %s stewarded are %s."
+                .formatted(
+                    table(unmatched),
+                    unmatched.size(),
+                    comparisons.size(),
+                    String.join(" and ", heirs.keySet()),
+                    dryRun ? "still suspended" : "reopened"));
+    return Exit.YES;
+  }
+
+  /** The whole file is checked first, so that a mistake in it changes nothing. */
+  private List<Call> readPayments() throws IOException {
+    try (Stream<String> lines = Files.lines(file)) {
+      return lines.filter(line -> !line.isBlank()).map(ReopenCommand::parse).toList();
+    }
+  }
+
+  private static Call parse(String line) {
+    String[] words = line.strip().split("\\s+", -1);
+    if (words.length != 3 || !words[2].matches("[0-9]{1,18}")) {
+      throw new IllegalArgumentException("'" + line + "' is not ACCOUNT ID UNITS");
+    }
+    Call payment = Call.purchase(words[0], words[1], Long.parseLong(words[2]));
+    if (payment.problem() != null) {
+      throw new IllegalArgumentException("in '" + line + "', " + payment.problem());
+    }
+    return payment;
+  }
+
+  private List<Comparison> compareAll(List<Call> payments, Map<String, String> heirs) {
+    UnaryOperator<String> firstStewards = operator.firstStewards();
+    return payments.stream()
+        .filter(payment -> MintedId.parse(payment.id()) == null)
+        .filter(payment -> heirs.containsKey(firstStewards.apply(payment.account())))
+        .gather(
+            Gatherers.mapConcurrent(
+                PAYMENTS_AT_ONCE,
+                (Call payment) ->
+                    compare(
+                        payment,
+                        requireNonNull(heirs.get(firstStewards.apply(payment.account()))))))
+        .toList();
+  }
+
+  private Comparison compare(Call payment, String heir) {
+    String path =
+        "/v1/accounts/%s/blocked-purchases/%s"
+            .formatted(encoded(payment.account()), encoded(payment.id()));
+    try {
+      JsonNode known = operator.call(heir, dryRun ? "GET" : "PUT", path, "");
+      return new Comparison(
+          payment.account(),
+          payment.id(),
+          payment.units(),
+          known.path("units").asLong(),
+          known.path("state").asText());
+    } catch (InterruptedException e) {
+      throw new Operator.Undecided("interrupted; it is safe to run this again");
+    }
+  }
+
+  /** Dots are escaped too, so that a name such as ".." is not taken for a step of the path. */
+  private static String encoded(String name) {
+    return URLEncoder.encode(name, UTF_8).replace(".", "%2E");
+  }
+
+  private static String table(List<Comparison> payments) {
+    var text = new StringBuilder(LINE.formatted("ACCOUNT", "ID", "UNITS", "CREDITED", "STATE"));
+    payments.forEach(
+        p -> text.append(LINE.formatted(p.account, p.id, p.units, p.credited, p.state)));
+    return text.toString();
+  }
+}
