@@ -157,7 +157,7 @@ class FenceTest {
     sites.runUntilSettled();
     assertThat(sites.settle(HEIR, order)).isEqualTo(No.SUSPENDED);
     assertThat(sites.settle(HEIR, new Request.Purchase(ACME, "acme", own("other"), 1, HEIR)))
-        .isInstanceOf(Yes.class);
+        .isEqualTo(No.SUSPENDED);
     assertThat(
             sites.settle(
                 HEIR, new Request.Purchase(fresh, "fresh", sites.minted("new", HEIR), 1, HEIR)))
