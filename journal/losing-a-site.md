@@ -23,7 +23,7 @@ A join runs the same census. It writes off nothing, which the tests check, and i
 | **The steward's own sales and spending, and each duplicate** | Each holder keeps a tally of the rest in its row, and hands it in only at a census |
 
 **A purchase could be spent twice.** Bequests are paced and loans are not, so a site could hold a purchase's rights while the heir had never heard of it.
-After the fence a retry made them again: 125 units for 100 bought, in `FenceTest`. The last two of these were built.
+After the fence a retry made them again: 125 units for 100 bought, in `FenceTest`. The last two of these were built, and [suspending the accounts](suspending-purchases.md) has since replaced both.
 
 | Option | Why not |
 |---|---|
@@ -31,9 +31,9 @@ After the fence a retry made them again: 125 units for 100 bought, in `FenceTest
 | Tell every site of every sale | Eleven more messages for each, unpaced |
 | Take the census's surplus out of the account's next purchase | Free until the day, but the next purchase may be a new one, and its yes a lie |
 | Send the ID ahead of the rights, until the heir has confirmed it (the commit "core: a lost steward's sales travel ahead of their rights…") | The kindest, as a retry replays. But a loan after a burst of purchases grew from 19 bytes to 47, and a 50 kB/s link spread 13,507 of 20,000 accounts in 30 s. It took 170 lines, and failed when the heir was lost too |
-| **Credit no unknown own ID where the census finds a surplus** | It costs nothing until the day, and then holds up those few accounts' own-ID purchases for a retention period |
+| Credit no unknown own ID where the census finds a surplus | It costs nothing until the day, and then holds up those few accounts' own-ID purchases for a retention period |
 
-With no surplus, the survivors have had no more than the known purchases, so a forgotten one can safely be credited again. Without the rule, seed 1,382 of `RosterInAnyOrderTest` fails.
+We reasoned that with no surplus a forgotten purchase could safely be credited again, since the survivors had had none of it. That overlooked what the lost site itself had spent.
 
 **Duplicates took four tries.** A tally holds what its site paid, so the heir must know where tallies overlap. It was first told of the steward's *refunds*,
 but a refund is about rights: an open grant earns one, and may never reach a tally. Each patch moved the error (the last was `5682082`), and no random test had an exact answer.

@@ -227,6 +227,12 @@ public final class Node {
       alarms.add(
           "a site has joined that this node's cluster file lacks; restart it with the new file");
     }
+    for (int firstSteward : ledger.suspended()) {
+      alarms.add(
+          "the accounts that "
+              + translator.name(firstSteward)
+              + " stewarded take no new own-ID purchase; compare them with your payments by ./escrow reopen");
+    }
     switchboard.alarm().ifPresent(alarms::add);
     clockAlarm.message().ifPresent(alarms::add);
     if (ledger.streams().wentBack()) {

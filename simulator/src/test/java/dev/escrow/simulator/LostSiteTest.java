@@ -77,6 +77,9 @@ class LostSiteTest {
     story.pass(30_000);
 
     assertThat(iad.node().status().alarms()).singleElement().asString().contains("each other");
-    assertThat(fra.node().status().alarms()).singleElement().asString().contains("each other");
+    assertThat(fra.node().status().alarms()) // It has taken over from iad, the only steward.
+        .satisfiesExactlyInAnyOrder(
+            alarm -> assertThat(alarm).contains("each other"),
+            alarm -> assertThat(alarm).contains("iad stewarded", "./escrow reopen"));
   }
 }
