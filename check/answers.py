@@ -2,11 +2,12 @@
 
 import bisect
 import itertools
+import math
 from collections import defaultdict
 
-from wire import ANSWERS, REFUSALS, minted_site
+from wire import ANSWERS, REFUSALS, decider, minted_site
 
-NEWS_S = 1  # How long a site may take to learn of a heal.
+ELECTION_S = 1  # A balance may be incomplete for this long after a leader fails.
 NOT_CHARGED = (*REFUSALS, "overloaded", "unsent")
 STATUS = dict(yes=200, insufficient=402, cut_off=503, unavailable=503, overloaded=429, id_reused=422,
               expired=410, invalid=400, not_found=404, timeout=0, unsent=0, broken=0)
@@ -35,12 +36,16 @@ def is_yes(call):
     return call["code"] == "yes"
 
 
-def decider(redemption):
-    return minted_site(redemption["id"]) or redemption["site"]
-
-
 def may_charge(call):
     return call["op"] in ("buy", "redeem") and call["code"] not in NOT_CHARGED and call.get("expect") != "invalid"
+
+
+def rules_out(refusal, attempt):
+    """Whether this call's answer is final for that attempt. A lookup's 404 covers any units at any site."""
+    if attempt["op"] != "redeem" or attempt["code"] != "unavailable" or attempt["got"] > refusal["sent"]:
+        return False
+    return (refusal["code"] == "not_found" or refusal["code"] in ("insufficient", "cut_off")
+            and refusal["units"] == attempt["units"] and decider(refusal) == decider(attempt))
 
 
 class Account:
@@ -53,10 +58,11 @@ class Account:
                 self.ids[call["op"] == "buy", call["id"]].append(call)
         buys = [c for c in self.calls if c["op"] == "buy" and may_charge(c)]
         spends = [c for c in self.calls if c["op"] == "redeem" and may_charge(c)]
+        self.first_redemption_sent = min((c["sent"] for c in self.calls if c["op"] == "redeem"), default=math.inf)
         self.receipts = [c for c in self.calls if c["op"] in ("redeem", "lookup") and is_yes(c)]
         self.bought_sent = Total((c["sent"], c["id"], c["units"]) for c in buys)
         self.bought = Total((c["got"], c["id"], c["reply"]["units"]) for c in buys if is_yes(c))
-        self.spent = Total((c["got"], c["id"], c["reply"]["units"]) for c in self.receipts)
+        self.spent = self.acknowledged = Total((c["got"], c["id"], c["reply"]["units"]) for c in self.receipts)
         asked_last = {(c["op"] == "buy", c["id"]): c for c in self.calls if c["phase"] in ("resolve", "drain")}
         self.unknown = {key: c for key, c in asked_last.items() if c["code"] not in ANSWERS}
         self.charged_sent = Total((c["sent"], c["id"], c["units"]) for c in spends if self.counted(c, self.spent))
@@ -101,19 +107,20 @@ class Account:
         for attempts in self.ids.values():
             yield from self.remembered(attempts)
             yield from self.counted_once(attempts)
+            yield from self.refusals_are_final(attempts)
         for call in self.calls:
             yield from self.well_formed(call)
             yield from self.refusal(call)
             if is_yes(call):
                 yield from self.majority(call)
                 if call["op"] in ("read", "local"):
-                    yield from self.read(call)
+                    yield from (self.balance if call["op"] == "read" else self.local_read)(call)
         yield from self.local_rights()
         yield from self.settled()
 
     def overspent(self):
         for call in self.receipts:
-            spent, bought = self.spent.at(call["got"]), self.bought_sent.at(call["got"])
+            spent, bought = self.acknowledged.at(call["got"]), self.bought_sent.at(call["got"])
             if spent > bought:
                 yield "overspent", call, f"{spent} spent of {bought}"
                 return
@@ -133,7 +140,7 @@ class Account:
                     yield "lost", call, "an earlier yes is refused"
             elif must_know and call["op"] != "lookup" and is_yes(call) and not call["reply"]["replayed"]:
                 yield "lost", call, "an earlier yes is decided afresh"
-            elif call["code"] == "insufficient" and call["units"] <= units and not self.feels_cut(call):
+            elif call["code"] == "insufficient" and call["units"] <= units and not self.is_partitioned(call):
                 yield "wrong_refusal", call, "a retry of a charged ID"
 
     def counted_once(self, attempts):
@@ -160,6 +167,19 @@ class Account:
             if not any(may_charge(c) and c["units"] != call["units"] and c["sent"] < call["got"] for c in attempts):
                 yield "wrong_refusal", call, "id_reused, though no other amount can have been charged"
 
+    def refusals_are_final(self, attempts):
+        """Each charge needs an attempt that no refusal had ruled out. A site that is named needs one of its own."""
+        for yes in (c for c in attempts if c["op"] != "buy" and is_yes(c)):
+            causes = [c for c in attempts
+                      if may_charge(c) and c["sent"] < yes["got"] and c["units"] == yes["reply"]["units"]]
+            earlier = [c for c in causes if c is not yes or not yes["reply"]["replayed"]]
+            for suspects in earlier, [c for c in causes if decider(c) == yes["reply"]["site"]]:
+                refusals = [next((r for r in attempts if r["sent"] < yes["got"] and rules_out(r, c)
+                                  and not self.may_forget(c, r)), None) for c in suspects]
+                if refusals and all(refusals):
+                    yield "charged_twice", yes, f"charged although {refusals[-1]['code']} was final"
+                    return
+
     def well_formed(self, call):
         code, expect = call["code"], call.get("expect")
         if STATUS.get(code) != call["status"]:
@@ -174,9 +194,11 @@ class Account:
             if (minted_site(call["id"]) or not call["reply"]["replayed"]) and call["reply"]["site"] != decider(call):
                 yield "malformed", call, f"should be decided by {decider(call)}"
 
-    def feels_cut(self, call):
-        sites = {call["site"], decider(call)}
-        return any(self.timeline.maybe_partitioned(s, call["sent"] - NEWS_S, call["got"]) for s in sites)
+    def is_partitioned(self, call):
+        return any(self.timeline.maybe_partitioned(s, call["sent"], call["got"]) for s in {call["site"], decider(call)})
+
+    def may_seem_partitioned(self, call):
+        return any(self.timeline.may_seem_partitioned(s, call["sent"], call["got"]) for s in {call["site"], decider(call)})
 
     def refusal(self, call):
         if call["code"] not in ("insufficient", "cut_off"):
@@ -184,8 +206,8 @@ class Account:
         if call["op"] != "redeem":
             yield "wrong_refusal", call, "only a redemption can be refused so"
         elif call["code"] == "cut_off":
-            if not self.feels_cut(call):
-                yield "cut_off_while_connected", call, "no partition in the last second"
+            if not self.may_seem_partitioned(call):
+                yield "cut_off_while_connected", call, "no partition, and no heal too recent to count"
         else:
             # No allowance for purchases unheard across a cut: `insufficient` claims to be proven.
             is_new = any(self.may_forget(c, call) for c in self.ids[False, call["id"]] if may_charge(c))
@@ -199,28 +221,49 @@ class Account:
             if all(site in m.dead for m in self.timeline.surely.during(call["sent"], call["got"])):
                 yield "yes_without_majority", call, f"{site} had no majority throughout"
 
-    def read(self, call):
+    def local_read(self, call):
+        view, most_left = call["reply"], self.bought_sent.at(call["got"]) - self.spent.at(call["sent"])
+        if not 0 <= view["held"] <= most_left or view["site"] != call["site"]:
+            yield "wrong_read", call, f"at most {most_left} units were left anywhere"
+
+    def balance(self, call):
+        """A partial balance may leave a figure out. One that it states is held to the bounds of a complete one."""
         sent, got, view = call["sent"], call["got"], call["reply"]
-        most_left = self.bought_sent.at(got) - self.spent.at(sent)
-        if call["op"] == "local":
-            if not 0 <= view["held"] <= most_left or view["site"] != call["site"]:
-                yield "wrong_read", call, f"at most {most_left} units were left anywhere"
-            return
-        if view["purchased"] > self.bought_sent.at(got) or view["redeemed"] > self.booked_sent.at(got):
-            yield "wrong_read", call, "more than was ever asked for"
-        elif view["remaining"] != view["purchased"] - view["redeemed"] or min(view["held"].values(), default=0) < 0:
-            yield "wrong_read", call, "its figures disagree"
-        elif not view["complete"]:
-            if not self.feels_cut(call) and not self.timeline.leader_failed(sent - NEWS_S, got):
-                yield "incomplete_while_connected", call, "no partition in the last second"
-        elif all(call["site"] in m.partitioned for m in self.timeline.surely.during(sent, got)):
+        bought = self.bought.at(sent), self.bought_sent.at(got)
+        spent = self.spent.at(sent), self.booked_sent.at(got) - self.taken_back.at(sent)
+        bounds = dict(purchased=bought, redeemed=spent, remaining=(max(0, bought[0] - spent[1]), bought[1] - spent[0]))
+        held, has_totals = view.get("held", {}), bounds.keys() <= view.keys()
+        out_of_reach = set(self.timeline.sites).difference(
+            [call["site"]], *(m.reach[call["site"]] for m in self.timeline.surely.during(sent, got)))
+        if view["complete"] and not (has_totals and "held" in view):
+            yield "malformed", call, "complete, though a figure is left out"
+        if not view["complete"] and not self.may_seem_partitioned(call):
+            if not self.timeline.leader_failed(sent - ELECTION_S, got, self.timeline.sites):
+                yield "incomplete_while_connected", call, "no partition, and no heal too recent to count"
+        if view["complete"] and all(call["site"] in m.partitioned for m in self.timeline.surely.during(sent, got)):
             yield "wrong_read", call, "complete, though a site was out of reach throughout"
-        elif view["purchased"] < self.bought.at(sent) or view["redeemed"] < self.spent.at(sent):
-            yield "wrong_read", call, f"stale: {self.bought.at(sent)} bought and {self.spent.at(sent)} spent before it"
-        elif view["redeemed"] > self.booked_sent.at(got) - self.taken_back.at(sent):
-            yield "wrong_read", call, "counts as redeemed what nobody is asking for"
-        elif view["remaining"] < 0:
-            yield "wrong_read", call, "shows the account overspent"
+        if has_totals and view["remaining"] != view["purchased"] - view["redeemed"] or min(held.values(), default=0) < 0:
+            yield "wrong_read", call, "its figures disagree"
+        promise = "wrong_read" if view["complete"] else "wrong_partial_read"
+        for figure, (least, most) in bounds.items():
+            if not least <= view.get(figure, least) <= most:
+                yield promise, call, f"{figure} is {view[figure]}, and callers know it to be {least} to {most}"
+                break
+        for site, units in held.items():
+            if site in out_of_reach and not view["complete"]:
+                yield promise, call, f"it states what {site} holds, which was out of reach throughout"
+            elif self.held_throughout(site, call) not in (None, units):
+                yield promise, call, f"{site} holds {self.held_throughout(site, call)}, not {units}"
+
+    def held_throughout(self, site, call):
+        """What the site itself said on both sides of this call, if that agrees and nobody had asked for any units."""
+        if self.first_redemption_sent <= call["got"]:
+            return None
+        reads = [c for c in self.calls if c["op"] == "local" and c["site"] == site and is_yes(c)]
+        around = [c for c in reads if c["got"] <= call["sent"]][-1:] + [c for c in reads if c["sent"] >= call["got"]][:1]
+        if len(around) == 2 and around[0]["reply"] == around[1]["reply"] and around[1]["got"] < self.first_redemption_sent:
+            return around[0]["reply"]["held"]
+        return None
 
     def local_rights(self):
         """With nothing else going on, rights seen before and after a `cut_off` were there during it."""
@@ -251,7 +294,7 @@ class Account:
                 yield "unsettled", call, f"the audit expected {call['expect']}"
         replays = {(c["op"], c["id"]): c for c in self.calls if c["phase"] == "replay"}
         for call in (*self.unknown.values(), *replays.values()):
-            if call["code"] not in ANSWERS and not self.holds_back(call):
+            if call["code"] not in ANSWERS:
                 yield "unsettled", call, "an ID's fate is still unknown"
 
     def books(self, call):
@@ -262,6 +305,8 @@ class Account:
         known = f"callers know of {least[0]} to {most[0]} bought and {least[1]} to {most[1]} spent"
         if not view["complete"]:
             yield "unsettled", call, "a site is still out of reach"
+        elif not {"purchased", "redeemed", "remaining", "held"} <= view.keys():
+            yield "unsettled", call, "a figure is left out"
         elif view["purchased"] < least[0] or view["redeemed"] < least[1]:
             yield "lost", call, known
         elif view["purchased"] > most[0] or view["redeemed"] > most[1]:
@@ -270,6 +315,6 @@ class Account:
             yield "unsettled", call, "held plus redeemed is not purchased"
 
     def held_at_the_sites(self, reads, view):
-        held, left = {c["site"]: c["reply"]["held"] for c in reads}, view["reply"]["remaining"]
+        held, left = {c["site"]: c["reply"]["held"] for c in reads}, view["reply"].get("remaining")
         if sum(held.values()) != left:
             yield "unsettled", view, f"{left} are left, and the sites say they hold {held}"

@@ -1,47 +1,80 @@
-"""Whether an attempt was answered in time, with no excuse that the contract does not give."""
+"""Whether an attempt was answered in time, with the excuses of the contract and no others."""
 
-from wire import REFUSALS, minted_site
+from wire import REFUSALS, decider, minted_site
 
 CONNECTED_S = 0.5
 PARTITIONED_S = 0.2
 GRACE_S = 1
+NO_REPLY_S = 0.15  # A partitioned site waits this long for a reachable one before it may say `unavailable`.
+VERDICT_DUE_S = 0.5  # A retry that comes this long after such an attempt must get the verdict.
+NO_REPLY = "excused: a reachable site had not replied in 150 ms"
 
 
-def judge(call, timeline):
-    """Returns None, `excused: ...` or `late...`."""
-    site, sent, code = call["site"], call["sent"], call["code"]
-    decider = minted_site(call["id"]) or site
-    waited = call["got"] - sent
-    answered = code == "yes" or code in REFUSALS
-    if answered and waited <= PARTITIONED_S:
+def judge(attempts, timeline):
+    """Yields (call, outcome) for one ID's attempts, in the order sent. An outcome is `excused: ...` or `late_...`."""
+    asked_at, put_off_at = {}, {}
+    for call in attempts:
+        request = call["site"], call["units"]
+        outcome = outcome_of(call, timeline)
+        waited_for_a_reply = call["got"] - asked_at.setdefault(request, call["sent"])
+        if outcome == NO_REPLY and waited_for_a_reply < NO_REPLY_S:
+            outcome = "late_partitioned_gave_up_early"
+        elif outcome == NO_REPLY and call["sent"] - put_off_at.setdefault(request, call["sent"]) >= VERDICT_DUE_S:
+            outcome = "late_partitioned_undecided"
+        if is_verdict(call):
+            del asked_at[request]
+            put_off_at.pop(request, None)
+        if outcome:
+            yield call, outcome
+
+
+def is_verdict(call):
+    return call["code"] == "yes" or call["code"] in REFUSALS
+
+
+def deciders(call, timeline):
+    """The sites that may have to decide it. A caller is not told which of the stewards an account has."""
+    if call["op"] == "buy" and not minted_site(call["id"]):
+        return timeline.stewards_at(call["sent"])
+    return {decider(call)}
+
+
+def outcome_of(call, timeline):
+    """Judges the attempt by itself. Whether NO_REPLY stands depends on the earlier attempts too."""
+    site, sent, waited = call["site"], call["sent"], call["got"] - call["sent"]
+    if is_verdict(call) and waited <= PARTITIONED_S:
         return None
-    # A fault excuses only what was not late already.
-    until = min(call["got"], sent + CONNECTED_S + timeline.rtt_s(site, decider))
+    forwarded_s = CONNECTED_S + timeline.rtt_s(site, decider(call))
+    until = min(call["got"], sent + forwarded_s)  # A fault excuses only what was not late already.
     during = timeline.maybe.during(sent, until)
     lately = timeline.maybe.during(sent - GRACE_S, until)
-    partitioned = all(site in m.partitioned for m in timeline.maybe.during(sent, sent + PARTITIONED_S))
-    partitioned &= not timeline.census_is_ending(site, sent, sent + PARTITIONED_S)
-    limit = PARTITIONED_S if partitioned else CONNECTED_S + timeline.rtt_s(site, decider)
+    partitioned = (all(site in m.partitioned for m in timeline.maybe.during(sent, sent + PARTITIONED_S))
+                   and not timeline.census_is_ending(site, sent, sent + PARTITIONED_S))
     if partitioned:
-        began = max(m.start for m in timeline.maybe.during(sent - GRACE_S, sent))
-        limit += max(0, began + timeline.longest_rtt_s - sent)
-    elif any(m.cut for m in during):
-        limit += timeline.longest_rtt_s  # A bound on a relay's detour.
-    if answered and waited <= limit:
+        limit = PARTITIONED_S + max(0, timeline.last_packet_across_a_cut(site, sent) - sent)
+    else:
+        limit = forwarded_s + (timeline.longest_rtt_s if any(m.cut for m in during) else 0)  # A relay's detour.
+    if is_verdict(call) and waited <= limit:
         return None
-    if any((site, call["node"]) in m.down for m in during) or any(site in m.dead for m in lately):
+
+    may_need = {site}.union(*(m.reach[site] for m in lately))
+    if any((site, call["node"]) in m.down or site in m.dead for m in during):
         return "excused: its node or site was down"
-    if timeline.leader_failed(sent - GRACE_S, until) or lately[0].dead - lately[-1].dead:
+    if timeline.leader_failed(sent - GRACE_S, until, may_need) or timeline.majority_returned(sent - GRACE_S, until, may_need):
         return "excused: a leader failed or a majority returned"
     if any(m.lossy for m in during):
         return "excused: packet loss"
-    if len({frozenset(m.cut) for m in lately}) > 1 or len({frozenset(m.dead) for m in lately}) > 1:
-        if code == "unavailable" and waited <= (limit if partitioned else CONNECTED_S):
-            return "excused: a cut had just begun or healed"
-    if any(site in m.partitioned for m in during):
-        if code == "unavailable" and waited <= limit:
-            far = call["op"] == "buy" and not minted_site(call["id"]) or decider != site
-            if far or any(m.reach[site] for m in during):
-                return "excused: decider out of reach, or fetching from a neighbour"
-        return "late_partitioned_slow" if waited > limit else "late_partitioned_undecided"
-    return "late_connected_slow" if waited > limit else "late_connected_undecided"
+    unavailable = call["code"] == "unavailable"
+    if timeline.link_changed(sent - GRACE_S, until, may_need) and (unavailable or is_verdict(call)) and waited <= CONNECTED_S:
+        return "excused: a link had just healed or been routed round"
+    if not any(site in m.partitioned for m in during):
+        return "late_connected_slow" if waited > limit else "late_connected_undecided"
+    if waited > limit:
+        return "late_partitioned_slow"
+    if unavailable and timeline.cut_began(sent - GRACE_S, until):
+        return "excused: a cut's first second"
+    if unavailable and any(deciders(call, timeline) - m.reach[site] - {site} for m in during):
+        return "excused: the deciding site was out of reach"
+    if unavailable and any(m.reach[site] for m in during):
+        return NO_REPLY
+    return "late_partitioned_undecided"

@@ -6,8 +6,8 @@ from the moment that it concerns, so an account that the loss did not touch is j
 
 import math
 
-from answers import Account, Total, decider, is_yes, may_charge
-from wire import minted_site
+from answers import Account, Total, is_yes, may_charge
+from wire import decider, minted_site
 
 UNHEARD_S = 2  # What the site did this long before it was cut off or killed must have reached the others.
 
@@ -30,6 +30,7 @@ class Bereft(Account):
         buys = [c for c in calls if c["op"] == "buy" and may_charge(c)]
         known_to_heir = any(is_yes(c) and c["got"] < self.unheard_from for c in buys)
         self.inherited = bool(self.loss["heir"]) and (name in timeline.inherited or not known_to_heir)
+        self.surely_inherited = name in timeline.inherited or timeline.stewards == {self.lost}
         self.shaky = {c["id"]: c["units"] for c in buys if self.may_be_its_last_sale(c)}
         for call in buys:
             if is_yes(call) and call["got"] < self.unheard_from:
@@ -62,7 +63,7 @@ class Bereft(Account):
         return yes["op"] == "buy" and yes["id"] in self.shaky and yes["got"] < self.fenced_from
 
     def spent_of_forgotten_sales(self):
-        """Only what the lost site itself spent of them may be spent again, or be missing from `redeemed`."""
+        """What the lost site itself spent of them may be missing from `redeemed`. It may not be spent again."""
         own = {c["id"]: c["reply"]["units"] for c in self.receipts
                if c["reply"]["site"] == self.lost and c["got"] >= self.unheard_from}
         return min(sum(own.values()), sum(self.shaky.values()))
@@ -87,27 +88,35 @@ class Bereft(Account):
         return units
 
     def may_stay_unknown(self, call):
-        if call["code"] != "unavailable" or minted_site(call["id"]) or not self.inherited:
-            return False
-        return call["op"] == "lookup" or self.holds_back(call)
+        return self.inherited and call["op"] == "lookup" and call["code"] == "unavailable" and not minted_site(call["id"])
 
     def holds_back(self, call):
-        return (call["op"] == "buy" and call["code"] == "unavailable" and not minted_site(call["id"])
-                and self.inherited and bool(self.shaky) and call["got"] >= self.fenced_from)
+        """Between the fence and the reopening, the heir decides only the own-ID purchases that it knows."""
+        if call["op"] != "buy" or call["code"] != "unavailable" or minted_site(call["id"]):
+            return False
+        is_known = any(time < call["sent"] for time, _ in self.bought.by_key.get(call["id"], []))
+        return (self.inherited and not is_known
+                and call["got"] >= self.fenced_from and call["sent"] <= self.timeline.reopening["end"])
 
     def counted(self, attempt, yeses):
-        """Nobody can tell what became of an ID that was minted for it."""
-        return minted_site(attempt["id"]) == self.lost or super().counted(attempt, yeses)
+        """Nobody can tell what became of an ID that was minted for it, or of a purchase that it may have taken last."""
+        return (minted_site(attempt["id"]) == self.lost or attempt["op"] == "buy" and attempt["id"] in self.shaky
+                or super().counted(attempt, yeses))
+
+    def is_blocked(self, call):
+        return call["op"] == "buy" and (call["account"], call["id"]) in self.timeline.blocked
 
     def may_expire(self, call):
-        return minted_site(call["id"]) == self.lost and call["got"] >= self.fenced_from
+        return (minted_site(call["id"]) == self.lost and call["got"] >= self.fenced_from
+                or self.is_blocked(call) and call["got"] >= self.timeline.reopening["start"])
 
     def may_forget(self, earlier, call):
         """Whether this call may be answered as if the earlier one had not counted."""
         if call["got"] < self.fenced_from or earlier["got"] >= self.fenced_from:
             return False
         if earlier["op"] == "buy" or minted_site(earlier["id"]):
-            return self.may_expire(call) and call["code"] == "expired" or self.may_be_forgotten(earlier)
+            return (call["code"] == "expired" and self.may_expire(call)
+                    and bool(minted_site(earlier["id"]) or self.may_be_forgotten(earlier)))
         payer = earlier.get("reply", earlier)["site"]
         only_it_knew = payer == self.lost and earlier["got"] >= self.unheard_from
         it_knew = self.inherited and earlier["sent"] <= self.loss["gone"]
@@ -118,11 +127,19 @@ class Bereft(Account):
         for call in self.calls:
             if minted_site(call["id"]) == self.lost and call["sent"] > self.loss["counted"] and is_yes(call):
                 yield "malformed", call, "should be expired"
+            elif is_yes(call) and self.is_blocked(call) and call["sent"] > self.timeline.reopening["end"]:
+                yield "charged_twice", call, "a blocked purchase was credited"
+            elif is_yes(call) and call["op"] == "buy" and not call["reply"]["replayed"] and self.is_suspended(call):
+                yield "credited_while_suspended", call, "a new own ID, before the operator reopened the account"
+
+    def is_suspended(self, call):
+        return (self.surely_inherited and not minted_site(call["id"])
+                and self.loss["gone"] < call["sent"] and call["got"] < self.timeline.reopening["start"])
 
     def books(self, call):
         yield from super().books(call)
         view, spent = call["reply"], self.spent_by_survivors.at(call["sent"])
-        if self.lost in view["held"]:
+        if self.lost in view.get("held", {}):
             yield "unsettled", call, "a fenced site still holds rights"
-        if view["complete"] and view["redeemed"] < spent + self.written_off:
+        if view["complete"] and view.get("redeemed", math.inf) < spent + self.written_off:
             yield "written_off_twice", call, f"the others spent {spent}, and {self.written_off} were written off"

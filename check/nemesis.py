@@ -32,6 +32,7 @@ class Demo:
         time.sleep(0.2)
         self.cluster = json.loads((folder / "demo.json").read_text())
         self.cluster["rtt_ms"] = json.loads((folder / "cluster.json").read_text())["rtt_ms"]
+        self.cluster["stewards"] = self.stewards()
 
     def stop(self):
         self.process.terminate()
@@ -72,7 +73,8 @@ class Demo:
 
 
 class Nemesis:
-    def __init__(self, demo, timeline, seed):
+    def __init__(self, demo, timeline, seed, omens):
+        self.omens = omens
         self.demo = demo
         self.timeline = timeline
         self.random = random.Random(seed)
@@ -152,6 +154,15 @@ class Nemesis:
     def isolate(self, site):
         self.cut(([site], self.others(site), False))
 
+    def short_cuts(self, site):
+        """Each is long enough to be proven, and short enough for the packets that it held up to arrive afterwards."""
+        for again in range(3):
+            if again:
+                self.hold(2.5, 3.5)
+                site = self.random.choice(self.sites)
+                self.omens.announce(site)
+            self.cut(([site], self.others(site), False), least_s=1, most_s=3)
+
     def isolate_one_way(self, site):
         self.cut((*self.random.sample([[site], self.others(site)], 2), True))
 
@@ -189,6 +200,11 @@ class Nemesis:
     def pause_half(self, site):
         """The leader runs on without a majority: with exactly half, in an even site."""
         self.fell(site, self.pick(site, (self.size + 1) // 2, False), "pause", "pause_half")
+
+    def no_leader(self, site):
+        """Long enough for the nodes that are left to stop calling themselves ready."""
+        with self.down(site, self.pick(site, (self.size + 1) // 2, self.random.random() < 0.5), "pause", "no_leader"):
+            self.hold(8, 9)
 
     def pause_all(self, site):
         self.fell(site, range(self.size), "pause", "pause_all")
@@ -270,10 +286,11 @@ class Nemesis:
         while now() < end:
             deck = deck or self.random.sample(only, len(only))
             scene, site = deck.pop(), self.random.choice(self.sites)
-            cuts = [s for s in only if s in CUTS]
+            cuts = [s for s in only if s in CUTS and s != "short_cuts"]
             beside = [self.random.choice(cuts)] if cuts and scene not in CUTS and self.random.random() < 0.5 else []
             print(f"{end - now():4.0f} s left: {scene} at {site}", *beside, flush=True)
             threads = [threading.Thread(target=getattr(self, s), args=[self.random.choice(self.sites)]) for s in beside]
+            self.omens.announce(site)
             for thread in threads:
                 thread.start()
             getattr(self, scene)(site)
@@ -283,6 +300,6 @@ class Nemesis:
             self.hold(1.5, 3)
 
 
-CUTS = ["isolate", "isolate_one_way", "cut_link", "split", "all_alone", "flap"]
-SCENES = CUTS + ["kill_leader", "pause_leader", "pause_follower", "pause_half", "pause_all", "kill_all",
+CUTS = ["isolate", "short_cuts", "isolate_one_way", "cut_link", "split", "all_alone", "flap"]
+SCENES = CUTS + ["kill_leader", "pause_leader", "pause_follower", "pause_half", "no_leader", "pause_all", "kill_all",
                  "empty_disks", "old_disks", "amnesia", "corrupt", "rolling_restart"]

@@ -9,6 +9,7 @@ import gc
 import itertools
 import multiprocessing
 import random
+import time
 from collections import defaultdict
 
 from wire import ANSWERS, Wire, mint, minted_site, now
@@ -17,16 +18,24 @@ SETTLE_S = 10
 PATIENCE_S = 40
 AUDIT_CALLS_AT_ONCE = 200
 STALL_S = 0.05
+NOTICE_S = 0.6
+LONGEST_WAIT_FOR_A_FAULT_S = 15
 READS_UNTIL_A_HEAL = 30
-TRIES_AT_AN_HEIR = 4  # It may be unable to decide an own ID for a whole retention period.
+TRIES_AT_AN_HEIR = 4  # It decides no unknown own-ID purchase until it is reopened, and some lookups not for a day.
 
 
 class Omens:
-    """What the process that makes the faults tells the recorders. The last three concern the site to be lost."""
+    """What the process that makes the faults tells the recorders. The last four events concern the site to be lost."""
 
     def __init__(self, lost_site=None):
         self.lost_site = lost_site
-        self.over, self.doomed, self.gone, self.fenced = (multiprocessing.Event() for _ in range(4))
+        self.over, self.doomed, self.gone, self.fenced, self.reopened = (multiprocessing.Event() for _ in range(5))
+        self.fault_at, self.fault_site = multiprocessing.Value("d"), multiprocessing.Array("c", 64)
+
+    def announce(self, site):
+        """Returns when the fault is due, so that callers can aim at its first instants."""
+        self.fault_site.value, self.fault_at.value = site.encode(), now() + NOTICE_S
+        time.sleep(NOTICE_S)
 
 
 class Recorder:
@@ -41,6 +50,7 @@ class Recorder:
         self.ample = [self.account("ample") for _ in range(10)]
         self.scarce = [self.account("scarce") for _ in range(10)]
         self.private = [self.account("private") for _ in range(60)]
+        self.idle = [self.account("idle") for _ in range(10)]
         self.give_up_at = now() + PATIENCE_S
 
     @property
@@ -68,7 +78,7 @@ class Recorder:
 
     async def insist(self, op, site, account, request_id=None, units=None, roam=0.3, **labels):
         """Retries at other nodes, and with chance `roam` at other sites, until there is an answer."""
-        heir_decides = op in ("buy", "lookup") and not minted_site(request_id)
+        heir_decides = not minted_site(request_id) and (op == "lookup" or op == "buy" and not self.omens.reopened.is_set())
         tries_left = TRIES_AT_AN_HEIR
         for retry in itertools.count():
             call = await self.once(op, site, account, request_id, units, **labels)
@@ -188,6 +198,49 @@ class Recorder:
             await self.once("local", site, account)
         self.private.append(account)
 
+    async def near_the_next_fault(self, earliest_s, latest_s):
+        """Returns the site that the fault strikes, or any site if no fault is announced."""
+        since = now()
+        while self.omens.fault_at.value + earliest_s < since:
+            if self.omens.over.is_set() or now() > since + LONGEST_WAIT_FOR_A_FAULT_S:
+                return self.site()
+            await asyncio.sleep(0.1)
+        site = self.omens.fault_site.value.decode()
+        await asyncio.sleep(self.omens.fault_at.value + self.random.uniform(earliest_s, latest_s) - now())
+        return site
+
+    async def stop_at_a_refusal(self):
+        """An attempt is left undecided as a fault begins. The caller gets a refusal or a 404, and never asks again.
+
+        A top-up follows, so that an attempt that is still on its way would find units. The audit looks the ID up.
+        """
+        account, units = self.account("refused"), self.random.choice([3, 900, 900, 1001])
+        await self.request("buy", account, 1000)
+        struck = await self.near_the_next_fault(-0.2, self.random.choice([0.2, 0.2, 1.5]))
+        other = self.site(but=struck)
+        home, first_site = self.random.choice([(struck, other), (struck, other), (other, struck), (struck, struck), (other, other)])
+        request_id = self.new_id(home) if home == first_site else mint(home, self.random)
+        call = await self.once("redeem", first_site, account, request_id, units)
+        op = "lookup" if units == 3 else self.random.choice(["redeem", "redeem", "lookup"])
+        if call["code"] not in ANSWERS:
+            call = await self.insist(op, home, account, request_id, units if op == "redeem" else None, roam=0)
+        if call["code"] != "yes" and self.random.random() < 0.6:
+            await self.insist("buy", home, account, mint(home, self.random), 1000, roam=0)
+
+    async def quoted_and_bare(self):
+        """The same ID with and without quotes, in either order. The quotes do not count towards its length."""
+        account, site, quoted = self.account("quoted"), self.site(), self.random.random() < 0.5
+        for op, units in ("buy", 10), ("redeem", 3):
+            request_id = self.random.choice([self.new_id(site), self.new_id(site), "x" * 255])
+            await self.insist(op, site, account, request_id, units, roam=0, quoted=quoted)
+            await self.insist(op, site, account, request_id, units, roam=0, quoted=not quoted)
+
+    async def read_an_idle_account(self):
+        """Nobody spends from it, so its balance is known exactly, and each site says what it holds."""
+        account = self.random.choice(self.idle)
+        await self.once("read", self.site(), account)
+        await asyncio.gather(*(self.once("local", site, account) for site in self.sites))
+
     async def until(self, omen):
         while not omen.is_set():
             await asyncio.sleep(0.1)
@@ -209,6 +262,21 @@ class Recorder:
         for units in 64, 32, 16:
             await self.request("redeem", account, units)
 
+    async def sold_and_spent_by_the_lost_site(self):
+        """In its last seconds it takes an own-ID purchase and spends it all. Both IDs are sent again after the fence."""
+        account, lost = self.account("order"), self.omens.lost_site
+        if self.random.random() < 0.5:
+            await self.request("buy", account, 10)
+        await self.near_the_next_fault(-0.3, 2.5)
+        if self.omens.gone.is_set():
+            return
+        await self.once("buy", lost, account, "order-1", 100)
+        await self.once("redeem", lost, account, "job-1", self.random.choice([100, 100, 40]))
+        await self.until(self.random.choice([self.omens.gone, self.omens.fenced, self.omens.reopened]))
+        await asyncio.sleep(self.random.uniform(0, 3))
+        await self.insist("buy", self.site(), account, "order-1", 100)
+        await self.insist("redeem", self.site(), account, self.random.choice(["job-1", "job-2"]), 100)
+
     async def duplicate_as_a_site_is_lost(self):
         """One own ID at two sites, on either side of the loss or of the fence, and nothing else on its account."""
         account, request_id = self.account("twice"), f"job/{next(self.serial)}"
@@ -229,15 +297,17 @@ class Recorder:
         await self.wire.call(op, self.site(), 0, account, old, 1, expect="expired")
 
     async def open(self):
-        amounts = [(self.ample, 10 ** 7), (self.scarce, 200), (self.private, 10 ** 5)]
+        amounts = [(self.ample, 10 ** 7), (self.scarce, 200), (self.private, 10 ** 5), (self.idle, 900)]
         await asyncio.gather(*(self.request("buy", a, units) for group, units in amounts for a in group))
 
     async def load(self, stories_per_s):
         stories = {self.spend: 76, self.top_up: 3, self.read: 8, self.race: 1.5,
                    self.scatter_then_take_all: 1, self.one_id_at_two_sites: 1.5,
                    self.refused_then_topped_up: 1, self.spend_local_rights: 7, self.misbehave: 0.5,
-                   self.cut_off_then_topped_up: 1.5, self.one_id_for_everything: 0.5, self.ask_for_most_then_read: 1.5}
-        around_a_loss = {**stories, self.spend: 40, self.sold_as_a_site_is_lost: 14, self.duplicate_as_a_site_is_lost: 22}
+                   self.cut_off_then_topped_up: 1.5, self.one_id_for_everything: 0.5, self.ask_for_most_then_read: 1.5,
+                   self.stop_at_a_refusal: 5, self.quoted_and_bare: 0.5, self.read_an_idle_account: 1.5}
+        around_a_loss = {**stories, self.spend: 40, self.sold_as_a_site_is_lost: 14, self.duplicate_as_a_site_is_lost: 22,
+                         self.sold_and_spent_by_the_lost_site: 10}
         self.wire.phase, self.give_up_at = "load", float("inf")
         running, due = set(), now()
         while not self.omens.over.is_set():
@@ -311,10 +381,18 @@ class Recorder:
             if now() - before > STALL_S:
                 self.wire.write(dict(op="stall", sent=before, got=now()))
 
+    async def probe_readiness(self):
+        async def probe(site, node):
+            while not self.omens.over.is_set():
+                await self.wire.call("ready", site, node, None)
+                await asyncio.sleep(self.random.uniform(0.25, 0.75))
+
+        await asyncio.gather(*(probe(site, n) for site, nodes in self.wire.nodes.items() for n in range(len(nodes))))
+
     async def run(self, stories_per_s):
         watch = asyncio.create_task(self.watch_own_stalls())
         await self.open()
-        await self.load(stories_per_s)
+        await asyncio.gather(self.load(stories_per_s), self.probe_readiness())
         await self.audit()
         watch.cancel()
         self.wire.write(dict(op="end"))
@@ -322,5 +400,5 @@ class Recorder:
 
 def record(cluster, path, name, seed, stories_per_s, omens):
     gc.disable()  # Its pauses would pass for the cluster's.
-    with open(path, "w") as out:
+    with open(path, "w", buffering=1) as out:  # undertaker.py reads the purchases while it grows.
         asyncio.run(Recorder(cluster, out, name, seed, omens).run(stories_per_s))

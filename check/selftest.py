@@ -5,8 +5,10 @@ import unittest
 
 from timeline import Timeline
 from verdict import TIMING, examine
+from wire import Wire
 
-CLUSTER = {"sites": {site: ["0", "1", "2", "3"] for site in "abc"}}
+CLUSTER = {"sites": {site: ["0", "1", "2", "3"] for site in "abc"}, "stewards": ["c"]}
+FAR_APART = CLUSTER | {"rtt_ms": [[0, 100, 300], [100, 0, 200], [300, 200, 0]]}
 MINTED = "req_a_01h455vb4pex5vsknk084sn02q"
 STATUS = dict(timeout=0, yes=200, insufficient=402, cut_off=503, unavailable=503, id_reused=422, not_found=404,
               expired=410)
@@ -24,6 +26,9 @@ def span(start, end):
 
 def down(site, *nodes, start, end):
     return [dict(do="down", site=site, node=n, leader=False, **span(start, end)) for n in nodes]
+
+
+CUT = [dict(do="cut", a=["c"], b=["a", "b"], **span(10, 20))]
 
 
 def honest():
@@ -50,7 +55,7 @@ def honest():
         replay=call(33, "redeem", "c", "job", 2, phase="replay", replayed=True))
     calls["retry"]["reply"]["site"] = "a"
     calls["hit"]["reply"]["units"] = 3
-    return calls, [dict(do="cut", a=["c"], b=["a", "b"], **span(10, 20))]
+    return calls, [dict(fault) for fault in CUT]
 
 
 def unresolved():
@@ -71,6 +76,7 @@ def bereft():
     """The steward c is lost with 20 units and a sale of 8, of which it spent 3. Then a and b both accept an ID.
 
     Of the 100 units before that, 20 and the duplicate's 2 are written off, and 10 are credited.
+    The operator blocks the sale, and after the reopening the caller buys 8 under another ID.
     """
     view = dict(purchased=118, redeemed=24, remaining=94, held={"a": 50, "b": 44}, complete=True)
     calls = dict(
@@ -79,7 +85,8 @@ def bereft():
         last_spend=call(9.9, "redeem", "c", "r", 3),
         own=call(11, "redeem", "a", "job", 2),
         own_again=call(12, "redeem", "b", "job", 2),
-        resold=call(20, "buy", "a", "q", 8),
+        blocked=call(26.2, "buy", "a", "q", 8, "expired"),
+        resold=call(26.5, "buy", "a", "q2", 8),
         replayed=call(21, "buy", "b", "p", 100, replayed=True),
         old=call(22, "redeem", "a", MINTED.replace("_a_", "_c_"), 1, "expired"),
         too_much=call(27, "redeem", "b", "big", 95, "insufficient"),
@@ -92,7 +99,8 @@ def bereft():
     return calls, [*down("c", 0, 1, 2, 3, start=10, end=math.inf),
                    dict(do="lose", site="c", start=10, gone=10, fenced_from=15, counting_until=dict(a=15.5, b=15.5), counted=16,
                         heir="a", inherited=["x"], written_off={"x": 22}),
-                   dict(do="credit", totals={"x": 10}, start=24, end=25)]
+                   dict(do="credit", totals={"x": 10}, start=24, end=25),
+                   dict(do="reopen", blocked=[["x", "q"]], start=25.5, end=26)]
 
 
 def answer(code):
@@ -154,7 +162,7 @@ LIES_AFTER_A_LOSS = [
     ("lost", "view", {}, dict(purchased=108, remaining=84)),  # It did not count.
     ("charged_twice", "view", {}, dict(redeemed=28, remaining=90)),  # Units vanished unlisted.
     ("written_off_twice", "view", {}, dict(redeemed=22, remaining=96)),  # The fence made rights.
-    ("overspent", "drain", dict(units=117), dict(units=117)),
+    ("overspent", "drain", dict(units=122), dict(units=122)),
     ("lost", "replayed", {}, dict(replayed=False)),
     ("lost", "replay", {}, dict(replayed=False)),
     ("wrong_refusal", "too_much", dict(units=91), {}),
@@ -163,12 +171,28 @@ LIES_AFTER_A_LOSS = [
     ("malformed", "old", answer("yes"), dict(site="c", replayed=True)),
     ("unsettled", "view", {}, dict(held={"a": 50, "b": 43, "c": 1})),
     ("late_connected_undecided", "too_much", answer("unavailable"), {}),
-    ("late_purchase_held_back", "resold", answer("unavailable"), {}),
+    ("late_purchase_held_back", "blocked", dict(sent=20, got=20.01, **answer("unavailable")), {}),
+    ("late_connected_undecided", "replayed", answer("unavailable"), {}),  # The heir knows this one.
+    ("late_connected_undecided", "resold", answer("unavailable"), {}),  # The account has been reopened.
+    ("charged_twice", "blocked", dict(sent=20, got=20.01, **answer("yes")), {}),  # The last sale is credited anew.
+    ("charged_twice", "blocked", answer("yes"), dict(replayed=True)),
+    ("credited_while_suspended", "resold", dict(sent=20, got=20.01), {}),
+    ("wrong_refusal", "blocked", dict(sent=20, got=20.01), {}),  # Nobody had blocked it yet.
+    ("wrong_refusal", "resold", answer("expired"), {}),
 ]
 
 
-def broken(calls, faults):
-    return set(examine(list(calls.values()), Timeline(faults, CLUSTER))[0])
+def broken(calls, faults, cluster=CLUSTER):
+    return set(examine(list(calls.values()), Timeline(faults, cluster))[0])
+
+
+def broken_by(*calls, faults=(), cluster=CLUSTER):
+    """Judges a few calls on an account of 10 units, which has no closing audit."""
+    return broken(dict(enumerate([call(1, "buy", "a", "p", 10), *calls])), faults, cluster) - {"unsettled"}
+
+
+def lasting(seconds, attempt):
+    return attempt | dict(got=attempt["sent"] + seconds)
 
 
 def wrong(calls, faults):
@@ -208,7 +232,7 @@ class DoctoredRecords(unittest.TestCase):
     def test_an_incomplete_read_proves_no_loss(self):
         calls, faults = honest()
         calls["view"]["reply"].update(redeemed=3, remaining=7, complete=False)
-        self.assertEqual(wrong(calls, faults), {"unsettled"})
+        self.assertEqual(wrong(calls, faults), {"unsettled", "wrong_partial_read"})
 
     def test_a_write_off_may_hold_only_ids_that_the_lost_site_could_have_charged(self):
         def after_trying_it_there(sent, request_id):
@@ -226,7 +250,7 @@ class DoctoredRecords(unittest.TestCase):
     def test_a_site_that_still_counts_owes_200_ms_though_another_has_finished(self):
         for site, late in ("a", set()), ("b", {"late_partitioned_slow"}):
             calls, faults = bereft()
-            faults[-2].update(counting_until=dict(a=15.5, b=19), counted=19.1)
+            faults[-3].update(counting_until=dict(a=15.5, b=19), counted=19.1)
             calls["slow"] = call(17, "redeem", site, "big", 500, "cut_off") | dict(got=17.3)
             self.assertEqual(broken(calls, faults), late)
 
@@ -236,7 +260,7 @@ class DoctoredRecords(unittest.TestCase):
             calls["own"].update(sent=9.5, got=9.51)
             calls["own_again"].update(sent=again_at, got=again_at + 0.01)
             calls["retry"] = call(18, "redeem", "a", "job", 2, replayed=True)
-            faults[-2]["written_off"] = {"x": 20}
+            faults[-3]["written_off"] = {"x": 20}
             calls["view"]["reply"].update(redeemed=27, remaining=91, held={"a": 50, "b": 41})
             self.assertEqual("charged_twice" not in broken(calls, faults), is_let_off)
 
@@ -262,3 +286,155 @@ class DoctoredRecords(unittest.TestCase):
         calls, faults = honest()
         calls["too_much"]["got"] = 4.6
         self.assertIn("late_connected_slow", broken(calls, faults + down("b", 1, start=3.9, end=5)))
+
+    def test_what_the_lost_site_spent_of_its_last_sale_may_not_be_spent_again(self):
+        """The sale itself timed out, so no caller was told yes twice."""
+        calls, faults = bereft()
+        calls["last_sale"].update(answer("timeout"))
+        calls["drain"]["units"] = calls["drain"]["reply"]["units"] = 122
+        self.assertIn("overspent", broken(calls, faults))
+
+    def test_a_purchase_that_the_heir_must_know_may_not_be_blocked(self):
+        calls, faults = bereft()
+        faults[-1]["blocked"].append(["x", "p"])
+        calls["replayed"].update(sent=26.3, got=26.31, **answer("expired"))
+        self.assertIn("lost", broken(calls, faults))
+
+
+class FinalRefusals(unittest.TestCase):
+    """An attempt for 9 units is left undecided, another call is refused, and a lookup at the end finds a charge."""
+
+    def is_breach(self, request_id, refusal, first=("c", "unavailable"), payer="a", more=()):
+        found = call(30, "lookup", "b", request_id)
+        found["reply"].update(units=9, site=payer)
+        attempt = call(10.1, "redeem", first[0], request_id, 9, first[1])
+        return "charged_twice" in broken_by(attempt, refusal, *more, found, faults=CUT)
+
+    def test_each_kind_of_refusal_is_final(self):
+        self.assertTrue(self.is_breach(MINTED, call(11, "redeem", "a", MINTED, 9, "cut_off")))
+        self.assertTrue(self.is_breach(MINTED, call(11, "redeem", "b", MINTED, 9, "insufficient")))
+        self.assertTrue(self.is_breach(MINTED, call(11, "lookup", "a", MINTED, code="not_found")))
+        self.assertTrue(self.is_breach("job", call(11, "redeem", "c", "job", 9, "cut_off"), payer="c"))
+        self.assertTrue(self.is_breach("job", call(21, "lookup", "a", "job", code="not_found"), payer="c"))
+
+    def test_it_does_not_cover_other_units_another_site_a_timeout_or_an_attempt_still_under_way(self):
+        self.assertFalse(self.is_breach(MINTED, call(11, "redeem", "a", MINTED, 10, "cut_off")))
+        self.assertFalse(self.is_breach("job", call(11, "redeem", "a", "job", 9, "cut_off"), payer="c"))
+        self.assertFalse(self.is_breach(MINTED, call(11, "redeem", "a", MINTED, 9, "cut_off"), first=("c", "timeout")))
+        self.assertFalse(self.is_breach(MINTED, call(10.105, "redeem", "a", MINTED, 9, "cut_off")))
+
+    def test_a_later_attempt_may_be_charged_but_may_not_find_a_charge(self):
+        refusal = call(11, "redeem", "a", MINTED, 9, "cut_off")
+        for replayed in False, True:
+            retry = call(22, "redeem", "a", MINTED, 9, replayed=replayed)
+            self.assertEqual(self.is_breach(MINTED, refusal, more=[retry]), replayed)
+
+    def test_a_yes_elsewhere_does_not_explain_a_charge_at_the_site_that_refused(self):
+        refusal, elsewhere = call(11, "redeem", "c", "job", 9, "cut_off"), call(12, "redeem", "a", "job", 9)
+        self.assertTrue(self.is_breach("job", refusal, payer="c", more=[elsewhere]))
+        self.assertFalse(self.is_breach("job", refusal, payer="a", more=[elsewhere]))
+
+
+class Heals(unittest.TestCase):
+    def cut_off_at(self, sent, faults):
+        return broken_by(call(sent, "redeem", "a", "job", 9, "cut_off"), faults=faults, cluster=FAR_APART)
+
+    def test_a_heal_counts_after_the_longest_round_trip_and_200_ms(self):
+        self.assertEqual(self.cut_off_at(20.49, CUT), set())
+        self.assertEqual(self.cut_off_at(20.51, CUT), {"cut_off_while_connected"})
+
+    def test_a_majority_that_returns_counts_after_a_second(self):
+        outage = down("c", 0, 1, start=10, end=20)
+        self.assertEqual(self.cut_off_at(20.99, outage), set())
+        self.assertEqual(self.cut_off_at(21.01, outage), {"cut_off_while_connected"})
+
+    def test_a_charged_id_is_not_insufficient_however_recent_the_heal(self):
+        calls = (call(2, "redeem", "a", "job", 6), call(3, "redeem", "a", "rest", 4),
+                 call(20.1, "redeem", "b", "job", 6, "insufficient") | dict(got=20.2))
+        self.assertIn("wrong_refusal", broken_by(*calls, faults=CUT))
+
+    def test_a_healed_link_excuses_unavailable_for_a_second_if_it_comes_in_500_ms(self):
+        for sent, waited, found in ((20.9, 0.49, set()), (20.2, 0.51, {"late_connected_slow"}),
+                                    (21.1, 0.1, {"late_connected_undecided"})):
+            self.assertEqual(broken_by(lasting(waited, call(sent, "redeem", "a", "job", 9, "unavailable")), faults=CUT), found)
+
+
+class UnavailableWhilePartitioned(unittest.TestCase):
+    def undecided(self, *attempts, op="redeem", site="a", request_id="job", cluster=CLUSTER, faults=CUT):
+        calls = (lasting(waited, call(sent, op, site, request_id, 9, "unavailable")) for sent, waited in attempts)
+        return broken_by(*calls, faults=faults, cluster=cluster)
+
+    def test_it_is_an_answer_in_a_cuts_first_second(self):
+        self.assertEqual(self.undecided((10.9, 0.01), site="c"), set())
+        self.assertEqual(self.undecided((11.1, 0.16), site="c"), {"late_partitioned_undecided"})
+
+    def test_it_is_an_answer_if_the_deciding_site_is_out_of_reach(self):
+        self.assertEqual(self.undecided((12, 0.01), site="c", request_id=MINTED), set())
+        self.assertEqual(self.undecided((12, 0.01), site="b", request_id=MINTED), {"late_partitioned_gave_up_early"})
+        self.assertEqual(self.undecided((12, 0.01), op="buy"), set())
+        self.assertEqual(self.undecided((12, 0.1), op="buy", cluster=CLUSTER | {"stewards": ["b"]}),
+                         {"late_partitioned_gave_up_early"})
+
+    def test_a_reachable_site_gets_150_ms_to_reply(self):
+        self.assertEqual(self.undecided((12, 0.14)), {"late_partitioned_gave_up_early"})
+        self.assertEqual(self.undecided((12, 0.16), (12.2, 0.01)), set())
+        self.assertEqual(self.undecided((12, 0.21)), {"late_partitioned_slow"})
+
+    def test_a_retry_500_ms_later_must_get_the_verdict(self):
+        self.assertEqual(self.undecided((12, 0.16), (12.49, 0.16)), set())
+        self.assertEqual(self.undecided((12, 0.16), (12.3, 0.16), (12.51, 0.16)), {"late_partitioned_undecided"})
+
+    def test_the_200_ms_run_from_the_last_packet_that_could_have_crossed(self):
+        one_way = [CUT[0] | dict(one_way=True)]
+        self.assertEqual(self.undecided((10.01, 0.33), cluster=FAR_APART), set())
+        self.assertEqual(self.undecided((10.01, 0.35), cluster=FAR_APART), {"late_partitioned_slow"})
+        self.assertEqual(self.undecided((10.01, 0.48), cluster=FAR_APART, faults=one_way), set())
+
+    def test_a_leader_that_fails_out_of_reach_excuses_nothing(self):
+        for site, found in ("b", set()), ("c", {"late_partitioned_slow"}):
+            failure = down(site, 1, start=13, end=15)[0] | dict(leader=True)
+            self.assertEqual(self.undecided((13.1, 0.3), faults=[*CUT, failure]), found)
+
+
+class PartialBalances(unittest.TestCase):
+    def stating(self, **figures):
+        """Read at a, with c cut off. Site b says that it holds 4, before and after."""
+        return broken_by(call(12, "local", "b", held=4), call(13, "read", "a", **{"complete": False, **figures}),
+                         call(14, "local", "b", held=4), faults=CUT)
+
+    def test_any_figure_may_be_left_out(self):
+        self.assertEqual(self.stating(), set())
+        self.assertEqual(self.stating(purchased=10, held={"a": 3, "b": 4}), set())
+
+    def test_none_may_be_false(self):
+        for figures in (dict(purchased=3), dict(purchased=11), dict(redeemed=1), dict(remaining=7),
+                        dict(held={"b": 0}), dict(held={"c": 0})):
+            self.assertEqual(self.stating(**figures), {"wrong_partial_read"}, figures)
+
+    def test_a_complete_balance_leaves_nothing_out(self):
+        self.assertEqual(broken_by(call(3, "read", "a", complete=True, purchased=10, held={})), {"malformed"})
+
+
+class QuotedKeys(unittest.TestCase):
+    def test_the_header_is_quoted_and_the_record_is_not(self):
+        request = Wire({"sites": {}}, None)._request(call(2, "redeem", "a", "job", 3) | dict(quoted=True))
+        self.assertIn('Idempotency-Key: "job"\r\n', request)
+
+    def test_a_quoted_key_is_the_same_id(self):
+        for replayed, found in (True, set()), (False, {"lost", "charged_twice"}):
+            retry = call(3, "redeem", "a", "job", 3, replayed=replayed) | dict(quoted=True)
+            self.assertEqual(broken_by(call(2, "redeem", "a", "job", 3), retry), found)
+
+
+class Readiness(unittest.TestCase):
+    def probe(self, sent, status, faults):
+        return broken_by(call(sent, "ready", "c") | dict(account=None, code="probed", status=status), faults=faults)
+
+    def test_a_site_without_a_leader_stops_being_ready(self):
+        outage = down("c", 1, 2, start=10, end=20)
+        self.assertEqual(self.probe(15, 200, outage) | self.probe(15, 503, outage), set())
+        self.assertEqual(self.probe(16.1, 200, outage), {"ready_without_a_leader"})
+
+    def test_a_cut_off_site_stays_ready(self):
+        self.assertEqual(self.probe(18, 200, CUT), set())
+        self.assertEqual(self.probe(18, 503, CUT), {"not_ready"})

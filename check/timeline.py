@@ -9,12 +9,15 @@ it was certainly in force from `sure_start` to `sure_end`, if those are given.
 
 A node is down until it is ready again. `leader` is taken as true if left out. `lossy` only excuses
 lateness. Lines of `stuck`, `crashed` and `broken` are findings of whoever made the faults.
-Those of `lose` and `credit` are undertaker.py's.
+Those of `lose`, `credit` and `reopen` are undertaker.py's.
 """
 
 import bisect
 import itertools
 import math
+
+HEAL_NOTICED_S = 0.2
+MAJORITY_NOTICED_S = 1
 
 
 class Moment:
@@ -51,6 +54,11 @@ class History:
     def during(self, start, end):
         return self.moments[bisect.bisect(self.starts, start) - 1:bisect.bisect(self.starts, end)]
 
+    def changes(self, start, end):
+        """The moments before and after each change in this span."""
+        moments = self.during(start, end)
+        return zip(moments, moments[1:])
+
 
 class Timeline:
     """`maybe` stretches each fault, and serves excuses. `surely` shrinks it, and serves accusations."""
@@ -60,10 +68,13 @@ class Timeline:
         self.skew_s = skew_s
         self.rtt_ms = cluster.get("rtt_ms") or [[0] * len(self.sites)] * len(self.sites)
         self.longest_rtt_s = max(map(max, self.rtt_ms)) / 1000
+        self.stewards = set(cluster.get("stewards") or self.sites)
         self.faults = [f for f in lines if f["do"] in ("cut", "down", "lossy")]
         sizes = {site: len(urls) for site, urls in cluster["sites"].items()}
         self.loss = next((f for f in lines if f["do"] == "lose"), None)
         self.credits = [f for f in lines if f["do"] == "credit"]
+        self.reopening = next((f for f in lines if f["do"] == "reopen"), dict(blocked=[], start=math.inf, end=math.inf))
+        self.blocked = {(account, request_id) for account, request_id in self.reopening["blocked"]}
         self.inherited = set(self.loss["inherited"] if self.loss else ())
         self.survivors = [s for s in self.sites if not self.loss or s != self.loss["site"]]
 
@@ -86,9 +97,44 @@ class Timeline:
         """A site is held to the limit of a partition for as long as it was seen to be counting."""
         return bool(self.loss) and end >= self.loss["counting_until"].get(site, math.inf) and start <= self.loss["counted"]
 
-    def leader_failed(self, start, end):
-        return any(f["do"] == "down" and f.get("leader", True)
-                   and start - self.skew_s <= f["start"] <= end + self.skew_s for f in self.faults)
+    def may_seem_partitioned(self, site, start, end):
+        """A heal counts after the longest round trip plus 200 ms, and a majority's return after at least 1 s."""
+        news_s = self.longest_rtt_s + HEAL_NOTICED_S
+        return (self.maybe_partitioned(site, start - news_s, end)
+                or self.majority_returned(start - MAJORITY_NOTICED_S, end, self.sites))
+
+    def stewards_at(self, time):
+        if self.loss and self.loss["heir"] and time >= self.loss["counted"]:
+            return self.stewards - {self.loss["site"]} | {self.loss["heir"]}
+        return self.stewards
+
+    def leader_failed(self, start, end, sites):
+        return any(f["do"] == "down" and f.get("leader", True) and f["site"] in sites
+                   and start - self.skew_s <= f.get("sure_start", f["start"]) and f["start"] <= end + self.skew_s
+                   for f in self.faults)
+
+    def majority_returned(self, start, end, sites):
+        return any((before.dead - after.dead) & set(sites) for before, after in self.maybe.changes(start, end))
+
+    def link_changed(self, start, end, sites):
+        """Whether a link between two of these sites healed, or was cut and could be routed round."""
+        return any(a in sites and b in after.reach[a]
+                   for before, after in self.maybe.changes(start, end) for a, b in before.cut ^ after.cut)
+
+    def cut_began(self, start, end):
+        """A site that goes down is cut off too."""
+        return any(after.cut - before.cut or after.dead - before.dead
+                   for history in (self.maybe, self.surely) for before, after in history.changes(start, end))
+
+    def last_packet_across_a_cut(self, site, time):
+        """When it could have reached this site, of the cuts begun lately. A one-way cut takes a round trip to show."""
+        arrivals = [-math.inf]
+        for history in self.maybe, self.surely:
+            for before, after in history.changes(time - self.longest_rtt_s, time):
+                one_way = any((b, a) not in after.cut for a, b in after.cut)
+                arrivals += (after.start + self.rtt_s(site, other) / (1 if one_way else 2)
+                             for other in before.reach[site] - after.reach[site])
+        return max(arrivals)
 
     def describe(self, start, end):
         def name(f):

@@ -12,6 +12,7 @@ from wire import now
 
 WARNING_S = 8  # For the recorders to open the accounts whose stories straddle the loss.
 FIRST_CREDIT = 3
+UNDECIDED = 4  # The exit status of a command that is to be run again.
 
 
 class Undertaker:
@@ -27,12 +28,12 @@ class Undertaker:
             self.nemesis.write(do="broken", site=self.site, node="all", why=why, start=now())
 
     def command(self, *words):
-        """Returns what it printed, or None if it refused. One that is undecided says to run it again."""
+        """Returns what it printed, or None if it refused."""
         for _ in range(3):
             done = subprocess.run([ESCROW, *words, "--dir", self.demo.folder, "--json"], capture_output=True, text=True)
-            if "again" not in done.stderr:
+            if done.returncode != UNDECIDED:
                 break
-        print(f"  escrow {' '.join(words[:4])}: {done.stderr.strip() or 'done'}", flush=True)
+        print(f"  escrow {' '.join(words[:4])}: {done.stderr.strip()[:200] or 'done'}", flush=True)
         return json.loads(done.stdout) if done.returncode == 0 else None
 
     def status_code(self, site, node, method, path, units=None):
@@ -60,6 +61,7 @@ class Undertaker:
         self.omens.doomed.set()
         self.expect(not self.command("fence", self.site, "--for-ever"), "a site that serves was fenced")
         time.sleep(WARNING_S)
+        self.omens.announce(self.site)
         start = now()
         kills = self.lose(cut_first)
         gone = now()
@@ -76,6 +78,9 @@ class Undertaker:
             self.nemesis.write(**kill, sure_end=math.inf, end=math.inf)
         self.nemesis.write(do="lose", site=self.site, start=start, gone=gone, **times, heir=heir, inherited=inherited, written_off=losses)
         self.credit(losses)
+        if heir:
+            self.reopen(heir, gone)
+        self.omens.reopened.set()
         self.wake_the_dead()
 
     def lose(self, cut_first):
@@ -129,6 +134,31 @@ class Undertaker:
             self.expect(code != 200, f"{account} was credited more than was written off")
         listed = {loss["account"]: (loss["units"], loss["credited"]) for loss in self.command("credit")["accounts"]}
         self.expect(listed == {a: (losses[a], totals[a]) for a in losses}, "the list of losses and credits changed")
+
+    def payments(self, until):
+        """The operator's own books: every purchase that was sent before the site stopped, acknowledged or not."""
+        lines = (line for path in self.demo.folder.parent.glob("calls-*.jsonl") for line in path.read_text().split("\n")[:-1])
+        return sorted({(c["account"], c["id"], c["units"]) for c in map(json.loads, lines)
+                       if c["op"] == "buy" and c["sent"] <= until and "expect" not in c})
+
+    def reopen(self, heir, gone):
+        """Blocks the payments that the heir does not know, and lifts the suspension. Its leader dies meanwhile."""
+        path = self.demo.folder.parent / "payments.txt"
+        path.write_text("".join(f"{account} {key} {units}\n" for account, key, units in self.payments(gone)))
+        preview, start = self.command("reopen", "--payments", str(path), "--dry-run"), now()
+        with ThreadPoolExecutor() as pool:
+            pool.submit(self.nemesis.kill_leader, heir)
+            report, end = self.command("reopen", "--payments", str(path)), now()
+        if not (preview and report and report["reopened"]):
+            return self.expect(False, "its accounts could not be reopened")
+
+        def listed(printed, state):
+            return sorted([p["account"], p["id"]] for p in printed["unmatched"] if p["state"] == state)
+
+        self.expect(not preview["reopened"] and not listed(preview, "blocked"), "a dry run blocked or reopened")
+        self.expect(listed(report, "blocked") == listed(preview, "unknown"), "other payments were blocked than the dry run listed")
+        self.expect(not listed(report, "credited"), "the heir knows a payment with other units")
+        self.nemesis.write(do="reopen", blocked=listed(report, "blocked"), start=start, end=end)
 
     def wake_the_dead(self):
         """With its disks intact. The audit shows whether the others took anything from it."""

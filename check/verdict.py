@@ -4,7 +4,8 @@ import json
 from collections import Counter, defaultdict
 
 import lateness
-from answers import Account
+import readiness
+from answers import Account, rules_out
 from loss import Bereft
 from timeline import Timeline
 
@@ -22,18 +23,27 @@ def examine(calls, timeline):
     accounts, found, excused = defaultdict(list), defaultdict(dict), Counter()
     for call in calls:
         accounts[call["account"]].append(call)
+    for promise, probe, why in readiness.findings(accounts.pop(None, []), timeline):
+        found[promise][id(probe)] = probe, why
     for own_calls in accounts.values():
         account = (Bereft if timeline.loss else Account)(own_calls, timeline)
-        for call in (c for c in own_calls if c["op"] in ("buy", "redeem") and c["phase"] in ("load", "drain")):
-            outcome = lateness.judge(call, timeline)
-            if outcome and outcome.startswith("excused"):
-                excused[outcome] += 1
-            elif outcome:
-                outcome = "late_purchase_held_back" if account.holds_back(call) else outcome
-                found[outcome][id(call)] = call, f"{call['code']} after {1000 * (call['got'] - call['sent']):.0f} ms"
+        for attempts in account.ids.values():
+            timed = [c for c in attempts if c["op"] != "lookup" and c["phase"] in ("load", "drain")]
+            for call, outcome in lateness.judge(timed, timeline):
+                if outcome.startswith("excused"):
+                    excused[outcome] += 1
+                else:
+                    outcome = "late_purchase_held_back" if account.holds_back(call) else outcome
+                    found[outcome][id(call)] = call, f"{call['code']} after {1000 * (call['got'] - call['sent']):.0f} ms"
         for promise, call, why in account.findings():
             found[promise][id(call)] = call, why
     return {promise: list(cases.values()) for promise, cases in found.items()}, excused
+
+
+def ruled_out(by_id):
+    """How many IDs put a refusal's finality to the test."""
+    return sum(any(rules_out(refusal, attempt) for refusal in calls if refusal["phase"] == "load" for attempt in calls)
+               for (_, request_id), calls in by_id.items() if request_id)
 
 
 def judge(folders, timeline_path, skew_s):
@@ -46,14 +56,18 @@ def judge(folders, timeline_path, skew_s):
     calls = [line for record in records.values() for line in record if "account" in line]
     stalls = [line["got"] - line["sent"] for record in records.values() for line in record if line["op"] == "stall"]
     found, excused = examine(calls, timeline)
+    by_id = defaultdict(list)
+    for call in calls:
+        by_id[call["account"], call["id"]].append(call)
 
-    print(f"{len(calls)} calls on {len({c['account'] for c in calls})} accounts, {len(timeline.faults)} faults")
+    print(f"{len(calls)} calls on {len({c['account'] for c in calls} - {None})} accounts, {len(timeline.faults)} faults")
     if timeline.loss:
         loss = timeline.loss
         print(f"{loss['site']} was lost, the steward of {len(loss['inherited'])} accounts: {sum(loss['written_off'].values())} units of {len(loss['written_off'])} accounts "
-              f"were written off, {loss['counted'] - loss['fenced_from']:.1f} s after the order")
+              f"were written off, {loss['counted'] - loss['fenced_from']:.1f} s after the order; {len(timeline.blocked)} payments were blocked")
     print("answers:", dict(Counter(c["code"] for c in calls).most_common()))
     print(f"the recorders stalled {len(stalls)} times, for at most {1000 * max(stalls, default=0):.0f} ms")
+    print(f"{ruled_out(by_id)} IDs were refused, or not found, after an attempt was told `unavailable`")
     for excuse, count in excused.most_common():
         print(f"{count:7} {excuse}")
     with open(folders[0] / "findings.jsonl", "w") as out:
@@ -61,9 +75,10 @@ def judge(folders, timeline_path, skew_s):
             print(f"{len(cases):7} {'TIMING' if promise.startswith(TIMING) else 'WRONG'} {promise}")
             for n, (call, why) in enumerate(cases):
                 faults = timeline.describe(call["sent"], call["got"])
-                print(json.dumps(dict(promise=promise, why=why, faults=faults, call=call)), file=out)
+                same_id = by_id[call["account"], call["id"]] if call["id"] and not promise.startswith(TIMING) else []
+                print(json.dumps(dict(promise=promise, why=why, faults=faults, call=call, same_id=same_id)), file=out)
                 if n % -(-len(cases) // EXAMPLES) == 0:
-                    print(f"          {why}: {call['op']} {call['account']} {call['id']} "
+                    print(f"          {why}: {call['op']} {call['account']} {call['id']!s:.40} "
                           f"at {call['site']}-{call['node']} ({faults})")
     troubles = [line for line in lines if line["do"] in ("stuck", "crashed", "broken")]
     for line in troubles:

@@ -32,6 +32,10 @@ def minted_site(request_id):
     return match and match[1]
 
 
+def decider(redemption):
+    return minted_site(redemption["id"]) or redemption["site"]
+
+
 class Wire:
     """One call at a time on a connection, so that no reply waits behind another."""
 
@@ -49,7 +53,7 @@ class Wire:
                     phase=self.phase, sent=now(), **labels)
         try:
             status, body = await asyncio.wait_for(self._exchange(url, self._request(call)), TIMEOUT_S)
-            call.update(status=status, **self._understand(status, body))
+            call.update(status=status, **({"code": "probed"} if op == "ready" else self._understand(status, body)))
         except asyncio.TimeoutError:
             call.update(status=0, code="timeout")
         except ConnectionRefusedError:
@@ -74,12 +78,15 @@ class Wire:
             return dict(code="garbled", detail=repr(body))
 
     def _request(self, call):
-        path = "/v1/accounts/" + call["account"]
         headers = f"HTTP/1.1\r\nHost: escrow\r\nAuthorization: Bearer {self.token}\r\n"
+        if call["op"] == "ready":
+            return f"GET /readyz {headers}\r\n"
+        path = "/v1/accounts/" + call["account"]
         if call["op"] in ("buy", "redeem"):
+            key = f'"{call["id"]}"' if call.get("quoted") else call["id"]
             body = json.dumps({"units": call["units"]})
             kind = "purchases" if call["op"] == "buy" else "redemptions"
-            return (f"POST {path}/{kind} {headers}Idempotency-Key: {call['id']}\r\n"
+            return (f"POST {path}/{kind} {headers}Idempotency-Key: {key}\r\n"
                     f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}")
         tail = {"read": "", "local": "?view=local",
                 "lookup": "/redemptions/" + quote(call["id"] or "", safe="")}[call["op"]]
