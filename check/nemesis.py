@@ -163,6 +163,20 @@ class Nemesis:
                 self.omens.announce(site)
             self.cut(([site], self.others(site), False), least_s=1, most_s=3)
 
+    def long_cut(self, site):
+        """It may outlast the few seconds for which a site remembers a refusal."""
+        self.cut(([site], self.others(site), False), least_s=6, most_s=14)
+
+    def failover_in_a_cut(self, site):
+        """A leader refuses requests during a cut and dies, so its successor gets the attempts that the cut held up."""
+        victim = self.random.choice([site, *self.sites])
+        with self.severed(([site], self.others(site), False)):
+            self.hold(1.3, 2)
+            faults = self.strike(victim, self.pick(victim, 1, True), "kill", "failover_in_a_cut")
+            self.hold(0.2, 1.2)
+        self.revive(faults, "restart")
+        self.await_ready(faults)
+
     def isolate_one_way(self, site):
         self.cut((*self.random.sample([[site], self.others(site)], 2), True))
 
@@ -286,8 +300,8 @@ class Nemesis:
         while now() < end:
             deck = deck or self.random.sample(only, len(only))
             scene, site = deck.pop(), self.random.choice(self.sites)
-            cuts = [s for s in only if s in CUTS and s != "short_cuts"]
-            beside = [self.random.choice(cuts)] if cuts and scene not in CUTS and self.random.random() < 0.5 else []
+            cuts = [s for s in only if s in CUTS]
+            beside = [self.random.choice(cuts)] if cuts and scene in NODE_FAULTS and self.random.random() < 0.5 else []
             print(f"{end - now():4.0f} s left: {scene} at {site}", *beside, flush=True)
             threads = [threading.Thread(target=getattr(self, s), args=[self.random.choice(self.sites)]) for s in beside]
             self.omens.announce(site)
@@ -300,6 +314,7 @@ class Nemesis:
             self.hold(1.5, 3)
 
 
-CUTS = ["isolate", "short_cuts", "isolate_one_way", "cut_link", "split", "all_alone", "flap"]
-SCENES = CUTS + ["kill_leader", "pause_leader", "pause_follower", "pause_half", "no_leader", "pause_all", "kill_all",
-                 "empty_disks", "old_disks", "amnesia", "corrupt", "rolling_restart"]
+CUTS = ["isolate", "isolate_one_way", "cut_link", "split", "all_alone", "flap"]
+NODE_FAULTS = ["kill_leader", "pause_leader", "pause_follower", "pause_half", "no_leader", "pause_all", "kill_all",
+               "empty_disks", "old_disks", "amnesia", "corrupt", "rolling_restart"]
+SCENES = CUTS + NODE_FAULTS + ["short_cuts", "long_cut", "failover_in_a_cut"]
