@@ -18,6 +18,16 @@ groups:
           summary: "{{ $labels.site }} answers no calls"
           action: Bring its nodes back on their own disks. Never restore a backup over a live site.
 
+      - alert: EscrowSiteAwaitsNode
+        expr: max by (site, peer_node) (escrow_node_awaited) == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Nodes of {{ $labels.site }} cannot vote until they hear from {{ $labels.peer_node }}"
+          action: >-
+            Start that node, or mend its network. If it is gone for good or never joined, run
+            `escrow declare-lost {{ $labels.peer_node }}`.
+
       - alert: EscrowSiteNearlyDown
         expr: >-
           sum by (site) (escrow_ready) <= floor(max by (site) (escrow_members) / 2) + 1

@@ -201,6 +201,31 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/nodes/{node}/lost:
+    put:
+      operationId: declareLost
+      summary: Let the node that is called start its site without another node of that site.
+      description: >-
+        Takes the role `admin`, for all accounts. It needs no leader, so send it to every node of
+        the site that is up. The lost node counts as an empty disk until the called node may vote.
+        The call is refused if the lost node answers, or if a majority of disks would then be lost.
+      parameters:
+        - {name: node, in: path, required: true, schema: {type: string}, description: Its name in the cluster file.}
+      responses:
+        "200":
+          description: The called node no longer waits for that node.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [lost]
+                additionalProperties: false
+                properties:
+                  lost: {type: string}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
   /v1/losses:
     get:
       operationId: losses

@@ -53,7 +53,7 @@ list, or a majority of each list could elect a leader (`FoundingTest`, `Membersh
 **Limits.**
 - Retired nodes must be stopped, and come back only on empty disks. A majority of some earlier list of members, all rolled back and all wanted again, would look like the site.
 - A node with a full disk answers the roll call. But if it alone has the best log and cannot even save a vote, the site waits until it has room.
-- When too few nodes are proven to commit, the site waits for *all* its members: with one of 3 dead, restarting another stops the site until the first returns.
-  For a machine that never will, an operator starts the others once with `trustDisk`, and takes the risk.
+- When too few nodes were proven to commit, the site first waited for *all* its members, and an operator could vouch for disks with a flag.
+  [Both have been replaced](absent-nodes.md), and the model has grown since the figures above.
 - An old disk may name only yesterday's members, so the roll also covers those that the node is told are wanted. Without that, three founders of a site of 20 could found it again.
 - If a majority know that their disks are damaged, the site stays down and says why.

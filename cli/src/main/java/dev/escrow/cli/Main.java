@@ -27,6 +27,7 @@ public final class Main {
           FenceCommand.class,
           CreditCommand.class,
           ReopenCommand.class,
+          DeclareLostCommand.class,
           SimulateCommand.class,
           InitCommand.class,
           NodeCommand.class,

@@ -67,13 +67,6 @@ final class NodeCommand implements Callable<Void> {
               + " reach this node can spend and forge units.")
   boolean insecure;
 
-  @Option(
-      names = "--trust-disk",
-      description =
-          "Vote at once, on your word that this disk is current. Only for one start of a site that"
-              + " lost its majority and has a machine that will never return. If you are wrong, units can be spent twice.")
-  boolean trustDisk;
-
   @Override
   public Void call() throws InterruptedException {
     // A cut may take DNS with it. Peers' last known addresses must do until it is back.
@@ -86,11 +79,10 @@ final class NodeCommand implements Callable<Void> {
 
     ClusterFile file = ClusterFile.read(config);
     rehearse();
-    Node.Settings tuning = trustDisk ? Node.Settings.DEFAULT.trustingDisk() : Node.Settings.DEFAULT;
     var server =
         new Server(
             new Settings(file, file.find(name), data, tls, tokenKeys, insecure),
-            host -> new NodeBackend(new Node(file.cluster(), host, tuning)),
+            host -> new NodeBackend(new Node(file.cluster(), host, Node.Settings.DEFAULT)),
             NodeCommand::halt);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server)));
     var editions = new Editions(config, file, file.find(name));

@@ -27,6 +27,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -76,6 +79,21 @@ final class Operator {
 
   /** Finds the nodes, and returns the status of a ready one for each site that has any. */
   Map<String, JsonNode> open() throws InterruptedException {
+    findNodes();
+    Map<String, JsonNode> statuses = new LinkedHashMap<>();
+    for (String site : nodesBySite.keySet()) {
+      boolean known = statuses.values().stream().anyMatch(status -> fenced(status).contains(site));
+      if (!known) {
+        status(site).ifPresent(status -> statuses.put(site, status));
+      }
+    }
+    // A fenced site that has not heard of it still calls itself ready.
+    List.copyOf(statuses.values()).forEach(status -> fenced(status).forEach(statuses::remove));
+    return statuses;
+  }
+
+  /** Finds the nodes without asking any of them. */
+  void findNodes() {
     if (config == null) {
       DemoFile demo = DemoFile.read(dir);
       nodesBySite.putAll(demo.sites());
@@ -95,16 +113,6 @@ final class Operator {
     if (authorities != null) {
       client = HttpClient.newBuilder().sslContext(Tls.trusting(authorities)).build();
     }
-    Map<String, JsonNode> statuses = new LinkedHashMap<>();
-    for (String site : nodesBySite.keySet()) {
-      boolean known = statuses.values().stream().anyMatch(status -> fenced(status).contains(site));
-      if (!known) {
-        status(site).ifPresent(status -> statuses.put(site, status));
-      }
-    }
-    // A fenced site that has not heard of it still calls itself ready.
-    List.copyOf(statuses.values()).forEach(status -> fenced(status).forEach(statuses::remove));
-    return statuses;
   }
 
   static List<String> fenced(JsonNode status) {
@@ -188,7 +196,7 @@ final class Operator {
     return account -> topology.sites().get(topology.firstStewardOf(translator.account(account)));
   }
 
-  private ClusterFile clusterFile() {
+  ClusterFile clusterFile() {
     return ClusterFile.read(config == null ? dir.resolve("cluster.json") : config);
   }
 
@@ -204,6 +212,23 @@ final class Operator {
     }
     throw new Undecided(
         "no node of " + site + " decided " + path + "; it is safe to run this again");
+  }
+
+  /** Sends the request to all of a site's nodes at once, and returns the answers that come. */
+  List<JsonNode> callEach(String site, String method, String path) throws InterruptedException {
+    List<Callable<Optional<JsonNode>>> calls = new ArrayList<>();
+    nodes(site).forEach(node -> calls.add(() -> ask(node, method, path, "")));
+    List<JsonNode> answers = new ArrayList<>();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Optional<JsonNode>> call : threads.invokeAll(calls)) {
+        if (call.state() == Future.State.FAILED
+            && call.exceptionNow() instanceof RuntimeException refusal) {
+          throw refusal;
+        }
+        call.resultNow().ifPresent(answers::add);
+      }
+    }
+    return answers;
   }
 
   private List<URI> nodes(String site) {

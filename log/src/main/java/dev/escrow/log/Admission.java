@@ -2,11 +2,8 @@ package dev.escrow.log;
 
 import dev.escrow.log.Message.Present;
 import dev.escrow.log.Message.RollCall;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -19,26 +16,47 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>It applies a {@link Content.Rejoin} that names this run. A majority committed that without
  *       it and after its restart, so it now holds whatever it promised before.
- *   <li>When too few are proven for that, every member answers two roll calls in a row without
- *       restarting. At some instant between the two, all the answering runs were alive together,
- *       and one of them held each committed entry and each term that still matters. The node spends
- *       its vote in the highest term heard, and takes the best log heard as its <em>floor</em>. It
- *       then counts, votes only for logs that reach the floor, and is proven when its own does. It
- *       goes on calling the roll until then, in case the owner of the floor loses its disk too.
+ *   <li>When too few are proven for that, {@linkplain Attendance enough members} answer two roll
+ *       calls in a row without restarting. At some instant between the two, all the answering runs
+ *       were alive together, and one of them held each committed entry and each term that still
+ *       matters. The node spends its vote in the highest term heard, and takes the best log heard
+ *       as its <em>floor</em>. It then counts, votes only for logs that reach the floor, and is
+ *       proven when its own does. It goes on calling the roll until then, in case the owner of the
+ *       floor loses its disk too.
  * </ol>
  *
- * <p>This is safe while fewer than a majority of disks are old, empty or damaged at one time. It is
- * checked in {@code models/rejoin.pml}.
+ * <p>A node that does not answer may be a leader that is only paused or cut off. It may still hold
+ * an acknowledgement that this node has forgotten, and commit with it later. So a roll call that
+ * does without any node first has the others move to a new term, in which they refuse that leader.
+ * {@link Recount} does the same for forgotten votes.
+ *
+ * <p>This is safe while fewer than half of the disks are old, empty, damaged or declared lost at
+ * one time. It is checked in {@code models/rejoin.pml}.
  */
 final class Admission {
   private static final int CALL_EVERY_TICKS = 3;
-  private static final Comparator<Present> BY_LOG =
-      Comparator.comparing(Present::last).thenComparingInt(answer -> -answer.members().size());
 
+  /** A run waits this long for every node before it does without any. */
+  private static final int PATIENCE_TICKS = 20;
+
+  /** A node that has not answered for this long is shown to operators as silent. */
+  private static final int SILENT_TICKS = 40;
+
+  private static final int NO_TERM = 0;
+
+  /** The rest of the log, as far as admission needs it. */
   interface Listener {
+    /** Whether this node leads, or has lately heard a leader. */
+    boolean hasLeader();
+
+    /** The node must move to this later term. */
+    void enterTerm(int term);
+
     /** The node may have voted in any term up to this one, and must not do so again. */
     void spendVotesThrough(int term);
   }
+
+  private record Heard(Present answer, int tick) {}
 
   private final Peers peers;
   private final Replica replica;
@@ -56,7 +74,14 @@ final class Admission {
   private long round;
   private Map<Integer, Present> answers = new TreeMap<>();
   private Map<Integer, Present> earlierAnswers = new TreeMap<>();
+  private final Map<Integer, Heard> latest = new TreeMap<>();
+  private Members lost = Members.NONE;
+
+  /** A term above that of any leader that was elected before this run, once one is known. */
+  private int newTerm;
+
   private int ticks;
+  private int begunTick;
 
   Admission(
       Peers peers,
@@ -74,12 +99,16 @@ final class Admission {
   }
 
   /** Begins a run, on a log that has just been read from disk. */
-  void begin(boolean knownDamaged, boolean trusted) {
+  void begin(boolean knownDamaged) {
     run = random.nextLong();
-    proven = trusted;
+    proven = false;
     caughtUp = false;
     damaged = knownDamaged;
     floor = null;
+    lost = Members.NONE;
+    newTerm = NO_TERM;
+    begunTick = ticks;
+    latest.clear();
     answers.clear();
     nextRound();
     callRoll();
@@ -123,54 +152,110 @@ final class Admission {
     proven |= rejoin.run() == run;
   }
 
-  /** Why the roll call has not succeeded, for operators. */
-  String obstacle() {
-    return objection != null
-        ? objection
-        : "there is no leader, and no answer from nodes " + absent();
+  /**
+   * Counts a silent node as an empty disk until this node is proven, or until that one answers.
+   *
+   * @return the reason if that is refused
+   */
+  Optional<String> declareLost(int node) {
+    if (proven()) {
+      return Optional.empty();
+    }
+    Attendance declared = new Attendance(recentAnswers(), wanted, founders, lost.with(node));
+    if (declared.answers().containsKey(node)) {
+      return Optional.of("it answers the roll call");
+    }
+    if (declared.tooManyLost()) {
+      return Optional.of(
+          "a majority of the site's disks would then be lost, empty or damaged, so acknowledged"
+              + " redemptions could be lost too");
+    }
+    lost = declared.lost();
+    return Optional.empty();
   }
 
-  private List<Integer> absent() {
-    return roll().nodes().stream().filter(node -> !answers.containsKey(node)).toList();
+  /** Why the roll call has not succeeded, for operators. */
+  ReplicatedLog.Obstacle obstacle() {
+    Attendance recent = attendance(recentAnswers());
+    if (objection != null) {
+      return new ReplicatedLog.Obstacle.Objection(objection);
+    }
+    boolean lostAreNeeded = recent.tooManyLost() || recent.awaited().size() == 0;
+    Members silent = recent.roll().where(node -> !recent.answers().containsKey(node));
+    return new ReplicatedLog.Obstacle.Silence((lostAreNeeded ? silent : recent.awaited()).nodes());
   }
 
   void tick() {
     if (++ticks % CALL_EVERY_TICKS == 0) {
+      endRoundIfEnoughAnswered();
       callRoll();
     }
   }
 
   void answer(int from, RollCall call) {
+    enter(call.newTerm());
     peers.send(from, present(call.round()));
   }
 
   void hear(int from, Present answer) {
-    if (!proven() && answer.round() == round) {
+    if (proven()) {
+      return;
+    }
+    latest.put(from, new Heard(answer, ticks));
+    // A node that starts after a declaration may have the best log, so it must learn of it too.
+    lost = lost.and(answer.lost()).where(node -> node != peers.self() && !latest.containsKey(node));
+    if (answer.round() == round) {
       answers.put(from, answer);
-      concludeIfAllPresent();
+      endRoundIfAllAnswered();
     }
   }
 
   private void callRoll() {
     if (!proven()) {
-      peers.sendAll(roll().nodes(), new RollCall(round));
-      concludeIfAllPresent();
+      peers.sendAll(thisRound().roll().nodes(), new RollCall(round, newTerm));
+      endRoundIfAllAnswered();
     }
   }
 
-  private void concludeIfAllPresent() {
-    answers.put(peers.self(), present(round));
-    if (!absent().isEmpty()) {
+  private void endRoundIfAllAnswered() {
+    Attendance all = thisRound();
+    if (!all.complete()) {
       return;
     }
-    Members roll = roll();
+    Members roll = all.roll();
     boolean steady = roll.nodes().stream().allMatch(this::sameRunAsEarlier);
     if (steady) {
-      conclude(answers.values());
+      conclude(all);
     }
     nextRound();
     if (!steady) {
-      peers.sendAll(roll.nodes(), new RollCall(round));
+      peers.sendAll(roll.nodes(), new RollCall(round, newTerm));
+    }
+  }
+
+  /** A site that has a leader is left alone, since a new term would depose it. */
+  private void endRoundIfEnoughAnswered() {
+    if (proven() || ticks - begunTick < PATIENCE_TICKS || !thisRound().suffices()) {
+      return;
+    }
+    Map<Integer, Present> steady = new TreeMap<>(answers);
+    steady.keySet().removeIf(node -> node != peers.self() && !sameRunAsEarlier(node));
+    if (!thisRound().anyHasALeader() && attendance(steady).suffices()) {
+      if (newTerm == NO_TERM) {
+        newTerm = attendance(steady).highestTerm() + 1;
+        enter(newTerm);
+      }
+      steady.values().removeIf(answer -> answer.syncedTerm() < newTerm);
+      if (steady.containsKey(peers.self()) && attendance(steady).suffices()) {
+        conclude(attendance(steady));
+      }
+    }
+    nextRound();
+  }
+
+  private void enter(int term) {
+    if (term > replica.term()) {
+      listener.enterTerm(term);
     }
   }
 
@@ -180,38 +265,18 @@ final class Admission {
     return earlier != null && now != null && earlier.run() == now.run();
   }
 
-  private void conclude(Collection<Present> all) {
-    Present best = best();
-    objection = objectionTo(best, all);
+  private void conclude(Attendance attendance) {
+    objection = attendance.objection();
     if (objection != null) {
       return;
     }
+    Position best = attendance.best().last();
     if (floor == null) {
-      floor = best.last();
-      listener.spendVotesThrough(all.stream().mapToInt(Present::term).max().orElseThrow());
-    } else if (floor.reaches(best.last())) {
-      floor = best.last();
+      floor = best;
+      listener.spendVotesThrough(attendance.highestTerm());
+    } else if (floor.reaches(best)) {
+      floor = best;
     }
-  }
-
-  /** What only an operator can put right. */
-  private static @Nullable String objectionTo(Present best, Collection<Present> all) {
-    if (all.stream().filter(Present::damaged).count() >= best.members().majority()) {
-      return "a majority of the site's disks are damaged, so entries may be lost for good";
-    }
-    // A blank log names newcomers too, so the damaged may be all the members that the site had.
-    if (isBlank(best) && all.stream().anyMatch(Present::founded)) {
-      return "the only copies of the site's data are damaged; it must not be founded again";
-    }
-    // A majority of each list could elect a leader of its own.
-    if (isBlank(best) && !all.stream().map(Present::members).allMatch(best.members()::equals)) {
-      return "this new site's nodes were started with different lists of nodes; restart them";
-    }
-    return null;
-  }
-
-  private static boolean isBlank(Present answer) {
-    return answer.last().equals(Position.ORIGIN);
   }
 
   private void nextRound() {
@@ -220,33 +285,34 @@ final class Admission {
     answers = new TreeMap<>();
   }
 
-  /**
-   * If most of the members that the best log names have nothing, the site is new or has moved to
-   * other nodes. Only then are retired nodes awaited, which may be gone for good.
-   */
-  private Members roll() {
-    Members named = best().members();
-    long blanks =
-        named.nodes().stream()
-            .map(answers::get)
-            .filter(Objects::nonNull)
-            .filter(Admission::isBlank)
-            .count();
-    return named.and(wanted).and(blanks >= named.majority() ? founders : Members.NONE);
+  private Attendance thisRound() {
+    answers.put(peers.self(), present(round));
+    return attendance(answers);
   }
 
-  private Present best() {
-    return answers.values().stream().max(BY_LOG).orElseGet(() -> present(round));
+  private Attendance attendance(Map<Integer, Present> given) {
+    return new Attendance(given, wanted, founders, lost);
+  }
+
+  private Map<Integer, Present> recentAnswers() {
+    Map<Integer, Present> recent = new TreeMap<>(Map.of(peers.self(), present(round)));
+    latest.values().removeIf(heard -> ticks - heard.tick() >= SILENT_TICKS);
+    latest.forEach((node, heard) -> recent.put(node, heard.answer()));
+    return recent;
   }
 
   private Present present(long inRound) {
-    Members members = replica.members().and(replica.committedMembers());
     return new Present(
         inRound,
         run,
         replica.term(),
+        replica.syncedTerm(),
         replica.last(),
-        members,
+        replica.members(),
+        replica.committedMembers(),
+        proven() ? Members.NONE : lost,
+        proven(),
+        listener.hasLeader(),
         damaged && !proven(),
         checkpoints.anyWasBegun());
   }

@@ -4,6 +4,7 @@ import dev.escrow.log.Message.Canvass;
 import dev.escrow.log.Message.Poll;
 import dev.escrow.log.Message.TakeOver;
 import dev.escrow.log.Message.Vote;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -74,6 +75,8 @@ final class Elections {
 
   /** When its own straw poll began, unless it has given way to another's since. */
   private long polledTick = NEVER;
+
+  private Recount recount = new Recount(0, Members.NONE);
 
   Elections(
       Peers peers,
@@ -152,6 +155,11 @@ final class Elections {
   }
 
   void consider(int candidate, Canvass canvass) {
+    if (canvass.poll() == Poll.RECOUNT) {
+      boolean remembered = replica.ballot().equals(new Ballot(canvass.term(), candidate));
+      peers.send(candidate, new Vote(Poll.RECOUNT, replica.term(), canvass.run(), remembered));
+      return;
+    }
     if (!admission.mayVoteFor(canvass.last()) || ignores(candidate, canvass)) {
       return;
     }
@@ -186,9 +194,18 @@ final class Elections {
     if (vote.poll() == Poll.STRAW && !vote.granted() && vote.term() > replica.term() + 1) {
       // MicroRaft learns no term from a straw poll, so the best log could be refused for ever.
       consensus.standDown(vote.term());
+    } else if (needsRecount(vote)) {
+      List<Integer> voters = recount.add(voter);
+      peers.sendAll(voters, new Canvass(Poll.RECOUNT, vote.term(), vote.run(), replica.last()));
     } else if ((vote.poll() != Poll.STRAW || polledTick != NEVER) && consensus.count(voter, vote)) {
       stand(Poll.ELECTION);
     }
+  }
+
+  private boolean needsRecount(Vote vote) {
+    return vote.granted()
+        && (vote.poll() == Poll.ELECTION || vote.poll() == Poll.SUCCESSION)
+        && recount.isNeededIn(vote.term());
   }
 
   void takeOver(int leader, TakeOver takeOver) {
@@ -203,6 +220,7 @@ final class Elections {
 
   private void stand(Poll poll) {
     Canvass canvass = consensus.canvass(poll, admission.run());
+    recount = new Recount(canvass.term(), replica.members());
     awaitOutcome();
     syncer.onceSynced(() -> peers.sendAll(replica.members().nodes(), canvass));
   }

@@ -4,6 +4,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Some of a site's nodes, in order of their numbers. */
@@ -27,6 +28,11 @@ record Members(List<Integer> nodes) {
     return size() / 2 + 1;
   }
 
+  /** Fewer than half: 9 of 20. */
+  int largestMinority() {
+    return (size() - 1) / 2;
+  }
+
   boolean contains(int node) {
     return nodes.contains(node);
   }
@@ -43,7 +49,11 @@ record Members(List<Integer> nodes) {
   }
 
   Members without(int node) {
-    return new Members(nodes.stream().filter(other -> other != node).toList());
+    return where(other -> other != node);
+  }
+
+  Members where(Predicate<Integer> test) {
+    return new Members(nodes.stream().filter(test).toList());
   }
 
   void write(Encoder out) {

@@ -56,7 +56,9 @@ sealed interface Message {
     STRAW,
     ELECTION,
     /** An election that the leader asked for, and so is not held back by loyalty to it. */
-    SUCCESSION
+    SUCCESSION,
+    /** Asks a voter whether it still remembers its vote. See {@link Recount}. */
+    RECOUNT
   }
 
   /** The leader asks a follower that has its whole log to stand for election. */
@@ -68,12 +70,20 @@ sealed interface Message {
   /** The leader no longer has in memory what the follower lacks, and names a node to copy from. */
   record Behind(int source) implements Message {}
 
-  record RollCall(long round) implements Message {}
+  /**
+   * @param newTerm a node in an earlier term must move to this one. See {@link Admission}
+   */
+  record RollCall(long round, int newTerm) implements Message {}
 
   /**
    * The answer to a roll call.
    *
-   * @param members who may be voting, by this node's log
+   * @param syncedTerm the latest term that is safely on its disk
+   * @param members who votes, by this node's log
+   * @param committedMembers the same, less any change that it does not know to be committed
+   * @param lost the nodes that an operator has declared lost, while this node is not proven
+   * @param proven whether it is known to hold all that it ever promised
+   * @param hasLeader whether it leads, or has lately heard a leader
    * @param damaged whether it knows that it has lost entries
    * @param founded whether its disk shows that the site once had committed entries
    */
@@ -81,11 +91,25 @@ sealed interface Message {
       long round,
       long run,
       int term,
+      int syncedTerm,
       Position last,
       Members members,
+      Members committedMembers,
+      Members lost,
+      boolean proven,
+      boolean hasLeader,
       boolean damaged,
       boolean founded)
-      implements Message {}
+      implements Message {
+    /** Every node that may be voting. */
+    Members named() {
+      return members.and(committedMembers);
+    }
+
+    boolean blank() {
+      return last.equals(Position.ORIGIN);
+    }
+  }
 
   /** A request made to catch up. Its answer carries the same ticket. */
   sealed interface Request extends Message {}

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
@@ -34,7 +35,7 @@ public final class RaftLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
   static final long TICK_NANOS = 25_000_000;
   private static final int CHECK_ROOM_EVERY_TICKS = 4;
-  private static final int EXPLAIN_WAIT_EVERY_TICKS = 400;
+  private static final int EXPLAIN_WAIT_AFTER_TICKS = 400;
 
   /**
    * How the log uses its disk.
@@ -43,20 +44,12 @@ public final class RaftLog implements ReplicatedLog {
    *     and a small one sooner. At least this much log is kept
    * @param segmentBytes the size at which a new file of the log is begun
    * @param reserveBytes the node takes no entries while less than this is free
-   * @param trustDisk an operator's word that this disk is current, so that the node votes at once.
-   *     It is for one start of a site that lost its majority and has a machine that will never
-   *     return. If it is wrong, committed entries can be lost.
    */
-  public record Settings(
-      long checkpointBytes, int segmentBytes, long reserveBytes, boolean trustDisk) {
-    public static final Settings DEFAULT = new Settings(64 << 20, 8 << 20, 64 << 20, false);
+  public record Settings(long checkpointBytes, int segmentBytes, long reserveBytes) {
+    public static final Settings DEFAULT = new Settings(64 << 20, 8 << 20, 64 << 20);
 
     public Settings checkpointingEvery(long bytes) {
-      return new Settings(bytes, (int) Math.min(bytes / 8, segmentBytes), reserveBytes, trustDisk);
-    }
-
-    public Settings trustingDisk() {
-      return new Settings(checkpointBytes, segmentBytes, reserveBytes, true);
+      return new Settings(bytes, (int) Math.min(bytes / 8, segmentBytes), reserveBytes);
     }
 
     /** How much committed log stays in memory, for followers that miss a few messages. */
@@ -70,7 +63,6 @@ public final class RaftLog implements ReplicatedLog {
   private final Host host;
   private final Members founders;
   private final StateMachine machine;
-  private final Settings settings;
   private final Peers peers;
   private final Replica replica;
   private final Segments segments;
@@ -92,6 +84,7 @@ public final class RaftLog implements ReplicatedLog {
   private int successor = NOBODY;
   private boolean loading = true;
   private long ticks;
+  private long waitingTicks;
   private long handOverDeadlineTick;
   private long heardNanos;
 
@@ -107,7 +100,6 @@ public final class RaftLog implements ReplicatedLog {
     this.host = host;
     this.founders = Members.of(founders);
     this.machine = machine;
-    this.settings = settings;
     RandomGenerator random = host.loop().random();
     peers = new Peers(host);
     replica = new Replica(this.founders, this::apply);
@@ -118,8 +110,7 @@ public final class RaftLog implements ReplicatedLog {
         new Checkpoints(
             host, machine, replica, segments, settings.checkpointBytes(), () -> reload(() -> {}));
     consensus = new Consensus(peers.self(), replica, host.loop(), settings.recentBytes());
-    admission =
-        new Admission(peers, replica, this.founders, checkpoints, random, this::spendVotesThrough);
+    admission = new Admission(peers, replica, this.founders, checkpoints, random, new Terms());
     elections = new Elections(peers, replica, syncer, admission, consensus, random);
     catchUp = new CatchUp(host, peers, replica, syncer, checkpoints, new Copies());
     catchUpSource = new CatchUpSource(host, peers, replica, segments, checkpoints);
@@ -133,7 +124,7 @@ public final class RaftLog implements ReplicatedLog {
     peers.listen(this::receive);
     peers.onPulse(elections::feltPulse);
     host.loop().schedule(host.loop().random().nextLong(TICK_NANOS), this::tick);
-    load(damaged -> admission.begin(damaged, settings.trustDisk()));
+    load(admission::begin);
   }
 
   @Override
@@ -213,6 +204,20 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public Optional<String> declareLost(int node) {
+    return loading
+        ? Optional.of("this node is still reading its disk; try again")
+        : admission.declareLost(node);
+  }
+
+  @Override
+  public Optional<Obstacle> obstacle() {
+    return loading || waitingTicks < EXPLAIN_WAIT_AFTER_TICKS
+        ? Optional.empty()
+        : Optional.of(admission.obstacle());
+  }
+
+  @Override
   public Progress progress() {
     return new Progress(
         replica.committed().index(),
@@ -247,7 +252,7 @@ public final class RaftLog implements ReplicatedLog {
         damaged -> {
           following.reloaded();
           if (!replica.last().reaches(before)) {
-            admission.begin(damaged, false);
+            admission.begin(damaged);
           }
           done.run();
         };
@@ -368,9 +373,7 @@ public final class RaftLog implements ReplicatedLog {
       leadership.want(wanted);
       leadership.tick();
     }
-    if (ticks % EXPLAIN_WAIT_EVERY_TICKS == 0 && leader() == NOBODY && !admission.counts()) {
-      LOG.warn("{} cannot vote yet: {}", host.self(), admission.obstacle());
-    }
+    waitingTicks = leader() == NOBODY && !admission.proven() ? waitingTicks + 1 : 0;
     settle();
   }
 
@@ -467,10 +470,23 @@ public final class RaftLog implements ReplicatedLog {
     }
   }
 
-  private void spendVotesThrough(int term) {
-    if (term >= replica.term()) {
-      replica.cast(new Ballot(term, peers.self()));
-      consensus.rebuild();
+  private final class Terms implements Admission.Listener {
+    @Override
+    public boolean hasLeader() {
+      return leader() != NOBODY;
+    }
+
+    @Override
+    public void enterTerm(int term) {
+      consensus.standDown(term);
+    }
+
+    @Override
+    public void spendVotesThrough(int term) {
+      if (term >= replica.term()) {
+        replica.cast(new Ballot(term, peers.self()));
+        consensus.rebuild();
+      }
     }
   }
 

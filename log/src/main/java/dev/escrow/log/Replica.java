@@ -29,6 +29,8 @@ final class Replica {
 
   private long syncingIndex;
   private long syncedIndex;
+  private int syncingTerm;
+  private int syncedTerm;
 
   Replica(Members founders, Consumer<Entry> applier) {
     this.applier = applier;
@@ -180,11 +182,13 @@ final class Replica {
     unwrittenBytes = 0;
     written = last();
     syncingIndex = written.index();
+    syncingTerm = term();
     changed = false;
   }
 
   void frameSynced() {
     syncedIndex = syncingIndex;
+    syncedTerm = syncingTerm;
   }
 
   /** Everything here was read from the disk. The ballot is saved again, for a new file to hold. */
@@ -197,5 +201,9 @@ final class Replica {
   /** The log is durable, as it now stands, up to here. */
   long syncedIndex() {
     return syncedIndex;
+  }
+
+  int syncedTerm() {
+    return syncedTerm;
   }
 }

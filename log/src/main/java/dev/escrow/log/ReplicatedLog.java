@@ -1,6 +1,8 @@
 package dev.escrow.log;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** One site's log, as one node sees it. Nodes are named by their number in the site. */
@@ -47,6 +49,26 @@ public interface ReplicatedLog {
 
   /** Has the site move, a node at a time, to these members. Only a leader acts on it. */
   void wantMembers(Set<Integer> members);
+
+  /**
+   * Lets this node's roll call do without a node whose disk an operator has given up. The node
+   * stays a member, and the declaration ends once this node may vote.
+   *
+   * @return the reason if that is refused
+   */
+  Optional<String> declareLost(int node);
+
+  /** What has kept this node from voting for some seconds, if its site has no leader. */
+  Optional<Obstacle> obstacle();
+
+  /** Why a roll call does not succeed. */
+  sealed interface Obstacle {
+    /** These nodes do not answer. */
+    record Silence(List<Integer> nodes) implements Obstacle {}
+
+    /** The answers show something that an operator must put right. */
+    record Objection(String reason) implements Obstacle {}
+  }
 
   Progress progress();
 

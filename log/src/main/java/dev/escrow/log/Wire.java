@@ -44,11 +44,14 @@ final class Wire {
           out.tag(3).count(m.poll().ordinal()).count(m.term()).word(m.run()).flag(m.granted());
       case TakeOver m -> m.last().write(out.tag(4).count(m.term()));
       case Behind m -> out.tag(5).count(m.source());
-      case RollCall m -> out.tag(6).word(m.round());
+      case RollCall m -> out.tag(6).word(m.round()).count(m.newTerm());
       case Present m -> {
-        m.last().write(out.tag(7).word(m.round()).word(m.run()).count(m.term()));
+        out.tag(7).word(m.round()).word(m.run()).count(m.term()).count(m.syncedTerm());
+        m.last().write(out);
         m.members().write(out);
-        out.flag(m.damaged()).flag(m.founded());
+        m.committedMembers().write(out);
+        m.lost().write(out);
+        out.flag(m.proven()).flag(m.hasLeader()).flag(m.damaged()).flag(m.founded());
       }
       case WantEntries m -> out.tag(8).word(m.ticket()).count(m.afterIndex());
       case WantChunk m ->
@@ -115,14 +118,19 @@ final class Wire {
       case 3 -> new Vote(in.oneOf(POLLS), Position.readTerm(in), in.word(), in.flag());
       case 4 -> new TakeOver(Position.readTerm(in), Position.read(in));
       case 5 -> new Behind(Members.readNode(in));
-      case 6 -> new RollCall(in.word());
+      case 6 -> new RollCall(in.word(), Position.readTerm(in));
       case 7 ->
           new Present(
               in.word(),
               in.word(),
               Position.readTerm(in),
+              Position.readTerm(in),
               Position.read(in),
               Members.read(in),
+              Members.read(in),
+              Members.read(in),
+              in.flag(),
+              in.flag(),
               in.flag(),
               in.flag());
       case 8 -> new WantEntries(in.word(), in.count());

@@ -41,8 +41,9 @@ class DecodersTest {
         new Message.Vote(Message.Poll.ELECTION, 9, -3, true),
         new Message.TakeOver(9, HERE),
         new Message.Behind(19),
-        new Message.RollCall(-4),
-        new Message.Present(-4, -5, 9, HERE, THREE, true, false),
+        new Message.RollCall(-4, 10),
+        new Message.Present(
+            -4, -5, 9, 8, HERE, THREE.with(4), THREE, THREE.without(1), false, true, true, false),
         new Message.WantEntries(-6, 300),
         new Message.WantChunk(-7, 12, 3, 1L << 32),
         new Message.Complaint(12),

@@ -191,17 +191,4 @@ class RestartTest {
     site.start(Site.range(3, 7));
     site.awaitRecovery();
   }
-
-  @Test
-  void anOperatorCanVouchForDisksWhenAMachineWillNeverReturn() {
-    Site site = Site.running(5, 3);
-    site.losePower(site.founders);
-    site.start(List.of(0, 1));
-    site.assertStalled();
-
-    site.losePower(List.of(0, 1));
-    site.settings = site.settings.trustingDisk();
-    site.start(List.of(0, 1));
-    site.awaitEntries(10);
-  }
 }

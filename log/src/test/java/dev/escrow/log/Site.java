@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 
 /** One simulated site under steady load, with {@link History} watching. */
 final class Site {
-  static final RaftLog.Settings SMALL = new RaftLog.Settings(32 << 10, 4 << 10, 64 << 10, false);
+  static final RaftLog.Settings SMALL = new RaftLog.Settings(32 << 10, 4 << 10, 64 << 10);
 
   final World world;
   final History history = new History();
@@ -102,6 +102,14 @@ final class Site {
     machine(node).losePower();
     disk(node).wipe();
     machine(node).start();
+  }
+
+  /** Tells every node that is up, as the operator's command does, and returns their refusals. */
+  List<String> declareLost(int lost) {
+    return tallies.keySet().stream()
+        .filter(node -> machine(node).isUp())
+        .flatMap(node -> log(node).declareLost(lost).stream())
+        .toList();
   }
 
   Wires.Fault dropping(BiPredicate<Integer, Integer> directions) {

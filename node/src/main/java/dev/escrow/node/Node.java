@@ -86,11 +86,6 @@ public final class Node {
   public record Settings(Placement placement, RaftLog.Settings log, Store.Settings store) {
     public static final Settings DEFAULT =
         new Settings(new Layered(), RaftLog.Settings.DEFAULT, Store.Settings.DEFAULTS);
-
-    /** See {@link RaftLog.Settings#trustDisk}. */
-    public Settings trustingDisk() {
-      return new Settings(placement, log.trustingDisk(), store);
-    }
   }
 
   public Node(Cluster cluster, Host host, Settings settings) {
@@ -153,7 +148,7 @@ public final class Node {
 
   /** What only an operator may ask. */
   public Orders orders() {
-    return new NodeOrders(this, loop, translator);
+    return new NodeOrders(this, log, loop, translator);
   }
 
   /** For any thread. */
@@ -250,6 +245,7 @@ public final class Node {
         reach,
         fenced,
         ledger.isCounting(),
+        log.obstacle(),
         alarms,
         counters.byName());
   }

@@ -5,13 +5,16 @@ import dev.escrow.api.Reply;
 import dev.escrow.core.Request;
 import dev.escrow.core.Topology;
 import dev.escrow.host.Loop;
+import dev.escrow.log.ReplicatedLog;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Puts an operator's orders through the log, and answers questions from this node's replica. */
-record NodeOrders(Node node, Loop loop, Translator translator) implements Orders {
+record NodeOrders(Node node, ReplicatedLog log, Loop loop, Translator translator)
+    implements Orders {
   private static final long PATIENCE_NANOS = Millis.toNanos(2_000);
 
   @Override
@@ -44,6 +47,11 @@ record NodeOrders(Node node, Loop loop, Translator translator) implements Orders
             ? new Submission.Invalid(problem)
             : new Submission.Valid(new Request.Credit(translator.account(account), totalUnits)),
         done);
+  }
+
+  @Override
+  public Optional<String> declareLost(int number) {
+    return log.declareLost(number);
   }
 
   private void submit(Submission submission, Consumer<Reply> done) {

@@ -4,6 +4,7 @@ import dev.escrow.core.Reach;
 import dev.escrow.log.ReplicatedLog;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What a node knows of itself and its site.
@@ -12,6 +13,7 @@ import java.util.Map;
  * @param reach how this site sees each member of the cluster, by name
  * @param fenced the sites that are fenced
  * @param counting whether a fence or a new site is still being settled
+ * @param obstacle what has kept this node from voting for some seconds
  * @param alarms what needs an operator, each saying what to do
  * @param counters running totals since this process started, by metric name
  */
@@ -23,6 +25,7 @@ public record NodeStatus(
     Map<String, Reach> reach,
     List<String> fenced,
     boolean counting,
+    Optional<ReplicatedLog.Obstacle> obstacle,
     List<String> alarms,
     Map<String, Long> counters) {
   /** The counter of callers who were told to retry for trouble on a link, while connected. */

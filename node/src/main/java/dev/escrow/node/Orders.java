@@ -3,10 +3,14 @@ package dev.escrow.node;
 import dev.escrow.api.Reply;
 import dev.escrow.core.Loss;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What an operator may ask of a node about a lost site, on its loop. Any of it can be repeated. */
+/**
+ * What an operator may ask of a node about a lost site or node, on its loop. Any of it can be
+ * repeated.
+ */
 public interface Orders {
   /**
    * One page of the accounts that the node's site stewards.
@@ -34,6 +38,13 @@ public interface Orders {
 
   /** Ends the suspension of a first steward's accounts, which this site must have taken over. */
   void reopen(String firstSteward, Consumer<Reply> done);
+
+  /**
+   * Lets this node start its site without another of the site's nodes. It needs no leader.
+   *
+   * @return the reason if that is refused
+   */
+  Optional<String> declareLost(int node);
 
   Survey writtenOff(long from);
 

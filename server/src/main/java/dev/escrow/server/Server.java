@@ -2,9 +2,11 @@ package dev.escrow.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.escrow.host.Host;
+import dev.escrow.log.ReplicatedLog.Obstacle;
 import dev.escrow.node.NodeStatus;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.door.Backend;
@@ -24,11 +26,12 @@ import dev.escrow.server.security.Tls;
 import io.netty.channel.EventLoopGroup;
 import java.lang.management.ManagementFactory;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -141,6 +144,9 @@ public final class Server {
     NodeStatus status = node.status();
     var counters = new TreeMap<>(status.counters());
     counters.putAll(network.counters());
+    List<String> alarms = new ArrayList<>(status.alarms());
+    status.obstacle().map(this::explain).ifPresent(alarms::add);
+    guard.alarm().ifPresent(alarms::add);
     return new View(
         file,
         settings.file().sites().get(settings.self().site()).name(),
@@ -149,8 +155,26 @@ public final class Server {
         status.ready(),
         node.leads(),
         status,
-        Stream.concat(status.alarms().stream(), guard.alarm().stream()).toList(),
+        alarms,
         counters);
+  }
+
+  /** The log knows nodes only by their numbers, and an operator needs their names. */
+  private String explain(Obstacle obstacle) {
+    List<String> names = file.sites().get(settings.self().site()).nodeNames();
+    return switch (obstacle) {
+      case Obstacle.Objection(String reason) -> "this node cannot vote: " + reason;
+      case Obstacle.Silence(List<Integer> nodes) when nodes.isEmpty() ->
+          "this node cannot vote until its site has a leader; look for a full disk";
+      case Obstacle.Silence(List<Integer> nodes) ->
+          nodes.stream()
+              .map(node -> node < names.size() ? names.get(node) : "node " + node)
+              .collect(
+                  joining(
+                      ", ",
+                      "this node hears no leader, and cannot vote until it hears from ",
+                      "; start each, or if it is gone for good, run: escrow declare-lost NODE"));
+    };
   }
 
   private void watchProcess(Host host, @Nullable Tls tls) {

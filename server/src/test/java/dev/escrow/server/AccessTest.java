@@ -76,7 +76,7 @@ class AccessTest {
     assertThat(server.node.ordered).isEmpty();
 
     assertThat(orders(server.admin)).containsOnly(200);
-    assertThat(server.node.ordered).containsExactly("fence fra", "credit acme");
+    assertThat(server.node.ordered).containsExactly("fence fra", "credit acme", "lost 0");
   }
 
   @Test
@@ -101,7 +101,8 @@ class AccessTest {
     http.token = token;
     return List.of(
         http.put("/v1/sites/fra/fence", "").status(),
-        http.put(ACME + "/credit", "{\"units\": 3}").status());
+        http.put(ACME + "/credit", "{\"units\": 3}").status(),
+        http.put("/v1/nodes/iad-0/lost", "").status());
   }
 
   @Test

@@ -75,7 +75,10 @@ class OpenApiTest {
             .findFirst()
             .orElse("acme");
     String target =
-        path.replace("{account}", account).replace("{site}", account).replace("{id}", "job-1");
+        path.replace("{account}", account)
+            .replace("{site}", account)
+            .replace("{id}", "job-1")
+            .replace("{node}", status == 400 ? "fra-0" : "iad-0");
     return switch (method) {
       case "post" -> http.post(target, "job-1", "{\"units\": 3}");
       case "put" -> http.put(target, "{\"units\": 3}");

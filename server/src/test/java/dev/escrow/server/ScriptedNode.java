@@ -17,6 +17,7 @@ import dev.escrow.server.door.Backend;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -135,6 +136,12 @@ public final class ScriptedNode implements Backend, Orders {
   }
 
   @Override
+  public Optional<String> declareLost(int node) {
+    ordered.add("lost " + node);
+    return Optional.empty();
+  }
+
+  @Override
   public Survey writtenOff(long from) {
     var part = new Loss.Part(new Key(1, 2), "globex", 5);
     var page = new Loss.Page(List.of(new Loss("acme", 30, 10)), List.of(part), from + 1);
@@ -159,7 +166,16 @@ public final class ScriptedNode implements Backend, Orders {
     var progress = new ReplicatedLog.Progress(42, Set.of(0, 1), Map.of(1, 5L));
     Map<String, Long> counters = Map.of("escrow_transfers_total", 7L);
     return new NodeStatus(
-        ready, leader, 3, progress, Map.of("fra", Reach.UP), List.of(), false, List.of(), counters);
+        ready,
+        leader,
+        3,
+        progress,
+        Map.of("fra", Reach.UP),
+        List.of(),
+        false,
+        Optional.empty(),
+        List.of(),
+        counters);
   }
 
   @Override

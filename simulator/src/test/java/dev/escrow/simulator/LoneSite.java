@@ -33,7 +33,7 @@ final class LoneSite {
   static final String NAME = "lab";
 
   private static final RaftLog.Settings SMALL_LOG =
-      new RaftLog.Settings(32 << 10, 4 << 10, 16 << 10, false);
+      new RaftLog.Settings(32 << 10, 4 << 10, 16 << 10);
   private static final Topology TOPOLOGY =
       new Topology(List.of(NAME), List.of(0), new int[1][1], Topology.DEFAULT_RETENTION_SECONDS);
 

@@ -63,6 +63,11 @@ public record ClusterFile(
       this(name, nodes, null);
     }
 
+    /** The name of each node, by its number. */
+    public List<String> nodeNames() {
+      return nodes.stream().map(Member::name).toList();
+    }
+
     /** The numbers of the nodes that are not retired. */
     public List<Integer> members() {
       return IntStream.range(0, nodes.size())

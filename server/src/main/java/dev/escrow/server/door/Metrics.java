@@ -6,6 +6,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.core.Reach;
+import dev.escrow.log.ReplicatedLog.Obstacle;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -168,8 +169,19 @@ public final class Metrics {
         reach.dataPoint(point(value, "peer_site", site.getKey(), "state", label(state)));
       }
     }
+    var awaited =
+        gauge("escrow_node_awaited", "1 for a node that this one must hear from before it votes.");
+    List<String> names = view.ownSite().nodeNames();
+    List<Integer> silent =
+        status.obstacle().orElse(null) instanceof Obstacle.Silence(List<Integer> nodes)
+            ? nodes
+            : List.of();
+    for (int node = 0; node < names.size(); node++) {
+      awaited.dataPoint(point(silent.contains(node) ? 1 : 0, "peer_node", names.get(node)));
+    }
     return List.of(
         identity.build(),
+        awaited.build(),
         lag.build(),
         reach.build(),
         gauge(

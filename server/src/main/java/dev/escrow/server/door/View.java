@@ -24,6 +24,10 @@ public record View(
     NodeStatus status,
     List<String> alarms,
     SortedMap<String, Long> counters) {
+  public ClusterFile.Site ownSite() {
+    return file.sites().get(file.find(name).site());
+  }
+
   public View unready() {
     return new View(file, site, name, number, /* ready= */ false, leads, status, alarms, counters);
   }

@@ -3,15 +3,17 @@ package dev.escrow.server.http;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.node.Orders;
+import dev.escrow.server.door.View;
 import dev.escrow.server.http.Router.Errand;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The requests with which an operator deals with a lost site. */
+/** The requests with which an operator deals with a lost site or node. */
 final class Errands {
   private static final Logger LOG = LoggerFactory.getLogger(Errands.class);
 
@@ -46,6 +48,21 @@ final class Errands {
             reply ->
                 respond.accept(
                     logged(reply, deed, yes -> Responses.of(yes, /* isPurchase= */ true))));
+  }
+
+  static Errand declareLost(String name, View view) {
+    int number = view.ownSite().nodeNames().indexOf(name);
+    return (orders, respond) -> {
+      Optional<String> refusal =
+          number < 0 ? Optional.of("it is no node of " + view.site()) : orders.declareLost(number);
+      if (refusal.isPresent()) {
+        String detail = view.name() + " will not take " + name + " as lost: " + refusal.get();
+        respond.accept(() -> Responses.problem(new Reply.Problem(Code.INVALID, detail)));
+      } else {
+        LOG.info("An operator has declared {} lost", name);
+        respond.accept(() -> Responses.declaredLost(name));
+      }
+    };
   }
 
   private static Supplier<FullHttpResponse> logged(

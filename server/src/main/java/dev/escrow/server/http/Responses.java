@@ -95,6 +95,10 @@ final class Responses {
         });
   }
 
+  static FullHttpResponse declaredLost(String node) {
+    return json(out -> out.writeStringField("lost", node));
+  }
+
   static FullHttpResponse survey(Orders.Survey survey) {
     return json(
         out -> {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   private static final String ACCOUNTS = "/v1/accounts/";
   private static final String SITES = "/v1/sites/";
+  private static final String NODES = "/v1/nodes/";
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final Reply.Problem UNREADY =
       new Reply.Problem(
@@ -68,6 +69,12 @@ final class Router {
     }
     if (path.startsWith(SITES)) {
       return site(request, path.substring(SITES.length()).split("/", 2), query, access);
+    }
+    if (path.startsWith(NODES)) {
+      String[] steps = path.substring(NODES.length()).split("/", 2);
+      return steps.length == 2 && steps[1].equals("lost")
+          ? order(request, query, access, Errands.declareLost(decoded(steps[0]), lobby.view()))
+          : noSuchPath();
     }
     return switch (path) {
       case "/v1/losses" -> get(request, survey(null, query, access));

@@ -128,7 +128,7 @@ final class Bugs {
               "no-voting-rule",
               "A restarted node trusts its disk, and votes at once",
               "log/Admission",
-              "proven = trusted;",
+              "proven = false;",
               "proven = true;",
               DIVERGED + "|went back in time"));
 

@@ -1,0 +1,112 @@
+package dev.escrow.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.escrow.server.config.Address;
+import dev.escrow.server.config.ClusterFile;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.ConnectException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Real nodes named lab-0, lab-1 and so on. Each has a folder with its own cluster file. */
+final class Lab implements AutoCloseable {
+  private final Path folder;
+  private final List<ClusterFile.Member> nodes = new ArrayList<>();
+  private final Map<Integer, Process> processes = new HashMap<>();
+
+  Lab(Path folder, int machines) throws IOException {
+    this.folder = folder;
+    Iterator<Address> free =
+        NodeIT.freePorts(3 * machines).stream().map(Address::loopback).iterator();
+    while (free.hasNext()) {
+      nodes.add(
+          new ClusterFile.Member("lab-" + nodes.size(), free.next(), free.next(), free.next()));
+    }
+  }
+
+  Path file(int node) {
+    return home(node).resolve("cluster.json");
+  }
+
+  String log(int node) throws IOException {
+    return Files.readString(logFile(node));
+  }
+
+  Http http(int node) {
+    return new Http(URI.create("http://" + nodes.get(node).http()), "");
+  }
+
+  /** Gives these nodes a cluster file that lists the first so many. */
+  void list(int size, int... receivers) throws IOException {
+    var site = new ClusterFile.Site("lab", nodes.subList(0, size));
+    for (int node : receivers) {
+      Files.createDirectories(home(node));
+      new ClusterFile("for life", null, null, null, List.of(site)).write(file(node));
+    }
+  }
+
+  void start(int... numbers) throws IOException {
+    for (int node : numbers) {
+      ProcessBuilder command =
+          Run.escrowCommand(
+              "node",
+              "--config=" + file(node),
+              "--name=" + nodes.get(node).name(),
+              "--data=" + home(node).resolve("data"));
+      command
+          .environment()
+          .put("ESCROW_JAVA_OPTS", "-Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1");
+      command.redirectErrorStream(true).redirectOutput(Redirect.appendTo(logFile(node).toFile()));
+      processes.put(node, command.start());
+    }
+  }
+
+  void kill(int... numbers) {
+    for (int node : numbers) {
+      Objects.requireNonNull(processes.remove(node)).destroyForcibly().onExit().join();
+    }
+  }
+
+  /** An empty one while the node does not listen. */
+  JsonNode status(int node) throws IOException, InterruptedException {
+    try {
+      return http(node).get("/v1/status").json();
+    } catch (ConnectException notYet) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  void awaitReady(int... numbers) throws Exception {
+    for (int node : numbers) {
+      SharedDemo.await("lab-" + node + " is ready", () -> status(node).path("ready").asBoolean());
+    }
+  }
+
+  void awaitAlarm(int node, String words) throws Exception {
+    SharedDemo.await(
+        "lab-" + node + " says " + words,
+        () -> status(node).path("alarms").toString().contains(words));
+  }
+
+  private Path home(int node) {
+    return folder.resolve("lab-" + node);
+  }
+
+  private Path logFile(int node) {
+    return folder.resolve("lab-" + node + ".log");
+  }
+
+  @Override
+  public void close() {
+    processes.values().forEach(node -> node.destroyForcibly().onExit().join());
+  }
+}

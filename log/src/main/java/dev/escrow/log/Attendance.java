@@ -1,0 +1,116 @@
+package dev.escrow.log;
+
+import dev.escrow.log.Message.Present;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a set of answers to a roll call shows. The answers suffice if every majority that may have
+ * committed an entry or elected a leader includes a node that answers with its data intact.
+ *
+ * <p>Any minority of the disks may be bad, so an odd site needs every answer. A majority of an even
+ * site is two nodes larger than its largest minority, so it can spare one answer. A node that is
+ * declared lost needs none, because it is counted among the bad disks.
+ *
+ * @param answers by node; the caller's own is always among them
+ * @param wanted the members according to the caller's cluster file
+ * @param founders every node in that file, retired or not
+ * @param lost the nodes that an operator has declared lost
+ */
+record Attendance(Map<Integer, Present> answers, Members wanted, Members founders, Members lost) {
+  private static final Comparator<Present> BY_LOG =
+      Comparator.comparing(Present::last).thenComparingInt(answer -> -answer.named().size());
+
+  Present best() {
+    return answers.values().stream().max(BY_LOG).orElseThrow();
+  }
+
+  int highestTerm() {
+    return answers.values().stream().mapToInt(Present::term).max().orElseThrow();
+  }
+
+  boolean anyHasALeader() {
+    return answers.values().stream().anyMatch(Present::hasLeader);
+  }
+
+  /**
+   * The nodes to ask. If most of the members that the best log names have nothing, the site is new
+   * or has moved to other nodes. Only then are retired nodes asked, which may be gone for good.
+   */
+  Members roll() {
+    Members named = best().named();
+    boolean mostAreBlank = count(named, Present::blank) >= named.majority();
+    return named.and(wanted).and(mostAreBlank ? founders : Members.NONE);
+  }
+
+  /** Whether every node on the roll has answered. */
+  boolean complete() {
+    return answers.keySet().containsAll(roll().nodes());
+  }
+
+  /** The nodes on the roll that have neither answered nor been declared lost. */
+  Members awaited() {
+    return roll().where(node -> !answers.containsKey(node) && !lost.contains(node));
+  }
+
+  /** Whether the nodes that have not answered can be done without. */
+  boolean suffices() {
+    Present best = best();
+    Members roll = roll();
+    if (tooManyLost() || count(best.members(), _ -> true) < best.members().majority()) {
+      return false;
+    }
+    // While the members change, any list between these two may have made the last decision.
+    Members core = best.members().where(best.committedMembers()::contains).where(wanted::contains);
+    return awaited().size() == 0
+        || (roll.size() - core.size() <= 1
+            && meetsEveryMajorityOf(roll)
+            && meetsEveryMajorityOf(core));
+  }
+
+  /** Whether the lost nodes visibly exceed what the site tolerates. */
+  boolean tooManyLost() {
+    Members named = best().named();
+    return knownBad(named) >= named.majority() || lostAmong(roll()) >= roll().majority();
+  }
+
+  /** What only an operator can put right, even when every node has answered. */
+  @Nullable String objection() {
+    Present best = best();
+    List<Present> all = List.copyOf(answers.values());
+    if (all.stream().filter(Present::damaged).count() >= best.named().majority()) {
+      return "a majority of the site's disks are damaged, so entries may be lost for good";
+    }
+    // A blank log names newcomers too, so the damaged may be all the members that the site had.
+    if (best.blank() && all.stream().anyMatch(Present::founded)) {
+      return "the only copies of the site's data are damaged; it must not be founded again";
+    }
+    // A majority of each list could elect a leader of its own.
+    if (best.blank() && !all.stream().map(Present::named).allMatch(best.named()::equals)) {
+      return "this new site's nodes were started with different lists of nodes; restart them";
+    }
+    return null;
+  }
+
+  /** The awaited nodes and the most disks that can be bad must together be short of a majority. */
+  private boolean meetsEveryMajorityOf(Members members) {
+    int mayBeBad = lostAmong(members) + count(members, answer -> !answer.proven());
+    int bad = Math.max(knownBad(members), Math.min(mayBeBad, members.largestMinority()));
+    return awaited().where(members::contains).size() + bad < members.majority();
+  }
+
+  private int knownBad(Members members) {
+    return lostAmong(members) + count(members, answer -> answer.blank() || answer.damaged());
+  }
+
+  private int lostAmong(Members members) {
+    return members.where(node -> lost.contains(node) && !answers.containsKey(node)).size();
+  }
+
+  private int count(Members members, Predicate<Present> test) {
+    return members.where(node -> answers.containsKey(node) && test.test(answers.get(node))).size();
+  }
+}
