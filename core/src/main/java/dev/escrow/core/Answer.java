@@ -31,6 +31,11 @@ public sealed interface Answer {
     /** An operator has ruled that this ID is not to be credited, for the same reason. */
     BLOCKED,
     NOT_SUSPENDED,
+    /**
+     * The redemption was not charged, because a refusal or a lookup of its ID overtook it on its
+     * way to the log. The node that took the call sends it again if its caller is still waiting.
+     */
+    STALE,
     /** Nothing is known yet, and the caller should ask again. */
     UNDECIDED;
 

@@ -62,7 +62,8 @@ final class Asks {
     this.holdings = holdings;
   }
 
-  void ask(long ticket, Redeem request) {
+  /** A {@code stale} ask would not be charged if it were granted, so it is never bound. */
+  void ask(long ticket, Redeem request, boolean stale) {
     Key account = request.account();
     Open open = byAccount.computeIfAbsent(account, _ -> new Open());
     if (open.count++ == 0) {
@@ -70,11 +71,13 @@ final class Asks {
     }
     boolean hopeful =
         request.units() < open.refusedUnits || site.nowMillis - open.hopefulMillis < HOPE_MILLIS;
-    (hopeful ? open.hopeful : open.hopeless).add(ticket);
+    if (!stale) {
+      (hopeful ? open.hopeful : open.hopeless).add(ticket);
+    }
     newestTicket = ticket;
     holdings.report(account);
     RequestId id = request.id();
-    tellSteward(account, new Ask(account, ticket, id.key(), id.minted(), request.units()));
+    tellSteward(account, new Ask(account, ticket, id.key(), id.minted(), request.units(), stale));
     helpWanted.merge(account, request.units(), Units::addWants);
   }
 

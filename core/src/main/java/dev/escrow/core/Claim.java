@@ -37,6 +37,9 @@ final class Claim {
   /** Whether the sites that could beat it have been told of the race. */
   boolean announced;
 
+  /** Whether some ask was not stale. A stale attempt would decline a grant, so none is made. */
+  boolean chargeable;
+
   /** Whether some asker has promised not to withdraw. */
   boolean bound;
 
@@ -83,7 +86,8 @@ final class Claim {
         .count(paid)
         .count(boughtTooLate)
         .flag(announced)
-        .flag(bound);
+        .flag(bound)
+        .flag(chargeable);
     out.all(askers, asker -> out.count(asker.site).count(asker.ticket));
     out.all(
         rivals.entrySet(),
@@ -97,6 +101,7 @@ final class Claim {
     claim.boughtTooLate = in.count();
     claim.announced = in.flag();
     claim.bound = in.flag();
+    claim.chargeable = in.flag();
     Supplier<Asker> asker = () -> new Asker(in.below(Topology.MAX_SITES), in.count());
     claim.askers.addAll(in.all(asker));
     in.repeat(() -> claim.rivals.put(asker.get(), in.count()));

@@ -98,6 +98,7 @@ final class Claims {
     }
     if (claim.units == ask.units()) {
       claim.askers.add(asker);
+      claim.chargeable |= !ask.stale();
       claim.dueMillis = Math.min(claim.dueMillis, dueMillis);
       claim.boughtTooLate = 0;
       byAsker.put(asker, claim);
@@ -268,7 +269,8 @@ final class Claims {
         (rival, units) -> {
           byAsker.remove(rival);
           onAsk(
-              rival.site(), new Ask(claim.account, rival.ticket(), claim.id, claim.minted, units));
+              rival.site(),
+              new Ask(claim.account, rival.ticket(), claim.id, claim.minted, units, false));
         });
   }
 

@@ -257,7 +257,7 @@ public final class Ledger {
       case Request.Lookup lookup when ours && !lookup.id().minted() -> reads.poll(ticket, lookup);
       case Request.Lookup lookup when !ours && lookup.id().minted() ->
           site.answer(ticket, Answer.No.UNDECIDED);
-      case Request.Lookup lookup -> site.answer(ticket, redemptions.lookUp(lookup.id()));
+      case Request.Lookup lookup -> site.answer(ticket, redemptions.lookUp(lookup));
       case Request.Balance balance when ours -> reads.poll(ticket, balance);
       case Request.Balance balance -> site.answer(ticket, reads.partialBalance(balance.account()));
       case Request.LocalBalance local ->
@@ -317,7 +317,7 @@ public final class Ledger {
       case Refuse m -> redemptions.onRefuse(m);
       case Heard m -> purchases.acknowledge(m.id());
       case Poll m -> {
-        redemptions.stopBorrowing(m.account());
+        redemptions.onPoll(m);
         reads.onPoll(from, m);
       }
       case Polled m -> reads.onPolled(from, m);

@@ -41,7 +41,8 @@ sealed interface Message {
   record Report(Key account, long change, long spentUnnamed, long requests)
       implements About, Leisurely {}
 
-  record Ask(Key account, long ticket, Key id, boolean minted, long units) implements About {}
+  record Ask(Key account, long ticket, Key id, boolean minted, long units, boolean stale)
+      implements About {}
 
   /** The holder has said yes on the strength of an open {@link Grant}. */
   record Confirm(long ticket) implements Message {}
@@ -169,8 +170,23 @@ sealed interface Message {
 
   record Heard(Key id) implements Message {}
 
-  /** Asks for a {@link Report}, on behalf of a read. */
-  record Poll(Key account, long ticket) implements About {}
+  /** Asks for a {@link Report} on behalf of a read. A lookup's poll names the ID. */
+  record Poll(Key account, long ticket, @Nullable Key id) implements About {
+    Poll(long ticket, Request read) {
+      this(read.account(), ticket, read instanceof Request.Lookup l ? l.id().key() : null);
+    }
+
+    void encode(Encoder out) {
+      out.count(ticket).flag(id != null);
+      if (id != null) {
+        id.encode(out);
+      }
+    }
+
+    static Poll decode(Key account, Decoder in) {
+      return new Poll(account, in.count(), in.flag() ? Key.decode(in) : null);
+    }
+  }
 
   /** Its {@link Pong} shows that all that the holder did while out of reach has arrived. */
   record Ping() implements Message {}

@@ -123,7 +123,10 @@ final class MessageCodec {
       case Charged m -> m.id().encode(begin(0, m).count(m.units()));
       case Taken m -> m.id().encode(begin(26, m).count(m.units()));
       case Report m -> encodeReport(m);
-      case Ask m -> m.id().encode(begin(2, m).count(m.ticket()).flag(m.minted()).count(m.units()));
+      case Ask m ->
+          m.id()
+              .encode(
+                  begin(2, m).count(m.ticket()).flag(m.minted()).count(m.units()).flag(m.stale()));
       case Confirm m -> out.tag(3).count(m.ticket());
       case Withdraw m -> out.tag(4).count(m.ticket());
       case Return m -> encodeReturn(m);
@@ -140,7 +143,7 @@ final class MessageCodec {
       case Grant m -> out.tag(13).count(m.ticket()).count(m.site()).flag(m.open());
       case Refuse m -> out.tag(14).count(m.ticket()).count(m.reason().ordinal());
       case Heard m -> m.id().encode(out.tag(15));
-      case Poll m -> begin(16, m).count(m.ticket());
+      case Poll m -> m.encode(begin(16, m));
       case Ping _ -> out.tag(17);
       case Help m -> begin(18, m).count(m.units());
       case Borrow m -> begin(19, m).count(m.round()).count(m.units()).flag(m.first());
@@ -306,7 +309,8 @@ final class MessageCodec {
         long ticket = in.count();
         boolean minted = in.flag();
         long units = Units.decodePositive(in);
-        yield new Ask(named(account), ticket, Key.decode(in), minted, units);
+        boolean stale = in.flag();
+        yield new Ask(named(account), ticket, Key.decode(in), minted, units, stale);
       }
       case 3 -> new Confirm(in.count());
       case 4 -> new Withdraw(in.count());
@@ -328,7 +332,7 @@ final class MessageCodec {
       case 13 -> new Grant(in.count(), in.below(Topology.MAX_SITES), in.flag());
       case 14 -> new Refuse(in.count(), in.oneOf(Answer.No.ALL));
       case 15 -> new Heard(Key.decode(in));
-      case 16 -> new Poll(named(account), in.count());
+      case 16 -> Poll.decode(named(account), in);
       case 17 -> new Ping();
       case 18 -> new Help(named(account), in.count());
       case 19 -> new Borrow(named(account), in.count(), in.count(), in.flag());

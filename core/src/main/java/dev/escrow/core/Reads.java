@@ -79,7 +79,7 @@ final class Reads {
     }
     polling.put(ticket, new Read(request, site.uncutSites(), !site.partitioned()));
     int others = site.uncutSites() & ~(1 << site.self);
-    site.sendToAll(others == 0 ? 1 << site.self : others, new Poll(request.account(), ticket));
+    site.sendToAll(others == 0 ? 1 << site.self : others, new Poll(ticket, request));
   }
 
   void onPoll(int from, Poll poll) {
@@ -138,7 +138,7 @@ final class Reads {
     read.awaitedSites &= ~sites;
     if (read.awaitedSites == 1 << site.self && read.awaitedSites != before) {
       // This site comes last: until it reports, its charges hide those that they duplicate.
-      site.send(site.self, new Poll(read.request.account(), ticket));
+      site.send(site.self, new Poll(ticket, read.request));
     } else if (read.awaitedSites == 0) {
       polling.remove(ticket);
       site.answer(

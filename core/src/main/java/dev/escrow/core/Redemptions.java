@@ -7,6 +7,7 @@ import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Grant;
+import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Request.Redeem;
 import dev.escrow.core.bytes.Decoder;
@@ -18,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,11 @@ import org.jspecify.annotations.Nullable;
  *
  * An ID waits in only one way at a time, and one that has asked the steward spends local rights
  * only by withdrawing that ask, so no ID is paid for twice at one site.
+ *
+ * <p>A refusal, or a lookup's "not charged", is final for the attempts that their callers had given
+ * up on by then. Such an attempt can reach the log after the call that was refused, so one that may
+ * have been overtaken is <em>stale</em>. It is refused or replayed like any other, but where it
+ * would be charged it is answered {@link No#STALE}.
  */
 final class Redemptions {
   private static final int MAX_PARKED = 100_000;
@@ -46,19 +53,20 @@ final class Redemptions {
    */
   private static final long PATIENCE_MILLIS = 50;
 
-  private record Attempt(long ticket, Redeem request, long sinceMillis) {
+  private record Attempt(long ticket, Redeem request, long sinceMillis, boolean stale) {
     Key id() {
       return request.id().key();
     }
 
     void save(Encoder out) {
-      request.encode(out.count(ticket).count(sinceMillis));
+      request.encode(out.count(ticket).count(sinceMillis).flag(stale));
     }
 
     static Attempt load(Decoder in) {
       long ticket = in.count();
       long sinceMillis = in.count();
-      return new Attempt(ticket, (Redeem) Request.decode(in), sinceMillis);
+      boolean stale = in.flag();
+      return new Attempt(ticket, (Redeem) Request.decode(in), sinceMillis, stale);
     }
   }
 
@@ -69,6 +77,7 @@ final class Redemptions {
   private final RequestIds ids;
   private final Reads reads;
   private final LateRefusals lateRefusals;
+  private final RecentRefusals recentRefusals = new RecentRefusals();
 
   private final Map<Long, Attempt> parked = new LinkedHashMap<>();
   private final Map<Key, List<Attempt>> parkedById = new HashMap<>();
@@ -90,20 +99,54 @@ final class Redemptions {
   }
 
   void redeem(long ticket, Redeem request) {
-    Answer answer = answerAtOnce(request);
+    Attempt attempt = new Attempt(ticket, request, site.nowMillis, isStale(request));
+    Answer answer = answerAtOnce(attempt);
     if (answer != null) {
-      site.answer(ticket, answer);
+      answer(attempt, answer);
       return;
     }
     // A kept refusal must not answer a retry while this attempt may be charged.
     lateRefusals.forget(request.id().key());
-    Attempt attempt = new Attempt(ticket, request, site.nowMillis);
     park(attempt);
     newlyParked.add(attempt);
     if (site.stewardReach(request.account()) == Reach.CUT) {
       borrowingFor(request.account()).tickets.add(ticket);
     } else {
-      asks.ask(ticket, request);
+      asks.ask(ticket, request, attempt.stale);
+    }
+  }
+
+  /**
+   * Whether a call that was sent after the caller gave up on this one may be ahead of it in the
+   * log, and has been refused or may yet be.
+   */
+  private boolean isStale(Redeem request) {
+    if (request.ageMillis() == 0) {
+      return false;
+    }
+    long awaitedMillis = site.nowMillis - request.ageMillis();
+    return recentRefusals.anySince(request, awaitedMillis)
+        || hasParkedTwin(
+            request,
+            twin -> twin.sinceMillis >= awaitedMillis && !request.isCopyOf(twin.request.attempt()));
+  }
+
+  /** Whether such an attempt with the same ID and units is parked. */
+  private boolean hasParkedTwin(Redeem request, Predicate<Attempt> such) {
+    List<Attempt> sameId = parked.isEmpty() ? null : parkedById.get(request.id().key());
+    return sameId != null
+        && sameId.stream().anyMatch(a -> a.request.units() == request.units() && such.test(a));
+  }
+
+  /** A refusal is given only if no earlier attempt can still be charged, and is then remembered. */
+  private void answer(Attempt attempt, Answer answer) {
+    if (answer != No.INSUFFICIENT && answer != No.CUT_OFF) {
+      site.answer(attempt.ticket, answer);
+    } else if (hasParkedTwin(attempt.request, a -> a.ticket < attempt.ticket && !a.stale)) {
+      site.answer(attempt.ticket, No.UNDECIDED);
+    } else {
+      recentRefusals.addRefusal(attempt.request, attempt.sinceMillis);
+      site.answer(attempt.ticket, answer);
     }
   }
 
@@ -113,12 +156,13 @@ final class Redemptions {
   }
 
   /** Null if the request must wait for other sites. */
-  private @Nullable Answer answerAtOnce(Redeem request) {
+  private @Nullable Answer answerAtOnce(Attempt attempt) {
+    Redeem request = attempt.request;
     Key id = request.id().key();
-    Answer answer = answerLocally(request, parked.isEmpty() || !parkedById.containsKey(id));
+    Answer answer = answerLocally(attempt, parked.isEmpty() || !parkedById.containsKey(id));
     if (answer == null && site.partitioned()) {
       boolean inDoubt = site.stewardReach(request.account()) == Reach.CUT && isBound(id);
-      answer = inDoubt ? keepPromiseLocally(request) : lateRefusals.take(request);
+      answer = inDoubt ? keepPromiseLocally(attempt) : lateRefusals.take(request);
     }
     if (answer != null) {
       return answer;
@@ -136,14 +180,17 @@ final class Redemptions {
   }
 
   /** A bound ask promises only that the ID is charged, and local rights can see to that too. */
-  private Answer keepPromiseLocally(Redeem retry) {
-    List<Attempt> earlier = List.copyOf(requireNonNull(parkedById.get(retry.id().key())));
+  private Answer keepPromiseLocally(Attempt retry) {
+    List<Attempt> earlier = List.copyOf(requireNonNull(parkedById.get(retry.id())));
+    long units = retry.request.units();
     Answer answer =
-        answerLocally(retry, earlier.stream().allMatch(a -> a.request.units() == retry.units()));
+        answerLocally(retry, earlier.stream().allMatch(a -> a.request.units() == units));
     if (answer == null) {
       return No.UNDECIDED;
     }
-    earlier.forEach(attempt -> abandon(attempt, No.UNDECIDED));
+    if (answer != No.STALE) {
+      earlier.forEach(attempt -> abandon(attempt, No.UNDECIDED));
+    }
     return answer;
   }
 
@@ -151,10 +198,17 @@ final class Redemptions {
     return parkedById.getOrDefault(id, List.of()).stream().anyMatch(a -> asks.isBound(a.ticket));
   }
 
-  private @Nullable Answer answerLocally(Redeem request, boolean maySpend) {
+  private @Nullable Answer answerLocally(Attempt attempt, boolean maySpend) {
+    Redeem request = attempt.request;
     Answer settled = ids.settled(request.id(), request.units());
-    if (settled != null || !maySpend || outrunsItsPurchase(request) || !holdings.spend(request)) {
+    if (settled != null || !maySpend || outrunsItsPurchase(request)) {
       return settled;
+    }
+    if (attempt.stale) {
+      return holdings.held(request.account()) >= request.units() ? No.STALE : null;
+    }
+    if (!holdings.spend(request)) {
+      return null;
     }
     ids.remember(request.id(), request.units(), site.self);
     return new Answer.Yes(request.units(), site.self, false);
@@ -171,11 +225,12 @@ final class Redemptions {
 
   boolean isParked(long ticket, Request request) {
     Attempt attempt = parked.get(ticket);
-    return attempt != null && attempt.request.equals(request);
+    return attempt != null && attempt.request.withAge(0, 0).equals(request);
   }
 
   /** What this site alone knows of an ID. */
-  Answer lookUp(RequestId id) {
+  Answer lookUp(Request.Lookup lookup) {
+    RequestId id = lookup.id();
     Charge charge = ids.charge(id);
     if (charge != null) {
       return Answer.replay(charge, charge.units());
@@ -183,10 +238,14 @@ final class Redemptions {
     if (!id.minted() || parkedById.containsKey(id.key())) {
       return No.UNDECIDED;
     }
+    recentRefusals.addLookup(lookup.account(), id.key(), site.nowMillis);
     return ids.expired(id) ? No.EXPIRED : No.NOT_CHARGED;
   }
 
   void onGrant(int steward, Grant grant) {
+    if (grant.open()) {
+      withdrawIfStale(grant.ticket());
+    }
     Attempt attempt = unpark(grant.ticket());
     if (attempt == null) {
       if (grant.open()) {
@@ -215,6 +274,14 @@ final class Redemptions {
     site.answer(grant.ticket(), new Answer.Yes(request.units(), grant.site(), replayed));
   }
 
+  /** A stale attempt may take a grant only as the replay of another attempt's charge. */
+  private void withdrawIfStale(long ticket) {
+    Attempt attempt = parked.get(ticket);
+    if (attempt != null && attempt.stale && ids.charge(attempt.request.id()) == null) {
+      abandon(attempt, No.STALE);
+    }
+  }
+
   void onRefuse(Refuse refusal) {
     Attempt attempt = parked.get(refusal.ticket());
     if (attempt == null) {
@@ -235,11 +302,11 @@ final class Redemptions {
 
   private void refuse(Attempt attempt, No reason) {
     unpark(attempt.ticket);
-    site.answer(attempt.ticket, reason);
+    answer(attempt, reason);
     Redeem request = attempt.request;
     // One that was forwarded has spent its caller's patience on the way.
     boolean late = request.forwarded() || site.nowMillis - attempt.sinceMillis > PATIENCE_MILLIS;
-    if (!late || !site.partitioned() || reason == No.UNDECIDED) {
+    if (!late || !site.partitioned() || reason == No.UNDECIDED || reason == No.STALE) {
       return;
     }
     No lasting = reason == No.ID_REUSED ? reason : No.CUT_OFF;
@@ -264,7 +331,7 @@ final class Redemptions {
       asks.withdraw(attempt.ticket, attempt.request);
     }
     unpark(attempt.ticket);
-    site.answer(attempt.ticket, reason);
+    answer(attempt, reason);
   }
 
   private boolean borrowing(Attempt attempt) {
@@ -273,7 +340,11 @@ final class Redemptions {
   }
 
   /** The steward's poll may be for a lookup, and what that calls uncharged must stay so. */
-  void stopBorrowing(Key account) {
+  void onPoll(Poll poll) {
+    Key account = poll.account();
+    if (poll.id() != null) {
+      recentRefusals.addLookup(account, poll.id(), site.nowMillis);
+    }
     Borrowing borrowing = borrowings.get(account);
     if (borrowing != null) {
       List.copyOf(borrowing.tickets)
@@ -335,7 +406,7 @@ final class Redemptions {
       if (attempt == null) {
         continue;
       }
-      Answer answer = answerLocally(attempt.request, true);
+      Answer answer = answerLocally(attempt, true);
       if (answer != null) {
         unpark(ticket);
         site.answer(ticket, answer);
@@ -382,6 +453,7 @@ final class Redemptions {
     }
     newlyParked.clear();
     lateRefusals.expire(site.nowMillis);
+    recentRefusals.expire(site.nowMillis);
   }
 
   private void park(Attempt attempt) {
@@ -414,11 +486,13 @@ final class Redemptions {
           entry.getValue().save(out);
         });
     lateRefusals.save(out);
+    recentRefusals.save(out);
   }
 
   void load(Decoder in) {
     in.repeat(() -> park(Attempt.load(in)));
     in.repeat(() -> borrowings.put(Key.decode(in), Borrowing.load(in)));
     lateRefusals.load(in);
+    recentRefusals.load(in);
   }
 }

@@ -11,10 +11,28 @@ public sealed interface Request {
 
   /**
    * @param forwarded whether the caller asked another site
+   * @param ageMillis at most how long before its entry the caller may have been told to retry, or 0
+   *     if the caller is surely still waiting
+   * @param attempt with an age, a number that all copies of one attempt share, and otherwise 0
    */
-  record Redeem(Key account, RequestId id, long units, boolean forwarded) implements Request {
+  record Redeem(
+      Key account, RequestId id, long units, boolean forwarded, long ageMillis, long attempt)
+      implements Request {
     public Redeem(Key account, RequestId id, long units) {
       this(account, id, units, false);
+    }
+
+    public Redeem(Key account, RequestId id, long units, boolean forwarded) {
+      this(account, id, units, forwarded, 0, 0);
+    }
+
+    @Override
+    public Redeem withAge(long millis, long number) {
+      return new Redeem(account, id, units, forwarded, millis, number);
+    }
+
+    boolean isCopyOf(long number) {
+      return attempt != 0 && attempt == number;
     }
   }
 
@@ -79,6 +97,11 @@ public sealed interface Request {
     };
   }
 
+  /** The same request with another {@link Redeem#ageMillis}. Only a redemption has one. */
+  default Request withAge(long millis, long attempt) {
+    return this;
+  }
+
   /** The same request, as it arrives from the site that the caller asked. */
   default Request forwardedFrom(int site) {
     return switch (this) {
@@ -91,7 +114,11 @@ public sealed interface Request {
   default void encode(Encoder out) {
     account().encode(out);
     switch (this) {
-      case Redeem r -> r.id.encode(out.tag(r.forwarded ? 5 : 0).count(r.units));
+      case Redeem r when r.ageMillis == 0 ->
+          r.id.encode(out.tag(r.forwarded ? 5 : 0).count(r.units));
+      case Redeem r ->
+          r.id.encode(
+              out.tag(15).count(r.ageMillis).count(r.attempt).flag(r.forwarded).count(r.units));
       case Purchase p -> p.id.encode(out.tag(1).count(p.units).count(p.madeAt).text(p.name));
       case Lookup l -> l.id.encode(out.tag(2));
       case Balance _ -> out.tag(3);
@@ -110,6 +137,13 @@ public sealed interface Request {
       case 0, 5 -> {
         long units = Units.decodePositive(in);
         yield new Redeem(account, RequestId.decode(in), units, kind == 5);
+      }
+      case 15 -> {
+        long ageMillis = in.count();
+        long attempt = in.count();
+        boolean forwarded = in.flag();
+        long units = Units.decodePositive(in);
+        yield new Redeem(account, RequestId.decode(in), units, forwarded, ageMillis, attempt);
       }
       case 1 -> {
         long units = Units.decodePositive(in);

@@ -361,6 +361,10 @@ final class Steward {
           continue;
         }
         if (claim.units <= book.pool() - gathering) {
+          if (!claim.chargeable) {
+            claims.refuse(claim, No.STALE);
+            continue;
+          }
           claims.grant(book, claim);
           reachable -= claim.units;
           notCut -= claim.units;

@@ -392,7 +392,7 @@ class LedgerTest {
       Request ghost = new Request.Redeem(Sites.key("ghost-" + n), own("job-" + n), 1);
       assertThat(sites.settle(n % 3, ghost)).isEqualTo(No.INSUFFICIENT);
     }
-    sites.elapse(1000);
+    sites.elapse(RecentRefusals.KEEP_MILLIS + 1);
     for (int site = 0; site < 3; site++) {
       Image image = sites.ledger(site).image();
       int bytes = 0;

@@ -39,11 +39,17 @@ final class Attempt {
   /** Since when its caller has waited, as far as this node knows. */
   long askedNanos;
 
+  /** Its caller is not told to retry before this, while a copy may be on its way to a log. */
+  private long awaitedNanos;
+
   /** The most that a slow link has added to a round trip while it waited. */
   long delayedNanos;
 
   /** Whether a copy may already be in some log. */
   boolean passedOn;
+
+  /** Whether this node has sent a copy to another site. */
+  boolean leftSite;
 
   /** From when on, if such a copy was for an earlier leader. */
   OptionalLong firstSentNanos = OptionalLong.empty();
@@ -77,6 +83,7 @@ final class Attempt {
     this.request = request;
     this.arrivedNanos = arrivedNanos;
     askedNanos = arrivedNanos;
+    awaitedNanos = arrivedNanos + Attempts.PARTITIONED_PATIENCE_NANOS;
     this.deadlineNanos = deadlineNanos;
     this.source = source;
     this.origin = origin;
@@ -87,16 +94,62 @@ final class Attempt {
     long number = copy.number();
     var attempt =
         new Attempt(number, request, nowNanos, copy.deadlineNanos(), source, origin, number);
+    attempt.awaitedNanos = copy.awaitedNanos();
     attempt.ticket = copy.ticket();
     attempt.firstSentNanos = copy.firstSentNanos();
     attempt.askedNanos = copy.firstSentNanos().orElse(nowNanos);
     return attempt;
   }
 
-  Forwarded copy(long deadlineNanos, long theirClockAheadNanos) {
+  /** The attempt that takes this one's place when the node tries again for the same caller. */
+  Attempt successor(long nextNumber, long nowNanos) {
+    var next = new Attempt(nextNumber, request, nowNanos, deadlineNanos, source, origin, tag);
+    next.askedNanos = askedNanos;
+    next.awaitedNanos = awaitedNanos;
+    next.firstSentNanos = firstSentNanos;
+    return next;
+  }
+
+  /**
+   * The request as it enters the log now. Only the node that the caller asked can see that the
+   * caller still waits. The age is rounded up, since the ledger's clock has whole milliseconds.
+   */
+  Request entering(long nowNanos) {
+    long ageNanos = nowNanos - awaitedNanos;
+    return source == Source.CALLER || ageNanos < 0
+        ? request
+        : request.withAge(ageNanos / Millis.toNanos(1) + 1, number);
+  }
+
+  /**
+   * Promises the deciding site that the caller waits for as long as a cut would allow. That site
+   * knows this node's clock only to within one trip, so on a long link a shorter promise would make
+   * more attempts seem stale.
+   */
+  void promiseToWaitUntilTheLastMoment() {
+    long untilNanos = askedNanos + Attempts.LAST_MOMENT_NANOS;
+    if (untilNanos - awaitedNanos > 0) {
+      awaitedNanos = untilNanos;
+    }
+  }
+
+  /**
+   * How much longer its caller must not be told to retry. A copy that may still be on its way has
+   * promised the deciding site that the caller waits until then.
+   */
+  long promisedNanos(long nowNanos) {
+    boolean onItsWay = request instanceof Request.Redeem && (leftSite || isResent());
+    return onItsWay ? awaitedNanos - nowNanos : 0;
+  }
+
+  Forwarded copy(long deadlineNanos, long theirClockAheadNanos, long nowNanos) {
+    if (source == Source.CALLER && !done && nowNanos - awaitedNanos > 0) {
+      awaitedNanos = nowNanos;
+    }
     return new Forwarded(
         number,
         deadlineNanos + theirClockAheadNanos,
+        awaitedNanos + theirClockAheadNanos,
         isResent()
             ? OptionalLong.of(firstSentNanos.getAsLong() + theirClockAheadNanos)
             : firstSentNanos,

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ final class Attempts {
   private static final long FETCH_PATIENCE_NANOS = Millis.toNanos(100);
 
   /** The promised 200 ms, less a tick, the trips to and from a caller, and a pause of either. */
-  private static final long PARTITIONED_PATIENCE_NANOS = Millis.toNanos(150);
+  static final long PARTITIONED_PATIENCE_NANOS = Millis.toNanos(150);
 
   /** The same with no slack, for one that could never be answered otherwise. */
   static final long LAST_MOMENT_NANOS = Millis.toNanos(186);
@@ -42,6 +43,7 @@ final class Attempts {
 
   private final Loop loop;
   private final RecentEntries recent;
+  private final Consumer<Attempt> start;
   private final ArrayDeque<Attempt> oldestFirst = new ArrayDeque<>();
   private final Set<Attempt.Origin> unflushed = new LinkedHashSet<>();
   private Attempt.@Nullable Origin lastAnswered;
@@ -53,7 +55,11 @@ final class Attempts {
   /** No attempt can have waited too long before this. */
   private long soonestDueNanos;
 
-  Attempts(Loop loop, RecentEntries recent) {
+  /**
+   * @param start admits and routes an attempt that takes the place of another
+   */
+  Attempts(Loop loop, RecentEntries recent, Consumer<Attempt> start) {
+    this.start = start;
     this.loop = loop;
     this.recent = recent;
     backlogEndNanos = loop.nanos();
@@ -96,9 +102,23 @@ final class Attempts {
       return;
     }
     drop(attempt);
+    if (answer == Answer.No.STALE && attempt.source == Attempt.Source.CALLER) {
+      start.accept(attempt.successor(nextNumber(), loop.nanos()));
+      return;
+    }
     // An earlier copy may have been charged, so it is not known to be turned away.
     boolean doubtful = attempt.isResent() && answer == Answer.No.OVERLOADED;
-    attempt.origin.answer(attempt.tag, doubtful ? Answer.No.UNDECIDED : answer);
+    Answer outcome = doubtful ? Answer.No.UNDECIDED : answer;
+    long promisedNanos = outcome == Answer.No.UNDECIDED ? attempt.promisedNanos(loop.nanos()) : 0;
+    if (promisedNanos > 0) {
+      loop.schedule(promisedNanos, () -> tell(attempt, outcome));
+    } else {
+      tell(attempt, outcome);
+    }
+  }
+
+  private void tell(Attempt attempt, Answer answer) {
+    attempt.origin.answer(attempt.tag, answer);
     flushSoon(attempt.origin);
   }
 

@@ -11,11 +11,18 @@ import java.util.OptionalLong;
  *
  * @param number the same in every copy of the attempt
  * @param deadlineNanos on that leader's clock, so that it holds through a pause at either end
+ * @param awaitedNanos on that clock, and never too late, until when its caller is sure to be
+ *     waiting
  * @param firstSentNanos on that clock, and never too late, if an earlier leader had a copy
  * @param ticket under which an earlier copy was parked, or {@link Attempt#NO_TICKET}
  */
 record Forwarded(
-    long number, long deadlineNanos, OptionalLong firstSentNanos, long ticket, Request request) {
+    long number,
+    long deadlineNanos,
+    long awaitedNanos,
+    OptionalLong firstSentNanos,
+    long ticket,
+    Request request) {
   /** What comes back. */
   sealed interface News {
     long number();
@@ -47,19 +54,25 @@ record Forwarded(
         firstSentNanos.isEmpty()
             ? firstSentNanos
             : OptionalLong.of(firstSentNanos.getAsLong() - nanos);
-    return new Forwarded(number, deadlineNanos - nanos, sentNanos, ticket, request);
+    return new Forwarded(
+        number, deadlineNanos - nanos, awaitedNanos - nanos, sentNanos, ticket, request);
   }
 
   void encode(Encoder out) {
-    out.count(number).word(deadlineNanos).flag(firstSentNanos.isPresent());
+    out.count(number).word(deadlineNanos);
+    out.signed(Math.ceilDiv(deadlineNanos - awaitedNanos, Millis.toNanos(1)));
+    out.flag(firstSentNanos.isPresent());
     firstSentNanos.ifPresent(out::word);
     request.encode(out.count(ticket));
   }
 
   static Forwarded decode(Decoder in) {
+    long number = in.count();
+    long deadlineNanos = in.word();
     return new Forwarded(
-        in.count(),
-        in.word(),
+        number,
+        deadlineNanos,
+        deadlineNanos - Millis.toNanos(in.signed()),
         in.flag() ? OptionalLong.of(in.word()) : OptionalLong.empty(),
         in.count(),
         Request.decode(in));

@@ -145,7 +145,7 @@ final class Forwarding {
       return;
     }
     flushedNanos = now;
-    for (List<Forwarded> batch = nextBatch(); !batch.isEmpty(); batch = nextBatch()) {
+    for (List<Forwarded> batch = nextBatch(now); !batch.isEmpty(); batch = nextBatch(now)) {
       sendBatch(leader, batch);
     }
     window.noteHolding(!unsent.isEmpty(), now);
@@ -159,14 +159,14 @@ final class Forwarding {
         leader, out.tag(ATTEMPTS).count(log.term()).all(batch, forwarded -> forwarded.encode(out)));
   }
 
-  private List<Forwarded> nextBatch() {
+  private List<Forwarded> nextBatch(long nowNanos) {
     List<Forwarded> batch = new ArrayList<>();
     while (!unsent.isEmpty() && batch.size() < MAX_BATCH && window.hasRoom(sent.size())) {
       Attempt attempt = unsent.remove();
       if (!attempt.done) {
         attempt.passedOn = true;
         sent.put(attempt.number, attempt);
-        batch.add(attempt.copy(attempt.deadlineNanos, leaderAheadNanos));
+        batch.add(attempt.copy(attempt.deadlineNanos, leaderAheadNanos, nowNanos));
       }
     }
     return batch;

@@ -314,7 +314,7 @@ final class Leader {
     boolean holding = holdUntilNanos - now > 0 && !links.heardFromAll();
     List<Attempt> batch = holding ? List.of() : nextBatch(now);
     List<Request> requests = new ArrayList<>(batch.size());
-    batch.forEach(attempt -> requests.add(attempt.request));
+    batch.forEach(attempt -> requests.add(attempt.entering(now)));
 
     long elapsedMillis = (now - ledgerClockNanos) / Millis.toNanos(1);
     Entry entry =

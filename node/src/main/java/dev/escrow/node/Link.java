@@ -210,7 +210,7 @@ final class Link {
         frames.add(lane.nextFrame(nowNanos));
       }
     }
-    return calls.nextLoad(frames, leader.clockAheadNanos());
+    return calls.nextLoad(frames, leader.clockAheadNanos(), nowNanos);
   }
 
   private void send(Envelope.Kind kind, Load load, long nowNanos) {

@@ -104,7 +104,7 @@ public final class Node {
     log =
         new RaftLog(host, new LinkedHashSet<>(cluster.listed(site)), new Replica(), settings.log());
     recent = new RecentEntries(loop.nanos());
-    attempts = new Attempts(loop, recent);
+    attempts = new Attempts(loop, recent, this::admit);
     forwarding =
         new Forwarding(host, log, attempts, this::admit, this::behindNanos, this::entryGapNanos);
     lookout = new Lookout(cluster.topology(), site, loop.random(), loop.nanos());
@@ -287,6 +287,9 @@ public final class Node {
 
   private void admit(Attempt attempt) {
     attempt.goesElsewhere = attempt.request.decidedBy(ledger.topology(), site) != site;
+    if (attempt.goesElsewhere && attempt.source == Attempt.Source.CALLER && view().notUp() == 0) {
+      attempt.promiseToWaitUntilTheLastMoment();
+    }
     // Only the leader knows how long another site will take, and it times the attempt too.
     attempt.patient = leader == null && attempt.goesElsewhere;
     attempt.cameInKnownCut = ledger.view().isKnownCut();

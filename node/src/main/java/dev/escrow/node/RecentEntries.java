@@ -1,9 +1,10 @@
 package dev.escrow.node;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.escrow.core.Entry;
 import dev.escrow.core.Request;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,8 @@ final class RecentEntries {
 
     boolean holds(Request request) {
       if (requests == null) {
-        requests = new HashSet<>(Entry.decode(entry).requests());
+        requests =
+            Entry.decode(entry).requests().stream().map(r -> r.withAge(0, 0)).collect(toSet());
       }
       return requests.contains(request);
     }

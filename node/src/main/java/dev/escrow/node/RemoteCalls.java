@@ -110,6 +110,7 @@ final class RemoteCalls implements Attempt.Origin {
 
   private void dispatch(Attempt attempt, long nowNanos) {
     attempt.passedOn = true;
+    attempt.leftSite = true;
     sent.put(attempt.number, new Sent(attempt, nowNanos, 0));
     unsent.add(attempt);
     open++;
@@ -236,7 +237,7 @@ final class RemoteCalls implements Attempt.Origin {
               .flag(call.attempt != null);
           if (call.attempt != null) {
             call.attempt.noteResent();
-            call.attempt.copy(call.attempt.deadlineNanos, -nowNanos).encode(out);
+            call.attempt.copy(call.attempt.deadlineNanos, -nowNanos, nowNanos).encode(out);
           } else {
             requireNonNull(call.answer).encode(out);
           }
@@ -306,12 +307,12 @@ final class RemoteCalls implements Attempt.Origin {
     return !unsent.isEmpty() || !news.isEmpty();
   }
 
-  Load nextLoad(List<Frame> frames, long theirClockAheadNanos) {
+  Load nextLoad(List<Frame> frames, long theirClockAheadNanos, long nowNanos) {
     List<Forwarded> calls = new ArrayList<>();
     for (Attempt attempt : take(unsent)) {
       long lifeNanos =
           Math.min(attempt.deadlineNanos - attempt.arrivedNanos, LONGEST_DEADLINE_NANOS);
-      calls.add(attempt.copy(attempt.arrivedNanos + lifeNanos, theirClockAheadNanos));
+      calls.add(attempt.copy(attempt.arrivedNanos + lifeNanos, theirClockAheadNanos, nowNanos));
     }
     long behindMillis = attempts.behindNanos() / Millis.toNanos(1);
     return new Load(frames, calls, take(news), Math.clamp(behindMillis, 0, Load.MAX_BEHIND_MILLIS));

@@ -153,7 +153,7 @@ public final class Translator {
               "most sites are out of reach, and could fence this one; if they are truly gone, fence as a minority");
       case NOT_WRITTEN_OFF ->
           new Reply.Problem(Code.INVALID, "fewer units than that were written off this account");
-      case UNDECIDED ->
+      case STALE, UNDECIDED ->
           new Reply.Problem(Code.UNAVAILABLE, "no decision yet; retry with the same ID");
     };
   }

@@ -62,6 +62,16 @@ final class Story {
       return requireNonNull(reply) instanceof Reply.Problem no ? no.code().text() : "yes";
     }
 
+    boolean isAnswered() {
+      return reply != null;
+    }
+
+    /** Waits for the reply. */
+    Reply reply() {
+      var _ = answer();
+      return requireNonNull(reply);
+    }
+
     boolean replayed() {
       return answer().equals("yes") && reply instanceof Reply.Yes yes && yes.replayed();
     }
@@ -205,6 +215,12 @@ final class Story {
 
   Wires.Fault delayOneWay(String fromSite, String toSite, long millis) {
     return world.wires().degrade(direction(fromSite, toSite), millis * 1_000_000, 0);
+  }
+
+  /** Delays all that the node sends, as when its connections back off after lost packets. */
+  Wires.Fault delayFrom(NodeRef node, long millis) {
+    var sender = new NodeId(node.site(), node.node());
+    return world.wires().degrade((from, _) -> from.equals(sender), millis * 1_000_000, 0);
   }
 
   private BiPredicate<NodeId, NodeId> direction(String fromSite, String toSite) {

@@ -1,0 +1,116 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Request.Redeem;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+
+/**
+ * The IDs that this site has lately refused, or that a lookup has asked about. A redemption that
+ * was on its way to the log at the time must not be charged, because its caller may have given up
+ * on it and now relies on that answer.
+ *
+ * <p>The memory is bounded in time and in size, and forgetting never permits a charge: a forgotten
+ * refusal counts against every ID instead. One that is forgotten early, for lack of room, counts
+ * only against a group of accounts, so that one tenant's flood of refusals delays few others.
+ */
+final class RecentRefusals {
+  /** Far longer than a redemption takes to reach the log over any link that works. */
+  static final long KEEP_MILLIS = 3_000;
+
+  static final int MAX_KEPT = 65_536;
+  private static final int ACCOUNT_GROUPS = 256;
+  private static final long ANY_UNITS = 0;
+
+  /**
+   * The refused call was sent no later than {@code millis}.
+   *
+   * @param attempt the {@link Redeem#attempt} that was refused, if only one was, and otherwise 0
+   */
+  private record Refusal(int group, long units, long millis, long attempt) {}
+
+  private final SequencedMap<Key, Refusal> byId = new LinkedHashMap<>();
+
+  /** Every refusal that was forgotten for its age was of a call sent before this time. */
+  private long expiredBeforeMillis;
+
+  /** The same for those that were forgotten for lack of room, by group of accounts. */
+  private final Map<Integer, Long> evictedBeforeMillis = new TreeMap<>();
+
+  /** Notes the refusal of a redemption that entered the log at that time. */
+  void addRefusal(Redeem request, long enteredMillis) {
+    add(
+        request.id().key(),
+        new Refusal(groupOf(request.account()), request.units(), enteredMillis, request.attempt()));
+  }
+
+  /** Notes a lookup. Its "not charged" covers any number of units. */
+  void addLookup(Key account, Key id, long nowMillis) {
+    add(id, new Refusal(groupOf(account), ANY_UNITS, nowMillis, 0));
+  }
+
+  private void add(Key id, Refusal refusal) {
+    Refusal earlier = byId.get(id);
+    byId.putLast(id, earlier == null ? refusal : covering(earlier, refusal));
+  }
+
+  private static Refusal covering(Refusal one, Refusal other) {
+    long units = one.units == other.units ? one.units : ANY_UNITS;
+    long attempt = one.attempt == other.attempt ? one.attempt : 0;
+    return new Refusal(one.group, units, Math.max(one.millis, other.millis), attempt);
+  }
+
+  /**
+   * Whether another call that covers this redemption may have been sent since then, and refused.
+   */
+  boolean anySince(Redeem request, long millis) {
+    long evictedMillis = evictedBeforeMillis.getOrDefault(groupOf(request.account()), 0L);
+    if (Math.max(0, millis) < Math.max(expiredBeforeMillis, evictedMillis)) {
+      return true;
+    }
+    Refusal refusal = byId.isEmpty() ? null : byId.get(request.id().key());
+    return refusal != null
+        && refusal.millis >= millis
+        && !request.isCopyOf(refusal.attempt)
+        && (refusal.units == ANY_UNITS || refusal.units == request.units());
+  }
+
+  void expire(long nowMillis) {
+    while (!byId.isEmpty() && nowMillis - byId.firstEntry().getValue().millis > KEEP_MILLIS) {
+      Refusal oldest = byId.pollFirstEntry().getValue();
+      expiredBeforeMillis = Math.max(expiredBeforeMillis, oldest.millis + 1);
+    }
+    while (byId.size() > MAX_KEPT) {
+      Refusal oldest = byId.pollFirstEntry().getValue();
+      evictedBeforeMillis.merge(oldest.group, oldest.millis + 1, Math::max);
+    }
+  }
+
+  private static int groupOf(Key account) {
+    return Math.floorMod(account.low(), ACCOUNT_GROUPS);
+  }
+
+  void save(Encoder out) {
+    out.count(expiredBeforeMillis);
+    out.all(evictedBeforeMillis.entrySet(), e -> out.count(e.getKey()).count(e.getValue()));
+    out.count(byId.size());
+    for (Map.Entry<Key, Refusal> entry : byId.entrySet()) {
+      Refusal refusal = entry.getValue();
+      entry.getKey().encode(out);
+      out.count(refusal.group).count(refusal.units).count(refusal.millis).count(refusal.attempt);
+    }
+  }
+
+  void load(Decoder in) {
+    expiredBeforeMillis = in.count();
+    in.repeat(() -> evictedBeforeMillis.put(in.below(ACCOUNT_GROUPS), in.count()));
+    in.repeat(
+        () ->
+            byId.put(
+                Key.decode(in),
+                new Refusal(in.below(ACCOUNT_GROUPS), in.count(), in.count(), in.count())));
+  }
+}

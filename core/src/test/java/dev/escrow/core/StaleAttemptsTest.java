@@ -1,0 +1,210 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Answer.Yes;
+import dev.escrow.core.Request.Redeem;
+import dev.escrow.core.Sites.Pending;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** A redemption that reaches the log after a later call for its ID was refused is not charged. */
+class StaleAttemptsTest {
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+  private static final Key ACME = Sites.key("acme");
+  private static final Redeem JOB = new Redeem(ACME, own("job"), 10);
+
+  private final Sites sites = new Sites(3, 50, new EvenSplit());
+
+  private void buy(Key account, String id) {
+    sites.settle(STEWARD, new Request.Purchase(account, id, own(id), 1000, STEWARD));
+  }
+
+  @Test
+  void onlyAttemptsFromBeforeTheRefusalAreStale() {
+    sites.elapse(100);
+    assertThat(sites.settle(EAST, JOB)).isEqualTo(No.INSUFFICIENT);
+    buy(ACME, "order");
+    sites.elapse(50);
+    sites.reload(EAST);
+
+    assertThat(sites.settle(EAST, JOB.withAge(50, 0))).isEqualTo(No.STALE);
+    assertThat(sites.settle(EAST, JOB.withAge(49, 0))).isEqualTo(new Yes(10, EAST, false));
+    assertThat(sites.settle(EAST, JOB.withAge(50, 0))).isEqualTo(new Yes(10, EAST, true));
+  }
+
+  @Test
+  void theRefusalOfAnAttemptsOwnEarlierCopyDoesNotMakeItStale() {
+    assertThat(sites.settle(EAST, JOB.withAge(50, 7))).isEqualTo(No.INSUFFICIENT);
+    buy(ACME, "order");
+
+    assertThat(sites.settle(EAST, JOB.withAge(500, 8))).isEqualTo(No.STALE);
+    assertThat(sites.settle(EAST, JOB.withAge(500, 7))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void aStaleAttemptIsStillRefusedWhenTheBalanceIsTooSmall() {
+    assertThat(sites.settle(EAST, JOB)).isEqualTo(No.INSUFFICIENT);
+    assertThat(sites.settle(EAST, JOB.withAge(50, 0))).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  void aRefusalThatHasLongBeenForgottenIsStillFinal() {
+    assertThat(sites.settle(EAST, JOB)).isEqualTo(No.INSUFFICIENT);
+    buy(ACME, "order");
+    sites.elapse(60_000);
+
+    assertThat(sites.settle(EAST, JOB.withAge(60_001, 0))).isEqualTo(No.STALE);
+    assertThat(sites.settle(EAST, JOB.withAge(500, 0))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void aFloodOfRefusalsUndoesNoneAndDelaysNoOtherAccount() {
+    Key other = Sites.key("other");
+    buy(other, "their order");
+    assertThat(sites.settle(STEWARD, JOB)).isEqualTo(No.INSUFFICIENT);
+    for (int entry = 0; entry < 2 * RecentRefusals.MAX_KEPT / 1000; entry++) {
+      sites.sendAll(
+          STEWARD,
+          IntStream.range(1000 * entry, 1000 * entry + 1000)
+              .<Request>mapToObj(n -> new Redeem(ACME, RequestId.own(new Key(n, n + 1)), 1))
+              .toList());
+    }
+    buy(ACME, "order");
+
+    assertThat(sites.settle(STEWARD, JOB.withAge(100, 0))).isEqualTo(No.STALE);
+    assertThat(sites.settle(STEWARD, new Redeem(other, own("theirs"), 1).withAge(100, 0)))
+        .isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void inAnyOrder() {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 6_000); seed++) {
+      try {
+        new Game(seed).play();
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+  }
+
+  /** Redemptions take any time to reach their logs, and callers give up on them at once. */
+  private static final class Game {
+    private static final class Call {
+      final Request request;
+      final int site;
+      final int sentStep;
+      final long sentMillis;
+      @Nullable Pending pending;
+
+      Call(Request request, int site, int sentStep, long sentMillis) {
+        this.request = request;
+        this.site = site;
+        this.sentStep = sentStep;
+        this.sentMillis = sentMillis;
+      }
+
+      @Nullable Answer answer() {
+        return pending == null ? null : pending.answer;
+      }
+    }
+
+    private final SplittableRandom random;
+    private final Sites sites;
+    private final List<Call> calls = new ArrayList<>();
+    private final List<Call> onTheirWay = new ArrayList<>();
+    private long bought;
+    private int step;
+
+    Game(int seed) {
+      random = new SplittableRandom(seed);
+      sites = new Sites(3, random.nextBoolean() ? 250 : 50, new EvenSplit());
+    }
+
+    void play() {
+      int chances = 30 + random.nextInt(60);
+      for (; step < 250; step++) {
+        act(random.nextInt(3), random.nextInt(chances));
+      }
+      sites.heal();
+      sites.runUntilQuiet();
+      sites.elapse(60);
+      sites.runUntilQuiet();
+
+      Map<Key, Long> costs = new HashMap<>();
+      for (Call call : calls) {
+        assertThat(call.pending == null || call.answer() != null).as("answered").isTrue();
+        if (call.request instanceof Redeem redeem && call.answer() instanceof Yes yes) {
+          costs.merge(redeem.id().key(), redeem.units(), Math::max);
+          assertThat(yes.replayed() || calls.stream().noneMatch(c -> isFinalFor(c, call, redeem)))
+              .as("%s of step %d was not refused since", redeem, call.sentStep)
+              .isTrue();
+        }
+      }
+      long spent = costs.values().stream().mapToLong(units -> units).sum();
+      assertThat(sites.heldEverywhere(ACME)).isEqualTo(bought - spent);
+    }
+
+    private static boolean isFinalFor(Call later, Call earlier, Redeem attempt) {
+      if (later.sentStep <= earlier.sentStep || !attempt.id().equals(later.request.id())) {
+        return false;
+      }
+      return later.request instanceof Redeem retry
+          ? (later.answer() == No.INSUFFICIENT || later.answer() == No.CUT_OFF)
+              && later.site == earlier.site
+              && retry.units() == attempt.units()
+          : later.answer() == No.NOT_CHARGED;
+    }
+
+    private void act(int site, int dice) {
+      String job = "job" + (step / 30 + random.nextInt(2));
+      RequestId id =
+          random.nextBoolean()
+              ? own(job)
+              : new RequestId(Sites.key(job + " at " + site), site, Sites.EPOCH_MILLIS);
+      if (dice < 2) {
+        long units = 1L + random.nextInt(12);
+        bought += units;
+        sites.send(
+            site, new Request.Purchase(ACME, "acme", sites.minted("p" + step, site), units, site));
+      } else if (dice < 12) {
+        Call call = call(new Redeem(ACME, id, 5L + random.nextInt(5) / 4, dice == 2), site);
+        if (random.nextBoolean()) {
+          onTheirWay.add(call);
+        } else {
+          call.pending = sites.send(site, call.request);
+        }
+      } else if (dice < 17 && !onTheirWay.isEmpty()) {
+        Call call = onTheirWay.remove(random.nextInt(onTheirWay.size()));
+        Request aged = call.request.withAge(sites.wallMillis - call.sentMillis + 1, 0);
+        call.pending = sites.sendBesideFrames(call.site, aged);
+      } else if (dice < 19) {
+        Call call = call(new Request.Lookup(ACME, id), id.minted() ? site : STEWARD);
+        call.pending = sites.send(call.site, call.request);
+      } else if (dice < 21) {
+        sites.see(site, 0, random.nextInt(3) == 0 ? random.nextInt(8) & ~(1 << site) : 0);
+      } else if (dice < 24) {
+        sites.elapse(random.nextInt(random.nextInt(20) == 0 ? 5000 : 200));
+      } else if (dice == 24) {
+        sites.reload(site);
+      } else {
+        int to = (site + 1 + random.nextInt(2)) % 3;
+        sites.deliverOneRecord(site, to, random.nextInt(4) == 0 ? Lane.BULK : Lane.URGENT);
+      }
+    }
+
+    private Call call(Request request, int site) {
+      calls.add(new Call(request, site, step, sites.wallMillis));
+      return calls.getLast();
+    }
+  }
+}

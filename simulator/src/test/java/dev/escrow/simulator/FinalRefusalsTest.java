@@ -1,0 +1,252 @@
+package dev.escrow.simulator;
+
+import static dev.escrow.simulator.Story.ACCOUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.simulator.Story.Asked;
+import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.world.Wires;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/**
+ * After a refusal or a lookup's "not found", no attempt that was told "unavailable" before that
+ * call was sent is charged. Attempts that their callers still wait for are not harmed by this.
+ */
+class FinalRefusalsTest {
+  private static final List<String> SITES = List.of("iad", "ord", "sin");
+
+  @Test
+  void aForwardThatACutHeldBackIsNotChargedAfterItsRetryWasCutOff() {
+    var story = new Story(3, "iad", "sin");
+    story.buy("iad", story.ownId(), 1000).answer();
+    story.pass(1000);
+    String id = story.mintedId("sin");
+    Wires.Fault cut = story.isolate("sin");
+    story.redeem("iad", id, 900).gets("unavailable", 300);
+    story.pass(800);
+    story.redeem("sin", id, 900).gets("cut_off", 200);
+    story.buy("sin", story.mintedId("sin"), 1000).gets("yes", 200);
+    cut.heal();
+    story.pass(3000);
+
+    lookUp(story, "sin", id).gets("not_found", 500);
+    story.redeem("iad", id, 900).gets("yes", 750);
+  }
+
+  @Test
+  void aSlowForwardIsNotChargedAfterALookupFoundNothing() {
+    var story = new Story(3, "iad", "sin");
+    story.buy("sin", story.mintedId("sin"), 1000).answer();
+    String id = story.mintedId("sin");
+    story.delayOneWay("iad", "sin", 550);
+    story.redeem("iad", id, 1).gets("unavailable", 500);
+    lookUp(story, "sin", id).gets("not_found", 50);
+    story.pass(3000);
+
+    lookUp(story, "sin", id).gets("not_found", 50);
+  }
+
+  @Test
+  void aFollowersSlowForwardIsNotChargedAfterItsRetryWasCutOff() {
+    var story = new Story(3, "iad", "sin");
+    story.isolate("sin");
+    story.pass(2000);
+    NodeRef follower = story.follower("iad", 1);
+    story.ask(follower, Call.localBalance(ACCOUNT)).answer();
+    story.delayFrom(follower, 600);
+    String id = story.ownId();
+    story.ask(follower, Call.redeem(ACCOUNT, id, 10)).gets("unavailable", 200);
+    story.redeem("iad", id, 10).gets("cut_off", 200);
+    story.buy("iad", story.ownId(), 10).gets("yes", 200);
+    story.pass(3000);
+
+    Asked retry = story.redeem("iad", id, 10);
+    retry.gets("yes", 200);
+    assertThat(retry.replayed()).isFalse();
+  }
+
+  @Test
+  void anOwnIdThatWaitsAtAnotherSitesFollowerIsNotChargedAfterTheStewardFoundNothing() {
+    var story = new Story(3, "iad", "ord");
+    story.buy("iad", story.ownId(), 1000).answer();
+    NodeRef follower = story.follower("ord", 1);
+    story.ask(follower, Call.localBalance(ACCOUNT)).answer();
+    String id = story.ownId();
+    Wires.Fault slow = story.delayFrom(follower, 1800);
+    Asked first = story.ask(follower, Call.redeem(ACCOUNT, id, 1));
+    story.pass(5);
+    slow.heal();
+    story.cutPower(follower); // To its caller, a broken connection means "unavailable".
+    assertThat(first.isAnswered()).isFalse();
+    lookUp(story, "iad", id).gets("not_found", 500);
+    story.pass(3000);
+
+    lookUp(story, "iad", id).gets("not_found", 500);
+  }
+
+  @Test
+  void anAttemptThatALookupOvertookIsStillChargedIfItsCallerWaits() {
+    var story = new Story(3, "iad", "sin");
+    story.buy("sin", story.mintedId("sin"), 1000).answer();
+    String id = story.mintedId("sin");
+    Asked waiting = story.ask(story.follower("iad", 1), Call.redeem(ACCOUNT, id, 1));
+    story.pass(20);
+    lookUp(story, "sin", id).gets("not_found", 50);
+
+    waiting.gets("yes", 500);
+    assertThat(waiting.replayed()).isFalse();
+  }
+
+  @Test
+  void aRetryRightAfterATopUpIsChargedAtAnyNode() {
+    var story = new Story(3, "iad", "sin");
+    for (NodeRef node :
+        List.of(story.leader("iad"), story.follower("iad", 1), story.follower("sin", 1))) {
+      String id = story.mintedId("iad");
+      story.redeem("iad", id, 10).gets("insufficient", 500);
+      story.buy("iad", story.ownId(), 10).gets("yes", 50);
+      story.ask(node, Call.redeem(ACCOUNT, id, 10)).gets("yes", 500);
+    }
+  }
+
+  @Test
+  void noFaultGetsARefusedIdCharged() {
+    int refused = 0;
+    for (int seed = 0; seed < Integer.getInteger("seeds", 30); seed++) {
+      refused += new Game(seed).play();
+    }
+    assertThat(refused).as("IDs that were refused after an unavailable").isGreaterThan(500);
+  }
+
+  private static Asked lookUp(Story story, String site, String id) {
+    return story.ask(story.leader(site), Call.lookup(ACCOUNT, id));
+  }
+
+  /**
+   * Each job has an account of its own. Its caller retries or looks up until it has a verdict, and
+   * after a refusal it buys enough units for any delayed attempt to be charged.
+   */
+  private static final class Game {
+    private static final int STEP_MILLIS = 10;
+
+    private static final class Job {
+      final Call redemption;
+      final int site;
+      final boolean minted;
+      @Nullable Asked open;
+      boolean wasUnavailable;
+      boolean refused;
+
+      Job(Call redemption, int site, boolean minted) {
+        this.redemption = redemption;
+        this.site = site;
+        this.minted = minted;
+      }
+
+      Call lookup() {
+        return Call.lookup(redemption.account(), redemption.id());
+      }
+    }
+
+    private final int seed;
+    private final SplittableRandom random;
+    private final Story story = new Story(3, SITES.toArray(String[]::new));
+    private final List<Job> jobs = new ArrayList<>();
+
+    Game(int seed) {
+      this.seed = seed;
+      random = new SplittableRandom(seed);
+    }
+
+    /** Returns how many jobs were refused after an attempt of theirs had been unavailable. */
+    int play() {
+      for (int step = 0; step < 900; step++) {
+        if (step < 500) {
+          startJob();
+          if (random.nextInt(40) == 0) {
+            injectFault();
+          }
+        }
+        jobs.forEach(this::advance);
+        story.pass(STEP_MILLIS);
+      }
+      story.pass(5000);
+      List<Job> refused = jobs.stream().filter(job -> job.refused).toList();
+      List<Asked> lookups =
+          refused.stream().map(job -> story.ask(story.leader("iad"), job.lookup())).toList();
+      assertThat(lookups).as("seed %d", seed).allMatch(found -> found.answer().equals("not_found"));
+      return (int) refused.stream().filter(job -> job.wasUnavailable).count();
+    }
+
+    private void startJob() {
+      int site = random.nextInt(SITES.size());
+      boolean minted = random.nextBoolean();
+      String id = minted ? story.mintedId(SITES.get(site)) : story.ownId();
+      var job = new Job(Call.redeem("account-" + jobs.size(), id, 10), site, minted);
+      jobs.add(job);
+      if (random.nextBoolean()) {
+        buyFor(job);
+      }
+      job.open = redeem(job);
+    }
+
+    private Asked redeem(Job job) {
+      return story.ask(job.minted ? anyNode() : nodeOf(job.site), job.redemption);
+    }
+
+    private void buyFor(Job job) {
+      String id = story.mintedId(SITES.get(job.site));
+      story.ask(nodeOf(job.site), Call.purchase(job.redemption.account(), id, 100));
+    }
+
+    private void advance(Job job) {
+      Asked open = job.open;
+      if (open == null || !open.isAnswered()) {
+        return;
+      }
+      job.open = null;
+      switch (open.answer()) {
+        case "unavailable", "overloaded" -> {
+          job.wasUnavailable = true;
+          job.open = random.nextInt(3) == 0 ? story.ask(anyNode(), job.lookup()) : redeem(job);
+        }
+        case "insufficient", "cut_off", "not_found" -> {
+          job.refused = true;
+          buyFor(job);
+        }
+        default -> {}
+      }
+    }
+
+    private void injectFault() {
+      String site = SITES.get(random.nextInt(SITES.size()));
+      String other = SITES.get((SITES.indexOf(site) + 1 + random.nextInt(2)) % SITES.size());
+      NodeRef node = anyNode();
+      Wires.Fault fault =
+          switch (random.nextInt(5)) {
+            case 0 -> story.isolate(site);
+            case 1 -> story.cutOneWay(site, other);
+            case 2 -> story.delayOneWay(site, other, 100 + random.nextInt(800));
+            case 3 -> story.delayFrom(node, 100 + random.nextInt(1200));
+            default -> {
+              story.cluster.setPaused(node, true);
+              yield () -> story.cluster.setPaused(node, false);
+            }
+          };
+      story.world.schedule((200L + random.nextInt(1500)) * 1_000_000, fault::heal);
+    }
+
+    private NodeRef anyNode() {
+      return nodeOf(random.nextInt(SITES.size()));
+    }
+
+    private NodeRef nodeOf(int site) {
+      return new NodeRef(site, random.nextInt(3));
+    }
+  }
+}
