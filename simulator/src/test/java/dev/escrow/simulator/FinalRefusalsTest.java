@@ -81,7 +81,8 @@ class FinalRefusalsTest {
     Asked first = story.ask(follower, Call.redeem(ACCOUNT, id, 1));
     story.pass(5);
     slow.heal();
-    story.cutPower(follower); // To its caller, a broken connection means "unavailable".
+    story.pass(145); // No node says "unavailable" sooner, for an attempt that is on its way.
+    story.cutPower(follower);
     assertThat(first.isAnswered()).isFalse();
     lookUp(story, "iad", id).gets("not_found", 500);
     story.pass(3000);
