@@ -11,7 +11,7 @@ two fences in either order and end the same. A new site joins by speaking, and t
 off its column only when it reports, so those units would go twice, and the account be refused what it has. The true loss is the
 ceiling less what the others hold, at a moment when nothing is in flight, and a busy account never has one. A census makes one: its
 sites stop giving gifts and send each charge with its report, so new spending leaves that difference alone, and markers flush out the old.
-A join runs the same census. It writes off nothing, which the tests check, and it saves a second protocol.
+[It waits while a site is cut off](census-in-a-cut.md). A join runs the same census. It writes off nothing, which the tests check, and it saves a second protocol.
 
 **What an heir is told.** These were argued, and only the last was built.
 

@@ -1,5 +1,7 @@
 package dev.escrow.core;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Payment;
 import dev.escrow.core.Message.Recounted;
@@ -10,32 +12,45 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes every book exact after the {@link Roster} has changed, while callers go on spending.
  *
  * <p>A book's ceiling and its columns disagree by what a fenced site took with it, but also by
- * whatever is in flight: charges and reports travel apart, and so do the two ends of a gift. So
- * during a census a site gives no gifts, and sends each charge together with its report. Four
- * markers, from every member to every other, then flush out the rest (Chandy and Lamport, 1985).
- * What a book still cannot account for is lost.
+ * whatever is in flight: charges and reports travel apart, and so do the two ends of a gift. So for
+ * the count a site is <em>strict</em>: it gives no gifts, and sends each charge together with its
+ * report. Markers, from every member to every other, then flush out the rest (Chandy and Lamport,
+ * 1985). What a book still cannot account for is lost.
+ *
+ * <p>No site is strict while a member is cut off. The census cannot end then, the sites need each
+ * other's gifts, and charges would pile up in the urgent lane. So a site that sees a cut starts a
+ * new <em>round</em>, which waits until every member is connected and then counts afresh.
  *
  * <p>The members also tell a lost steward's heir of the {@link Payments} that it had not settled.
  *
- * <p>Markers name their roster, and a further change starts the census again. Until it ends, a
- * newly fenced site still counts as cut off, so no half-built book calls a balance insufficient.
+ * <p>Markers name their roster and round, and a change of either starts the census again. Until it
+ * ends, a newly fenced site still counts as cut off, so no half-built book calls a balance
+ * insufficient.
  */
 final class Census {
-  /** What a site has done. */
+  /** What a site has done. From BEGUN on, each stage waits until all have reached the last. */
   enum Stage {
-    /** It takes nothing more from fenced sites, and its last gift is ahead of this marker. */
+    /** It takes nothing more from fenced sites, and is not strict. */
+    CALLED,
+    /** It sees no member cut off. */
+    CONNECTED,
+    /** It is strict. Its last gift and its last unreported charge are ahead of this marker. */
     BEGUN,
-    /** It has had every gift, and has told of every holding and unsettled payment. */
+    /** It has had every gift, and has told of every holding. */
     COUNTED,
+    /** It has told of every payment that a lost steward had not settled. */
+    RECOUNTED,
     /** It has told the heir which of the others' unsettled payments it had made too. */
     COMPARED,
     /** It has had every report and charge, and has closed its books. */
@@ -71,6 +86,7 @@ final class Census {
   private final Losses losses;
   private final Names names;
   private final RequestIds ids;
+  private final List<Pass> counting;
   private final List<Pass> closing;
 
   /** Each site's latest marker, this one's included. */
@@ -78,6 +94,8 @@ final class Census {
 
   /** The sites that were fenced when a census last ended. */
   private int writtenOff;
+
+  private long round;
 
   // How far this stage's sweep has come.
   private int pass;
@@ -98,14 +116,16 @@ final class Census {
     this.losses = losses;
     this.names = names;
     this.ids = ids;
+    counting =
+        List.of(
+            over(holdings.table, holdings::handIn),
+            over(estates.table, this::inheritIfDue),
+            overNames(this::nameToSteward));
     closing = List.of(over(steward.books, losses::close), overNames(this::nameToHeir));
   }
 
-  private List<Pass> counting() {
+  private List<Pass> recounting() {
     List<Pass> passes = new ArrayList<>();
-    passes.add(over(holdings.table, holdings::handIn));
-    passes.add(over(estates.table, this::inheritIfDue));
-    passes.add(overNames(this::nameToSteward));
     for (int rest = missedSites(); rest != 0; rest &= rest - 1) {
       int lost = Integer.numberOfTrailingZeros(rest);
       for (Lane lane : Lane.ALL) {
@@ -124,21 +144,39 @@ final class Census {
 
   /** A site that has just joined has the right roster, but has yet to take part. */
   boolean hasBegunFor(Roster roster) {
-    return reached(site.self, roster, Stage.BEGUN);
+    return reached(site.self, roster, Stage.CALLED);
   }
 
   void begin() {
-    site.counting = true;
-    site.allCounting = false;
-    announce(Stage.BEGUN);
+    call();
     // At once, so that a new site's few sales reach their stewards ahead of its first pong.
     for (int row = 0; row < Math.min(holdings.table.size(), BATCH); row++) {
       holdings.open(holdings.table.key(row));
     }
   }
 
+  /**
+   * Starts a round. Nothing that this site does from now on may reach a steward that still takes it
+   * to be strict, or that has not heard of a fence. So in those cases the marker takes both lanes.
+   */
+  private void call() {
+    announce(Stage.CALLED);
+    if (site.strict || missedSites() != 0) {
+      forEachOther(other -> site.streams.send(other, Lane.BULK, ownStep()));
+    }
+    site.counting = true;
+    site.strict = false;
+  }
+
   void onStep(int from, Step step) {
-    steps[from] = step;
+    if (step.round() > round) {
+      round = step.round();
+      call();
+    }
+    // The bulk lane's copy of a call may come after later markers.
+    if (step.stage() != Stage.CALLED) {
+      steps[from] = step;
+    }
   }
 
   /** Runs before an entry's messages, when this site has none in flight to itself. */
@@ -146,42 +184,68 @@ final class Census {
     if (!site.counting) {
       return;
     }
-    boolean mayWork = site.congestion.lapIsOver();
-    Roster roster = site.topology.roster();
-    if (!reached(site.self, roster, Stage.COUNTED)) {
-      site.allCounting |= allReached(Stage.BEGUN);
-      if (mayWork && site.allCounting && sweep(counting())) {
-        announce(Stage.COUNTED);
+    Stage stage = ownStep().stage();
+    boolean memberIsCut = (site.view.cut() & site.topology.roster().members()) != 0;
+    if (stage == Stage.CALLED) {
+      if (!memberIsCut) {
+        announce(Stage.CONNECTED);
       }
-    } else if (!reached(site.self, roster, Stage.CLOSED)) {
-      if (!reached(site.self, roster, Stage.COMPARED) && allReached(Stage.COUNTED)) {
-        announce(Stage.COMPARED);
+    } else if (stage == Stage.CLOSED && allReached(stage)) {
+      end();
+    } else if (memberIsCut) {
+      round++;
+      call();
+    } else if (allReached(stage)) {
+      site.strict = true;
+      Stage next = Stage.ALL[stage.ordinal() + 1];
+      if (workTowards(next)) {
+        announce(next);
       }
-      if (mayWork && allReached(Stage.COMPARED)) {
-        losses.beginClosing();
-        if (sweep(closing)) {
-          estates.bequests.endRestating();
-          announce(Stage.CLOSED);
-        }
-      }
-    } else if (allReached(Stage.CLOSED)) {
-      site.counting = false;
-      site.allCounting = false;
-      writtenOff = roster.fenced();
-      site.streams.dropWhatWaitsForFencedSites();
     }
+  }
+
+  /** Does one entry's share of a stage's work, and tells whether all of it is done. */
+  private boolean workTowards(Stage stage) {
+    return switch (stage) {
+      case CALLED, CONNECTED, BEGUN, COMPARED -> true;
+      case COUNTED -> site.congestion.lapIsOver() && sweep(counting);
+      case RECOUNTED -> site.congestion.lapIsOver() && sweep(recounting());
+      case CLOSED -> site.congestion.lapIsOver() && closeMoreBooks();
+    };
+  }
+
+  private boolean closeMoreBooks() {
+    losses.beginClosing();
+    boolean allClosed = sweep(closing);
+    if (allClosed) {
+      estates.bequests.endRestating();
+    }
+    return allClosed;
+  }
+
+  private void end() {
+    site.counting = false;
+    site.strict = false;
+    writtenOff = site.topology.roster().fenced();
+    losses.endCensus();
+    site.streams.dropWhatWaitsForFencedSites();
+  }
+
+  private Step ownStep() {
+    return requireNonNull(steps[site.self]);
   }
 
   private void announce(Stage stage) {
     pass = 0;
     position = 0;
     Roster roster = site.topology.roster();
-    steps[site.self] = new Step(roster, stage, 0);
-    for (int other = 0; other < roster.size(); other++) {
-      if (other != site.self) {
-        site.send(other, new Step(roster, stage, site.streams.bulkEnd(other)));
-      }
-    }
+    steps[site.self] = new Step(roster, round, stage, 0);
+    forEachOther(
+        other -> site.send(other, new Step(roster, round, stage, site.streams.bulkEnd(other))));
+  }
+
+  private void forEachOther(IntConsumer action) {
+    IntStream.range(0, site.topology.size()).filter(other -> other != site.self).forEach(action);
   }
 
   private boolean allReached(Stage stage) {
@@ -199,6 +263,7 @@ final class Census {
     Step step = steps[member];
     return step != null
         && step.roster().equals(roster)
+        && step.round() == round
         && step.stage().compareTo(stage) >= 0
         && site.streams.cursor(member, Lane.BULK) >= step.bulkEnd();
   }
@@ -235,13 +300,18 @@ final class Census {
     return payments.size();
   }
 
+  /**
+   * A payment that this site made after the fence must reach the heir before any mention of it
+   * here. If it was made while the site was strict, the urgent lane keeps that order. The earlier
+   * ones have arrived, since all sites had COUNTED. News from an earlier round is ignored, because
+   * this round repeats it.
+   */
   void onRecounted(int from, Recounted payment) {
     int heir = site.topology.stewardOf(payment.account());
     if (heir == site.self) {
       steward.onRecounted(from, payment);
-    } else if (from != site.self) {
-      // In the urgent lane: if it was made in the census, it must not overtake its own report.
-      ifPaidHere(payment, ours -> site.streams.sendTogether(heir, List.of(ours)));
+    } else if (from != site.self && reached(site.self, site.topology.roster(), Stage.COUNTED)) {
+      ifPaidHere(payment, ours -> site.streams.send(heir, Lane.URGENT, ours));
     }
   }
 
@@ -272,7 +342,8 @@ final class Census {
   }
 
   void save(Encoder out) {
-    out.flag(site.counting).flag(site.allCounting).count(writtenOff).count(pass).count(position);
+    out.flag(site.counting).flag(site.strict).count(writtenOff);
+    out.count(round).count(pass).count(position);
     for (Step step : steps) {
       out.flag(step != null);
       if (step != null) {
@@ -283,8 +354,9 @@ final class Census {
 
   void load(Decoder in) {
     site.counting = in.flag();
-    site.allCounting = in.flag();
+    site.strict = in.flag();
     writtenOff = (int) in.count();
+    round = in.count();
     pass = (int) in.count();
     position = in.count();
     Arrays.setAll(steps, _ -> in.flag() ? Step.decode(in) : null);

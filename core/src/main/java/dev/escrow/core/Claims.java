@@ -12,6 +12,7 @@ import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Message.Taken;
+import dev.escrow.core.Message.Voided;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayList;
@@ -49,6 +50,9 @@ final class Claims {
   private final Map<Key, Claim> byId = new LinkedHashMap<>();
   private final Map<Asker, Claim> byAsker = new HashMap<>();
   private final LooseGrants loose = new LooseGrants();
+
+  /** The units of each ID's {@linkplain #forfeit forfeited} grant, until the census has ended. */
+  private final Map<Key, Long> forfeited = new LinkedHashMap<>();
 
   Claims(Site site, RequestIds ids, Payments payments) {
     this.site = site;
@@ -200,7 +204,13 @@ final class Claims {
   /** Undoes a grant but for its rights, which the census writes off unless a sharer takes them. */
   void forfeit(Book book, Claim claim) {
     book.row.add(Book.CEILING, claim.beyondPayments());
+    forfeited.merge(claim.id, claim.beyondPayments(), Math::addExact);
     close(claim);
+  }
+
+  /** By the end of a census, every site that shared a forfeited grant has taken or declined it. */
+  void forgetForfeitedGrants() {
+    forfeited.clear();
   }
 
   void withdraw(Book book, Claim claim, Asker asker) {
@@ -224,11 +234,18 @@ final class Claims {
     return extra > 0;
   }
 
-  /** The grant has paid for it, unless that was forfeited, which a census follows. */
+  /**
+   * Books a payment from a grant. The ceiling fell when the grant was made, so it falls now only if
+   * the grant was forfeited. Any other units that no open grant covers were paid by a site that
+   * shared the grant, so long ago that the ID's record has lapsed. They are void.
+   */
   void onTaken(Book book, int from, Taken taken) {
-    long unpaid = taken.units() - paidTwice(from, taken);
-    if (site.counting) {
-      book.row.add(Book.CEILING, -unpaid);
+    long uncovered = taken.units() - paidTwice(from, taken);
+    long fromForfeit = Math.min(uncovered, forfeited.getOrDefault(taken.id(), 0L));
+    forfeited.computeIfPresent(taken.id(), (_, units) -> units - fromForfeit);
+    book.row.add(Book.CEILING, -fromForfeit);
+    if (uncovered > fromForfeit) {
+      payments.makeVoid(new Voided(taken.account(), taken.id(), from, uncovered - fromForfeit));
     }
   }
 
@@ -275,6 +292,7 @@ final class Claims {
   }
 
   void save(Encoder out) {
+    out.all(forfeited.entrySet(), entry -> entry.getKey().encode(out.count(entry.getValue())));
     out.all(byId.values(), claim -> claim.save(out));
     out.all(
         lines.entrySet(),
@@ -286,6 +304,11 @@ final class Claims {
   }
 
   void load(Decoder in) {
+    in.repeat(
+        () -> {
+          long units = in.count();
+          forfeited.put(Key.decode(in), units);
+        });
     for (Claim claim : in.all(() -> Claim.load(in))) {
       byId.put(claim.id, claim);
       claim.askers.forEach(asker -> byAsker.put(asker, claim));

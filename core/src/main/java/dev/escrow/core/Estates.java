@@ -35,6 +35,9 @@ final class Estates {
   /** The payments that a census has turned up. */
   private static final int RECOUNTED = 5;
 
+  /** From here on, the spending in each site's {@link Holding}, until the book is closed. */
+  private static final int SPENT_BY = 6;
+
   /** Those that other stewards have left with this site. */
   final Table table = new Table();
 
@@ -151,19 +154,28 @@ final class Estates {
     clear(estate);
   }
 
-  void onHolding(Holding holding) {
-    table.findOrBlank(holding.account()).add(UNTALLIED, -holding.bought());
+  void onHolding(int from, Holding holding) {
+    Row estate = table.findOrAdd(holding.account());
+    estate.add(UNTALLIED, -holding.bought());
+    estate.add(SPENT_BY + from, holding.spent());
   }
 
   void onRecounted(Recounted payment) {
     table.findOrAdd(payment.account()).add(RECOUNTED, payment.units());
   }
 
-  /** The most that the lost steward can have returned of duplicates that no census can find. */
+  /**
+   * The most that duplicates which no census can find may add to the tallies. One of their payments
+   * is in the estate's sums, or was made by a site that was lost in the middle of the census.
+   */
   long takeHiddenDuplicates(Key account) {
     Row estate = table.findOrBlank(account);
     long units = Math.min(estate.get(NAMELESS), estate.get(RECOUNTED));
     estate.set(RECOUNTED, 0);
+    for (int holder = 0; holder < site.topology.size(); holder++) {
+      units += site.topology.roster().isFenced(holder) ? estate.get(SPENT_BY + holder) : 0;
+      estate.set(SPENT_BY + holder, 0);
+    }
     return units;
   }
 

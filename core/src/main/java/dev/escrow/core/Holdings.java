@@ -144,10 +144,10 @@ final class Holdings {
     int steward = site.topology.stewardOf(account);
     if (!needsNaming(request.id(), steward)) {
       row.add(SPENT_UNNAMED, units);
-      if (site.counting) {
+      if (site.strict) {
         handIn(account);
       }
-    } else if (site.counting) {
+    } else if (site.strict) {
       handIn(account, new Charged(account, request.id().key(), units));
     } else {
       site.send(steward, new Charged(account, request.id().key(), units));
@@ -211,7 +211,11 @@ final class Holdings {
     return tally;
   }
 
-  /** Sends the steward the news, the account's report and its tally, all in one piece. */
+  /**
+   * Sends the steward the news, the account's report and its tally, all in one piece. A lost
+   * steward would take the tally with it, so this is only for the steward's own site and for a site
+   * that is strict, which has heard from every member.
+   */
   void handIn(Key account, Message... news) {
     Row row = find(account);
     if (row == null) {
@@ -222,15 +226,11 @@ final class Holdings {
     if (report != null) {
       messages.add(report);
     }
-    int steward = site.topology.stewardOf(account);
-    // A steward that has not joined the census may be lost too, and would take the tally with it.
-    if (steward == site.self || site.allCounting) {
-      Tally tally = takeTally(account, row);
-      if (!tally.isEmpty()) {
-        messages.add(tally);
-      }
+    Tally tally = takeTally(account, row);
+    if (!tally.isEmpty()) {
+      messages.add(tally);
     }
-    site.streams.sendTogether(steward, messages);
+    site.streams.sendTogether(site.topology.stewardOf(account), messages);
   }
 
   /** Counts a request that the steward has paid for as spent here. */
@@ -245,7 +245,7 @@ final class Holdings {
   }
 
   private void tell(Key account, Message... news) {
-    if (site.counting) {
+    if (site.strict) {
       handIn(account, news);
     } else {
       site.streams.sendTogether(site.topology.stewardOf(account), List.of(news));
@@ -258,7 +258,7 @@ final class Holdings {
     credit(account, bought.units());
     open(account).add(MINTED_TOTAL, bought.units());
     int steward = site.topology.stewardOf(account);
-    if (site.counting || steward == site.self) {
+    if (site.strict || steward == site.self) {
       handIn(account, bought);
     } else {
       site.send(steward, bought);
@@ -334,7 +334,7 @@ final class Holdings {
    */
   void onBorrow(int borrower, Borrow borrow, long unheard) {
     Key account = borrow.account();
-    long spare = site.counting ? 0 : Math.max(0, held(account) - unheard);
+    long spare = site.strict ? 0 : Math.max(0, held(account) - unheard);
     long wanted = borrow.first() ? placement.gift(spare, borrow.units()) : borrow.units();
     long units = debit(account, Math.min(spare, wanted));
     if (units > 0) {

@@ -42,6 +42,10 @@ final class Losses {
     granted = claims.untalliedUnits();
   }
 
+  void endCensus() {
+    claims.forgetForfeitedGrants();
+  }
+
   /** Writes off what no member holds, and gives the heir the book's figures afresh. */
   void close(Key account) {
     Book book = steward.read(account);

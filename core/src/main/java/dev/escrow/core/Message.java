@@ -26,7 +26,7 @@ sealed interface Message {
 
   // From a holder to the account's steward.
 
-  /** Paid from local rights. It takes the bulk lane, except in a census. */
+  /** Paid from local rights. It takes the bulk lane, unless a census has made the site strict. */
   record Charged(Key account, Key id, long units) implements Payment {}
 
   /** Paid from an open {@link Grant}, which other sites may share. Its {@link Confirm} follows. */
@@ -197,13 +197,13 @@ sealed interface Message {
   record Trace() implements Leisurely {}
 
   /** A marker of a {@link Census}, with how long the sender's bulk lane then was. */
-  record Step(Roster roster, Census.Stage stage, long bulkEnd) implements Message {
+  record Step(Roster roster, long round, Census.Stage stage, long bulkEnd) implements Message {
     void encode(Encoder out) {
-      roster.encode(out).count(stage.ordinal()).count(bulkEnd);
+      roster.encode(out).count(round).count(stage.ordinal()).count(bulkEnd);
     }
 
     static Step decode(Decoder in) {
-      return new Step(Roster.decode(in), in.oneOf(Census.Stage.ALL), in.count());
+      return new Step(Roster.decode(in), in.count(), in.oneOf(Census.Stage.ALL), in.count());
     }
   }
 

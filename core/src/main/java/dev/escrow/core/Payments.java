@@ -47,9 +47,13 @@ final class Payments {
       ids.rememberAnywhere(id, payment.units(), payer);
       smaller = new Voided(payment.account(), id, earlier.site(), earlier.units());
     }
-    ids.rememberVoided(smaller);
-    bequests.add(smaller);
+    makeVoid(smaller);
     return smaller.units();
+  }
+
+  void makeVoid(Voided payment) {
+    ids.rememberVoided(payment);
+    bequests.add(payment);
   }
 
   /** An heir's record may be of a payment that gave way to one which it never heard of. */

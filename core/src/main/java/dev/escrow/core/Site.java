@@ -21,8 +21,8 @@ final class Site {
   /** Whether a {@link Census} is under way. */
   boolean counting;
 
-  /** Whether every member has been heard to take part in it. */
-  boolean allCounting;
+  /** Whether that census now needs this site to report each charge at once, and give no gifts. */
+  boolean strict;
 
   /** When this site last heard of a fence. */
   long fencedMillis;

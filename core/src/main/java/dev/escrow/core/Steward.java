@@ -179,7 +179,7 @@ final class Steward {
     Book book = open(holding.account());
     book.addOut(from, holding.held());
     book.inherit(holding.bought(), holding.bought() - holding.spent());
-    estates.onHolding(holding);
+    estates.onHolding(from, holding);
   }
 
   void onRecounted(int from, Recounted charged) {

@@ -133,7 +133,11 @@ public final class Streams {
   }
 
   void send(int to, Message message) {
-    int index = index(to, message instanceof Message.Payment ? Lane.BULK : Lane.URGENT);
+    send(to, message instanceof Message.Payment ? Lane.BULK : Lane.URGENT, message);
+  }
+
+  void send(int to, Lane lane, Message message) {
+    int index = index(to, lane);
     write(index, message);
     sealIfFull(index);
   }

@@ -229,7 +229,7 @@ final class Sites {
 
   /** Runs the work that is paced by receipts too, such as a census, until it has none left. */
   void runUntilSettled() {
-    for (int idleRounds = 0; idleRounds < 3; ) {
+    for (int idleRounds = 0; idleRounds < Census.Stage.ALL.length; ) {
       long before = recordsSent();
       runUntilQuiet();
       for (int link = 0; link < count() * count(); link++) {

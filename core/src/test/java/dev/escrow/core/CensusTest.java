@@ -1,0 +1,203 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.Answer.Yes;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each story begins with 10,000 units in the steward's pool, which lends none unasked. */
+class CensusTest {
+  private static final int STEWARD = 0;
+  private static final int HEIR = 1;
+  private static final int WEST = 2;
+  private static final int EAST = 3;
+  private static final Key ACME = Sites.key("acme");
+  private static final long BOUGHT = 10_000;
+
+  private final Sites sites =
+      new Sites(
+          4,
+          50,
+          new EvenSplit() {
+            @Override
+            public void place(Book book) {}
+          });
+
+  @BeforeEach
+  void buy() {
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), BOUGHT, STEWARD));
+  }
+
+  private static Request redeem(String id, long units) {
+    return new Request.Redeem(ACME, own(id), units);
+  }
+
+  private void buyAt(int site, long units) {
+    RequestId id = sites.minted("order at " + site, site);
+    sites.settle(site, new Request.Purchase(ACME, "acme", id, units, site));
+  }
+
+  /** Two sites take one grant, and a cut holds up the second's news until the ID has lapsed. */
+  private void shareAGrantForLongerThanTheRetentionPeriod() {
+    for (int site : List.of(HEIR, WEST)) {
+      sites.send(site, redeem("job", 30));
+      sites.deliver(site, STEWARD, Lane.URGENT);
+      sites.deliver(STEWARD, site, Lane.URGENT);
+    }
+    sites.deliver(HEIR, STEWARD, Lane.URGENT);
+    sites.isolate(WEST);
+    sites.elapse(2_000 * Topology.DEFAULT_RETENTION_SECONDS);
+  }
+
+  @Test
+  void aJoinDoesNotTakeALateSharedGrantForAPurchase() {
+    shareAGrantForLongerThanTheRetentionPeriod();
+    int newcomer = sites.join();
+    sites.heal();
+    sites.deliver(newcomer, STEWARD, Lane.URGENT);
+    sites.runUntilSettled();
+
+    assertThat(sites.settle(STEWARD, new Request.Balance(ACME)))
+        .extracting("purchased")
+        .isEqualTo(BOUGHT);
+    assertThat(sites.settle(WEST, redeem("rest", BOUGHT - 30))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void anHeirCountsALateSharedGrantOnce() {
+    shareAGrantForLongerThanTheRetentionPeriod();
+    sites.heal();
+    sites.runUntilSettled();
+    sites.isolate(STEWARD);
+    sites.send(HEIR, new Request.Fence(STEWARD, false));
+    sites.runUntilSettled();
+
+    assertThat(sites.ledger(HEIR).writtenOff(0).losses())
+        .containsExactly(new Loss("acme", BOUGHT - 30, 0));
+  }
+
+  @Test
+  void aCutAtAnyStageOfACensusKeepsChargesOutOfTheUrgentLaneAndLetsSitesLend() {
+    buyAt(WEST, 50_000);
+    for (int trips = 0; trips < 10; trips++) {
+      sites.join();
+      for (int trip = 0; trip < trips; trip++) {
+        deliverEachLinkOnce();
+      }
+      sites.isolate(STEWARD);
+      sites.runUntilSettled();
+      Outbox urgent = sites.ledger(WEST).streams().outbox(STEWARD, Lane.URGENT);
+      long before = urgent.end();
+      String batch = "batch" + trips + "/";
+      sites.sendAll(WEST, IntStream.range(0, 1_000).mapToObj(i -> redeem(batch + i, 1)).toList());
+
+      assertThat(urgent.end()).isEqualTo(before);
+      assertThat(sites.settle(EAST, redeem(batch + "borrowed", 1))).isInstanceOf(Yes.class);
+
+      sites.heal();
+      sites.runUntilSettled();
+      assertThat(sites.ledger(STEWARD).isCounting()).isFalse();
+      assertThat(sites.ledger(STEWARD).writtenOff(0).losses()).isEmpty();
+    }
+    assertThat(sites.settle(EAST, redeem("rest", BOUGHT + 50_000 - 10 * 1_001)))
+        .isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void aChargeThatOvertakesTheNewsOfACutIsNotTakenForAPurchase() {
+    buyAt(WEST, 100);
+    for (int trips = 0; trips < 10; trips++) {
+      sites.join();
+      for (int trip = 0; trip < trips; trip++) {
+        deliverEachLinkOnce();
+      }
+      sites.runUntilQuiet(); // The steward may now lack only receipts to close its books.
+      sites.see(WEST, 0, 1 << EAST);
+      sites.send(WEST, redeem("job" + trips, 1));
+      sites.deliver(WEST, STEWARD, Lane.BULK);
+      IntStream.range(0, sites.count()).forEach(to -> sites.confirm(STEWARD, to, Lane.URGENT));
+      sites.heal();
+      sites.runUntilSettled();
+    }
+
+    assertThat(sites.settle(STEWARD, new Request.Balance(ACME)))
+        .extracting("purchased")
+        .isEqualTo(BOUGHT + 100);
+  }
+
+  @Test
+  void noChargeReachesAnHeirAheadOfTheFence() {
+    buyAt(WEST, 100);
+    sites.isolate(STEWARD);
+    sites.send(WEST, new Request.Fence(STEWARD, false));
+    sites.send(WEST, redeem("job", 1));
+    sites.deliver(WEST, HEIR, Lane.BULK);
+
+    assertThat(sites.ledger(HEIR).topology().stewardOf(ACME)).isEqualTo(HEIR);
+  }
+
+  @Test
+  void aDuplicateThatAnAbandonedRoundHadRecountedIsReturnedOnce() {
+    buyAt(WEST, 100);
+    buyAt(EAST, 100);
+    sites.isolate(STEWARD);
+    sites.send(WEST, redeem("twice", 10));
+    sites.send(WEST, new Request.Fence(STEWARD, false));
+    sites.deliver(WEST, EAST, Lane.BULK);
+    Outbox recount = sites.ledger(WEST).streams().outbox(EAST, Lane.BULK);
+    long callEnd = recount.end();
+    for (int trip = 0; recount.end() == callEnd; trip++) {
+      assertThat(trip).as("trips until WEST recounts").isLessThan(20);
+      sites.runUntilQuiet(List.of(Lane.URGENT));
+      for (int site : List.of(HEIR, EAST, WEST)) {
+        sites.deliver(site, HEIR, Lane.BULK);
+        sites.deliver(HEIR, site, Lane.BULK);
+        sites.deliver(EAST, site, Lane.BULK);
+        List.of(HEIR, EAST, WEST).forEach(to -> sites.confirm(site, to, Lane.URGENT));
+      }
+    }
+    sites.see(EAST, 0, 1 << STEWARD | 1 << WEST);
+    sites.send(EAST, redeem("twice", 10));
+    sites.deliver(WEST, EAST, Lane.BULK);
+    sites.deliver(WEST, HEIR, Lane.BULK);
+    sites.deliver(EAST, HEIR, Lane.URGENT);
+    sites.isolate(STEWARD);
+    sites.runUntilSettled();
+
+    assertThat(sites.ledger(HEIR).writtenOff(0).losses()).containsOnly(new Loss("acme", BOUGHT, 0));
+    assertThat(sites.settle(EAST, redeem("rest", 190))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void aGrantSharedWithASiteThatIsLostInTheCensusIsNotTakenForAPurchase() {
+    for (int site : List.of(WEST, EAST)) {
+      sites.send(site, redeem("job", BOUGHT));
+      sites.deliver(site, STEWARD, Lane.URGENT);
+      sites.deliver(STEWARD, site, Lane.URGENT);
+    }
+    sites.deliver(STEWARD, HEIR, Lane.URGENT);
+    sites.isolate(STEWARD);
+    sites.send(EAST, new Request.Fence(STEWARD, false));
+    sites.deliver(EAST, HEIR, Lane.URGENT);
+    sites.cutOff(1 << STEWARD | 1 << EAST);
+    sites.send(HEIR, new Request.Fence(EAST, false));
+    sites.runUntilSettled();
+
+    assertThat(sites.settle(HEIR, new Request.Balance(ACME)))
+        .extracting("purchased")
+        .isEqualTo(BOUGHT);
+  }
+
+  private void deliverEachLinkOnce() {
+    for (int link = 0; link < sites.count() * sites.count(); link++) {
+      for (Lane lane : Lane.ALL) {
+        sites.deliver(link / sites.count(), link % sites.count(), lane);
+        sites.confirm(link / sites.count(), link % sites.count(), lane);
+      }
+    }
+  }
+}
