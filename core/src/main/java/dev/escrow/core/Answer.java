@@ -19,6 +19,8 @@ public sealed interface Answer {
     ACCOUNT_FULL,
     NOT_CHARGED,
     OVERLOADED,
+    /** The site has no disk space for the request, and has not acted on it. */
+    DISKS_FULL,
     /** The ID was minted for a site that is fenced, so its fate will never be known. */
     MINTED_FOR_FENCED,
     /** Only a site that is cut off can be fenced. */

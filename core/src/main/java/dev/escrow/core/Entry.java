@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param wasAway whether this site may have been down long enough for others to act without it
  * @param fenced whether another site has said that this one is fenced
  * @param timing in each leader's first entry, so that replicas agree even if their files do not
+ * @param disksFull whether the site lacks the space to remember more of its callers' IDs
  */
 public record Entry(
     long elapsedMillis,
@@ -23,7 +24,33 @@ public record Entry(
     Topology.@Nullable Timing timing,
     List<Receipt> receipts,
     List<Frame> frames,
-    List<Request> requests) {
+    List<Request> requests,
+    boolean disksFull) {
+
+  /** An entry of a site whose disks have space. */
+  public Entry(
+      long elapsedMillis,
+      long wallMillis,
+      View view,
+      boolean wasAway,
+      boolean fenced,
+      Topology.@Nullable Timing timing,
+      List<Receipt> receipts,
+      List<Frame> frames,
+      List<Request> requests) {
+    this(
+        elapsedMillis,
+        wallMillis,
+        view,
+        wasAway,
+        fenced,
+        timing,
+        receipts,
+        frames,
+        requests,
+        false);
+  }
+
   public byte[] encode(Encoder out) {
     view.encode(Rules.stamp(out).count(elapsedMillis).signed(wallMillis));
     out.flag(wasAway).flag(fenced).flag(timing != null);
@@ -33,6 +60,7 @@ public record Entry(
     return out.all(receipts, receipt -> receipt.encode(out))
         .all(frames, frame -> frame.encode(out))
         .all(requests, request -> request.encode(out))
+        .flag(disksFull)
         .take();
   }
 
@@ -48,6 +76,7 @@ public record Entry(
         in.flag() ? Topology.Timing.decode(in) : null,
         in.all(() -> Receipt.decode(in)),
         in.all(() -> Frame.decode(in)),
-        in.all(() -> Request.decode(in)));
+        in.all(() -> Request.decode(in)),
+        in.flag());
   }
 }

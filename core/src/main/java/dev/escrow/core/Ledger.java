@@ -49,7 +49,7 @@ import java.util.List;
  */
 public final class Ledger {
   /** How often a ledger that {@link #wantsTicks} should get an entry, even an empty one. */
-  public static final long TICK_MILLIS = 250;
+  static final long TICK_MILLIS = 250;
 
   private final Site site;
   private final RequestIds ids;
@@ -128,7 +128,16 @@ public final class Ledger {
     asks.beginEntry();
     entry.frames().forEach(this::receive);
     reads.followTrails();
-    Lookahead.over(entry.requests(), this::expect, request -> decide(nextTicket++, request));
+    Lookahead.over(
+        entry.requests(),
+        this::expect,
+        request -> {
+          if (entry.disksFull() && wouldAddAnId(request)) {
+            site.answer(nextTicket++, Answer.No.DISKS_FULL);
+          } else {
+            decide(nextTicket++, request);
+          }
+        });
     do {
       redemptions.flush();
       asks.flush();
@@ -138,6 +147,15 @@ public final class Ledger {
     redemptions.endEntry();
     site.streams.sealAll();
     site.congestion.endEntry();
+  }
+
+  /** A replay, or an ID that is refused for its own sake, needs no space on the disks. */
+  private boolean wouldAddAnId(Request request) {
+    return switch (request) {
+      case Request.Redeem redeem -> ids.settled(redeem.id(), redeem.units()) == null;
+      case Request.Purchase purchase -> ids.settled(purchase.id(), purchase.units()) == null;
+      default -> false;
+    };
   }
 
   private void expect(Request request) {
@@ -359,7 +377,15 @@ public final class Ledger {
         : redemptions.isParked(ticket, request);
   }
 
-  public boolean wantsTicks() {
+  /**
+   * How long the ledger may go without an entry. Its clock advances only with entries, so even an
+   * idle ledger needs a few in each retention period in order to forget IDs.
+   */
+  public long maxIdleMillis() {
+    return wantsTicks() ? TICK_MILLIS : ids.markMillis();
+  }
+
+  boolean wantsTicks() {
     return (steward.wantsTicks()
             || reads.wantsTicks()
             || site.counting

@@ -47,6 +47,11 @@ final class RequestIds {
     return Math.clamp(OPPOSITE_ERRORS_SECONDS, retentionSeconds() / 8, retentionSeconds()) + 1;
   }
 
+  /** The least time between two marks, which is the step in which IDs are forgotten. */
+  long markMillis() {
+    return 1000 * (retentionSeconds() / MARKS_PER_RETENTION + 1);
+  }
+
   void advance(long wallMillis) {
     this.wallMillis = wallMillis;
     long now = site.nowSecond();

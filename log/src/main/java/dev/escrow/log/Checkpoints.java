@@ -41,6 +41,16 @@ final class Checkpoints {
   /** Each checkpoint also cuts a file of request IDs short, so they come no closer than this. */
   private static final long MIN_INTERVAL_BYTES = 8 << 20;
 
+  /**
+   * The latest checkpoint keeps the files that the machine has since forgotten or merged. So a node
+   * that is within a margin of being low on space takes a new one this often, however little it has
+   * applied.
+   */
+  private static final int RECLAIM_EVERY_TICKS = 400;
+
+  /** The log on disk grows to about this many intervals before a checkpoint trims it. */
+  private static final int INTERVALS_PER_MARGIN = 3;
+
   record Checkpoint(long number, Manifest manifest) {
     long index() {
       return manifest.position().index();
@@ -63,6 +73,8 @@ final class Checkpoints {
   private long bytesUntilDue;
   private long ticks;
   private long restUntilTick;
+  private long nextReclaimTick;
+  private long imageBytes;
   private boolean filling;
   private boolean inDoubt;
 
@@ -170,12 +182,21 @@ final class Checkpoints {
     return inDoubt;
   }
 
-  void tick(boolean roomToSave) {
+  /** The distance between two levels of {@link DiskSpace}. */
+  long marginBytes() {
+    return imageBytes + INTERVALS_PER_MARGIN * maxIntervalBytes;
+  }
+
+  void tick(long freeMargins, boolean roomToSave) {
     long now = ++ticks;
     if (loansByPeer.values().removeIf(loan -> loan.untilTick() < now || isOutgrown(loan))) {
       discardUnused();
     }
-    boolean due = inDoubt || (bytesUntilDue <= 0 && now >= restUntilTick);
+    boolean reclaims =
+        DiskSpace.of(freeMargins - 1) != DiskSpace.AMPLE
+            && now >= nextReclaimTick
+            && replica.committed().index() > (latest == null ? 0 : latest.index());
+    boolean due = inDoubt || ((bytesUntilDue <= 0 || reclaims) && now >= restUntilTick);
     if (due && roomToSave && !filling) {
       save();
     }
@@ -193,6 +214,7 @@ final class Checkpoints {
     Members members = replica.committedMembers();
     long startTick = ticks;
     boolean verifies = inDoubt;
+    nextReclaimTick = ticks + RECLAIM_EVERY_TICKS;
     postpone();
     machine.checkpoint(
         folder(number),
@@ -238,7 +260,8 @@ final class Checkpoints {
    * saving. It varies, so that a site's nodes do not all save at once.
    */
   private void postpone() {
-    long bytes = Math.min(maxIntervalBytes, Math.max(MIN_INTERVAL_BYTES, machine.imageBytes()));
+    imageBytes = machine.imageBytes();
+    long bytes = Math.min(maxIntervalBytes, Math.max(MIN_INTERVAL_BYTES, imageBytes));
     bytesUntilDue = bytes + host.loop().random().nextLong(bytes / 2 + 1);
   }
 

@@ -17,6 +17,7 @@ final class Followers {
     long run;
     boolean counts;
     Footing footing = Footing.FOLLOWING;
+    DiskSpace space = DiskSpace.AMPLE;
     long syncedIndex;
     long commitIndex;
     long heardTick;
@@ -63,6 +64,7 @@ final class Followers {
     follower.counts = standing.counts();
     follower.syncedIndex = Math.max(follower.syncedIndex, standing.syncedIndex());
     follower.commitIndex = standing.commitIndex();
+    follower.space = standing.space();
     follower.heardTick = now;
     if (standing.counts()) {
       follower.countedTick = now;
@@ -125,6 +127,26 @@ final class Followers {
     }
     Arrays.sort(ahead, 0, count);
     return ahead[count - majority];
+  }
+
+  /**
+   * A member's free space counts only if that member can help to commit. When too few can, the
+   * answer is the worst level heard, so that a lack of nodes alone is not called a lack of space.
+   */
+  DiskSpace majoritySpace(DiskSpace own) {
+    int[] counts = new int[DiskSpace.ALL.length];
+    for (int node : replica.members().nodes()) {
+      DiskSpace space = node == self ? own : get(node).space;
+      if (healthy(node) || (heardLately(node) && space == DiskSpace.CRITICAL)) {
+        counts[space.ordinal()]++;
+      }
+    }
+    DiskSpace level = own;
+    for (int i = 0, seen = 0; i < counts.length && seen < replica.members().majority(); i++) {
+      seen += counts[i];
+      level = counts[i] > 0 ? DiskSpace.ALL[i] : level;
+    }
+    return level;
   }
 
   boolean deserted() {

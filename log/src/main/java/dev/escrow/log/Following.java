@@ -57,7 +57,9 @@ final class Following {
   /** Tells a leader of an earlier term that it is deposed. */
   void rebuff(int sender) {
     peers.send(
-        sender, new Standing(replica.term(), admission.run(), false, false, Footing.BUSY, 0, 0));
+        sender,
+        new Standing(
+            replica.term(), admission.run(), false, false, Footing.BUSY, 0, 0, syncer.space()));
   }
 
   /** Adds the entries to the replica if they fit. Nothing is applied yet. */
@@ -124,7 +126,8 @@ final class Following {
             admission.caughtUp(),
             footing,
             reportedIndex,
-            commitIndex);
+            commitIndex,
+            syncer.space());
     if (courier == leader) {
       peers.send(leader, standing);
     } else if (courier == peers.self()) {

@@ -147,6 +147,10 @@ final class Leadership {
         || replica.lastIndex() - replica.committed().index() >= Consensus.MAX_UNCOMMITTED;
   }
 
+  DiskSpace majoritySpace() {
+    return followers.majoritySpace(syncer.space());
+  }
+
   void want(Members members) {
     wanted = members;
   }

@@ -22,7 +22,8 @@ sealed interface Message {
       boolean caughtUp,
       Footing footing,
       long syncedIndex,
-      long commitIndex)
+      long commitIndex,
+      DiskSpace space)
       implements Message {}
 
   /**

@@ -43,7 +43,8 @@ public final class RaftLog implements ReplicatedLog {
    * @param checkpointBytes a large state is saved after this much log, or up to half as much again,
    *     and a small one sooner. At least this much log is kept
    * @param segmentBytes the size at which a new file of the log is begun
-   * @param reserveBytes the node takes no entries while less than this is free
+   * @param reserveBytes the node takes no entries while less than this is free. See {@link
+   *     DiskSpace} for what its site gives up before that
    */
   public record Settings(long checkpointBytes, int segmentBytes, long reserveBytes) {
     public static final Settings DEFAULT = new Settings(64 << 20, 8 << 20, 64 << 20);
@@ -141,6 +142,16 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public boolean paused() {
     return leadership != null && (leadership.paused() || !awaitingHandOver.isEmpty());
+  }
+
+  @Override
+  public DiskSpace ownSpace() {
+    return syncer.space();
+  }
+
+  @Override
+  public DiskSpace majoritySpace() {
+    return leadership == null ? DiskSpace.AMPLE : leadership.majoritySpace();
   }
 
   @Override
@@ -354,7 +365,7 @@ public final class RaftLog implements ReplicatedLog {
   private void tick() {
     host.loop().schedule(TICK_NANOS, this::tick);
     if (ticks++ % CHECK_ROOM_EVERY_TICKS == 0) {
-      syncer.checkRoom();
+      syncer.checkRoom(checkpoints.marginBytes());
     }
     if (loading) {
       return;
@@ -363,7 +374,7 @@ public final class RaftLog implements ReplicatedLog {
     following.tick();
     admission.tick();
     catchUp.tick();
-    checkpoints.tick(!syncer.shortOfDisk());
+    checkpoints.tick(syncer.freeMargins(), !syncer.shortOfDisk());
     if (leadership == null) {
       elections.tick();
     } else if (!awaitingHandOver.isEmpty() && ticks > handOverDeadlineTick) {

@@ -21,6 +21,14 @@ public interface ReplicatedLog {
   /** Whether the leader takes no entries for now, because it is handing over or short of disk. */
   boolean paused();
 
+  DiskSpace ownSpace();
+
+  /**
+   * The best level of free space that a majority of the members has, since no entry is committed
+   * without one. Only a leader knows it; the others say {@link DiskSpace#AMPLE}.
+   */
+  DiskSpace majoritySpace();
+
   /** The node believed to lead, or {@link #NOBODY}. */
   int leader();
 

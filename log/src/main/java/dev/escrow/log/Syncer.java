@@ -25,6 +25,8 @@ final class Syncer {
   private final List<Runnable> awaitingNext = new ArrayList<>();
   private long begunNanos;
   private long tookNanos;
+  private long marginBytes = 1;
+  private long spareBytes = Long.MAX_VALUE;
   private boolean syncing;
   private boolean writeFailed;
   private boolean belowReserve;
@@ -50,6 +52,8 @@ final class Syncer {
       reportFull(String.valueOf(e.getMessage()));
       return;
     }
+    // Until the next look at the disk: an entry takes room in the log, and as much in the state.
+    spareBytes -= 2 * replica.unwrittenBytes();
     replica.frameWritten();
     syncing = true;
     begunNanos = host.loop().nanos();
@@ -91,9 +95,20 @@ final class Syncer {
     return belowReserve || writeFailed;
   }
 
+  /** How many of the margins of {@link DiskSpace} are free beyond the reserve. */
+  long freeMargins() {
+    return writeFailed ? 0 : spareBytes / marginBytes;
+  }
+
+  DiskSpace space() {
+    return DiskSpace.of(freeMargins());
+  }
+
   /** Looks at the free space, and tries a failed write again. */
-  void checkRoom() {
+  void checkRoom(long marginBytes) {
     long freeBytes = host.disk().freeBytes();
+    this.marginBytes = marginBytes;
+    spareBytes = freeBytes - reserveBytes;
     belowReserve = freeBytes < reserveBytes;
     if (writeFailed) {
       writeFailed = false;

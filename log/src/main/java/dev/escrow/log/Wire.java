@@ -87,7 +87,8 @@ final class Wire {
         .flag(standing.caughtUp());
     out.count(standing.footing().ordinal())
         .count(standing.syncedIndex())
-        .count(standing.commitIndex());
+        .count(standing.commitIndex())
+        .count(standing.space().ordinal());
   }
 
   private static Append readAppend(Decoder in) {
@@ -102,7 +103,8 @@ final class Wire {
         in.flag(),
         in.oneOf(FOOTINGS),
         in.count(),
-        in.count());
+        in.count(),
+        in.oneOf(DiskSpace.ALL));
   }
 
   static Message decode(byte[] bytes) {

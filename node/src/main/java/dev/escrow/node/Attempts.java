@@ -107,7 +107,8 @@ final class Attempts {
       return;
     }
     // An earlier copy may have been charged, so it is not known to be turned away.
-    boolean doubtful = attempt.isResent() && answer == Answer.No.OVERLOADED;
+    boolean doubtful =
+        attempt.isResent() && (answer == Answer.No.OVERLOADED || answer == Answer.No.DISKS_FULL);
     Answer outcome = doubtful ? Answer.No.UNDECIDED : answer;
     long promisedNanos = outcome == Answer.No.UNDECIDED ? attempt.promisedNanos(loop.nanos()) : 0;
     if (promisedNanos > 0) {

@@ -7,8 +7,10 @@ import dev.escrow.core.Streams;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /** Frames that have come from other sites in order, on their way into the log. */
 final class Inbox {
@@ -26,6 +28,7 @@ final class Inbox {
   private final int[][] queuedChecksums;
   private final List<ArrayDeque<Frame>> lanes = List.of(new ArrayDeque<>(), new ArrayDeque<>());
   private final Receipt[] receipts;
+  private final Set<Lane> paused = EnumSet.noneOf(Lane.class);
   private boolean hurried;
   private int bulkOverdraftBytes;
 
@@ -51,7 +54,7 @@ final class Inbox {
       queuedChecksums[from][lane] = streams.checksum(from, frame.lane());
     }
     if (frame.continues(queuedEnds[from][lane], queuedChecksums[from][lane])) {
-      hurried |= frame.isHurried();
+      hurried |= frame.isHurried() && !paused.contains(frame.lane());
       lanes.get(lane).add(frame);
       queuedEnds[from][lane] = frame.end();
       queuedChecksums[from][lane] = frame.checksum();
@@ -64,18 +67,31 @@ final class Inbox {
     }
   }
 
+  /** The frames of a paused lane wait here. Its sender stops once some megabytes do. */
+  void setPaused(Lane lane, boolean isPaused) {
+    if (isPaused) {
+      paused.add(lane);
+    } else {
+      paused.remove(lane);
+    }
+  }
+
+  private int takeable(Lane lane) {
+    return paused.contains(lane) ? 0 : lanes.get(lane.ordinal()).size();
+  }
+
   /** Whether something here should have an entry of its own, and not wait for the next. */
   boolean pressing() {
-    return hurried || lanes.get(Lane.BULK.ordinal()).size() > queuedEnds.length;
+    return hurried || takeable(Lane.BULK) > queuedEnds.length;
   }
 
   /** Loans and reports wait for the next tick, since a caller's request usually comes sooner. */
   boolean isDueAtTick() {
-    return !lanes.get(Lane.URGENT.ordinal()).isEmpty();
+    return takeable(Lane.URGENT) > 0;
   }
 
   boolean isEmpty() {
-    return lanes.stream().allMatch(ArrayDeque::isEmpty)
+    return takeable(Lane.BULK) + takeable(Lane.URGENT) == 0
         && Arrays.stream(receipts).allMatch(Objects::isNull);
   }
 
@@ -100,7 +116,7 @@ final class Inbox {
   private int take(Lane lane, int allowedBytes, List<Frame> into) {
     ArrayDeque<Frame> queue = lanes.get(lane.ordinal());
     int leftBytes = allowedBytes;
-    while (!queue.isEmpty() && leftBytes > 0) {
+    while (takeable(lane) > 0 && leftBytes > 0) {
       into.add(queue.remove());
       leftBytes -= into.getLast().bytes();
     }

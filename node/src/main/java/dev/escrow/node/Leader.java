@@ -2,6 +2,7 @@ package dev.escrow.node;
 
 import dev.escrow.core.Answer;
 import dev.escrow.core.Entry;
+import dev.escrow.core.Lane;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
 import dev.escrow.core.Topology;
@@ -12,6 +13,7 @@ import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import dev.escrow.log.DiskSpace;
 import dev.escrow.log.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -64,6 +66,7 @@ final class Leader {
   /** Whether its majority had answered promptly at the last tick. */
   private boolean inTouch;
 
+  private DiskSpace space = DiskSpace.AMPLE;
   private long behindNanos;
   private long holdUntilNanos;
   private long proposedNanos;
@@ -197,7 +200,10 @@ final class Leader {
     if (attempt.ticket != Attempt.NO_TICKET && ticketing.adopt(attempt)) {
       return;
     }
-    if (queue.size() >= EntrySize.MOST_PER_SPELL
+    // A fence drops the lost site's outboxes, which may be what has filled the disks.
+    if (space == DiskSpace.CRITICAL && !(attempt.request instanceof Request.Fence)) {
+      attempts.answer(attempt, Answer.No.DISKS_FULL);
+    } else if (queue.size() >= EntrySize.MOST_PER_SPELL
         && attempt.arrivedNanos - queue.getFirst().arrivedNanos > MAX_QUEUE_NANOS) {
       attempts.answer(attempt, Answer.No.OVERLOADED);
     } else {
@@ -235,6 +241,7 @@ final class Leader {
       links.tick(now, backed, overdueNanos);
     }
     sightings.saw(view());
+    watchSpace();
     ticketing.forgetExpired();
     while (!queue.isEmpty() && queue.getFirst().done) {
       queue.removeFirst();
@@ -243,9 +250,16 @@ final class Leader {
     if (pressing()
         || inbox.isDueAtTick()
         || (idleNanos >= LEISURE_NANOS && !inbox.isEmpty())
-        || (idleNanos >= Millis.toNanos(Ledger.TICK_MILLIS) && ledger.wantsTicks())) {
+        || idleNanos / Millis.toNanos(1) >= ledger.maxIdleMillis()) {
       proposeSoon();
     }
+  }
+
+  /** Frames that are not taken stay in their senders' outboxes, so nothing is lost. */
+  private void watchSpace() {
+    space = log.majoritySpace();
+    inbox.setPaused(Lane.BULK, !space.isBetterThan(DiskSpace.VERY_LOW));
+    inbox.setPaused(Lane.URGENT, space == DiskSpace.CRITICAL);
   }
 
   /**
@@ -311,6 +325,7 @@ final class Leader {
       return;
     }
     long now = noticeStall();
+    watchSpace();
     boolean holding = holdUntilNanos - now > 0 && !links.heardFromAll();
     List<Attempt> batch = holding ? List.of() : nextBatch(now);
     List<Request> requests = new ArrayList<>(batch.size());
@@ -329,7 +344,8 @@ final class Leader {
             batch.isEmpty() || queue.isEmpty()
                 ? inbox.takeFrames()
                 : inbox.takeFramesBeside(batch.size()),
-            requests);
+            requests,
+            space != DiskSpace.AMPLE);
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
     opened = true;

@@ -22,6 +22,7 @@ import dev.escrow.core.placement.Layered;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
 import dev.escrow.host.Network.Channel;
+import dev.escrow.log.DiskSpace;
 import dev.escrow.log.RaftLog;
 import dev.escrow.log.ReplicatedLog;
 import dev.escrow.log.StateMachine;
@@ -230,6 +231,13 @@ public final class Node {
     }
     switchboard.alarm().ifPresent(alarms::add);
     clockAlarm.message().ifPresent(alarms::add);
+    if (log.ownSpace() != DiskSpace.AMPLE) {
+      alarms.add("this node's disk is nearly full; give it more space");
+    }
+    if (log.majoritySpace() != DiskSpace.AMPLE) {
+      alarms.add(
+          "too many of this site's disks are nearly full, so it turns new request IDs away until old ones expire; give them more space");
+    }
     if (ledger.streams().wentBack()) {
       alarms.add(
           "this site's data is older than another site remembers, so it has stopped serving; put its newest disks back");

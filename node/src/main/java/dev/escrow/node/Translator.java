@@ -128,6 +128,10 @@ public final class Translator {
           new Reply.Problem(Code.INVALID, "an account may buy " + Call.MAX_UNITS + " units in all");
       case NOT_CHARGED -> new Reply.Problem(Code.NOT_FOUND, "this ID was not charged");
       case OVERLOADED -> new Reply.Problem(Code.OVERLOADED, "the site is over its capacity");
+      case DISKS_FULL ->
+          new Reply.Problem(
+              Code.OVERLOADED,
+              "the deciding site's disks are nearly full; it recovers as old IDs expire, or when an operator adds space");
       case MINTED_FOR_FENCED ->
           new Reply.Problem(
               Code.EXPIRED,

@@ -34,8 +34,6 @@ final class LoneSite {
 
   private static final RaftLog.Settings SMALL_LOG =
       new RaftLog.Settings(32 << 10, 4 << 10, 16 << 10);
-  private static final Topology TOPOLOGY =
-      new Topology(List.of(NAME), List.of(0), new int[1][1], Topology.DEFAULT_RETENTION_SECONDS);
 
   private record Running(Node node, Loop loop) {}
 
@@ -53,12 +51,20 @@ final class LoneSite {
   private Cluster file;
 
   LoneSite(long seed, int size, Store.Settings store) {
+    this(seed, size, store, Topology.DEFAULT_RETENTION_SECONDS);
+  }
+
+  LoneSite(long seed, int size, Store.Settings store, long retentionSeconds) {
     world = new World(seed);
     world.wires().setDelays((_, _) -> 200_000);
     settings = new Node.Settings(Node.Settings.DEFAULT.placement(), SMALL_LOG, store);
-    file = Cluster.of(TOPOLOGY, "secret", List.of(size));
+    file = Cluster.of(topology(retentionSeconds), "secret", List.of(size));
     start(range(0, size));
     pass(3000);
+  }
+
+  private static Topology topology(long retentionSeconds) {
+    return new Topology(List.of(NAME), List.of(0), new int[1][1], retentionSeconds);
   }
 
   static List<Integer> range(int from, int until) {
@@ -78,6 +84,10 @@ final class LoneSite {
 
   boolean serves(int number) {
     return machine(number).isUp() && run(number).node().serving();
+  }
+
+  List<String> alarms(int number) {
+    return run(number).node().status().alarms();
   }
 
   int leader() {
@@ -112,7 +122,7 @@ final class LoneSite {
   /** Appends any new nodes and retires all others. Only a node that starts reads this so far. */
   void editFile(List<Integer> members) {
     int listed = Math.max(listed().size(), members.getLast() + 1);
-    file = new Cluster(TOPOLOGY, file.secret(), List.of(listed), List.of(members));
+    file = new Cluster(file.topology(), file.secret(), List.of(listed), List.of(members));
   }
 
   void handOutFile() {

@@ -100,14 +100,21 @@ final class Story {
   }
 
   Story(Consumer<World> setUp, int nodesPerSite, String... sites) {
+    this(setUp, Node.Settings.DEFAULT, Topology.DEFAULT_RETENTION_SECONDS, nodesPerSite, sites);
+  }
+
+  Story(
+      Consumer<World> setUp,
+      Node.Settings settings,
+      long retentionSeconds,
+      int nodesPerSite,
+      String... sites) {
     setUp.accept(world);
     wan = NETWORK.only(List.of(sites));
-    var topology =
-        new Topology(
-            wan.sites(), List.of(0), Scenario.rttMillis(wan), Topology.DEFAULT_RETENTION_SECONDS);
+    var topology = new Topology(wan.sites(), List.of(0), Scenario.rttMillis(wan), retentionSeconds);
     var layout = Cluster.of(topology, "secret", Collections.nCopies(sites.length, nodesPerSite));
     var histories = new Histories(sites.length);
-    cluster = new SimulatedCluster(world, wan, layout, Node.Settings.DEFAULT, histories);
+    cluster = new SimulatedCluster(world, wan, layout, settings, histories);
     cluster.start();
     pass(3000);
   }

@@ -1,0 +1,30 @@
+package dev.escrow.log;
+
+/**
+ * How much free space a disk has, from best to worst. A site gives up one kind of work at each
+ * level, so that it stops growing while it can still elect a leader, commit small entries and save
+ * checkpoints. It needs all three in order to forget request IDs and so get its space back.
+ *
+ * <p>The levels lie one <em>margin</em> apart, above the reserve at which a node takes no entries
+ * at all. A margin is enough for a checkpoint and for the log that is written between two.
+ */
+public enum DiskSpace {
+  /** At least three margins are free. */
+  AMPLE,
+  /** At least two margins are free. The site takes no new request IDs from its callers. */
+  LOW,
+  /** At least one margin is free. The site takes no request IDs from other sites either. */
+  VERY_LOW,
+  /** The site takes only entries that advance its clock or that free space. */
+  CRITICAL;
+
+  static final DiskSpace[] ALL = values();
+
+  static DiskSpace of(long freeMargins) {
+    return ALL[CRITICAL.ordinal() - Math.clamp(freeMargins, 0, CRITICAL.ordinal())];
+  }
+
+  public boolean isBetterThan(DiskSpace other) {
+    return compareTo(other) < 0;
+  }
+}
