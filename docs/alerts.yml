@@ -66,6 +66,15 @@ groups:
           summary: "{{ $labels.instance }} will fill its disk within six hours"
           action: Grow the disk. Delete nothing from the data folder.
 
+      - alert: EscrowSiteDisksFull
+        expr: max by (site) (escrow_site_disk_shortage_level) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.site }} turns new requests away, since its disks are nearly full"
+          action: >-
+            Grow its disks, or send its callers to other sites. Otherwise it recovers only as old
+            request IDs expire. Delete nothing from the data folder.
+
   - name: escrow-ticket
     rules:
       - alert: EscrowNodeDown

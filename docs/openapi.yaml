@@ -630,7 +630,7 @@ components:
       description: "`id_reused`: the ID was used with other units."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Overloaded:
-      description: "`overloaded`: turned away at the door, and not charged."
+      description: "`overloaded`: turned away and not charged, since the site is over its capacity or its disks are nearly full."
       headers:
         Retry-After: {required: true, schema: {type: integer}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}

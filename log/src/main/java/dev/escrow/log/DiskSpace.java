@@ -15,7 +15,7 @@ public enum DiskSpace {
   LOW,
   /** At least one margin is free. The site takes no request IDs from other sites either. */
   VERY_LOW,
-  /** The site takes only entries that advance its clock or that free space. */
+  /** Less than a margin is free. The site's entries only advance its clock or free space. */
   CRITICAL;
 
   static final DiskSpace[] ALL = values();

@@ -145,11 +145,6 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public DiskSpace ownSpace() {
-    return syncer.space();
-  }
-
-  @Override
   public DiskSpace majoritySpace() {
     return leadership == null ? DiskSpace.AMPLE : leadership.majoritySpace();
   }
@@ -233,7 +228,9 @@ public final class RaftLog implements ReplicatedLog {
     return new Progress(
         replica.committed().index(),
         Collections.unmodifiableSet(new TreeSet<>(replica.committedMembers().nodes())),
-        leadership == null ? Map.of() : leadership.lagByMember());
+        leadership == null ? Map.of() : leadership.lagByMember(),
+        syncer.space(),
+        majoritySpace());
   }
 
   /**

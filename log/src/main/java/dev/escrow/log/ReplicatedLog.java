@@ -21,8 +21,6 @@ public interface ReplicatedLog {
   /** Whether the leader takes no entries for now, because it is handing over or short of disk. */
   boolean paused();
 
-  DiskSpace ownSpace();
-
   /**
    * The best level of free space that a majority of the members has, since no entry is committed
    * without one. Only a leader knows it; the others say {@link DiskSpace#AMPLE}.
@@ -84,6 +82,12 @@ public interface ReplicatedLog {
    * For operators.
    *
    * @param lagByMember how many entries each member lacks; empty unless this node leads
+   * @param majoritySpace see {@link ReplicatedLog#majoritySpace}
    */
-  record Progress(long appliedIndex, Set<Integer> members, Map<Integer, Long> lagByMember) {}
+  record Progress(
+      long appliedIndex,
+      Set<Integer> members,
+      Map<Integer, Long> lagByMember,
+      DiskSpace ownSpace,
+      DiskSpace majoritySpace) {}
 }

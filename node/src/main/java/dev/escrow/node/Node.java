@@ -231,10 +231,11 @@ public final class Node {
     }
     switchboard.alarm().ifPresent(alarms::add);
     clockAlarm.message().ifPresent(alarms::add);
-    if (log.ownSpace() != DiskSpace.AMPLE) {
+    ReplicatedLog.Progress progress = log.progress();
+    if (progress.ownSpace() != DiskSpace.AMPLE) {
       alarms.add("this node's disk is nearly full; give it more space");
     }
-    if (log.majoritySpace() != DiskSpace.AMPLE) {
+    if (progress.majoritySpace() != DiskSpace.AMPLE) {
       alarms.add(
           "too many of this site's disks are nearly full, so it turns new request IDs away until old ones expire; give them more space");
     }
@@ -249,7 +250,7 @@ public final class Node {
         serving() && hasBeacons && hadLeaderLately(),
         log.leader(),
         log.term(),
-        log.progress(),
+        progress,
         reach,
         fenced,
         ledger.isCounting(),

@@ -186,6 +186,8 @@ class HttpDoorTest {
             "escrow_requests_total{kind=\"redeem\",result=\"cut_off\"} 1.0",
             "escrow_request_wait_seconds_count{kind=\"redeem\"} 2",
             "escrow_member_lag_entries{member=\"1\"} 5.0",
+            "escrow_disk_shortage_level 2.0",
+            "escrow_site_disk_shortage_level 1.0",
             "escrow_site_reach{peer_site=\"fra\",state=\"up\"} 1.0",
             "\nescrow_leads 1.0",
             "\nescrow_transfers_total 7.0",

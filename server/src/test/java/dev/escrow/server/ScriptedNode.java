@@ -7,6 +7,7 @@ import dev.escrow.core.Key;
 import dev.escrow.core.Loss;
 import dev.escrow.core.Reach;
 import dev.escrow.host.Loop;
+import dev.escrow.log.DiskSpace;
 import dev.escrow.log.ReplicatedLog;
 import dev.escrow.node.Caller;
 import dev.escrow.node.Cluster;
@@ -163,7 +164,9 @@ public final class ScriptedNode implements Backend, Orders {
 
   @Override
   public NodeStatus status() {
-    var progress = new ReplicatedLog.Progress(42, Set.of(0, 1), Map.of(1, 5L));
+    var progress =
+        new ReplicatedLog.Progress(
+            42, Set.of(0, 1), Map.of(1, 5L), DiskSpace.VERY_LOW, DiskSpace.LOW);
     Map<String, Long> counters = Map.of("escrow_transfers_total", 7L);
     return new NodeStatus(
         ready,

@@ -198,6 +198,14 @@ public final class Metrics {
             "escrow_applied_index",
             "The last log entry that this node applied.",
             (double) status.progress().appliedIndex()),
+        gauge(
+            "escrow_disk_shortage_level",
+            "0 if this node's disk has ample space, and up to 3 as it fills.",
+            status.progress().ownSpace().ordinal()),
+        gauge(
+            "escrow_site_disk_shortage_level",
+            "The same for the best majority of the site's disks; leader only. From 1 on, new request IDs are turned away.",
+            status.progress().majoritySpace().ordinal()),
         gauge("escrow_alarms", "How many alarms /v1/status lists.", view.alarms().size()));
   }
 
