@@ -54,7 +54,9 @@ class DisksIT {
         assertThatIOException().isThrownBy(() -> fill(disk.resolve("ballast")));
 
         await("it complains", () -> Files.readString(node.log()).contains("more room"));
-        assertUnavailable(client);
+        assertThat(client.call(Call.redeem("acme", "in-vain", 1), A_MOMENT))
+            .extracting("code")
+            .isEqualTo(Code.OVERLOADED);
         Files.delete(disk.resolve("ballast"));
         load.join();
         assertThat(node.crashes()).isZero();

@@ -31,6 +31,8 @@ public interface Disk {
 
   long freeBytes();
 
+  long totalBytes();
+
   /** An open file. */
   interface File extends AutoCloseable {
     long size();

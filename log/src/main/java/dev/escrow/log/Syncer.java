@@ -104,10 +104,14 @@ final class Syncer {
     return DiskSpace.of(freeMargins());
   }
 
-  /** Looks at the free space, and tries a failed write again. */
-  void checkRoom(long marginBytes) {
+  /**
+   * Looks at the free space, and tries a failed write again. A very small disk gets a smaller
+   * margin than is wanted, since it would otherwise count as full while it is empty.
+   */
+  void checkRoom(long wantedMarginBytes) {
     long freeBytes = host.disk().freeBytes();
-    this.marginBytes = marginBytes;
+    long levelBytes = (host.disk().totalBytes() - reserveBytes) / DiskSpace.ALL.length;
+    marginBytes = Math.clamp(levelBytes, 1, wantedMarginBytes);
     spareBytes = freeBytes - reserveBytes;
     belowReserve = freeBytes < reserveBytes;
     if (writeFailed) {

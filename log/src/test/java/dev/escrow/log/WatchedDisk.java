@@ -97,4 +97,9 @@ final class WatchedDisk implements Disk {
   public long freeBytes() {
     return disk.freeBytes();
   }
+
+  @Override
+  public long totalBytes() {
+    return disk.totalBytes();
+  }
 }

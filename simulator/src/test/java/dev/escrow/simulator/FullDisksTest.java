@@ -81,6 +81,14 @@ class FullDisksTest {
   }
 
   @Test
+  void aDiskThatIsTooSmallForTheUsualMarginsIsNotFullWhileItIsEmpty() {
+    LoneSite site = siteWithSmallDisks(1, List.of());
+    site.members().forEach(node -> site.disk(node).setCapacity(CAPACITY / 4));
+    site.pass(1000);
+    assertThat(burst(site, 100)).containsOnly(CHARGED);
+  }
+
+  @Test
   void theLeadersLargerDiskDoesNotHideThatTheMajoritysAreFull() {
     LoneSite site = siteWithSmallDisks(1, List.of());
     int leader = site.leader();

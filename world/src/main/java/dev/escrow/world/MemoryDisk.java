@@ -184,6 +184,11 @@ public final class MemoryDisk implements Disk {
     return Math.max(0, capacityBytes - usedBytes);
   }
 
+  @Override
+  public long totalBytes() {
+    return capacityBytes;
+  }
+
   void losePower() {
     double survival = random.nextInt(3) / 2.0;
     for (var change : unsyncedNameChanges) {

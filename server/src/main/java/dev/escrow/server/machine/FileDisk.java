@@ -112,6 +112,11 @@ public final class FileDisk implements Disk {
     return root.toFile().getUsableSpace();
   }
 
+  @Override
+  public long totalBytes() {
+    return root.toFile().getTotalSpace();
+  }
+
   private Path resolve(String path) {
     Path file = root.resolve(path).normalize();
     if (!file.startsWith(root) || file.equals(root)) {
