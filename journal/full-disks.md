@@ -27,6 +27,9 @@ Recovery needs three things, and all three were missing:
 
 Only the chosen design was built. The others were ruled out by the cases named, not by measurement.
 
+**A mistake.** Our first version let a node with little space save a checkpoint before anything was committed. A checkpoint shows that a site was once founded,
+so the new site then refused to be founded at all. Seeds 3 and 107 of the log's `RandomFaultsTest` found it.
+
 ## What remains
 
 - The margins do not count the store's merges. A merge leaves at least half of the free space, and its inputs are freed by the next checkpoint.

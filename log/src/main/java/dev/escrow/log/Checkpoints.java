@@ -195,7 +195,8 @@ final class Checkpoints {
     boolean reclaims =
         DiskSpace.of(freeMargins - 1) != DiskSpace.AMPLE
             && now >= nextReclaimTick
-            && replica.committed().index() > (latest == null ? 0 : latest.index());
+            && replica.committed().index()
+                > (latest == null ? Position.ORIGIN.index() : latest.index());
     boolean due = inDoubt || ((bytesUntilDue <= 0 || reclaims) && now >= restUntilTick);
     if (due && roomToSave && !filling) {
       save();
