@@ -1,5 +1,6 @@
 package dev.escrow.cli;
 
+import dev.escrow.core.Digest;
 import dev.escrow.core.Rules;
 import dev.escrow.node.Node;
 import dev.escrow.server.NodeBackend;
@@ -116,7 +117,8 @@ final class NodeCommand implements Callable<Void> {
   static void halt(Throwable failure) {
     try {
       var log = LoggerFactory.getLogger(Server.class);
-      if (failure instanceof Rules.UnknownException) {
+      if (failure instanceof Rules.UnknownException
+          || failure instanceof Digest.MismatchException) {
         log.error("Halting: {}", failure.getMessage());
       } else {
         log.error(

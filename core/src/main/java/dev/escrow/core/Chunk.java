@@ -180,7 +180,7 @@ final class Chunk {
     return Long.SIZE - Byte.SIZE * bytes;
   }
 
-  private static int columns(byte[] chunk) {
+  static int columns(byte[] chunk) {
     return (layout(chunk, FIRST_ROW) >> 1) - EDGES - 1;
   }
 

@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param wallMillis the leader's wall clock, used only to judge the age of minted IDs
  * @param wasAway whether this site may have been down long enough for others to act without it
  * @param fenced whether another site has said that this one is fenced
- * @param timing in each leader's first entry, so that replicas agree even if their files do not
+ * @param timing in each leader's first entry and after a change, so that replicas agree even if
+ *     their files do not
  * @param disksFull whether the site lacks the space to remember more of its callers' IDs
+ * @param agreedDigest what a majority of the replicas has as its {@link Ledger#digest}
  */
 public record Entry(
     long elapsedMillis,
@@ -25,9 +27,10 @@ public record Entry(
     List<Receipt> receipts,
     List<Frame> frames,
     List<Request> requests,
-    boolean disksFull) {
+    boolean disksFull,
+    @Nullable Digest agreedDigest) {
 
-  /** An entry of a site whose disks have space. */
+  /** An entry that says nothing of the replicas' disks or digests. */
   public Entry(
       long elapsedMillis,
       long wallMillis,
@@ -48,7 +51,8 @@ public record Entry(
         receipts,
         frames,
         requests,
-        false);
+        false,
+        null);
   }
 
   public byte[] encode(Encoder out) {
@@ -57,11 +61,15 @@ public record Entry(
     if (timing != null) {
       timing.encode(out);
     }
-    return out.all(receipts, receipt -> receipt.encode(out))
+    out.all(receipts, receipt -> receipt.encode(out))
         .all(frames, frame -> frame.encode(out))
         .all(requests, request -> request.encode(out))
         .flag(disksFull)
-        .take();
+        .flag(agreedDigest != null);
+    if (agreedDigest != null) {
+      agreedDigest.encode(out);
+    }
+    return out.take();
   }
 
   public static Entry decode(byte[] bytes) {
@@ -77,6 +85,7 @@ public record Entry(
         in.all(() -> Receipt.decode(in)),
         in.all(() -> Frame.decode(in)),
         in.all(() -> Request.decode(in)),
-        in.flag());
+        in.flag(),
+        in.flag() ? Digest.decode(in) : null);
   }
 }

@@ -69,11 +69,14 @@ public final class Ledger {
   private long nextTicket = 1;
 
   /** An empty ledger. The shelf must be empty too, unless an image is then loaded. */
-  public Ledger(Topology topology, int self, Placement placement, Shelf shelf, Observer observer) {
+  public Ledger(
+      Topology topology, int self, Placement placement, Shelf plainShelf, Observer observer) {
+    var digest = new RunningDigest();
+    Shelf shelf = new DigestedShelf(plainShelf, digest);
     Table books = new Table();
     Nicknames nicknames = new Nicknames(this::topology, self, this::holdings, books);
     Streams streams = new Streams(topology.roster(), self, shelf, nicknames);
-    site = new Site(topology, self, streams, observer);
+    site = new Site(topology, self, streams, observer, digest);
     ids = new RequestIds(site, shelf);
     Bequests bequests = new Bequests(site, shelf.spool(Streams.SPOOLS + 1));
     claims = new Claims(site, ids, new Payments(site, ids, bequests));
@@ -94,9 +97,21 @@ public final class Ledger {
     return holdings;
   }
 
+  /**
+   * Applies the next entry of the log.
+   *
+   * @throws Digest.MismatchException if the entry shows that this replica has diverged
+   */
   public void apply(Entry entry) {
+    Digest agreed = entry.agreedDigest();
+    if (agreed != null) {
+      site.digest.checkAgainst(agreed);
+    }
     site.observer.applying(entries++, entry);
     take(entry);
+    if (agreed != null) {
+      site.digest.add(site.nowMillis).finishRound(tables());
+    }
     site.observer.applied();
   }
 
@@ -365,6 +380,15 @@ public final class Ledger {
     holdings.onHelp(asker, help);
   }
 
+  public boolean hasEntries() {
+    return entries > 0;
+  }
+
+  /** The digest of the last finished round, which the replicas are to compare next. */
+  public Digest digest() {
+    return site.digest.lastRound();
+  }
+
   /** The ticket that the next request will get. */
   public long nextTicket() {
     return nextTicket;
@@ -484,6 +508,7 @@ public final class Ledger {
     claims.save(out);
     steward.save(out);
     reads.save(out);
+    site.digest.save(out);
     List<Table> tables = tables();
     tables.forEach(Table::beginSaving);
     return () -> {
@@ -529,6 +554,7 @@ public final class Ledger {
     claims.load(in);
     steward.load(in);
     reads.load(in);
+    site.digest.load(in);
     List<Table> tables = tables();
     blocks.forEachRemaining(
         block -> {

@@ -8,6 +8,7 @@ final class Site {
   final Streams streams;
   final Observer observer;
   final Congestion congestion;
+  final RunningDigest digest;
 
   /** The sum of the entries' elapsed times. It may run slow, but never fast or backwards. */
   long nowMillis;
@@ -27,7 +28,8 @@ final class Site {
   /** When this site last heard of a fence. */
   long fencedMillis;
 
-  Site(Topology topology, int self, Streams streams, Observer observer) {
+  Site(Topology topology, int self, Streams streams, Observer observer, RunningDigest digest) {
+    this.digest = digest;
     this.topology = topology;
     this.self = self;
     this.streams = streams;
@@ -68,6 +70,7 @@ final class Site {
   }
 
   void answer(long ticket, Answer answer) {
+    digest.add(ticket).add(answer);
     observer.answered(ticket, answer);
   }
 

@@ -138,6 +138,18 @@ final class Table {
     return Chunk.key(chunks[number / Chunk.ROWS], number % Chunk.ROWS);
   }
 
+  /** Zeros are left out, since the number of columns is a matter of layout. */
+  void addRowTo(RunningDigest digest, int number) {
+    digest.add(key(number));
+    byte[] chunk = chunks[number / Chunk.ROWS];
+    for (int column = 0; column < Chunk.columns(chunk); column++) {
+      long value = Chunk.get(chunk, number % Chunk.ROWS, column);
+      if (value != 0) {
+        digest.add(column).add(value);
+      }
+    }
+  }
+
   private Row row(int number) {
     return new Kept(this, number / Chunk.ROWS, number % Chunk.ROWS);
   }

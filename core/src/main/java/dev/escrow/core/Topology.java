@@ -178,7 +178,7 @@ public record Topology(
     }
   }
 
-  public Timing timing() {
+  Timing timing() {
     return new Timing(rttMillis, retentionSeconds);
   }
 

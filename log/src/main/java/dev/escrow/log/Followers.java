@@ -18,6 +18,7 @@ final class Followers {
     boolean counts;
     Footing footing = Footing.FOLLOWING;
     DiskSpace space = DiskSpace.AMPLE;
+    byte[] summary = {};
     long syncedIndex;
     long commitIndex;
     long heardTick;
@@ -65,6 +66,7 @@ final class Followers {
     follower.syncedIndex = Math.max(follower.syncedIndex, standing.syncedIndex());
     follower.commitIndex = standing.commitIndex();
     follower.space = standing.space();
+    follower.summary = standing.summary();
     follower.heardTick = now;
     if (standing.counts()) {
       follower.countedTick = now;

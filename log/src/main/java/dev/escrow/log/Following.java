@@ -15,6 +15,7 @@ final class Following {
   private final Admission admission;
   private final CatchUp catchUp;
   private final Relay relay;
+  private final StateMachine machine;
   private int leader = NOBODY;
   private int leaderTerm;
 
@@ -33,7 +34,9 @@ final class Following {
       Consensus consensus,
       Admission admission,
       CatchUp catchUp,
-      Relay relay) {
+      Relay relay,
+      StateMachine machine) {
+    this.machine = machine;
     this.relay = relay;
     this.peers = peers;
     this.replica = replica;
@@ -59,7 +62,15 @@ final class Following {
     peers.send(
         sender,
         new Standing(
-            replica.term(), admission.run(), false, false, Footing.BUSY, 0, 0, syncer.space()));
+            replica.term(),
+            admission.run(),
+            false,
+            false,
+            Footing.BUSY,
+            0,
+            0,
+            syncer.space(),
+            machine.summary()));
   }
 
   /** Adds the entries to the replica if they fit. Nothing is applied yet. */
@@ -127,7 +138,8 @@ final class Following {
             footing,
             reportedIndex,
             commitIndex,
-            syncer.space());
+            syncer.space(),
+            machine.summary());
     if (courier == leader) {
       peers.send(leader, standing);
     } else if (courier == peers.self()) {

@@ -151,6 +151,12 @@ final class Leadership {
     return followers.majoritySpace(syncer.space());
   }
 
+  List<byte[]> summaries(byte[] own) {
+    return replica.members().nodes().stream()
+        .map(node -> node == peers.self() ? own : followers.get(node).summary)
+        .toList();
+  }
+
   void want(Members members) {
     wanted = members;
   }

@@ -14,6 +14,7 @@ sealed interface Message {
    * @param counts whether it may count towards a majority
    * @param caughtUp whether it has caught up since it started
    * @param syncedIndex how far its disk is known to match the leader's log
+   * @param summary see {@link StateMachine#summary}
    */
   record Standing(
       int term,
@@ -23,7 +24,8 @@ sealed interface Message {
       Footing footing,
       long syncedIndex,
       long commitIndex,
-      DiskSpace space)
+      DiskSpace space,
+      byte[] summary)
       implements Message {}
 
   /**

@@ -116,7 +116,8 @@ public final class RaftLog implements ReplicatedLog {
     catchUp = new CatchUp(host, peers, replica, syncer, checkpoints, new Copies());
     catchUpSource = new CatchUpSource(host, peers, replica, segments, checkpoints);
     relay = new Relay(peers, host.loop());
-    following = new Following(peers, replica, syncer, consensus, admission, catchUp, relay);
+    following =
+        new Following(peers, replica, syncer, consensus, admission, catchUp, relay, machine);
   }
 
   /** Restores the machine from this node's disk, and joins the site. Call it on the loop. */
@@ -147,6 +148,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public DiskSpace majoritySpace() {
     return leadership == null ? DiskSpace.AMPLE : leadership.majoritySpace();
+  }
+
+  @Override
+  public List<byte[]> summaries() {
+    return requireNonNull(leadership).summaries(machine.summary());
   }
 
   @Override

@@ -27,6 +27,12 @@ public interface ReplicatedLog {
    */
   DiskSpace majoritySpace();
 
+  /**
+   * For each member, the latest {@link StateMachine#summary} heard in this term, or no bytes if
+   * there is none. Only a node that {@link #leads} may ask, and it has heard from a majority.
+   */
+  List<byte[]> summaries();
+
   /** The node believed to lead, or {@link #NOBODY}. */
   int leader();
 

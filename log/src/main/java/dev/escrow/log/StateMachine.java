@@ -22,6 +22,12 @@ public interface StateMachine {
    */
   void verify(String folder, Consumer<Boolean> sound);
 
+  /**
+   * A few bytes that this node's leader should know of its machine. They go with each of a
+   * follower's reports, and the leader reads them in {@link ReplicatedLog#summaries}.
+   */
+  byte[] summary();
+
   /** About how much a checkpoint would have to write afresh, however little had changed. */
   long imageBytes();
 

@@ -88,7 +88,8 @@ final class Wire {
     out.count(standing.footing().ordinal())
         .count(standing.syncedIndex())
         .count(standing.commitIndex())
-        .count(standing.space().ordinal());
+        .count(standing.space().ordinal())
+        .blob(standing.summary());
   }
 
   private static Append readAppend(Decoder in) {
@@ -104,7 +105,8 @@ final class Wire {
         in.oneOf(FOOTINGS),
         in.count(),
         in.count(),
-        in.oneOf(DiskSpace.ALL));
+        in.oneOf(DiskSpace.ALL),
+        in.blob());
   }
 
   static Message decode(byte[] bytes) {

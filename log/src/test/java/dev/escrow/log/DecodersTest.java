@@ -36,7 +36,8 @@ class DecodersTest {
   static Stream<Message> messages() {
     return Stream.of(
         new Message.Append(9, 299, STRETCH),
-        new Message.Standing(9, -1, true, false, Message.Footing.ADRIFT, 300, 299, DiskSpace.LOW),
+        new Message.Standing(
+            9, -1, true, false, Message.Footing.ADRIFT, 300, 299, DiskSpace.LOW, new byte[] {7}),
         new Message.Canvass(Message.Poll.SUCCESSION, 9, -2, HERE),
         new Message.Vote(Message.Poll.ELECTION, 9, -3, true),
         new Message.TakeOver(9, HERE),

@@ -69,6 +69,11 @@ final class Tally implements StateMachine {
   }
 
   @Override
+  public byte[] summary() {
+    return new byte[0];
+  }
+
+  @Override
   public long imageBytes() {
     return stateBytes;
   }

@@ -41,7 +41,6 @@ final class Leader {
 
   private final Host host;
   private final Loop loop;
-  private final Topology.Timing timing;
   private final int self;
   private final int sites;
   private final long term;
@@ -52,6 +51,7 @@ final class Leader {
   private final Links links;
   private final Ticketing ticketing;
   private final Sightings sightings;
+  private final ReplicaComparison replicas;
   private final EntryGap entryGap;
   private final LastPassedOn lastPassedOn;
   private final EntrySize entrySize = new EntrySize();
@@ -73,7 +73,6 @@ final class Leader {
   private long ledgerClockNanos;
   private long runningNanos;
   private boolean proposalScheduled;
-  private boolean opened;
   private boolean fenced;
   private boolean deposed;
 
@@ -93,7 +92,7 @@ final class Leader {
     this.ledger = ledger;
     this.attempts = attempts;
     loop = host.loop();
-    timing = cluster.topology().timing();
+    replicas = new ReplicaComparison(log, ledger, cluster.topology().rttMillis(), loop.nanos());
     self = host.self().site();
     sites = cluster.topology().size();
     term = log.term();
@@ -129,6 +128,10 @@ final class Leader {
 
   Links links() {
     return links;
+  }
+
+  ReplicaComparison replicas() {
+    return replicas;
   }
 
   View view() {
@@ -242,12 +245,14 @@ final class Leader {
     }
     sightings.saw(view());
     watchSpace();
+    replicas.tick(now);
     ticketing.forgetExpired();
     while (!queue.isEmpty() && queue.getFirst().done) {
       queue.removeFirst();
     }
     long idleNanos = now - proposedNanos;
     if (pressing()
+        || replicas.needsAnEntry()
         || inbox.isDueAtTick()
         || (idleNanos >= LEISURE_NANOS && !inbox.isEmpty())
         || idleNanos / Millis.toNanos(1) >= ledger.maxIdleMillis()) {
@@ -339,16 +344,16 @@ final class Leader {
             view(),
             sightings.propose(view()),
             fenced,
-            opened ? null : timing,
+            replicas.takeTiming(),
             inbox.takeReceipts(),
             batch.isEmpty() || queue.isEmpty()
                 ? inbox.takeFrames()
                 : inbox.takeFramesBeside(batch.size()),
             requests,
-            space != DiskSpace.AMPLE);
+            space != DiskSpace.AMPLE,
+            replicas.takeAgreedDigest());
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
-    opened = true;
     inFlight.add(new Proposal(entry, batch, now));
     lastPassedOn.add(batch, now);
     log.append(entry.encode(out));

@@ -231,6 +231,12 @@ public final class Node {
     }
     switchboard.alarm().ifPresent(alarms::add);
     clockAlarm.message().ifPresent(alarms::add);
+    long ownRetention = cluster.topology().retentionSeconds();
+    if (serving() && ownRetention != ledger.topology().retentionSeconds()) {
+      alarms.add(
+          "this node's cluster file has a retention_s of %d, but its site keeps to %d; give all of its nodes the same figure"
+              .formatted(ownRetention, ledger.topology().retentionSeconds()));
+    }
     ReplicatedLog.Progress progress = log.progress();
     if (progress.ownSpace() != DiskSpace.AMPLE) {
       alarms.add("this node's disk is nearly full; give it more space");
@@ -245,6 +251,7 @@ public final class Node {
     }
     if (leader != null) {
       alarms.addAll(leader.links().alarms());
+      leader.replicas().alarm().ifPresent(alarms::add);
     }
     return new NodeStatus(
         serving() && hasBeacons && hadLeaderLately(),
@@ -505,6 +512,11 @@ public final class Node {
     @Override
     public void verify(String folder, Consumer<Boolean> sound) {
       store.verify(folder, sound);
+    }
+
+    @Override
+    public byte[] summary() {
+      return new ReplicaSummary(ledger.digest(), cluster.topology().retentionSeconds()).encode();
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
+import dev.escrow.core.Ledger;
 import dev.escrow.core.Topology;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
@@ -20,6 +21,7 @@ import dev.escrow.world.NodeFailedException;
 import dev.escrow.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,6 +50,7 @@ final class LoneSite {
   private final Node.Settings settings;
   private final List<Machine> machines = new ArrayList<>();
   private final Map<Integer, Running> running = new TreeMap<>();
+  private final Map<Integer, Long> retentionByNode = new TreeMap<>();
   private Cluster file;
 
   LoneSite(long seed, int size, Store.Settings store) {
@@ -55,10 +58,17 @@ final class LoneSite {
   }
 
   LoneSite(long seed, int size, Store.Settings store, long retentionSeconds) {
+    this(seed, store, Collections.nCopies(size, retentionSeconds));
+  }
+
+  /** A site with a node for each figure, which that node's copy of the cluster file gives. */
+  LoneSite(long seed, Store.Settings store, List<Long> retentionSeconds) {
+    int size = retentionSeconds.size();
+    range(0, size).forEach(number -> retentionByNode.put(number, retentionSeconds.get(number)));
     world = new World(seed);
     world.wires().setDelays((_, _) -> 200_000);
     settings = new Node.Settings(Node.Settings.DEFAULT.placement(), SMALL_LOG, store);
-    file = Cluster.of(topology(retentionSeconds), "secret", List.of(size));
+    file = Cluster.of(topology(retentionSeconds.getFirst()), "secret", List.of(size));
     start(range(0, size));
     pass(3000);
   }
@@ -125,9 +135,38 @@ final class LoneSite {
     file = new Cluster(file.topology(), file.secret(), List.of(listed), List.of(members));
   }
 
+  /** Edits one node's copy of the file. It reads that when it starts, or at the next hand-out. */
+  void editRetention(int number, long seconds) {
+    retentionByNode.put(number, seconds);
+  }
+
+  private Cluster fileOf(int number) {
+    long seconds = retentionByNode.getOrDefault(number, file.topology().retentionSeconds());
+    return new Cluster(topology(seconds), file.secret(), file.listedCounts(), file.members());
+  }
+
   void handOutFile() {
-    Cluster edited = file;
-    running.values().forEach(run -> run.loop().execute(() -> run.node().reconfigure(edited)));
+    running.forEach(
+        (number, run) -> {
+          Cluster edited = fileOf(number);
+          run.loop().execute(() -> run.node().reconfigure(edited));
+        });
+  }
+
+  /** Has the lead passed on until this node has it. */
+  void makeLeader(int number) {
+    for (int tries = 0; leader() != number; tries++) {
+      assertThat(tries).as("changes of leader").isLessThan(50);
+      List<Integer> old = List.of(leader());
+      losePower(old);
+      pass(2000);
+      start(old);
+      pass(3000);
+    }
+  }
+
+  Ledger ledger(int number) {
+    return run(number).node().ledger();
   }
 
   void pass(long millis) {
@@ -193,7 +232,7 @@ final class LoneSite {
   }
 
   private void boot(Host host) {
-    var node = new Node(file, host, settings);
+    var node = new Node(fileOf(host.self().number()), host, settings);
     running.put(host.self().number(), new Running(node, host.loop()));
     host.loop().execute(node::start);
   }

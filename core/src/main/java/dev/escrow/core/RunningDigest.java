@@ -1,0 +1,82 @@
+package dev.escrow.core;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Hashes every answer that a ledger gives and everything that it writes to its shelf, which
+ * includes its messages to other sites. It also hashes some rows of each table in every round, so
+ * that a wrong row is found even if no request touches it. No part of the hash depends on how a
+ * node lays out its memory or files.
+ *
+ * <p>The log divides the work into rounds. The ledger keeps the {@link Digest} of the last finished
+ * round, until an entry states what a majority of the replicas has for that round. A replica that
+ * has another digest cannot apply that entry. For the others, the entry finishes the next round.
+ */
+final class RunningDigest {
+  private static final int ROWS_PER_ROUND = 256;
+
+  private final Encoder scratch = new Encoder();
+  private long hash;
+  private Digest lastRound = new Digest(0, 0);
+
+  Digest lastRound() {
+    return lastRound;
+  }
+
+  void checkAgainst(Digest agreed) {
+    if (!agreed.equals(lastRound)) {
+      throw new Digest.MismatchException(lastRound, agreed);
+    }
+  }
+
+  void finishRound(List<Table> tables) {
+    tables.forEach(this::addSomeRows);
+    lastRound = new Digest(lastRound.round() + 1, hash);
+  }
+
+  private void addSomeRows(Table table) {
+    add(table.size());
+    int parts = Math.max(1, Math.ceilDiv(table.size(), ROWS_PER_ROUND));
+    int first = Math.floorMod(lastRound.round(), parts) * ROWS_PER_ROUND;
+    for (int row = first; row < Math.min(table.size(), first + ROWS_PER_ROUND); row++) {
+      table.addRowTo(this, row);
+    }
+  }
+
+  /** Each step can be inverted, so a single wrong word changes the hash for good. */
+  RunningDigest add(long word) {
+    hash = Long.rotateLeft((hash ^ word) * 0x9E3779B97F4A7C15L, 29) + 1;
+    return this;
+  }
+
+  RunningDigest add(Key key) {
+    return add(key.high()).add(key.low());
+  }
+
+  RunningDigest add(byte[] bytes) {
+    var crc = new CRC32C();
+    crc.update(bytes);
+    return add(crc.getValue());
+  }
+
+  /** Nearly every answer is a yes, which is therefore hashed without being encoded. */
+  RunningDigest add(Answer answer) {
+    if (answer instanceof Answer.Yes yes) {
+      return add(yes.units()).add(2L * yes.site() + (yes.replayed() ? 1 : 0));
+    }
+    answer.encode(scratch);
+    return add(scratch.take());
+  }
+
+  void save(Encoder out) {
+    lastRound.encode(out.word(hash));
+  }
+
+  void load(Decoder in) {
+    hash = in.word();
+    lastRound = Digest.decode(in);
+  }
+}

@@ -1,0 +1,107 @@
+package dev.escrow.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Two replicas of one site, of which the second may be made wrong. */
+class DigestTest {
+  private static final Topology ONE_SITE =
+      new Topology(List.of("lab"), List.of(0), new int[1][1], Topology.DEFAULT_RETENTION_SECONDS);
+  private static final Key ACME = Sites.key("acme");
+  private static final Request ORDER =
+      new Request.Purchase(ACME, "acme", Sites.own("order"), 100, 0);
+  private static final Request JOB = new Request.Redeem(ACME, Sites.own("job"), 5);
+
+  private final Shelf secondShelf = new MemoryShelf();
+  private final Ledger first = ledgerOn(new MemoryShelf());
+  private Ledger second = ledgerOn(secondShelf);
+
+  @Test
+  void aReplicaThatIsLoadedFromAnImageInMidRoundAgrees() {
+    finishRound(ORDER);
+    List.of(first, second).forEach(ledger -> ledger.apply(entry(null, JOB)));
+    Image image = second.image();
+    List<byte[]> blocks = new ArrayList<>();
+    for (byte[] block; (block = image.next()) != null; ) {
+      blocks.add(block);
+    }
+    second = ledgerOn(secondShelf);
+    second.load(blocks.iterator());
+    finishRound();
+    assertThat(second.digest()).isEqualTo(first.digest());
+  }
+
+  @Test
+  void aReplicaWhoseShelfHasLostAnIdAppliesNothingOnceTheOthersDigestIsInTheLog() {
+    finishRound(ORDER, JOB);
+    secondShelf.forgetBefore(1);
+    finishRound(JOB);
+    long ticket = second.nextTicket();
+    assertThatThrownBy(() -> finishRound(JOB)).isInstanceOf(Digest.MismatchException.class);
+    assertThat(second.nextTicket()).isEqualTo(ticket);
+  }
+
+  @Test
+  void aWrongRowIsFoundWhereverItLiesThoughNoRequestTouchesIt() {
+    for (int wrong : List.of(0, 255, 256, 1024, 1999)) {
+      Table right = tableOf(2000);
+      Table other = tableOf(2000);
+      other.findOrAdd(other.key(wrong)).add(3, 1);
+      assertThat(digestAfterEightRounds(other)).isNotEqualTo(digestAfterEightRounds(right));
+    }
+  }
+
+  @Test
+  void theLayoutOfATableDoesNotCount() {
+    Table wide = tableOf(10);
+    wide.findOrAdd(wide.key(0)).set(9, Long.MAX_VALUE);
+    wide.findOrAdd(wide.key(0)).set(9, 0);
+    assertThat(digestAfterEightRounds(wide)).isEqualTo(digestAfterEightRounds(tableOf(10)));
+  }
+
+  private static Table tableOf(int rows) {
+    var table = new Table();
+    IntStream.range(0, rows).forEach(row -> table.findOrAdd(Sites.key("a" + row)).set(0, row));
+    return table;
+  }
+
+  private static Digest digestAfterEightRounds(Table table) {
+    var digest = new RunningDigest();
+    IntStream.range(0, 8).forEach(_ -> digest.finishRound(List.of(table)));
+    return digest.lastRound();
+  }
+
+  private static Ledger ledgerOn(Shelf shelf) {
+    return new Ledger(ONE_SITE, 0, new EvenSplit(), shelf, new Observer() {});
+  }
+
+  private void finishRound(Request... requests) {
+    Entry entry = entry(first.digest(), requests);
+    first.apply(entry);
+    second.apply(entry);
+  }
+
+  private static Entry entry(@Nullable Digest agreed, Request... requests) {
+    var entry =
+        new Entry(
+            0,
+            0,
+            View.CONNECTED,
+            false,
+            false,
+            null,
+            List.of(),
+            List.of(),
+            List.of(requests),
+            false,
+            agreed);
+    return Entry.decode(entry.encode(new Encoder()));
+  }
+}
