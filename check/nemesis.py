@@ -16,6 +16,7 @@ from wire import now
 
 ESCROW = Path(__file__).resolve().parent.parent / "escrow"
 READY_LIMIT_S = 30
+UNDECIDED = 4  # The exit status of a command that is to be run again.
 
 
 class Demo:
@@ -47,6 +48,15 @@ class Demo:
     def order(self, **order):
         """What `./escrow fault` sends, without the second that a JVM's start would blur."""
         self.fetch(self.cluster["control"], json.dumps(order).encode(), timeout_s=60)
+
+    def operate(self, *words):
+        """Runs an operator's command. Returns what it printed, or None if it refused."""
+        for _ in range(3):
+            done = subprocess.run([ESCROW, *words, "--dir", self.folder], capture_output=True, text=True)
+            if done.returncode != UNDECIDED:
+                break
+        print(f"  escrow {' '.join(words[:4])}: {done.stderr.strip()[:200] or 'done'}", flush=True)
+        return done.stdout if done.returncode == 0 else None
 
     def ask(self, site, node, path):
         try:
@@ -270,6 +280,25 @@ class Nemesis:
         self.revive(witnesses, "restart")
         self.await_ready(behind + forgot + witnesses)
 
+    def declare_lost(self, site):
+        """The newest yeses are on a bare majority. The site dies, and a minority that has them is declared lost."""
+        order = self.random.sample(range(self.size), self.size)
+        few = (self.size - 1) // 2
+        behind = self.strike(site, order[:few], "kill", "declare_lost: left behind")
+        self.hold()
+        lost = self.strike(site, order[few:2 * few], "kill", "declare_lost: declared")
+        witnesses = self.strike(site, order[2 * few:], "kill", "declare_lost: witness")
+        self.revive(behind + witnesses, "restart")
+        limit = now() + READY_LIMIT_S
+        while now() < limit and not all(self.demo.ask(site, f["node"], "/livez") is not None for f in behind + witnesses):
+            time.sleep(0.1)
+        for fault in lost:
+            self.demo.operate("declare-lost", f"{site}-{fault['node']}")
+        self.await_ready(behind + witnesses)
+        self.hold(1, 3)
+        self.revive(lost, "restart")
+        self.await_ready(lost)
+
     def corrupt(self, site):
         nodes = self.pick(site, 1, self.random.random() < 0.5)
         with self.down(site, nodes, "kill", "corrupt"):
@@ -316,5 +345,5 @@ class Nemesis:
 
 CUTS = ["isolate", "isolate_one_way", "cut_link", "split", "all_alone", "flap"]
 NODE_FAULTS = ["kill_leader", "pause_leader", "pause_follower", "pause_half", "no_leader", "pause_all", "kill_all",
-               "empty_disks", "old_disks", "amnesia", "corrupt", "rolling_restart"]
+               "empty_disks", "old_disks", "amnesia", "declare_lost", "corrupt", "rolling_restart"]
 SCENES = CUTS + NODE_FAULTS + ["short_cuts", "long_cut", "failover_in_a_cut"]

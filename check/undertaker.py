@@ -2,17 +2,15 @@
 
 import json
 import math
-import subprocess
 import time
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 
-from nemesis import ESCROW, READY_LIMIT_S
+from nemesis import READY_LIMIT_S
 from wire import now
 
 WARNING_S = 8  # For the recorders to open the accounts whose stories straddle the loss.
 FIRST_CREDIT = 3
-UNDECIDED = 4  # The exit status of a command that is to be run again.
 
 
 class Undertaker:
@@ -28,13 +26,8 @@ class Undertaker:
             self.nemesis.write(do="broken", site=self.site, node="all", why=why, start=now())
 
     def command(self, *words):
-        """Returns what it printed, or None if it refused."""
-        for _ in range(3):
-            done = subprocess.run([ESCROW, *words, "--dir", self.demo.folder, "--json"], capture_output=True, text=True)
-            if done.returncode != UNDECIDED:
-                break
-        print(f"  escrow {' '.join(words[:4])}: {done.stderr.strip()[:200] or 'done'}", flush=True)
-        return json.loads(done.stdout) if done.returncode == 0 else None
+        printed = self.demo.operate(*words, "--json")
+        return printed and json.loads(printed)
 
     def status_code(self, site, node, method, path, units=None):
         body = json.dumps({"units": units} if units else {}).encode()
