@@ -293,7 +293,7 @@ class Recorder:
         units = self.random.choice([0, -1, 1.5, 2 ** 63, "1"])
         op = self.random.choice(["buy", "redeem"])
         await self.wire.call(op, site, 0, account, self.new_id(site), units, expect="invalid")
-        old = mint(site, self.random, age_s=3 * 86400)
+        old = mint(site, self.random, age_s=(40 if op == "buy" else 3) * 86400)
         await self.wire.call(op, self.site(), 0, account, old, 1, expect="expired")
 
     async def open(self):
