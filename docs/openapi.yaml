@@ -93,7 +93,9 @@ paths:
     get:
       operationId: balance
       summary: An account across all sites, or at this one.
-      description: Takes the role `read`.
+      description: >-
+        Takes the role `read`. A global balance goes to the account's steward, which asks every site.
+        That can take over 450 ms, and a retry starts afresh, so allow it at least a second.
       parameters:
         - $ref: "#/components/parameters/Account"
         - name: view
@@ -108,7 +110,7 @@ paths:
               schema:
                 oneOf:
                   - type: object
-                    required: [purchased, redeemed, remaining, held, complete]
+                    required: [held, complete]
                     additionalProperties: false
                     properties:
                       purchased: {type: integer}
@@ -121,8 +123,9 @@ paths:
                       complete:
                         type: boolean
                         description: >-
-                          False while a site is out of reach. The figures may then be behind, and if
-                          that site keeps the account's books, they cover only the rights held here.
+                          False while a site is out of reach. The three totals are then not known,
+                          and are left out. So is each site in `held` that was not asked or did not
+                          reply: all but this one, if the account's steward is out of reach.
                   - type: object
                     required: [site, held]
                     additionalProperties: false
@@ -481,8 +484,12 @@ components:
       name: Idempotency-Key
       in: header
       required: true
-      description: The request's ID, taken as it stands. Sent again, it counts once.
-      schema: {$ref: "#/components/schemas/Id"}
+      description: >-
+        The request's ID: 1 to 255 visible ASCII characters. Sent again, it counts once. It may be
+        put in double quotes, which are no part of it, so `"job-1"` is `job-1`. Inside them `\"`
+        stands for a quote and `\\` for a backslash (RFC 9651). An ID that itself begins and ends
+        with a quote must be sent in that form. A lookup's path and gRPC take the ID as it stands.
+      schema: {type: string, pattern: "^[!-~]{1,512}$"}
 
   requestBodies:
     Units:

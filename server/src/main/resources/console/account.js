@@ -27,7 +27,8 @@ export class Account {
   }
 
   draw(sites) {
-    const held = this.#holdings.map(({ held }) => held ?? 0);
+    // A site that does not answer gets no bar, since its last figure may no longer be true.
+    const held = this.#holdings.map(({ held, fresh }) => (fresh ? held : 0));
     show(byId("holdings"), sites.map(({ name, index, fenced }) =>
       html("div", { class: "bar", id: `held-${name}` },
         ...bar(name, [[held[index], siteColor(index)]], Math.max(...held),

@@ -48,8 +48,12 @@ public final class Messages {
         .setRedeemed(balance.redeemed())
         .setRemaining(balance.remaining())
         .putAllHeld(balance.held())
-        .setComplete(balance.complete())
+        .setComplete(true)
         .build();
+  }
+
+  public static Balance toMessage(Reply.PartialBalance balance) {
+    return Balance.newBuilder().putAllHeld(balance.held()).build();
   }
 
   public static LocalBalance toMessage(Reply.LocalBalance balance) {
@@ -78,12 +82,11 @@ public final class Messages {
     return new Reply.Yes(receipt.getUnits(), receipt.getSite(), receipt.getReplayed());
   }
 
-  static Reply.Balance toReply(Balance balance) {
-    return new Reply.Balance(
-        balance.getPurchased(),
-        balance.getRedeemed(),
-        Collections.unmodifiableMap(new LinkedHashMap<>(balance.getHeldMap())),
-        balance.getComplete());
+  static Reply toReply(Balance balance) {
+    var held = Collections.unmodifiableMap(new LinkedHashMap<>(balance.getHeldMap()));
+    return balance.getComplete()
+        ? new Reply.Balance(balance.getPurchased(), balance.getRedeemed(), held)
+        : new Reply.PartialBalance(held);
   }
 
   static Reply.LocalBalance toReply(LocalBalance balance) {

@@ -15,13 +15,20 @@ public sealed interface Reply {
   /** A refusal, or an attempt that decided nothing. The detail is for people. */
   record Problem(Code code, String detail) implements Reply {}
 
-  /** An account across all sites. While a site is out of reach it is not {@code complete}. */
-  record Balance(long purchased, long redeemed, Map<String, Long> held, boolean complete)
-      implements Reply {
+  /** An account across all sites, each of which has been asked. */
+  record Balance(long purchased, long redeemed, Map<String, Long> held) implements Reply {
     public long remaining() {
       return purchased - redeemed;
     }
   }
+
+  /**
+   * What a balance gets while a site is out of reach. That site may have sold and spent units, so
+   * the totals are not known.
+   *
+   * @param held the rights of only those sites that were asked and replied
+   */
+  record PartialBalance(Map<String, Long> held) implements Reply {}
 
   /** The rights that one site holds. */
   record LocalBalance(String site, long held) implements Reply {}

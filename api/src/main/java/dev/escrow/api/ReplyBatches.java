@@ -77,7 +77,7 @@ public final class ReplyBatches {
    * ms, and would otherwise hold up every call that shares a thread with the first balance.
    */
   public static void preload() {
-    toReply(toMessage(0, new Reply.Balance(0, 0, Map.of("site", 0L), true)));
+    toReply(toMessage(0, new Reply.Balance(0, 0, Map.of("site", 0L))));
   }
 
   public static NodeHint hint(ReplyBatch batch) {
@@ -107,6 +107,8 @@ public final class ReplyBatches {
       message.setReceipt(Messages.toMessage(yes));
     } else if (reply instanceof Reply.Balance balance) {
       message.setBalance(Messages.toMessage(balance));
+    } else if (reply instanceof Reply.PartialBalance partial) {
+      message.setBalance(Messages.toMessage(partial));
     } else {
       message.setLocalBalance(Messages.toMessage((Reply.LocalBalance) reply));
     }

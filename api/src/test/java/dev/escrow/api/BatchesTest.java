@@ -57,7 +57,7 @@ class BatchesTest {
             1L, new Reply.Yes(3, "iad", true),
             2L, new Reply.Yes(3, "fra", false),
             3L, new Reply.Problem(Code.CUT_OFF, "fra is out of reach"),
-            4L, new Reply.Balance(10, 3, Map.of("iad", 7L), true),
+            4L, new Reply.Balance(10, 3, Map.of("iad", 7L)),
             5L, new Reply.LocalBalance("iad", 7));
     var writer = new ReplyBatches.Writer("iad", 2);
     replies.forEach(writer::add);

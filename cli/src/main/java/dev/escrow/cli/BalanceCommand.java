@@ -3,6 +3,7 @@ package dev.escrow.cli;
 import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,6 +37,7 @@ final class BalanceCommand implements Callable<Integer> {
       var json = Output.toJson(reply).put("account", account);
       switch (reply) {
         case Reply.Balance balance -> output.print(json, describe(balance));
+        case Reply.PartialBalance partial -> output.print(json, describe(partial));
         case Reply.LocalBalance(String site, long held) ->
             output.print(json, "%s: %d held at %s".formatted(account, held, site));
         case Reply.Problem problem -> output.printProblem(json, Output.toText(problem));
@@ -46,15 +48,20 @@ final class BalanceCommand implements Callable<Integer> {
   }
 
   private String describe(Reply.Balance balance) {
-    var text =
-        new StringBuilder(
-            "%s: %d remaining (%d purchased, %d redeemed)"
-                .formatted(account, balance.remaining(), balance.purchased(), balance.redeemed()));
-    balance.held().forEach((site, held) -> text.append("%n  %-8s %d".formatted(site, held)));
-    if (!balance.complete()) {
-      text.append(
-          "\nA site is out of reach, so these figures may be behind, or cover this site alone.");
-    }
+    return "%s: %d remaining (%d purchased, %d redeemed)"
+            .formatted(account, balance.remaining(), balance.purchased(), balance.redeemed())
+        + rows(balance.held());
+  }
+
+  private String describe(Reply.PartialBalance partial) {
+    return account
+        + ": the totals are not known while a site is out of reach; these sites' rights are"
+        + rows(partial.held());
+  }
+
+  private static String rows(Map<String, Long> heldBySite) {
+    var text = new StringBuilder();
+    heldBySite.forEach((site, held) -> text.append("%n  %-8s %d".formatted(site, held)));
     return text.toString();
   }
 }

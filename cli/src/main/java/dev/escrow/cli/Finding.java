@@ -7,11 +7,11 @@ import java.util.Map;
 record Finding(String account, int exit, String detail) {
   /** Judges an account's balance against itself, and against what each site says that it holds. */
   static Finding of(String account, Reply global, Map<String, Reply> localBySite) {
+    if (global instanceof Reply.PartialBalance) {
+      return new Finding(account, Exit.UNDECIDED, "a site is out of reach");
+    }
     if (!(global instanceof Reply.Balance balance)) {
       return unread(account, "the balance", global);
-    }
-    if (!balance.complete()) {
-      return new Finding(account, Exit.UNDECIDED, "a site is out of reach");
     }
     long held = balance.held().values().stream().mapToLong(Long::longValue).sum();
     String sum = "%d held + %d redeemed".formatted(held, balance.redeemed());

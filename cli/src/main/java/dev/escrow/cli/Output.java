@@ -22,7 +22,11 @@ final class Output {
       case Reply.Yes yes -> JSON.valueToTree(yes);
       case Reply.LocalBalance local -> JSON.valueToTree(local);
       case Reply.Balance balance ->
-          JSON.<ObjectNode>valueToTree(balance).put("remaining", balance.remaining());
+          JSON.<ObjectNode>valueToTree(balance)
+              .put("remaining", balance.remaining())
+              .put("complete", true);
+      case Reply.PartialBalance partial ->
+          JSON.<ObjectNode>valueToTree(partial).put("complete", false);
       case Reply.Problem problem ->
           object().put("code", problem.code().text()).put("detail", problem.detail());
     };

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class FindingTest {
   private static final Map<String, Long> HELD = Map.of("iad", 4L, "fra", 3L);
-  private static final Reply BALANCE = new Reply.Balance(10, 3, HELD, true);
+  private static final Reply BALANCE = new Reply.Balance(10, 3, HELD);
   private static final Reply AT_IAD = new Reply.LocalBalance("iad", 4);
   private static final Reply AT_FRA = new Reply.LocalBalance("fra", 3);
 
@@ -20,7 +20,7 @@ class FindingTest {
 
   @Test
   void aMissingUnitIsFound() {
-    assertThat(verdict(new Reply.Balance(11, 3, HELD, true), AT_FRA)).isEqualTo("unsound");
+    assertThat(verdict(new Reply.Balance(11, 3, HELD), AT_FRA)).isEqualTo("unsound");
   }
 
   @Test
@@ -30,7 +30,7 @@ class FindingTest {
 
   @Test
   void whatCannotBeSeenIsNotCalledSound() {
-    assertThat(verdict(new Reply.Balance(10, 3, HELD, false), AT_FRA)).isEqualTo("unchecked");
+    assertThat(verdict(new Reply.PartialBalance(HELD), AT_FRA)).isEqualTo("unchecked");
     assertThat(verdict(BALANCE, new Reply.Problem(Code.UNAVAILABLE, ""))).isEqualTo("unchecked");
     assertThat(Finding.of("acme", BALANCE, Map.of("iad", AT_IAD)).verdict()).isEqualTo("unchecked");
   }

@@ -59,7 +59,7 @@ class LostSiteIT {
     requireNonNull(nodes.get("sin")).destroyForcibly().onExit().join();
     SharedDemo.await(
         "sin is cut off",
-        () -> !((Reply.Balance) client("iad").balance(ACCOUNTS.getFirst())).complete());
+        () -> client("iad").balance(ACCOUNTS.getFirst()) instanceof Reply.PartialBalance);
     assertThat(order("read", "fence", "sin", "--dry-run").out())
         .contains("were last held at sin", "iad would take over", "Nothing has changed");
     JsonNode foretold = order("read", "fence", "sin", "--dry-run", "--json").json();
@@ -91,7 +91,6 @@ class LostSiteIT {
           "syd has been counted",
           () ->
               client("syd").balance(account) instanceof Reply.Balance b
-                  && b.complete()
                   && b.held().containsKey("syd"));
       assertThat(client("syd").redeem(account, "rest", BOUGHT - 10)).isInstanceOf(Reply.Yes.class);
       assertThat(client("iad").redeem(account, "more", 1))

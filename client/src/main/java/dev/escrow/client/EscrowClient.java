@@ -95,6 +95,10 @@ public final class EscrowClient implements AutoCloseable {
     return call(Call.lookup(account, id));
   }
 
+  /**
+   * Gives a {@link Reply.Balance}, or a {@link Reply.PartialBalance} while a site is out of reach.
+   * It asks every site by way of one, which can take over 450 ms: allow it at least a second.
+   */
   public Reply balance(String account) {
     return call(Call.balance(account));
   }

@@ -44,8 +44,13 @@ public sealed interface Answer {
     static final No[] ALL = values();
   }
 
-  /** What was bought and is not held has been redeemed. */
-  record Balance(long purchased, List<Long> heldBySite, boolean complete) implements Answer {}
+  /**
+   * What was bought and is not held has been redeemed. Unless the balance is complete, {@code
+   * purchased} is only what this site has heard of, and a site's rights may be {@link #UNKNOWN}.
+   */
+  record Balance(long purchased, List<Long> heldBySite, boolean complete) implements Answer {
+    public static final long UNKNOWN = -1;
+  }
 
   record Held(long units) implements Answer {}
 
@@ -59,7 +64,7 @@ public sealed interface Answer {
       case Yes yes -> out.tag(0).count(yes.units).count(yes.site).flag(yes.replayed);
       case No no -> out.tag(1).count(no.ordinal());
       case Balance b ->
-          out.tag(2).count(b.purchased).all(b.heldBySite, out::count).flag(b.complete);
+          out.tag(2).count(b.purchased).all(b.heldBySite, out::signed).flag(b.complete);
       case Held held -> out.tag(3).count(held.units);
     }
   }
@@ -68,7 +73,7 @@ public sealed interface Answer {
     return switch (in.tag()) {
       case 0 -> new Yes(in.count(), in.below(Topology.MAX_SITES), in.flag());
       case 1 -> in.oneOf(No.ALL);
-      case 2 -> new Balance(in.count(), in.all(in::count), in.flag());
+      case 2 -> new Balance(in.count(), in.all(in::signed), in.flag());
       case 3 -> new Held(in.count());
       default -> throw new MalformedException("unknown kind of answer");
     };

@@ -33,11 +33,13 @@ final class Reads {
   private static final class Read {
     final Request request;
     int awaitedSites;
+    int heardSites;
     boolean complete;
 
-    Read(Request request, int awaitedSites, boolean complete) {
+    Read(Request request, int awaitedSites, int heardSites, boolean complete) {
       this.request = request;
       this.awaitedSites = awaitedSites;
+      this.heardSites = heardSites;
       this.complete = complete;
     }
   }
@@ -67,9 +69,10 @@ final class Reads {
 
   /** A balance for when the steward is out of reach: only what this site can vouch for. */
   Answer partialBalance(Key account) {
-    List<Long> held = new ArrayList<>(Collections.nCopies(site.topology.size(), 0L));
+    List<Long> held =
+        new ArrayList<>(Collections.nCopies(site.topology.size(), Answer.Balance.UNKNOWN));
     held.set(site.self, heldHere(account));
-    return new Answer.Balance(heldHere(account), held, false);
+    return new Answer.Balance(0, held, false);
   }
 
   void poll(long ticket, Request request) {
@@ -77,7 +80,7 @@ final class Reads {
       site.answer(ticket, No.OVERLOADED);
       return;
     }
-    polling.put(ticket, new Read(request, site.uncutSites(), !site.partitioned()));
+    polling.put(ticket, new Read(request, site.uncutSites(), 0, !site.partitioned()));
     int others = site.uncutSites() & ~(1 << site.self);
     site.sendToAll(others == 0 ? 1 << site.self : others, new Poll(ticket, request));
   }
@@ -120,6 +123,7 @@ final class Reads {
     Read read = polling.get(trail.ticket);
     if (read != null) {
       read.complete &= arrived;
+      read.heardSites |= 1 << from;
       stopAwaiting(trail.ticket, read, 1 << from);
     }
     return true;
@@ -145,7 +149,7 @@ final class Reads {
           ticket,
           read.request instanceof Request.Lookup lookup
               ? lookUp(lookup.id().key(), read.complete && !site.inheritedLately(lookup.account()))
-              : balance(read.request.account(), read.complete));
+              : balance(read.request.account(), read.complete, read.heardSites));
     }
   }
 
@@ -162,7 +166,7 @@ final class Reads {
    * charged after its site was polled, and fall short of it, by a gift on its way between holders.
    * But until every ID has arrived and every loss is written off, the ceiling may be too high.
    */
-  private Answer balance(Key account, boolean complete) {
+  private Answer balance(Key account, boolean complete, int heardSites) {
     Book book = steward.read(account);
     long left = Math.max(0, book.ceiling());
     List<Long> held = new ArrayList<>();
@@ -172,6 +176,11 @@ final class Reads {
     }
     long unplaced = complete && !site.counting ? left : Math.min(left, book.pool());
     held.set(site.self, held.get(site.self) + unplaced);
+    for (int holder = 0; !complete && holder < held.size(); holder++) {
+      if ((heardSites >> holder & 1) == 0) {
+        held.set(holder, Answer.Balance.UNKNOWN);
+      }
+    }
     return new Answer.Balance(steward.purchased(account), held, complete);
   }
 
@@ -181,7 +190,7 @@ final class Reads {
         entry -> {
           Read read = entry.getValue();
           read.request.encode(out.count(entry.getKey()));
-          out.count(read.awaitedSites).flag(read.complete);
+          out.count(read.awaitedSites).count(read.heardSites).flag(read.complete);
         });
     out.all(
         trails.entrySet(),
@@ -194,7 +203,10 @@ final class Reads {
 
   void load(Decoder in) {
     in.repeat(
-        () -> polling.put(in.count(), new Read(Request.decode(in), (int) in.count(), in.flag())));
+        () ->
+            polling.put(
+                in.count(),
+                new Read(Request.decode(in), (int) in.count(), (int) in.count(), in.flag())));
     in.repeat(
         () ->
             trails.put(

@@ -98,20 +98,24 @@ public final class Translator {
       case Answer.Yes yes -> new Reply.Yes(yes.units(), name(yes.site()), yes.replayed());
       case No no -> problems[no.ordinal()];
       case Answer.Held held -> new Reply.LocalBalance(sites.get(here), held.units());
-      case Answer.Balance balance -> {
-        Map<String, Long> held = new LinkedHashMap<>();
-        long redeemed = balance.purchased();
-        for (int site = 0; site < balance.heldBySite().size(); site++) {
-          long units = balance.heldBySite().get(site);
-          if (units > 0 || !roster.isFenced(site)) {
-            held.put(name(site), units);
-          }
-          redeemed -= units;
-        }
-        yield new Reply.Balance(
-            balance.purchased(), Math.max(0, redeemed), held, balance.complete());
-      }
+      case Answer.Balance balance -> balance(balance, roster);
     };
+  }
+
+  private Reply balance(Answer.Balance balance, Roster roster) {
+    Map<String, Long> held = new LinkedHashMap<>();
+    for (int site = 0; site < balance.heldBySite().size(); site++) {
+      long units = balance.heldBySite().get(site);
+      if (units != Answer.Balance.UNKNOWN && (units > 0 || !roster.isFenced(site))) {
+        held.put(name(site), units);
+      }
+    }
+    if (!balance.complete()) {
+      return new Reply.PartialBalance(held);
+    }
+    long remaining = held.values().stream().mapToLong(Long::longValue).sum();
+    return new Reply.Balance(
+        balance.purchased(), Math.max(0, balance.purchased() - remaining), held);
   }
 
   private static Reply problem(No no) {

@@ -47,6 +47,33 @@ class HttpDoorTest {
   }
 
   @Test
+  void leavesOutOfABalanceWhatIsNotKnown() {
+    assertThat(http.get("/v1/accounts/partial").body())
+        .isEqualTo("{\"held\":{\"iad\":70},\"complete\":false}\n");
+  }
+
+  @Test
+  void quotesRoundAnIdAreNoPartOfIt() {
+    for (String key : List.of("job-1", "\"job-1\"", "\"\\\"a\\\\b\\\"\"", "a\"b\\", "\"")) {
+      assertThat(http.post(REDEMPTIONS, key, "{\"units\":1}").status()).as(key).isEqualTo(200);
+    }
+    http.get(REDEMPTIONS + "/%22a%5Cb%22");
+
+    assertThat(server.node.calls())
+        .extracting(Call::id)
+        .containsExactly("job-1", "job-1", "\"a\\b\"", "a\"b\\", "\"", "\"a\\b\"");
+  }
+
+  @Test
+  void takesNoQuotedIdThatCouldBeReadTwoWays() {
+    for (String key : List.of("\"\"", "\"a\"b\"", "\"a\\b\"", "\"a\\\"", "\"a\",\"b\"")) {
+      assertThat(http.post(REDEMPTIONS, key, "{\"units\":1}").outcome())
+          .as(key)
+          .isEqualTo("400 invalid");
+    }
+  }
+
+  @Test
   void takesNoBodyThatCouldBeReadTwoWays() {
     for (String body :
         """

@@ -102,7 +102,10 @@ public final class ScriptedNode implements Backend, Orders {
     return switch (call.kind()) {
       case PURCHASE, REDEEM -> new Reply.Yes(call.units(), "iad", false);
       case LOOKUP -> new Reply.Yes(3, "fra", true);
-      case BALANCE -> new Reply.Balance(100, 30, Map.of("iad", 70L), true);
+      case BALANCE ->
+          call.account().equals("partial")
+              ? new Reply.PartialBalance(Map.of("iad", 70L))
+              : new Reply.Balance(100, 30, Map.of("iad", 70L));
       case LOCAL_BALANCE -> new Reply.LocalBalance("iad", 70);
     };
   }

@@ -259,7 +259,6 @@ final class Disaster {
             .mapToLong(Loss::units)
             .max()
             .orElse(0);
-    assertThat(balance.complete()).isTrue();
     assertThat(balance.remaining()).as("what %s has left", name).isEqualTo(held);
     assertThat(balance.purchased()).isLessThanOrEqualTo(bought);
     assertThat(held + ledger(doomed).held(account) + spent(account, _ -> true))

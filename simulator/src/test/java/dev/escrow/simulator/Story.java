@@ -77,7 +77,7 @@ final class Story {
     }
 
     boolean complete() {
-      return answer().equals("yes") && reply instanceof Reply.Balance read && read.complete();
+      return answer().equals("yes") && reply instanceof Reply.Balance;
     }
 
     long tookMillis() {

@@ -72,7 +72,7 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
   @Override
   public void getBalance(BalanceRequest request, StreamObserver<Balance> out) {
     Call call = Call.balance(request.getAccount());
-    answer(call, out, reply -> Messages.toMessage((Reply.Balance) reply));
+    answer(call, out, EscrowService::balance);
   }
 
   @Override
@@ -156,6 +156,12 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
 
   private static Receipt receipt(Reply reply) {
     return Messages.toMessage((Reply.Yes) reply);
+  }
+
+  private static Balance balance(Reply reply) {
+    return reply instanceof Reply.PartialBalance partial
+        ? Messages.toMessage(partial)
+        : Messages.toMessage((Reply.Balance) reply);
   }
 
   private EventExecutor currentThread() {

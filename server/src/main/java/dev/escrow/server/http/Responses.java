@@ -59,7 +59,13 @@ final class Responses {
                 out.writeNumberField("redeemed", balance.redeemed());
                 out.writeNumberField("remaining", balance.remaining());
                 out.writeObjectField("held", balance.held());
-                out.writeBooleanField("complete", balance.complete());
+                out.writeBooleanField("complete", true);
+              });
+      case Reply.PartialBalance partial ->
+          json(
+              out -> {
+                out.writeObjectField("held", partial.held());
+                out.writeBooleanField("complete", false);
               });
       case Reply.LocalBalance local ->
           json(

@@ -154,9 +154,16 @@ final class Router {
     if (ids.size() != 1) {
       return invalid(kind, access, "send the request's ID in one Idempotency-Key header");
     }
+    String id = RequestHeaders.id(ids.getFirst());
+    if (id == null) {
+      return invalid(
+          kind,
+          access,
+          "in a quoted Idempotency-Key, write a quote as \\\" and a backslash as \\\\");
+    }
     long units = units(body);
     return units > 0
-        ? new ToNode(new Call(kind, account, ids.getFirst(), units))
+        ? new ToNode(new Call(kind, account, id, units))
         : invalid(kind, access, "the body is {\"units\": N}, N from 1 to " + Call.MAX_UNITS);
   }
 

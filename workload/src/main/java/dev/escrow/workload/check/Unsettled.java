@@ -20,11 +20,13 @@ final class Unsettled {
     fail(last, "no final answer in time");
   }
 
+  void incomplete(Attempt read) {
+    fail(read, "a site is still out of reach");
+  }
+
   void settled(Attempt read, Reply.Balance balance) {
     long held = balance.held().values().stream().mapToLong(units -> units).sum();
-    if (!balance.complete()) {
-      fail(read, "a site is still out of reach");
-    } else if (held + balance.redeemed() != balance.purchased()) {
+    if (held + balance.redeemed() != balance.purchased()) {
       fail(read, "held plus redeemed differs from purchased");
     } else if (balance.held().values().stream().anyMatch(units -> units < 0)) {
       fail(read, "a site holds less than nothing");

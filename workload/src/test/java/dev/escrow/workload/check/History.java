@@ -80,7 +80,12 @@ final class History {
 
   void audit(long purchased, long redeemed, long held, boolean complete) {
     Try read = new Id(Request.OWN_ID, Call.balance("acme")).at(EAST, 60_000);
-    read.ends(5, new Reply.Balance(purchased, redeemed, Map.of("east", held), complete));
+    Map<String, Long> bySite = Map.of("east", held);
+    read.ends(
+        5,
+        complete
+            ? new Reply.Balance(purchased, redeemed, bySite)
+            : new Reply.PartialBalance(bySite));
     events.add(new Event(60_005, () -> checker.settled(read.attempt)));
   }
 

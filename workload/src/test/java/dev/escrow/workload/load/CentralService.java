@@ -74,7 +74,7 @@ class CentralService {
 
   Reply balance(Account account) {
     Map<String, Long> held = Map.of("hub", account.purchased - account.redeemed);
-    return new Reply.Balance(account.purchased, account.redeemed, held, true);
+    return new Reply.Balance(account.purchased, account.redeemed, held);
   }
 
   final Account account(Call call) {

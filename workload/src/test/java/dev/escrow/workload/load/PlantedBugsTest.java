@@ -99,7 +99,7 @@ class PlantedBugsTest {
         new CentralService() {
           @Override
           Reply balance(Account account) {
-            return new Reply.Balance(account.purchased, account.redeemed, Map.of(), true);
+            return new Reply.Balance(account.purchased, account.redeemed, Map.of());
           }
         };
     assertThat(failedChecks(service)).containsOnly(Check.UNSETTLED);
