@@ -2,6 +2,7 @@ package dev.escrow.workload.check;
 
 import static dev.escrow.workload.check.Limits.ADJUST_NANOS;
 import static dev.escrow.workload.check.Limits.CONNECTED_NANOS;
+import static dev.escrow.workload.check.Limits.FETCH_NANOS;
 import static dev.escrow.workload.check.Limits.PARTITIONED_NANOS;
 
 import dev.escrow.api.Code;
@@ -110,7 +111,10 @@ final class Late {
     if (deciderUnknown || Stretch.has(end.era.outOfReach(site), attempt.decidingSite())) {
       return Excuse.DECIDER_OUT_OF_REACH;
     }
-    boolean fetching = end.era.reachesAnother(site) && !fetchIsOverdue(attempt, end, allowedNanos);
+    boolean fetching =
+        attempt.endedNanos - attempt.sentNanos >= FETCH_NANOS
+            && end.era.reachesAnother(site)
+            && !fetchIsOverdue(attempt, end, allowedNanos);
     return fetching ? Excuse.FETCHING_RIGHTS : null;
   }
 

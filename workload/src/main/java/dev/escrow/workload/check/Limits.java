@@ -5,6 +5,9 @@ final class Limits {
   static final long CONNECTED_NANOS = 500_000_000;
   static final long PARTITIONED_NANOS = 200_000_000;
 
+  /** How long a partitioned site must wait for a reachable one before it says "unavailable". */
+  static final long FETCH_NANOS = 150_000_000;
+
   /** What it allows for a cut, a heal, a detour or a failover to be dealt with. */
   static final long ADJUST_NANOS = 1_000_000_000;
 

@@ -109,11 +109,19 @@ class LateTest {
   }
 
   @Test
+  void aReachableSiteMustBeGiven150MsToReply() {
+    var h = new History(isolate(FAR));
+    h.redeem(1).at(EAST, 12_000).gets(UNAVAILABLE, 150);
+    h.redeem(1).at(EAST, 13_000).gets(UNAVAILABLE, 149);
+    h.isLateOnlyLast(Excuse.FETCHING_RIGHTS);
+  }
+
+  @Test
   void theyRunFromTheFirstAttemptAtANodeThatCouldFetch() {
     var restart = new Fault.Stop(Nodes.of(EAST, Pick.LEADER), false, Fault.Disk.INTACT, 0);
     var h = new History(isolate(FAR), Fault.once(5, 1, restart));
     h.cluster.notReady.add(new NodeRef(EAST, 0));
-    var id = h.redeem(1).at(EAST, 12_000).onNode(0).gets(UNAVAILABLE, 2);
+    var id = h.redeem(1).at(EAST, 12_000).onNode(0).gets(UNAVAILABLE, 150);
     id.at(EAST, 14_000).gets(UNAVAILABLE, 180).at(EAST, 14_501).gets(UNAVAILABLE, 180);
     h.isLateOnlyLast(Excuse.FETCHING_RIGHTS);
   }
