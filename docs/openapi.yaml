@@ -3,7 +3,8 @@ info:
   title: escrow
   version: "1"
   description: |
-    Prepaid units that can be spent at any site. Any node of a site answers, within 2 seconds.
+    Prepaid units that can be spent at any site. Any node of a site answers, within 2 seconds
+    unless the caller sends `Prefer: wait`.
     contract.md says what the answers promise.
 
     Requests may be pipelined. They are then answered in order but run at the same time, so wait
@@ -24,6 +25,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Account"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Prefer"
       requestBody: {$ref: "#/components/requestBodies/Units"}
       responses:
         "200":
@@ -54,6 +56,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Account"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Prefer"
       requestBody: {$ref: "#/components/requestBodies/Units"}
       responses:
         "200": {$ref: "#/components/responses/Receipt"}
@@ -79,6 +82,7 @@ paths:
           required: true
           description: Percent-encoded. A `+` is a plus.
           schema: {$ref: "#/components/schemas/Id"}
+        - $ref: "#/components/parameters/Prefer"
       responses:
         "200": {$ref: "#/components/responses/Receipt"}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -480,6 +484,15 @@ components:
       in: query
       description: The `next` of the page before.
       schema: {type: integer}
+    Prefer:
+      name: Prefer
+      in: header
+      description: >-
+        `wait=N` (RFC 7240) asks for a decision instead of speed. The node keeps trying for up to N
+        seconds, at most 60, where during a partition it would otherwise answer `unavailable` after
+        150 ms. Give your own timeout more than N. A yes can say `replayed` if one of the node's own
+        retries fetched it. A node that has 4,096 such calls open ignores the preference.
+      schema: {type: string, examples: [wait=5]}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -643,6 +656,7 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Unavailable:
       description: >-
-        `unavailable`: no decision yet, so retry with the same ID. Or `cut_off`: this site's rights
+        `unavailable`: no decision yet, so retry with the same ID; the detail names the site that is
+        needed. Or `cut_off`: this site's rights
         are too few and the rest is out of reach; not charged.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}

@@ -17,6 +17,7 @@ The first two have stories in `BusyMachinesTest`. For an operator, a node now co
 
 **Giving up at 100 ms** doubles the slack. It costs a retry to those whose answer would have come by 150, and a refusal is now [kept](racers.md#saying-no-within-200-ms) after 50 ms in the ledger, not 100.
 We first did it in any partition, and two stories failed: a call made as a cut's first second ends needs its 150 ms to hear the cut declared. A third failed for purchases that wait for a receipt. Both keep 150.
+We have since [gone back to 150 ms everywhere](waiting-for-a-decision.md), because the contract requires it.
 
 **The check's reading.** Both late answers before the audit in one run of `churn`, and the only one in the next, were of the third kind. The node is right to say `unavailable`, and the retry begins the first real fetch.
 We infer that the 7 or 8 such retries in earlier runs of `faults` were the same. We infer too that a simulated node starts too quickly to show it.

@@ -2,8 +2,12 @@ package dev.escrow.api;
 
 import org.jspecify.annotations.Nullable;
 
-/** What a caller can ask. Any call can be built; {@link #problem} tells whether it is valid. */
-public record Call(Kind kind, String account, String id, long units) {
+/**
+ * What a caller can ask. Any call can be built; {@link #problem} tells whether it is valid.
+ *
+ * @param awaitsDecision see {@link #awaitingDecision}
+ */
+public record Call(Kind kind, String account, String id, long units, boolean awaitsDecision) {
   /** The most that an account may ever buy, so that JSON readers keep every figure exact. */
   public static final long MAX_UNITS = (1L << 53) - 1;
 
@@ -17,6 +21,10 @@ public record Call(Kind kind, String account, String id, long units) {
     LOOKUP,
     BALANCE,
     LOCAL_BALANCE
+  }
+
+  public Call(Kind kind, String account, String id, long units) {
+    this(kind, account, id, units, false);
   }
 
   public static Call purchase(String account, String id, long units) {
@@ -37,6 +45,15 @@ public record Call(Kind kind, String account, String id, long units) {
 
   public static Call localBalance(String account) {
     return new Call(Kind.LOCAL_BALANCE, account, "", 0);
+  }
+
+  /**
+   * The same call, from a caller who wants a decision more than a prompt answer, like HTTP's {@code
+   * Prefer: wait}. The node keeps trying until the call's timeout, where during a partition it
+   * would otherwise answer {@code unavailable} after 150 ms.
+   */
+  public Call awaitingDecision() {
+    return new Call(kind, account, id, units, true);
   }
 
   /** What the caller must change, or null if nothing. */

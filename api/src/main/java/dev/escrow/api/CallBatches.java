@@ -32,6 +32,7 @@ public final class CallBatches {
         .setAccount(call.account())
         .setId(call.id())
         .setUnits(call.units())
+        .setAwaitDecision(call.awaitsDecision())
         .setTimeoutMicros((int) Math.max(1, Math.min(timeoutNanos, MAX_TIMEOUT_NANOS) / 1000))
         .build();
   }
@@ -56,7 +57,10 @@ public final class CallBatches {
         String detail = "no kind of call has the number " + message.getKindValue();
         receiver.reject(message.getTag(), new Reply.Problem(Code.INVALID, detail));
       } else {
-        receiver.call(message.getTag(), call, sentNanos + timeoutNanos(message));
+        receiver.call(
+            message.getTag(),
+            message.getAwaitDecision() ? call.awaitingDecision() : call,
+            sentNanos + timeoutNanos(message));
       }
     }
   }

@@ -49,7 +49,7 @@ abstract class UnitsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (EscrowClient client = cluster.connect(cluster.site())) {
       String sentId = id == null ? client.newId() : id;
-      Reply reply = client.call(new Call(kind, account, sentId, units));
+      Reply reply = client.call(new Call(kind, account, sentId, units).awaitingDecision());
       ObjectNode json = Output.toJson(reply).put("account", account).put("id", sentId);
       if (reply instanceof Reply.Yes yes) {
         output.print(

@@ -49,7 +49,7 @@ final class Redemptions {
 
   /**
    * While partitioned, the caller of one that has been parked this long may have been told to
-   * retry. That is done at 100 ms, which include the way into the log and two commits.
+   * retry. That is done at 150 ms, which include the way into the log and two slow commits.
    */
   private static final long PATIENCE_MILLIS = 50;
 

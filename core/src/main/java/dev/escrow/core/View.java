@@ -25,11 +25,6 @@ public record View(int notUp, int cut, int watched, int blocked) {
     return (notUp >> site & 1) == 0;
   }
 
-  /** Whether some site is cut off, and none is only silent. */
-  public boolean isKnownCut() {
-    return cut != 0 && cut == notUp;
-  }
-
   /** The same for these sites alone, and with those others cut off. */
   View among(int sites, int cutOff) {
     return new View((notUp & sites) | cutOff, (cut & sites) | cutOff, watched, blocked);

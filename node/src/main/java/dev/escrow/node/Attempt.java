@@ -10,7 +10,12 @@ final class Attempt {
 
   /** Where an answer goes: a caller, another node of this site, or another site. */
   interface Origin {
-    void answer(long tag, Answer answer);
+    void answer(Attempt attempt, Answer answer);
+
+    /** See {@link Caller#isWaiting}. */
+    default boolean isWaiting() {
+      return true;
+    }
 
     /** Only a sender that may send the attempt again has a use for its ticket. */
     default void parked(long tag, long ticket) {}
@@ -66,8 +71,11 @@ final class Attempt {
   /** Whether, in a partition, it waits until the last moment before it is told to retry. */
   boolean patient;
 
-  /** Whether some site was cut off when it came, and none was in doubt. */
-  boolean cameInKnownCut;
+  /** Whether its caller asked to be kept waiting for a decision, up to the deadline. */
+  boolean awaitsDecision;
+
+  /** Whether an attempt that this one took the place of may have been charged. */
+  private boolean followsUndecided;
 
   boolean done;
 
@@ -96,17 +104,23 @@ final class Attempt {
         new Attempt(number, request, nowNanos, copy.deadlineNanos(), source, origin, number);
     attempt.awaitedNanos = copy.awaitedNanos();
     attempt.ticket = copy.ticket();
+    attempt.awaitsDecision = copy.awaitsDecision();
     attempt.firstSentNanos = copy.firstSentNanos();
     attempt.askedNanos = copy.firstSentNanos().orElse(nowNanos);
     return attempt;
   }
 
-  /** The attempt that takes this one's place when the node tries again for the same caller. */
-  Attempt successor(long nextNumber, long nowNanos) {
+  /**
+   * The attempt that takes this one's place when the node tries again for the same caller. After an
+   * undecided one it is like the caller's own retry, which may be answered with a replay.
+   */
+  Attempt successor(long nextNumber, long nowNanos, boolean undecided) {
     var next = new Attempt(nextNumber, request, nowNanos, deadlineNanos, source, origin, tag);
     next.askedNanos = askedNanos;
     next.awaitedNanos = awaitedNanos;
-    next.firstSentNanos = firstSentNanos;
+    next.awaitsDecision = awaitsDecision;
+    next.followsUndecided = followsUndecided || undecided;
+    next.firstSentNanos = undecided ? OptionalLong.empty() : firstSentNanos;
     return next;
   }
 
@@ -154,6 +168,7 @@ final class Attempt {
             ? OptionalLong.of(firstSentNanos.getAsLong() + theirClockAheadNanos)
             : firstSentNanos,
         ticket,
+        awaitsDecision,
         request);
   }
 
@@ -167,6 +182,11 @@ final class Attempt {
   /** As far as is known yet. */
   boolean needsAnotherSite() {
     return goesElsewhere || ticket != NO_TICKET;
+  }
+
+  /** Whether the same call may have been charged through an earlier copy or attempt. */
+  boolean mayHaveCounted() {
+    return isResent() || followsUndecided;
   }
 
   boolean isResent() {

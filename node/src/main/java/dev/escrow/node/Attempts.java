@@ -1,7 +1,6 @@
 package dev.escrow.node;
 
 import dev.escrow.core.Answer;
-import dev.escrow.core.Request;
 import dev.escrow.host.Loop;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -15,16 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** The attempts that wait at this node. Each is answered once, and in time. */
 final class Attempts {
   /**
-   * Half of the promised 200 ms, for one that waits for another site. Its retry finds that wait
-   * further on, so slack costs it little. While a site is only silent it waits longer, since the
-   * verdict on that site may come meanwhile.
+   * How long the contract has a partitioned site wait for a reachable one. The rest of the promised
+   * 200 ms is for a tick, the trips to and from a caller, and a pause of either.
    */
-  private static final long FETCH_PATIENCE_NANOS = Millis.toNanos(100);
-
-  /** The promised 200 ms, less a tick, the trips to and from a caller, and a pause of either. */
   static final long PARTITIONED_PATIENCE_NANOS = Millis.toNanos(150);
 
-  /** The same with no slack, for one that could never be answered otherwise. */
+  /** The promised 200 ms with no slack, for one that could never be answered otherwise. */
   static final long LAST_MOMENT_NANOS = Millis.toNanos(186);
 
   /** The promised 500 ms, less a tick and the trips to and from a caller. */
@@ -41,6 +36,12 @@ final class Attempts {
 
   private static final int MAX_WAITING = 200_000;
 
+  /** More are treated as ordinary attempts, or in a long cut they could fill the node. */
+  private static final int MAX_AWAITING_DECISION = 4_096;
+
+  /** The pause before the node tries again for a caller who awaits a decision. */
+  private static final long RETRY_NANOS = Millis.toNanos(200);
+
   private final Loop loop;
   private final RecentEntries recent;
   private final Consumer<Attempt> start;
@@ -48,6 +49,7 @@ final class Attempts {
   private final Set<Attempt.Origin> unflushed = new LinkedHashSet<>();
   private Attempt.@Nullable Origin lastAnswered;
   private int waiting;
+  private int awaitingDecision;
   private long nextNumber;
   private long behindNanos;
   private long backlogEndNanos;
@@ -76,6 +78,8 @@ final class Attempts {
   boolean admit(Attempt attempt) {
     oldestFirst.add(attempt);
     noteDue(attempt);
+    attempt.awaitsDecision &= awaitingDecision < MAX_AWAITING_DECISION;
+    awaitingDecision += attempt.awaitsDecision ? 1 : 0;
     if (++waiting > MAX_WAITING) {
       answer(attempt, Answer.No.OVERLOADED);
     }
@@ -102,24 +106,40 @@ final class Attempts {
       return;
     }
     drop(attempt);
-    if (answer == Answer.No.STALE && attempt.source == Attempt.Source.CALLER) {
-      start.accept(attempt.successor(nextNumber(), loop.nanos()));
-      return;
-    }
     // An earlier copy may have been charged, so it is not known to be turned away.
-    boolean doubtful =
-        attempt.isResent() && (answer == Answer.No.OVERLOADED || answer == Answer.No.DISKS_FULL);
+    boolean turnedAway = answer == Answer.No.OVERLOADED || answer == Answer.No.DISKS_FULL;
+    boolean doubtful = turnedAway && attempt.mayHaveCounted();
     Answer outcome = doubtful ? Answer.No.UNDECIDED : answer;
-    long promisedNanos = outcome == Answer.No.UNDECIDED ? attempt.promisedNanos(loop.nanos()) : 0;
-    if (promisedNanos > 0) {
-      loop.schedule(promisedNanos, () -> tell(attempt, outcome));
+    if (outcome == Answer.No.STALE && attempt.source == Attempt.Source.CALLER) {
+      start.accept(attempt.successor(nextNumber(), loop.nanos(), false));
+    } else if (outcome == Answer.No.UNDECIDED && mayRetry(attempt, RETRY_NANOS)) {
+      awaitingDecision++;
+      loop.schedule(RETRY_NANOS, () -> retry(attempt));
+    } else if (outcome == Answer.No.UNDECIDED && attempt.promisedNanos(loop.nanos()) > 0) {
+      loop.schedule(attempt.promisedNanos(loop.nanos()), () -> tell(attempt, outcome));
     } else {
       tell(attempt, outcome);
     }
   }
 
+  private boolean mayRetry(Attempt attempt, long afterNanos) {
+    return attempt.awaitsDecision
+        && attempt.source == Attempt.Source.CALLER
+        && attempt.deadlineNanos - loop.nanos() > afterNanos
+        && attempt.origin.isWaiting();
+  }
+
+  private void retry(Attempt undecided) {
+    awaitingDecision--;
+    if (mayRetry(undecided, 0)) {
+      start.accept(undecided.successor(nextNumber(), loop.nanos(), true));
+    } else {
+      tell(undecided, Answer.No.UNDECIDED);
+    }
+  }
+
   private void tell(Attempt attempt, Answer answer) {
-    attempt.origin.answer(attempt.tag, answer);
+    attempt.origin.answer(attempt, answer);
     flushSoon(attempt.origin);
   }
 
@@ -145,6 +165,7 @@ final class Attempts {
   void drop(Attempt attempt) {
     attempt.done = true;
     waiting--;
+    awaitingDecision -= attempt.awaitsDecision ? 1 : 0;
   }
 
   void flush() {
@@ -186,11 +207,11 @@ final class Attempts {
     if (nowNanos - soonestDueNanos < 0 && oldestFirst.size() <= 2 * waiting) {
       return;
     }
-    soonestDueNanos = nowNanos + FETCH_PATIENCE_NANOS;
+    soonestDueNanos = nowNanos + PARTITIONED_PATIENCE_NANOS;
     boolean backlog = backlogEndNanos - nowNanos > 0;
     for (Attempt attempt : oldestFirst) {
       long waitedNanos = nowNanos - attempt.askedNanos;
-      boolean young = waitedNanos < FETCH_PATIENCE_NANOS;
+      boolean young = waitedNanos < PARTITIONED_PATIENCE_NANOS;
       if (attempt.done || (young && nowNanos - attempt.deadlineNanos < 0)) {
         continue;
       }
@@ -198,10 +219,11 @@ final class Attempts {
       boolean timed = !attempt.isRead() && attempt.source != Attempt.Source.OTHER_SITE && !queued;
       boolean spared =
           attempt.passedOn && !attempt.isRead() && waitedNanos < ENTERED_PATIENCE_NANOS;
+      long patienceNanos = attempt.patient ? LAST_MOMENT_NANOS : PARTITIONED_PATIENCE_NANOS;
       if ((nowNanos - attempt.deadlineNanos >= 0 && !spared)
-          || (timed
-              && waitedNanos >= patienceNanos(attempt)
-              && (partitioned || heldUp.test(attempt)))) {
+          || (attempt.awaitsDecision
+              ? !attempt.origin.isWaiting()
+              : timed && waitedNanos >= patienceNanos && (partitioned || heldUp.test(attempt)))) {
         answer(attempt, Answer.No.UNDECIDED);
       }
     }
@@ -209,20 +231,8 @@ final class Attempts {
     oldestFirst.forEach(this::noteDue);
   }
 
-  private static long patienceNanos(Attempt attempt) {
-    if (attempt.patient) {
-      return LAST_MOMENT_NANOS;
-    }
-    // A purchase that is parked here fetches nothing, and needs only one round trip.
-    boolean fetching =
-        attempt.request instanceof Request.Redeem
-            ? attempt.needsAnotherSite()
-            : attempt.goesElsewhere;
-    return fetching && attempt.cameInKnownCut ? FETCH_PATIENCE_NANOS : PARTITIONED_PATIENCE_NANOS;
-  }
-
   private void noteDue(Attempt attempt) {
-    long impatientNanos = attempt.askedNanos + FETCH_PATIENCE_NANOS;
+    long impatientNanos = attempt.askedNanos + PARTITIONED_PATIENCE_NANOS;
     long dueNanos =
         attempt.deadlineNanos - impatientNanos < 0 ? attempt.deadlineNanos : impatientNanos;
     if (dueNanos - soonestDueNanos < 0) {

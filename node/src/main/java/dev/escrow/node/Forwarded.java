@@ -15,6 +15,7 @@ import java.util.OptionalLong;
  *     waiting
  * @param firstSentNanos on that clock, and never too late, if an earlier leader had a copy
  * @param ticket under which an earlier copy was parked, or {@link Attempt#NO_TICKET}
+ * @param awaitsDecision see {@link Attempt#awaitsDecision}
  */
 record Forwarded(
     long number,
@@ -22,6 +23,7 @@ record Forwarded(
     long awaitedNanos,
     OptionalLong firstSentNanos,
     long ticket,
+    boolean awaitsDecision,
     Request request) {
   /** What comes back. */
   sealed interface News {
@@ -55,7 +57,13 @@ record Forwarded(
             ? firstSentNanos
             : OptionalLong.of(firstSentNanos.getAsLong() - nanos);
     return new Forwarded(
-        number, deadlineNanos - nanos, awaitedNanos - nanos, sentNanos, ticket, request);
+        number,
+        deadlineNanos - nanos,
+        awaitedNanos - nanos,
+        sentNanos,
+        ticket,
+        awaitsDecision,
+        request);
   }
 
   void encode(Encoder out) {
@@ -63,7 +71,7 @@ record Forwarded(
     out.signed(Math.ceilDiv(deadlineNanos - awaitedNanos, Millis.toNanos(1)));
     out.flag(firstSentNanos.isPresent());
     firstSentNanos.ifPresent(out::word);
-    request.encode(out.count(ticket));
+    request.encode(out.count(ticket).flag(awaitsDecision));
   }
 
   static Forwarded decode(Decoder in) {
@@ -75,6 +83,7 @@ record Forwarded(
         deadlineNanos - Millis.toNanos(in.signed()),
         in.flag() ? OptionalLong.of(in.word()) : OptionalLong.empty(),
         in.count(),
+        in.flag(),
         Request.decode(in));
   }
 }

@@ -273,8 +273,8 @@ final class Forwarding {
     }
 
     @Override
-    public void answer(long tag, Answer answer) {
-      answers.add(new Answered(tag, answer));
+    public void answer(Attempt attempt, Answer answer) {
+      answers.add(new Answered(attempt.tag, answer));
     }
 
     @Override

@@ -168,16 +168,19 @@ public final class Node {
         origin.caller.reply(offer.tag, new Reply.Problem(Code.INVALID, problem));
         origin.flush();
       }
-      case Submission.Valid(Request request) ->
-          admit(
-              new Attempt(
-                  attempts.nextNumber(),
-                  request,
-                  nowNanos,
-                  offer.deadlineNanos,
-                  Attempt.Source.CALLER,
-                  origin,
-                  offer.tag));
+      case Submission.Valid(Request request, boolean awaitsDecision) -> {
+        var attempt =
+            new Attempt(
+                attempts.nextNumber(),
+                request,
+                nowNanos,
+                offer.deadlineNanos,
+                Attempt.Source.CALLER,
+                origin,
+                offer.tag);
+        attempt.awaitsDecision = awaitsDecision;
+        admit(attempt);
+      }
     }
   }
 
@@ -308,11 +311,19 @@ public final class Node {
     }
     // Only the leader knows how long another site will take, and it times the attempt too.
     attempt.patient = leader == null && attempt.goesElsewhere;
-    attempt.cameInKnownCut = ledger.view().isKnownCut();
     ticker.wake();
     if (attempts.admit(attempt)) {
       route(attempt);
     }
+  }
+
+  private Reply reply(Attempt attempt, Answer answer) {
+    if (answer != Answer.No.UNDECIDED) {
+      return translator.reply(answer, site, ledger.topology().roster());
+    }
+    boolean led = serving() && (leader != null || hearsLeader(LEADER_DOUBTED_NANOS));
+    var detail = new UnavailableDetail(translator, ledger, site, view(), led);
+    return new Reply.Problem(Code.UNAVAILABLE, detail.of(attempt));
   }
 
   private void route(Attempt attempt) {
@@ -436,8 +447,13 @@ public final class Node {
 
   private record Replying(Caller caller, Node node) implements Attempt.Origin {
     @Override
-    public void answer(long tag, Answer answer) {
-      caller.reply(tag, node.translator.reply(answer, node.site, node.ledger.topology().roster()));
+    public void answer(Attempt attempt, Answer answer) {
+      caller.reply(attempt.tag, node.reply(attempt, answer));
+    }
+
+    @Override
+    public boolean isWaiting() {
+      return caller.isWaiting();
     }
 
     @Override

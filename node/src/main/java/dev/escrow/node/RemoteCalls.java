@@ -279,7 +279,8 @@ final class RemoteCalls implements Attempt.Origin {
   }
 
   @Override
-  public void answer(long tag, Answer answer) {
+  public void answer(Attempt attempt, Answer answer) {
+    long tag = attempt.tag;
     Received call = received.get(tag);
     if (call == null || (call.fromEarlierLeader && !(answer instanceof Answer.Yes))) {
       received.remove(tag);

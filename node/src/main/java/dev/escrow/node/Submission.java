@@ -4,7 +4,11 @@ import dev.escrow.core.Request;
 
 /** A call that has been checked and fingerprinted, off the node's loop. */
 public sealed interface Submission {
-  record Valid(Request request) implements Submission {}
+  record Valid(Request request, boolean awaitsDecision) implements Submission {
+    public Valid(Request request) {
+      this(request, false);
+    }
+  }
 
   record Invalid(String problem) implements Submission {}
 }

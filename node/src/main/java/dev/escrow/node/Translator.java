@@ -53,7 +53,8 @@ public final class Translator {
           case LOOKUP -> new Request.Lookup(account, id(account, call, minted));
           case BALANCE -> new Request.Balance(account);
           case LOCAL_BALANCE -> new Request.LocalBalance(account);
-        });
+        },
+        call.awaitsDecision());
   }
 
   /** The position of a site, or -1. */
@@ -75,7 +76,7 @@ public final class Translator {
   /** An operator's order about a purchase under an own ID. */
   Submission reconcile(String account, String id, boolean block) {
     Submission prepared = prepare(Call.purchase(account, id, 1));
-    if (!(prepared instanceof Submission.Valid(Request.Purchase purchase))) {
+    if (!(prepared instanceof Submission.Valid(Request.Purchase purchase, _))) {
       return prepared;
     }
     return purchase.id().minted()

@@ -72,6 +72,17 @@ class GrpcDoorTest {
   }
 
   @Test
+  void aSingleCallOrOneOnAStreamMayAwaitADecision() throws Exception {
+    stub.redeem(redemption("acme").toBuilder().setWaitSeconds(30).build());
+    new TestStream(server.grpc(server.admin)).ask(Call.redeem("acme", "job", 1).awaitingDecision());
+
+    assertThat(server.node.seen)
+        .hasSize(2)
+        .allMatch(seen -> seen.call().awaitsDecision())
+        .allMatch(seen -> seen.timeLeftNanos() > SECONDS.toNanos(20));
+  }
+
+  @Test
   void aStreamSpeaksFirstAnswersPingsAndTellsWhoLeads() throws Exception {
     var stream = new TestStream(server.grpc(server.admin));
     await("its greeting", () -> stream.batches.size() == 1);

@@ -5,9 +5,12 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.node.Caller;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -71,6 +74,38 @@ class HttpDoorTest {
           .as(key)
           .isEqualTo("400 invalid");
     }
+  }
+
+  @Test
+  void waitsForADecisionForAsLongAsTheCallerPrefers() {
+    Map<String, Integer> seconds =
+        Map.of("wait=10", 10, "respond-async, WAIT = \"5\";x, wait=9", 5, "wait=99999999999", 60);
+    seconds.forEach(
+        (preference, expected) -> {
+          ScriptedNode.Seen seen = preferring(preference);
+          assertThat(seen.call().awaitsDecision()).isTrue();
+          assertThat(seen.timeLeftNanos() / 1e9).isBetween(expected - 2.0, expected + 0.0);
+        });
+    for (String ignored : List.of("wait=0", "wait=-1", "wait", "await=5", "return=minimal")) {
+      assertThat(preferring(ignored).call().awaitsDecision()).as(ignored).isFalse();
+    }
+  }
+
+  private ScriptedNode.Seen preferring(String preference) {
+    http.ask(http.start("GET", REDEMPTIONS + "/job") + "Prefer: " + preference + "\r\n\r\n");
+    return server.node.seen.remove();
+  }
+
+  @Test
+  void tellsTheNodeWhenACallerHasHungUp() throws Exception {
+    http.send(http.posting("/v1/accounts/held/redemptions", "job", "{\"units\":1}"));
+    await("the call", () -> !server.node.seen.isEmpty());
+    Caller caller = server.node.seen.remove().caller();
+    assertThat(caller.isWaiting()).isTrue();
+
+    http.socket.close();
+    await("the hang-up", () -> !caller.isWaiting());
+    server.node.release();
   }
 
   @Test

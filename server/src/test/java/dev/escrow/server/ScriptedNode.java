@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * the account {@code held} gets nothing until it is released.
  */
 public final class ScriptedNode implements Backend, Orders {
-  record Seen(Call call, long timeLeftNanos) {}
+  record Seen(Call call, long timeLeftNanos, Caller caller) {}
 
   final Queue<Seen> seen = new ConcurrentLinkedQueue<>();
   final Queue<String> ordered = new ConcurrentLinkedQueue<>();
@@ -80,7 +80,7 @@ public final class ScriptedNode implements Backend, Orders {
           caller.flush();
         };
     return () -> {
-      seen.add(new Seen(call, deadlineNanos - loop.nanos()));
+      seen.add(new Seen(call, deadlineNanos - loop.nanos(), caller));
       if (call.account().equals("held")) {
         held.add(answer);
       } else {

@@ -18,6 +18,8 @@ class BusyMachinesTest {
       story.overwork(story.leader("syd"), 30);
       fetching.gets("unavailable", 195);
       forwarded.gets("unavailable", 195);
+      assertThat(Math.min(fetching.tookMillis(), forwarded.tookMillis()))
+          .isGreaterThanOrEqualTo(150);
       story.pass(1000);
     }
   }

@@ -2,6 +2,7 @@ package dev.escrow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.api.Call;
 import dev.escrow.workload.model.Client;
 import dev.escrow.workload.model.Dist;
 import dev.escrow.workload.model.Group;
@@ -10,11 +11,27 @@ import dev.escrow.workload.model.Target;
 import dev.escrow.workload.model.Wan;
 import dev.escrow.workload.model.Weights;
 import dev.escrow.workload.model.Workload;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ShortTimeoutsTest {
+  @Test
+  void aRedemptionThatOutlastsItsCallersTimeoutSucceedsOnARetry() {
+    var story = new Story(3, "iad", "sin", "jnb");
+    story.buy("jnb", story.mintedId("jnb"), 900).answer();
+    story.pass(2000);
+    Call all = Call.redeem(Story.ACCOUNT, story.ownId(), 900);
+    Duration timeout = Duration.ofMillis(100);
+    Story.Asked first = story.ask(story.follower("sin", 1), all, timeout);
+    story.pass(100);
+    assertThat(first.isAnswered()).isFalse();
+    story.pass(400);
+
+    story.ask(story.follower("sin", 2), all, timeout).gets("yes", 100);
+  }
+
   @Test
   void theAuditReadsBalancesThatTakeLongerThanItsCallersWait() {
     Wan wan = Story.NETWORK;

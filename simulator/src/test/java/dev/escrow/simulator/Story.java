@@ -45,6 +45,7 @@ final class Story {
   final class Asked implements Caller {
     private final long sentNanos = world.nanos();
     private long tookMillis;
+    private boolean hungUp;
     private @Nullable Reply reply;
 
     @Override
@@ -55,6 +56,19 @@ final class Story {
 
     @Override
     public void flush() {}
+
+    @Override
+    public boolean isWaiting() {
+      return !hungUp;
+    }
+
+    void hangUp() {
+      hungUp = true;
+    }
+
+    String detail() {
+      return ((Reply.Problem) reply()).detail();
+    }
 
     /** Waits for the reply, and gives "yes" or the problem's code. */
     String answer() {
@@ -140,10 +154,14 @@ final class Story {
   }
 
   Asked ask(NodeRef at, Call call) {
+    return ask(at, call, Duration.ofSeconds(2));
+  }
+
+  Asked ask(NodeRef at, Call call, Duration timeout) {
     var running = requireNonNull(cluster.site(at.site()).get(at.node()).running());
     Node node = running.node();
     var asked = new Asked();
-    long deadlineNanos = running.loop().nanos() + Duration.ofSeconds(2).toNanos();
+    long deadlineNanos = running.loop().nanos() + timeout.toNanos();
     running.loop().execute(() -> node.submit(node.prepare(call), deadlineNanos, asked, 0));
     return asked;
   }

@@ -124,6 +124,8 @@ public final class Lobby {
     private volatile long crossingNanos;
     private volatile long nodeBehindNanos;
 
+    private volatile boolean hungUp;
+
     private Session(ScheduledExecutorService thread, Listener listener) {
       this.thread = thread;
       this.listener = listener;
@@ -170,6 +172,11 @@ public final class Lobby {
         intake = backend.intake(outbox);
         offered = 0;
       }
+    }
+
+    /** From any thread: the caller may have gone, so the node stops retrying calls for it. */
+    public void hangUp() {
+      hungUp = true;
     }
 
     /** Runs the task here once the loop has had a turn, which shows that it is not stuck. */
@@ -235,6 +242,11 @@ public final class Lobby {
       public void reply(long ticket, Reply reply) {
         answered.add((int) ticket);
         replies.add(reply);
+      }
+
+      @Override
+      public boolean isWaiting() {
+        return !hungUp && !closed;
       }
 
       @Override

@@ -1,6 +1,7 @@
 package dev.escrow.server.grpc;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
@@ -56,29 +57,29 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
 
   @Override
   public void purchase(PurchaseRequest request, StreamObserver<Receipt> out) {
-    answer(Messages.toCall(request), out, EscrowService::receipt);
+    answer(Messages.toCall(request), request.getWaitSeconds(), out, EscrowService::receipt);
   }
 
   @Override
   public void redeem(RedeemRequest request, StreamObserver<Receipt> out) {
-    answer(Messages.toCall(request), out, EscrowService::receipt);
+    answer(Messages.toCall(request), request.getWaitSeconds(), out, EscrowService::receipt);
   }
 
   @Override
   public void lookup(LookupRequest request, StreamObserver<Receipt> out) {
-    answer(Messages.toCall(request), out, EscrowService::receipt);
+    answer(Messages.toCall(request), request.getWaitSeconds(), out, EscrowService::receipt);
   }
 
   @Override
   public void getBalance(BalanceRequest request, StreamObserver<Balance> out) {
     Call call = Call.balance(request.getAccount());
-    answer(call, out, EscrowService::balance);
+    answer(call, 0, out, EscrowService::balance);
   }
 
   @Override
   public void getLocalBalance(BalanceRequest request, StreamObserver<LocalBalance> out) {
     Call call = Call.localBalance(request.getAccount());
-    answer(call, out, reply -> Messages.toMessage((Reply.LocalBalance) reply));
+    answer(call, 0, out, reply -> Messages.toMessage((Reply.LocalBalance) reply));
   }
 
   @Override
@@ -124,7 +125,8 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
         : CallBatches.DEFAULT_GAP_NANOS;
   }
 
-  private <T> void answer(Call call, StreamObserver<T> out, Function<Reply, T> toMessage) {
+  private <T> void answer(
+      Call call, int waitSeconds, StreamObserver<T> out, Function<Reply, T> toMessage) {
     Lobby.Session session =
         lobby.open(
             currentThread(),
@@ -143,15 +145,26 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
               public void flush() {}
             });
     long now = lobby.nanos();
-    session.offer(0, call, Credentials.ACCESS.get().get(), now, now + timeoutNanos());
+    long deadlineNanos = now + timeoutNanos(Integer.toUnsignedLong(waitSeconds));
+    if (waitSeconds != 0) {
+      Context.current().addListener(_ -> session.hangUp(), Runnable::run);
+    }
+    Call offered = waitSeconds == 0 ? call : call.awaitingDecision();
+    session.offer(0, offered, Credentials.ACCESS.get().get(), now, deadlineNanos);
     session.submit();
   }
 
-  private static long timeoutNanos() {
+  /** The shorter of the wait that the caller asked for and its deadline, if it gave either. */
+  private static long timeoutNanos(long waitSeconds) {
     Deadline deadline = Context.current().getDeadline();
-    return deadline == null
-        ? CallBatches.DEFAULT_TIMEOUT_NANOS
-        : Math.min(deadline.timeRemaining(NANOSECONDS), CallBatches.MAX_TIMEOUT_NANOS);
+    if (deadline == null && waitSeconds == 0) {
+      return CallBatches.DEFAULT_TIMEOUT_NANOS;
+    }
+    long nanos = CallBatches.MAX_TIMEOUT_NANOS;
+    if (waitSeconds > 0) {
+      nanos = Math.min(nanos, SECONDS.toNanos(waitSeconds));
+    }
+    return deadline == null ? nanos : Math.min(nanos, deadline.timeRemaining(NANOSECONDS));
   }
 
   private static Receipt receipt(Reply reply) {

@@ -69,6 +69,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     Runnable closed =
         () -> {
           ended = true;
+          session.hangUp();
           unread.clear();
           onEnd.run();
         };

@@ -33,6 +33,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AsciiString;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -52,6 +53,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private static final int MAX_PIPELINED = 256;
   static final int PATIENCE_SECONDS = 60;
   private static final int MAX_BODY_BYTES = 4 << 10;
+  private static final AsciiString PREFER = AsciiString.cached("prefer");
 
   /** A request's place in the line of responses. */
   private static final class Turn {
@@ -98,6 +100,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
             .scheduleWithFixedDelay(
                 connection::closeIfStalled, PATIENCE_SECONDS, PATIENCE_SECONDS, SECONDS);
     socket.closeFuture().addListener(closed -> check.cancel(false));
+    socket.closeFuture().addListener(closed -> connection.session.hangUp());
   }
 
   @Override
@@ -160,7 +163,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         turn.purchase = call.kind() == Call.Kind.PURCHASE;
         turnByTag[tag] = turn;
         long now = lobby.nanos();
-        session.offer(tag, call, access, now, now + CallBatches.DEFAULT_TIMEOUT_NANOS);
+        long waitNanos = RequestHeaders.waitNanos(head.headers().getAll(PREFER));
+        if (waitNanos > 0) {
+          session.offer(tag, call.awaitingDecision(), access, now, now + waitNanos);
+        } else {
+          session.offer(tag, call, access, now, now + CallBatches.DEFAULT_TIMEOUT_NANOS);
+        }
       }
     }
   }
@@ -267,6 +275,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       ending = true;
+      session.hangUp(); // A caller that has closed its socket looks the same.
       channelReadComplete(context);
     }
   }

@@ -1,0 +1,120 @@
+package dev.escrow.simulator;
+
+import static dev.escrow.simulator.Story.ACCOUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.simulator.Story.Asked;
+import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.world.Wires;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** How long a call waits while some site is cut off, and what its caller is then told. */
+class WaitingInAPartitionTest {
+  /** The steward is iad. It is 121 ms from gru and back, and 236 ms from sin. */
+  private final Story story = new Story(3, "iad", "gru", "sin", "jnb");
+
+  @Test
+  void aStewardThatRepliesWithin150MsIsWaitedFor() {
+    cutOff("jnb");
+    for (NodeRef node : leaderAndFollower("gru")) {
+      story.ask(node, purchase()).gets("yes", 150);
+    }
+  }
+
+  @Test
+  void aCallerWhoAwaitsADecisionGetsAFarSitesYesOrRefusal() {
+    cutOff("jnb");
+    for (NodeRef node : leaderAndFollower("sin")) {
+      story.ask(node, purchase()).gets("unavailable", 200);
+      Asked bought = story.ask(node, purchase().awaitingDecision());
+      bought.gets("yes", 300);
+      assertThat(bought.replayed()).isFalse();
+      Call tooMuch = Call.redeem(ACCOUNT, story.mintedId("iad"), 1000);
+      story.ask(node, tooMuch.awaitingDecision()).gets("cut_off", 750);
+    }
+  }
+
+  @Test
+  void aCallerWhoAwaitsADecisionGetsItAfterAHeal() {
+    Wires.Fault cut = cutOff("iad");
+    List<Asked> waiting =
+        leaderAndFollower("gru").stream().map(node -> await(node, purchase(), 10)).toList();
+    story.pass(3000);
+    assertThat(waiting).noneMatch(Asked::isAnswered);
+    cut.heal();
+
+    waiting.forEach(asked -> asked.gets("yes", 4500));
+  }
+
+  @Test
+  void aCallerWhoAwaitsADecisionIsKeptNoLongerThanItAsked() {
+    cutOff("iad");
+    for (NodeRef node : leaderAndFollower("gru")) {
+      Asked asked = await(node, purchase(), 3);
+      asked.gets("unavailable", 3010);
+      assertThat(asked.tookMillis()).isGreaterThan(2700);
+    }
+  }
+
+  @Test
+  void nothingIsRetriedForACallerWhoHasHungUp() {
+    story.buy("iad", story.mintedId("iad"), 100).answer();
+    Wires.Fault cut = cutOff("iad");
+    String id = story.mintedId("iad");
+    Asked asked = await(story.follower("gru", 1), Call.redeem(ACCOUNT, id, 1), 60);
+    story.pass(1000);
+    asked.hangUp();
+    asked.gets("unavailable", 1500);
+    cut.heal();
+    story.pass(3000);
+
+    story.ask(story.leader("iad"), Call.lookup(ACCOUNT, id)).gets("not_found", 50);
+  }
+
+  @Test
+  void callersWhoAwaitADecisionCannotFillANode() {
+    cutOff("iad");
+    NodeRef node = story.leader("gru");
+    List<Asked> waiting = story.everyMilli(5000, _ -> await(node, purchase(), 60));
+
+    assertThat(waiting).filteredOn(asked -> !asked.isAnswered()).hasSize(4096);
+  }
+
+  @Test
+  void theDetailNamesTheSiteThatIsNeededAndWhatToDo() {
+    cutOff("jnb");
+    for (NodeRef node : leaderAndFollower("sin")) {
+      assertThat(story.ask(node, purchase()).detail())
+          .contains("site iad must decide", "same ID", "Prefer: wait");
+      assertThat(story.ask(node, Call.redeem(ACCOUNT, story.ownId(), 1000)).detail())
+          .contains("steward, site iad", "same ID", "Prefer: wait");
+      assertThat(story.ask(node, Call.redeem(ACCOUNT, story.mintedId("jnb"), 1)).detail())
+          .contains("site jnb must decide", "out of reach", "same ID");
+      assertThat(story.ask(node, Call.lookup(ACCOUNT, "job")).detail())
+          .contains("out of reach (jnb)");
+    }
+    assertThat(story.ask(story.leader("jnb"), purchase()).detail())
+        .contains("site iad must decide", "out of reach", "minted IDs");
+  }
+
+  private Wires.Fault cutOff(String site) {
+    Wires.Fault cut = story.isolate(site);
+    story.pass(2000);
+    return cut;
+  }
+
+  private List<NodeRef> leaderAndFollower(String site) {
+    return List.of(story.leader(site), story.follower(site, 1));
+  }
+
+  private Call purchase() {
+    return Call.purchase(ACCOUNT, story.ownId(), 10);
+  }
+
+  private Asked await(NodeRef node, Call call, int seconds) {
+    return story.ask(node, call.awaitingDecision(), Duration.ofSeconds(seconds));
+  }
+}
