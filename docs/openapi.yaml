@@ -650,7 +650,7 @@ components:
       description: "`id_reused`: the ID was used with other units."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Overloaded:
-      description: "`overloaded`: turned away and not charged, since the site is over its capacity or its disks are nearly full."
+      description: "`overloaded`: turned away and not charged, since the site is over its capacity, its disks are nearly full, or the account is over its share."
       headers:
         Retry-After: {required: true, schema: {type: integer}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}

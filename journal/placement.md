@@ -68,6 +68,28 @@ These are from a scratch model at reduced scale: real ledgers, fixed commit time
 
 Argued only: refusing locally under a lease on "this account is dry" would remove up to a third of the waits in `peak`, but every purchase would first have to revoke it.
 
+## Requests that are far too large
+
+**Chosen.** An ask for more than 1/64 of the balance counts as an average request until it is granted. Once an account has made six requests,
+no request counts for more units than its whole habit.
+
+Rights are dealt in lots, whose size follows the average request. Every ask used to count in full, so one refused request for 2^53 units made a lot
+larger than the balance. Two of twelve busy sites then held nothing for an hour. Now none of the next hour's 43,200 requests waits (`LayeredTest` has a shorter case).
+
+The first version made every ask wait for its grant before it counted in full. The average rises while a batch is granted, so that
+undercounted a new account's first burst: `bursts` had 10.84% of its yeses wait over five seeds, against 10.70% with the threshold.
+
+These are the runs of `tools/compare-placement`, just before and after this change and the [bounds on one account](hostile-tenants.md).
+
+| | `peak` | `hot-drain` | `churn` | `silence` | `bursts` | `swing` | `uneven` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Yeses that waited, %, before | 0.0637 | 0.296 | 5.79 | 9.24 | 10.8 | 0.106 | 1.24 |
+| After | 0.0638 | 0.296 | 5.70 | 9.23 | 11.0 | 0.106 | 1.20 |
+| Transfers per 1,000, before | 18.5 | 4.89 | 875 | 248 | 140 | 36.3 | 513 |
+| After | 18.5 | 4.89 | 873 | 248 | 141 | 36.3 | 512 |
+
+`bursts` varies from seed to seed: over 20 seeds its mean is 11.00% before and 10.98% after. Both two-hour cuts serve as much as before, 96.4% and 96.1%.
+
 ## Wrong guesses
 - **That the bytes were in the messages.** A packet costs about 130 bytes of headers, and in `churn` nearly every entry sent one to every steward. A busy link now gathers for 15 ms, and help is called for at 360 ms of travel instead of 400 to pay for it.
 - **That an ask reaches the steward before the offers that it causes.** Many routes by way of a third site are as short as the direct one. The offered units were lent out again and fetched twice: one request in `churn` took 504 ms with no fault.

@@ -123,11 +123,6 @@ final class Asks {
     return raced.containsKey(account) || byAccount.containsKey(account);
   }
 
-  long openFor(Key account) {
-    Open open = byAccount.get(account);
-    return open == null ? 0 : open.count;
-  }
-
   boolean isBound(long ticket) {
     return bound.contains(ticket);
   }

@@ -136,6 +136,11 @@ public final class Book {
     return row.get(CEILING);
   }
 
+  /** All of the account's rights, in the pool and at every site. */
+  public long rights() {
+    return within(~0);
+  }
+
   /** The most that the pool and these sites could raise between them. */
   long within(int holders) {
     long units = row.get(POOL);

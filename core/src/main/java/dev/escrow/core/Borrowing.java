@@ -4,10 +4,12 @@ import dev.escrow.core.Request.Redeem;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.SequencedMap;
-import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
 
 /**
  * One account's requests that wait for other holders' gifts, since the steward is cut off. A round
@@ -15,13 +17,13 @@ import java.util.Set;
  * request that had just missed one would wait for two.
  */
 final class Borrowing {
-  final Set<Long> tickets = new LinkedHashSet<>();
+  final NavigableSet<Long> tickets = new TreeSet<>();
 
   /**
    * Asks that the cut has ended, by ticket. They are never charged, but their callers were told
    * that rights are being fetched, and the retry must not have to begin again.
    */
-  final Map<Long, Redeem> withdrawn = new LinkedHashMap<>();
+  final NavigableMap<Long, Redeem> withdrawn = new TreeMap<>();
 
   /** The sites that have yet to answer each open round. */
   private final SequencedMap<Long, Integer> awaited = new LinkedHashMap<>();
@@ -32,8 +34,23 @@ final class Borrowing {
     return !awaited.isEmpty();
   }
 
-  boolean hasAskedFor(long ticket) {
-    return ticket <= (hasOpenRound() ? awaited.lastEntry().getKey() : lastFinished);
+  /** The last ticket that any round has been for. */
+  long lastAskedFor() {
+    return hasOpenRound() ? awaited.lastEntry().getKey() : lastFinished;
+  }
+
+  /**
+   * Visits the oldest of the waiting tickets until a {@linkplain Line#FRONT front} of them has been
+   * left waiting, and then those that no round has asked for. So the work of an entry does not grow
+   * with the number that wait. The visitor may remove any ticket.
+   */
+  void examine(NavigableSet<Long> waiting, LongConsumer visitor) {
+    int passedOver = 0;
+    for (Long ticket = waiting.higher(0L); ticket != null; ) {
+      visitor.accept(ticket);
+      passedOver += waiting.contains(ticket) ? 1 : 0;
+      ticket = waiting.higher(passedOver < Line.FRONT ? ticket : Math.max(ticket, lastAskedFor()));
+    }
   }
 
   /** Whether all that the others would give for the ticket has come. */

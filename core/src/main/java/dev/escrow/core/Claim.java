@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -24,7 +25,14 @@ final class Claim {
   /** When the verdict must leave, give or take a constant, to reach every asker in time. */
   long dueMillis;
 
+  /** Orders the claims of a {@link Line} that are due at the same time. */
+  long arrival;
+
+  /** Changed only through this class, which keeps {@link #askerSites} in step. */
   final List<Asker> askers = new ArrayList<>(1);
+
+  /** A bit for each site that has an asker. */
+  int askerSites;
 
   /**
    * Attempts that use the same ID with other units. They count only if this claim comes to nothing.
@@ -55,6 +63,19 @@ final class Claim {
     this.minted = minted;
     this.units = units;
     this.dueMillis = dueMillis;
+  }
+
+  void addAsker(Asker asker) {
+    askers.add(asker);
+    askerSites |= 1 << asker.site;
+  }
+
+  void removeAskers(Predicate<Asker> which) {
+    askers.removeIf(which);
+    askerSites = 0;
+    for (Asker asker : askers) {
+      askerSites |= 1 << asker.site;
+    }
   }
 
   boolean waiting() {
@@ -103,7 +124,7 @@ final class Claim {
     claim.bound = in.flag();
     claim.chargeable = in.flag();
     Supplier<Asker> asker = () -> new Asker(in.below(Topology.MAX_SITES), in.count());
-    claim.askers.addAll(in.all(asker));
+    in.all(asker).forEach(claim::addAsker);
     in.repeat(() -> claim.rivals.put(asker.get(), in.count()));
     return claim;
   }

@@ -15,7 +15,6 @@ import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Voided;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,13 +33,14 @@ import org.jspecify.annotations.Nullable;
  * Asks}.
  */
 final class Claims {
-  /** The waiting claims of one account. */
-  static final class Line {
-    final List<Claim> claims = new ArrayList<>();
+  /** The room for waiting claims, which bounds the work of reviewing every line at a tick. */
+  private static final int SHARED_WAITING = 100_000;
 
-    /** What each site has been asked to return for them, and has not yet answered for. */
-    final long[] recalled = new long[Topology.MAX_SITES];
-  }
+  /**
+   * When a claim comes to nothing, its rivals ask again, so the work grows with the square of their
+   * number. Only a caller that misuses an ID has any, and further ones are told to retry.
+   */
+  private static final int MAX_RIVALS = 8;
 
   final Map<Key, Line> lines = new LinkedHashMap<>();
 
@@ -50,6 +50,7 @@ final class Claims {
   private final Map<Key, Claim> byId = new LinkedHashMap<>();
   private final Map<Asker, Claim> byAsker = new HashMap<>();
   private final LooseGrants loose = new LooseGrants();
+  private final Quota waiting = new Quota(SHARED_WAITING);
 
   /** The units of each ID's {@linkplain #forfeit forfeited} grant, until the census has ended. */
   private final Map<Key, Long> forfeited = new LinkedHashMap<>();
@@ -68,9 +69,9 @@ final class Claims {
     return byAsker.get(asker);
   }
 
-  /** Whether the asker, who lacks this many units, would have them if loose grants were undone. */
-  boolean couldStillWin(Claim claim, Asker asker, long lacking) {
-    return lacking <= 0 || lacking <= loose.couldGoTo(asker.site(), claim.account);
+  /** Whether an asker who lacks this many units would have them if loose grants were undone. */
+  boolean couldStillWin(Claim claim, int askerSite, long lacking) {
+    return lacking <= 0 || lacking <= loose.couldGoTo(askerSite, claim.account);
   }
 
   /** What each account's open grants add to the cost of the payments made so far. */
@@ -96,19 +97,25 @@ final class Claims {
     Claim claim = byId.get(ask.id());
     long dueMillis = site.nowMillis - site.topology.rttMillis(from, site.self);
     if (claim == null) {
+      if (!waiting.hasRoomFor(ask.account())) {
+        site.send(from, new Refuse(ask.ticket(), No.UNDECIDED));
+        return;
+      }
       claim = new Claim(ask.account(), ask.id(), ask.minted(), ask.units(), dueMillis);
       byId.put(claim.id, claim);
-      lines.computeIfAbsent(claim.account, _ -> new Line()).claims.add(claim);
+      enqueue(claim).newAskers |= 1 << from;
     }
     if (claim.units == ask.units()) {
-      claim.askers.add(asker);
+      claim.addAsker(asker);
       claim.chargeable |= !ask.stale();
-      claim.dueMillis = Math.min(claim.dueMillis, dueMillis);
+      bringForward(claim, dueMillis);
       claim.boughtTooLate = 0;
       byAsker.put(asker, claim);
       if (claim.granted) {
         site.send(from, new Grant(ask.ticket(), from, true));
       }
+    } else if (claim.rivals.size() >= MAX_RIVALS) {
+      site.send(from, new Refuse(ask.ticket(), No.UNDECIDED));
     } else {
       // Even a grant may yet be withdrawn, for a cut that only its asker has seen.
       claim.rivals.put(asker, ask.units());
@@ -118,6 +125,26 @@ final class Claims {
         site.send(first, new Race(claim.account));
       }
       settleRivals(claim);
+    }
+  }
+
+  private Line enqueue(Claim claim) {
+    waiting.take(claim.account);
+    Line line = lines.computeIfAbsent(claim.account, _ -> new Line());
+    line.add(claim);
+    return line;
+  }
+
+  private void dequeue(Claim claim) {
+    waiting.release(claim.account);
+    requireNonNull(lines.get(claim.account)).remove(claim);
+  }
+
+  private void bringForward(Claim claim, long dueMillis) {
+    if (claim.waiting() && dueMillis < claim.dueMillis) {
+      dequeue(claim);
+      claim.dueMillis = dueMillis;
+      enqueue(claim);
     }
   }
 
@@ -131,6 +158,7 @@ final class Claims {
 
   void grant(Book book, Claim claim) {
     book.charge(claim.units, 0);
+    dequeue(claim);
     claim.granted = true;
     loose.add(claim);
     site.countTransfer(claim.askers.getFirst().site(), claim.account, claim.units);
@@ -155,7 +183,8 @@ final class Claims {
           .removeIf(e -> refuseIfBeaten(claim, e.getKey(), e.getValue() - ceiling));
     }
     long lacking = claim.lacking(ceiling);
-    if (lacking > 0 && claim.askers.removeIf(asker -> refuseIfBeaten(claim, asker, lacking))) {
+    if (lacking > 0 && isBeatenAtSomeSite(claim, lacking)) {
+      claim.removeAskers(asker -> refuseIfBeaten(claim, asker, lacking));
       claim.bound = false; // The promise may have been theirs.
       if (claim.askers.isEmpty()) {
         close(claim);
@@ -163,8 +192,18 @@ final class Claims {
     }
   }
 
+  /** A claim may have a thousand askers, but all those at one site fare alike. */
+  private boolean isBeatenAtSomeSite(Claim claim, long lacking) {
+    for (int rest = claim.askerSites; rest != 0; rest &= rest - 1) {
+      if (!couldStillWin(claim, Integer.numberOfTrailingZeros(rest), lacking)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean refuseIfBeaten(Claim claim, Asker asker, long lacking) {
-    if (couldStillWin(claim, asker, lacking)) {
+    if (couldStillWin(claim, asker.site(), lacking)) {
       return false;
     }
     byAsker.remove(asker);
@@ -179,7 +218,7 @@ final class Claims {
 
   /** A rival's promise is of no use, as it may yet be withdrawn for being a rival. */
   void bind(Claim claim, Asker asker) {
-    if (claim.askers.contains(asker)) {
+    if (!claim.rivals.containsKey(asker)) {
       loose.remove(claim);
       claim.bound = true;
       settleRivals(claim);
@@ -192,7 +231,7 @@ final class Claims {
       return;
     }
     boolean sure = claim.granted && claim.bound;
-    if (sure || claim.askers.stream().allMatch(a -> site.view.of(a.site()) == Reach.CUT)) {
+    if (sure || (claim.askerSites & ~site.view.cut()) == 0) {
       for (Asker rival : claim.rivals.keySet()) {
         byAsker.remove(rival);
         site.send(rival.site(), new Refuse(rival.ticket(), sure ? No.ID_REUSED : No.CUT_OFF));
@@ -217,7 +256,7 @@ final class Claims {
     byAsker.remove(asker);
     claim.rivals.remove(asker);
     loose.remove(claim);
-    claim.askers.remove(asker);
+    claim.removeAskers(asker::equals);
     loose.add(claim);
     if (claim.askers.isEmpty()) {
       if (claim.granted) {
@@ -278,6 +317,9 @@ final class Claims {
   }
 
   void close(Claim claim) {
+    if (claim.waiting()) {
+      dequeue(claim);
+    }
     claim.closed = true;
     loose.remove(claim);
     byId.remove(claim.id);
@@ -299,7 +341,7 @@ final class Claims {
         entry -> {
           entry.getKey().encode(out);
           Arrays.stream(entry.getValue().recalled).forEach(out::count);
-          out.all(entry.getValue().claims, claim -> claim.id.encode(out));
+          out.all(entry.getValue().claims(), claim -> claim.id.encode(out));
         });
   }
 
@@ -320,7 +362,7 @@ final class Claims {
           Line line = new Line();
           lines.put(Key.decode(in), line);
           Arrays.setAll(line.recalled, _ -> in.count());
-          line.claims.addAll(in.all(() -> requireNonNull(byId.get(Key.decode(in)))));
+          in.repeat(() -> enqueue(requireNonNull(byId.get(Key.decode(in)))));
         });
   }
 }

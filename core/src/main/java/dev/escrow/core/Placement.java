@@ -20,8 +20,19 @@ public interface Placement {
   /** What a site gives to another that wants rights while the steward is cut off. */
   long gift(long held, long wanted);
 
-  /** The steward has heard that a site has served these requests, or has one that it cannot. */
+  /** The steward has heard that a site has served these requests. */
   default void demanded(Book book, int site, long requests, long units) {}
+
+  /**
+   * A site has a request that it cannot serve. The request may yet be refused, and a caller can ask
+   * for any number of units at no cost.
+   */
+  default void asked(Book book, int site, long units) {
+    demanded(book, site, 1, units);
+  }
+
+  /** The steward has paid for a request that it was {@link #asked} for. */
+  default void granted(Book book, int site, long units) {}
 
   /**
    * Called after each entry that changed the book, and again when a purchase has settled, unless

@@ -6,12 +6,10 @@ import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Request.Purchase;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /**
  * Decides this site's purchases. A double credit could be spent, so each ID has one deciding site:
@@ -22,9 +20,15 @@ import java.util.function.Supplier;
  * calls no balance insufficient until it has caught up with every site.
  */
 final class Purchases {
-  private record Held(long ticket, Answer answer) {}
+  /** The room for answers that wait until the steward has heard of their purchase. */
+  private static final int SHARED_WAITING = 100_000;
 
-  private record Unheard(Key account, long units, List<Held> answers) {}
+  /** A purchase that the steward has yet to hear of, with the answers that wait, by ticket. */
+  private record Unheard(Key account, long units, Map<Long, Answer> answers) {
+    Unheard(Key account, long units) {
+      this(account, units, new LinkedHashMap<>());
+    }
+  }
 
   private final Site site;
   private final RequestIds ids;
@@ -35,6 +39,7 @@ final class Purchases {
   private final Suspensions suspensions;
   private final Map<Key, Unheard> unheard = new LinkedHashMap<>();
   private final Map<Key, Long> unheardUnits = new HashMap<>();
+  private final Quota quota = new Quota(SHARED_WAITING);
 
   Purchases(
       Site site,
@@ -55,13 +60,24 @@ final class Purchases {
 
   void purchase(long ticket, Purchase request) {
     Answer settled = ids.settled(request.id(), request.units());
+    boolean waits = settled == null || unheard.containsKey(request.id().key());
+    if (request.id().minted() && waits && !quota.hasRoomFor(request.account())) {
+      // A retry is of a purchase that has been credited, so it cannot be called turned away.
+      site.answer(ticket, settled == null ? Answer.No.OVERLOADED : Answer.No.UNDECIDED);
+      return;
+    }
     Answer answer = settled != null ? settled : credit(request);
     Unheard waiting = unheard.get(request.id().key());
     if (waiting == null) {
       site.answer(ticket, answer);
     } else {
-      waiting.answers.add(new Held(ticket, answer));
+      hold(waiting, ticket, answer);
     }
+  }
+
+  private void hold(Unheard purchase, long ticket, Answer answer) {
+    quota.take(purchase.account);
+    purchase.answers.put(ticket, answer);
   }
 
   private Answer credit(Purchase request) {
@@ -84,7 +100,7 @@ final class Purchases {
         holdings.offerBought(account, units);
       }
       if (site.stewardReach(account) != Reach.CUT) {
-        await(request.id().key(), new Unheard(account, units, new ArrayList<>(1)));
+        await(request.id().key(), new Unheard(account, units));
       }
     } else {
       steward.purchase(account, request.name(), units, request.madeAt());
@@ -101,7 +117,7 @@ final class Purchases {
 
   boolean isParked(long ticket, Purchase request) {
     Unheard waiting = unheard.get(request.id().key());
-    return waiting != null && waiting.answers.stream().anyMatch(held -> held.ticket == ticket);
+    return waiting != null && waiting.answers.containsKey(ticket);
   }
 
   /** What was bought here, and may not have reached the steward yet. */
@@ -114,7 +130,11 @@ final class Purchases {
     if (waiting != null) {
       unheardUnits.merge(waiting.account, -waiting.units, Math::addExact);
       unheardUnits.remove(waiting.account, 0L);
-      waiting.answers.forEach(held -> site.answer(held.ticket, held.answer));
+      waiting.answers.forEach(
+          (ticket, answer) -> {
+            quota.release(waiting.account);
+            site.answer(ticket, answer);
+          });
     }
   }
 
@@ -133,12 +153,19 @@ final class Purchases {
           entry.getKey().encode(out);
           entry.getValue().account.encode(out);
           out.count(entry.getValue().units);
-          out.all(entry.getValue().answers, r -> r.answer.encode(out.count(r.ticket)));
+          out.all(
+              entry.getValue().answers.entrySet(),
+              held -> held.getValue().encode(out.count(held.getKey())));
         });
   }
 
   void load(Decoder in) {
-    Supplier<Held> held = () -> new Held(in.count(), Answer.decode(in));
-    in.repeat(() -> await(Key.decode(in), new Unheard(Key.decode(in), in.count(), in.all(held))));
+    in.repeat(
+        () -> {
+          Key id = Key.decode(in);
+          Unheard purchase = new Unheard(Key.decode(in), in.count());
+          await(id, purchase);
+          in.repeat(() -> hold(purchase, in.count(), Answer.decode(in)));
+        });
   }
 }

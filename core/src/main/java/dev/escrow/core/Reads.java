@@ -50,6 +50,7 @@ final class Reads {
   private final Claims claims;
   private final RequestIds ids;
   private final Map<Long, Read> polling = new LinkedHashMap<>();
+  private final Quota quota = Quota.forReads();
 
   /** By site, oldest first. None is empty. */
   private final Map<Integer, ArrayDeque<Trail>> trails = new TreeMap<>();
@@ -76,13 +77,18 @@ final class Reads {
   }
 
   void poll(long ticket, Request request) {
-    if (polling.size() >= MAX_POLLING) {
+    if (polling.size() >= MAX_POLLING || !quota.hasRoomFor(request.account())) {
       site.answer(ticket, No.OVERLOADED);
       return;
     }
-    polling.put(ticket, new Read(request, site.uncutSites(), 0, !site.partitioned()));
+    begin(ticket, new Read(request, site.uncutSites(), 0, !site.partitioned()));
     int others = site.uncutSites() & ~(1 << site.self);
     site.sendToAll(others == 0 ? 1 << site.self : others, new Poll(ticket, request));
+  }
+
+  private void begin(long ticket, Read read) {
+    polling.put(ticket, read);
+    quota.take(read.request.account());
   }
 
   void onPoll(int from, Poll poll) {
@@ -145,6 +151,7 @@ final class Reads {
       site.send(site.self, new Poll(ticket, read.request));
     } else if (read.awaitedSites == 0) {
       polling.remove(ticket);
+      quota.release(read.request.account());
       site.answer(
           ticket,
           read.request instanceof Request.Lookup lookup
@@ -204,7 +211,7 @@ final class Reads {
   void load(Decoder in) {
     in.repeat(
         () ->
-            polling.put(
+            begin(
                 in.count(),
                 new Read(Request.decode(in), (int) in.count(), (int) in.count(), in.flag())));
     in.repeat(

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,11 @@ import org.jspecify.annotations.Nullable;
  * would be charged it is answered {@link No#STALE}.
  */
 final class Redemptions {
-  private static final int MAX_PARKED = 100_000;
+  /** One account gets at most half of this room, which lasts a hot one almost a second. */
+  private static final int SHARED_PARKED = 100_000;
+
+  /** The room beyond the shared part is for the few places that every account may have. */
+  private static final int MAX_PARKED = 150_000;
 
   /**
    * Far more than retries need. The work of deciding them grows with the square of their number.
@@ -81,6 +86,7 @@ final class Redemptions {
 
   private final Map<Long, Attempt> parked = new LinkedHashMap<>();
   private final Map<Key, List<Attempt>> parkedById = new HashMap<>();
+  private final Quota quota = new Quota(SHARED_PARKED);
   private final Map<Key, Borrowing> borrowings = new LinkedHashMap<>();
 
   // These last only until the end of an entry.
@@ -167,16 +173,14 @@ final class Redemptions {
     if (answer != null) {
       return answer;
     }
-    if (parkedById.getOrDefault(id, List.of()).size() >= MAX_PARKED_PER_ID) {
-      return No.UNDECIDED;
+    int sameId = parkedById.getOrDefault(id, List.of()).size();
+    if (sameId < MAX_PARKED_PER_ID
+        && parked.size() < MAX_PARKED
+        && quota.hasRoomFor(request.account())) {
+      return null;
     }
-    // An account may take only as much room as it leaves, so that a flooded one shuts out no other.
-    return parked.size() + parkedFor(request.account()) >= MAX_PARKED ? No.OVERLOADED : null;
-  }
-
-  private long parkedFor(Key account) {
-    Borrowing borrowing = borrowings.get(account);
-    return asks.openFor(account) + (borrowing == null ? 0 : borrowing.tickets.size());
+    // An ID with a parked attempt may yet be charged, so it cannot be called turned away.
+    return sameId == 0 ? No.OVERLOADED : No.UNDECIDED;
   }
 
   /** A bound ask promises only that the ID is charged, and local rights can see to that too. */
@@ -388,34 +392,36 @@ final class Redemptions {
   /** Spends what has come, refuses those for whom no more will, and borrows for the newcomers. */
   private void advance(Key account, Borrowing borrowing) {
     int peers = site.upSites() & ~(1 << site.self);
+    LongPredicate noMoreWillCome = ticket -> peers == 0 || borrowing.isOverFor(ticket);
+    borrowing.examine(
+        borrowing.withdrawn.navigableKeySet(),
+        ticket -> {
+          Redeem request = requireNonNull(borrowing.withdrawn.get(ticket));
+          if (isReadyForRetry(request, noMoreWillCome.test(ticket))) {
+            borrowing.withdrawn.remove(ticket);
+          }
+        });
+    borrowing.examine(
+        borrowing.tickets,
+        ticket -> {
+          Attempt attempt = requireNonNull(parked.get(ticket));
+          Answer answer = answerLocally(attempt, true);
+          if (answer != null) {
+            unpark(ticket);
+            site.answer(ticket, answer);
+          } else if (noMoreWillCome.test(ticket)) {
+            refuse(attempt, No.CUT_OFF);
+          }
+        });
     long wanted = 0;
     long round = 0;
-    borrowing
-        .withdrawn
-        .entrySet()
-        .removeIf(
-            e -> isReadyForRetry(e.getValue(), peers == 0 || borrowing.isOverFor(e.getKey())));
-    for (Map.Entry<Long, Redeem> withdrawn : borrowing.withdrawn.entrySet()) {
-      if (!borrowing.hasAskedFor(withdrawn.getKey())) {
-        wanted = Units.addWants(wanted, withdrawn.getValue().units());
-        round = withdrawn.getKey();
-      }
+    for (var withdrawn : borrowing.withdrawn.tailMap(borrowing.lastAskedFor(), false).entrySet()) {
+      wanted = Units.addWants(wanted, withdrawn.getValue().units());
+      round = withdrawn.getKey();
     }
-    for (long ticket : List.copyOf(borrowing.tickets)) {
-      Attempt attempt = parked.get(ticket);
-      if (attempt == null) {
-        continue;
-      }
-      Answer answer = answerLocally(attempt, true);
-      if (answer != null) {
-        unpark(ticket);
-        site.answer(ticket, answer);
-      } else if (peers == 0 || borrowing.isOverFor(ticket)) {
-        refuse(attempt, No.CUT_OFF);
-      } else if (!borrowing.hasAskedFor(ticket)) {
-        wanted = Units.addWants(wanted, attempt.request.units());
-        round = ticket;
-      }
+    for (long ticket : borrowing.tickets.tailSet(borrowing.lastAskedFor(), false)) {
+      wanted = Units.addWants(wanted, requireNonNull(parked.get(ticket)).request.units());
+      round = ticket;
     }
     if (borrowing.tickets.isEmpty() && borrowing.withdrawn.isEmpty()) {
       borrowings.remove(account);
@@ -458,12 +464,14 @@ final class Redemptions {
 
   private void park(Attempt attempt) {
     parked.put(attempt.ticket, attempt);
+    quota.take(attempt.request.account());
     parkedById.computeIfAbsent(attempt.id(), _ -> new ArrayList<>(1)).add(attempt);
   }
 
   private @Nullable Attempt unpark(long ticket) {
     Attempt attempt = parked.remove(ticket);
     if (attempt != null) {
+      quota.release(attempt.request.account());
       List<Attempt> sameId = requireNonNull(parkedById.get(attempt.id()));
       sameId.remove(attempt);
       if (sameId.isEmpty()) {

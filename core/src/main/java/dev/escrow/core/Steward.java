@@ -2,7 +2,6 @@ package dev.escrow.core;
 
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Claim.Asker;
-import dev.escrow.core.Claims.Line;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Bound;
@@ -21,8 +20,9 @@ import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,8 +44,6 @@ final class Steward {
 
   /** The most by which an offer is expected to beat the ask that caused it. */
   private static final long OFFER_LEAD_MILLIS = 50;
-
-  private static final Comparator<Claim> BY_DEADLINE = Comparator.comparingLong(c -> c.dueMillis);
 
   final Table books;
   final Notes notes;
@@ -69,6 +67,9 @@ final class Steward {
   private final long[] unansweredPings;
 
   private long lastReviewMillis;
+
+  /** Whether the next reviews examine whole lines. This lasts only until the end of an entry. */
+  private boolean reviewingAll;
 
   Steward(
       Site site, Table books, Placement placement, Claims claims, Estates estates, Names names) {
@@ -119,7 +120,8 @@ final class Steward {
   /**
    * The purchase is acknowledged only from now on, so the claims already waiting have no right to
    * it. One that the ceiling has already ruled out does not wait for it. Any other must, since the
-   * balance may never have been too small for it.
+   * balance may never have been too small for it. A claim behind the front of its line waits too,
+   * which can cost it time but never a right answer.
    */
   private void discount(Key account, long units) {
     Line line = claims.lines.get(account);
@@ -127,7 +129,9 @@ final class Steward {
       return;
     }
     long ceiling = read(account).ceiling();
-    for (Claim claim : line.claims) {
+    Iterator<Claim> waiting = line.claims().iterator();
+    for (int examined = 0; examined < Line.FRONT && waiting.hasNext(); examined++) {
+      Claim claim = waiting.next();
       if (claim.boughtTooLate > 0 || claim.lacking(ceiling) > 0) {
         claim.boughtTooLate += units;
       }
@@ -191,7 +195,7 @@ final class Steward {
   void onAsk(int from, Ask ask) {
     Book book = change(ask.account());
     if (book.row.get(Book.PURCHASED) > 0) {
-      placement.demanded(book, from, 1, ask.units());
+      placement.asked(book, from, ask.units());
     }
     claims.onAsk(from, ask);
   }
@@ -288,14 +292,18 @@ final class Steward {
 
   void onPong(int from) {
     unansweredPings[from]--;
-    reviewAll();
+    if (heardFromEverySite()) {
+      reviewAll();
+    }
   }
 
   boolean wantsTicks() {
     return !claims.lines.isEmpty() || !settling.isEmpty() || !offered.isEmpty();
   }
 
+  /** Has every line examined in full, since a claim behind a line's front may be decidable. */
   private void reviewAll() {
+    reviewingAll = true;
     lastReviewMillis = site.nowMillis;
     changed.addAll(claims.lines.keySet());
   }
@@ -320,6 +328,7 @@ final class Steward {
           List.copyOf(changed), account -> expect(Index.prefixOf(account)), this::review);
       changed = new LinkedHashSet<>(); // Clearing takes as long as the set was ever large.
     }
+    reviewingAll = false;
   }
 
   /** A hint that the book and the notes of an account with this prefix will soon be needed. */
@@ -333,7 +342,7 @@ final class Steward {
     Line line = claims.lines.get(account);
     if (line != null) {
       book.reserve(serve(book, line));
-      if (line.claims.isEmpty()) {
+      if (line.isEmpty()) {
         claims.lines.remove(account);
       }
     }
@@ -344,31 +353,30 @@ final class Steward {
 
   /** Decides the claims that can be decided, and returns what the rest are gathering. */
   private long serve(Book book, Line line) {
-    line.claims.sort(BY_DEADLINE);
+    int depth = reviewingAll ? Integer.MAX_VALUE : Line.FRONT;
+    List<Claim> passedOver = new ArrayList<>();
     long gathering;
     int newRacers = 0;
-    boolean grantedAny;
+    boolean again;
     do {
-      // A grant lowers the ceiling, which may decide a claim that was passed over.
       gathering = 0;
-      grantedAny = false;
+      passedOver.clear();
+      long arrivals = line.arrivals();
+      long ceiling = book.ceiling();
       long reachable = book.within(site.upSites());
       long notCut = book.within(~site.view.cut());
-      // By position, since refusing a claim adds its rivals to the line.
-      for (int i = 0; i < line.claims.size(); i++) {
-        Claim claim = line.claims.get(i);
-        if (!claim.waiting()) {
-          continue;
-        }
+      for (Claim claim = line.first();
+          claim != null && passedOver.size() < depth;
+          claim = line.after(claim)) {
         if (claim.units <= book.pool() - gathering) {
           if (!claim.chargeable) {
             claims.refuse(claim, No.STALE);
             continue;
           }
           claims.grant(book, claim);
+          placement.granted(book, claim.askers.getFirst().site(), claim.units);
           reachable -= claim.units;
           notCut -= claim.units;
-          grantedAny = true;
           continue;
         }
         if (heardFromEverySite()) {
@@ -382,6 +390,7 @@ final class Steward {
           claims.refuse(claim, refusal);
           continue;
         }
+        passedOver.add(claim);
         long wanted = awaitsConfirmation(claim, book.ceiling()) ? claim.rivalUnits() : claim.units;
         if (wanted > 0 && wanted <= reachable) {
           gathering = Units.addWants(gathering, wanted);
@@ -389,8 +398,17 @@ final class Steward {
           claim.announced = true;
         }
       }
-      line.claims.removeIf(claim -> !claim.waiting());
-    } while (grantedAny && !line.claims.isEmpty());
+      // A grant lowers the ceiling, which may decide a claim that was passed over. A refused
+      // claim's rival joins the line, and may be due before the place that this pass has reached.
+      again = book.ceiling() < ceiling || line.arrivals() > arrivals;
+      depth = Line.FRONT;
+    } while (again && !line.isEmpty());
+    if (passedOver.size() < line.claims().size()) {
+      // The claims that were not examined must not wait for their turn before rights are fetched.
+      gathering = Units.addWants(gathering, line.unitsBehind(passedOver));
+      newRacers |= line.newAskers;
+    }
+    line.newAskers = 0;
     recall(book, line, gathering - book.pool());
     announce(book.account, newRacers);
     return gathering;
@@ -405,7 +423,7 @@ final class Steward {
 
   private boolean awaitsConfirmation(Claim claim, long ceiling) {
     long lacking = claim.lacking(ceiling);
-    return lacking > 0 && claims.couldStillWin(claim, claim.askers.getFirst(), lacking);
+    return lacking > 0 && claims.couldStillWin(claim, claim.askers.getFirst().site(), lacking);
   }
 
   private boolean heardFromEverySite() {
@@ -424,7 +442,7 @@ final class Steward {
         line.recalled[holder] += more;
         book.recall(holder, more);
         long backMillis = site.nowMillis + site.topology.rttMillis(site.self, holder);
-        site.rushIfFar(holder, backMillis - line.claims.getFirst().dueMillis);
+        site.rushIfFar(holder, backMillis - line.claims().getFirst().dueMillis);
       }
     }
   }

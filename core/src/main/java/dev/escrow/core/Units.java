@@ -9,7 +9,7 @@ final class Units {
   static final long MAX = (1L << 53) - 1;
 
   /** More than any account can have. */
-  private static final long PLENTY = MAX * (Topology.MAX_SITES + 1);
+  static final long PLENTY = MAX * (Topology.MAX_SITES + 1);
 
   private Units() {}
 

@@ -7,6 +7,8 @@ import dev.escrow.core.placement.Layered;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LayeredTest {
   private static final int SITES = 4;
@@ -15,7 +17,7 @@ class LayeredTest {
   private static final int WEST = 2;
   private static final Key ACME = Sites.key("acme");
 
-  private final Sites sites = new Sites(SITES, 100, new Layered());
+  private Sites sites = new Sites(SITES, 100, new Layered());
   private int jobs;
 
   private void buy(int site, long units) {
@@ -81,6 +83,42 @@ class LayeredTest {
     }
     sites.isolate(WEST);
     assertThat(waits(WEST, 720)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000_000, 50_000_000, Units.MAX})
+  void busySitesGetTheirRightsBackAfterARefusalHoweverOftenItIsRetried(long tooMany) {
+    sites =
+        new Sites(SITES, 250, new Layered()); // So far apart that every holder sends its rights.
+    buy(EAST, 1_000_000);
+    waitsOfSteadyDemand(20);
+    for (int retry = 0; retry < 30; retry++) {
+      assertThat(sites.settle(WEST, new Request.Redeem(ACME, own("typo"), tooMany)))
+          .isEqualTo(Answer.No.INSUFFICIENT);
+    }
+    pass(100);
+    assertThat(waitsOfSteadyDemand(60)).isZero();
+    IntStream.range(0, SITES).forEach(site -> assertThat(held(site)).isGreaterThan(100_000));
+  }
+
+  @Test
+  void oneHugeYesDoesNotPassForTheSizeOfEveryRequest() {
+    buy(EAST, 1_000_000);
+    waitsOfSteadyDemand(20);
+    assertThat(sites.settle(WEST, new Request.Redeem(ACME, own("bulk"), 990_000)))
+        .isInstanceOf(Answer.Yes.class);
+    pass(100);
+    assertThat(waitsOfSteadyDemand(60)).isZero();
+  }
+
+  /** Every site redeems one unit a second. */
+  private long waitsOfSteadyDemand(int seconds) {
+    long waits = 0;
+    for (int second = 0; second < seconds; second++) {
+      waits += IntStream.range(0, SITES).mapToLong(site -> waits(site, 1)).sum();
+      pass(1_000);
+    }
+    return waits;
   }
 
   @Test

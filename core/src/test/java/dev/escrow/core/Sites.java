@@ -142,11 +142,13 @@ final class Sites {
     return answer;
   }
 
-  void sendAll(int site, List<Request> requests) {
+  List<Pending> sendAll(int site, List<Request> requests) {
+    List<Pending> answers = requests.stream().map(_ -> new Pending()).toList();
     for (int i = 0; i < requests.size(); i++) {
-      pending.get(site).put(ledger(site).nextTicket() + i, new Pending());
+      pending.get(site).put(ledger(site).nextTicket() + i, answers.get(i));
     }
     apply(site, 0, List.of(), List.of(), requests);
+    return answers;
   }
 
   @Nullable Answer settle(int site, Request request) {
@@ -187,12 +189,16 @@ final class Sites {
 
   /** Delivers all that waits on one lane, and tells whether any of it was taken. */
   boolean deliver(int from, int to, Lane lane) {
+    return deliver(from, to, lane, Integer.MAX_VALUE);
+  }
+
+  boolean deliver(int from, int to, Lane lane, int maxBytes) {
     Outbox outbox = ledger(from).streams().outbox(to, lane);
     long first = ledger(to).streams().cursor(from, lane);
     if (first < outbox.start() || first == outbox.end() || !views.get(from).up(to)) {
       return false;
     }
-    Frame frame = outbox.frame(first, Integer.MAX_VALUE);
+    Frame frame = outbox.frame(first, maxBytes);
     apply(to, 0, List.of(), List.of(frame, frame), List.of());
     return ledger(to).streams().cursor(from, lane) > first;
   }

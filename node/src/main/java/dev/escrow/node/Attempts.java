@@ -1,6 +1,7 @@
 package dev.escrow.node;
 
 import dev.escrow.core.Answer;
+import dev.escrow.core.Quota;
 import dev.escrow.host.Loop;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -47,6 +48,10 @@ final class Attempts {
   private final Consumer<Attempt> start;
   private final ArrayDeque<Attempt> oldestFirst = new ArrayDeque<>();
   private final Set<Attempt.Origin> unflushed = new LinkedHashSet<>();
+
+  /** One account's reads must not fill the windows to the leader and to the steward. */
+  private final Quota reads = Quota.forReads();
+
   private Attempt.@Nullable Origin lastAnswered;
   private int waiting;
   private int awaitingDecision;
@@ -80,7 +85,11 @@ final class Attempts {
     noteDue(attempt);
     attempt.awaitsDecision &= awaitingDecision < MAX_AWAITING_DECISION;
     awaitingDecision += attempt.awaitsDecision ? 1 : 0;
-    if (++waiting > MAX_WAITING) {
+    boolean overQuota = attempt.isRead() && !reads.hasRoomFor(attempt.request.account());
+    if (attempt.isRead()) {
+      reads.take(attempt.request.account());
+    }
+    if (++waiting > MAX_WAITING || overQuota) {
       answer(attempt, Answer.No.OVERLOADED);
     }
     return !attempt.done;
@@ -166,6 +175,9 @@ final class Attempts {
     attempt.done = true;
     waiting--;
     awaitingDecision -= attempt.awaitsDecision ? 1 : 0;
+    if (attempt.isRead()) {
+      reads.release(attempt.request.account());
+    }
   }
 
   void flush() {

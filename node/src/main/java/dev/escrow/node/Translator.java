@@ -132,7 +132,9 @@ public final class Translator {
       case ACCOUNT_FULL ->
           new Reply.Problem(Code.INVALID, "an account may buy " + Call.MAX_UNITS + " units in all");
       case NOT_CHARGED -> new Reply.Problem(Code.NOT_FOUND, "this ID was not charged");
-      case OVERLOADED -> new Reply.Problem(Code.OVERLOADED, "the site is over its capacity");
+      case OVERLOADED ->
+          new Reply.Problem(
+              Code.OVERLOADED, "the site is over its capacity, or this account is over its share");
       case DISKS_FULL ->
           new Reply.Problem(
               Code.OVERLOADED,

@@ -74,10 +74,16 @@ final class Demand {
     book.writeNotes(notes);
   }
 
-  void add(int site, long requests, long units) {
-    paceUnits[site] += (double) units;
+  /**
+   * Once the account has a habit, a request counts for no more units than all of that habit. One
+   * outlier would otherwise set the average, and with it the size of a lot, for hours.
+   */
+  void add(int site, long requests, double units) {
+    double most = habitUnits * (double) Math.max(1, requests);
+    double counted = requests() < TELLING_REQUESTS ? units : Math.min(units, most);
+    paceUnits[site] += counted;
     habitRequests[site] += (double) requests;
-    habitUnits += (double) units;
+    habitUnits += counted;
   }
 
   double requests() {

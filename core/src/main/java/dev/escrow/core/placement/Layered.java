@@ -18,6 +18,9 @@ public final class Layered implements Placement {
   private static final double WAITS_PER_LOAN = 0.01;
   private static final double WAITS_PER_RECALL = 0.015;
 
+  /** Lots of more than one part in so many of the balance could leave some site without any. */
+  private static final long LARGE_PARTS = 64;
+
   private static final long REVIEW_MILLIS = 120_000;
 
   /** A habit of fewer requests is too uncertain to recall rights for. */
@@ -45,7 +48,33 @@ public final class Layered implements Placement {
 
   @Override
   public void demanded(Book book, int site, long requests, long units) {
+    count(book, new Demand(book), site, requests, (double) units);
+  }
+
+  /**
+   * Until a large request is granted, it counts for no more than the account's average request. A
+   * refused one therefore shows where the callers are, but cannot inflate the size of a lot.
+   */
+  @Override
+  public void asked(Book book, int site, long units) {
     Demand demand = new Demand(book);
+    double most = isLarge(book, units) ? demand.requestUnits() : (double) units;
+    count(book, demand, site, 1, Math.min((double) units, most));
+  }
+
+  @Override
+  public void granted(Book book, int site, long units) {
+    if (isLarge(book, units)) {
+      Demand demand = new Demand(book);
+      count(book, demand, site, 0, Math.max(0, (double) units - demand.requestUnits()));
+    }
+  }
+
+  private static boolean isLarge(Book book, long units) {
+    return units > book.rights() / LARGE_PARTS;
+  }
+
+  private static void count(Book book, Demand demand, int site, long requests, double units) {
     if (demand.requests() == 0) {
       book.sighted(site);
       demand.reviewedMillis = book.nowMillis();

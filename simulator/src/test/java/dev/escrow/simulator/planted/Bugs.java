@@ -72,14 +72,14 @@ final class Bugs {
               "hasty-loser",
               "The loser of a race is refused while the winner may still withdraw",
               "core/Claims",
-              "lacking <= loose.couldGoTo(asker.site(), claim.account)",
+              "lacking <= loose.couldGoTo(askerSite, claim.account)",
               "false",
               "wrong_refusal"),
           new Bug(
               "hasty-purchase",
               "A minted purchase is acknowledged before the steward has heard of it",
               "core/Purchases",
-              "waiting.answers.add(new Held(ticket, answer));",
+              "hold(waiting, ticket, answer);",
               "site.answer(ticket, answer);",
               "wrong_refusal"),
           new Bug(
