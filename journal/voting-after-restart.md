@@ -56,4 +56,5 @@ list, or a majority of each list could elect a leader (`FoundingTest`, `Membersh
 - When too few nodes were proven to commit, the site first waited for *all* its members, and an operator could vouch for disks with a flag.
   [Both have been replaced](absent-nodes.md), and the model has grown since the figures above.
 - An old disk may name only yesterday's members, so the roll also covers those that the node is told are wanted. Without that, three founders of a site of 20 could found it again.
+  If the cluster file is as old as the disk, [only a peer can tell](stale-cluster-files.md).
 - If a majority know that their disks are damaged, the site stays down and says why.

@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Real nodes named lab-0, lab-1 and so on. Each has a folder with its own cluster file. */
 final class Lab implements AutoCloseable {
@@ -76,6 +77,24 @@ final class Lab implements AutoCloseable {
     }
   }
 
+  /** Copies the data and cluster files of stopped nodes. */
+  void takeImages(int... numbers) throws IOException {
+    for (int node : numbers) {
+      try (Stream<Path> paths = Files.walk(home(node))) {
+        for (Path path : paths.toList()) {
+          Files.copy(path, image(node).resolve(home(node).relativize(path)));
+        }
+      }
+    }
+  }
+
+  void restoreImages(int... numbers) throws IOException {
+    for (int node : numbers) {
+      Files.move(home(node), folder.resolve("replaced-" + node));
+      Files.move(image(node), home(node));
+    }
+  }
+
   /** An empty one while the node does not listen. */
   JsonNode status(int node) throws IOException, InterruptedException {
     try {
@@ -99,6 +118,10 @@ final class Lab implements AutoCloseable {
 
   private Path home(int node) {
     return folder.resolve("lab-" + node);
+  }
+
+  private Path image(int node) {
+    return folder.resolve("image-" + node);
   }
 
   private Path logFile(int node) {

@@ -2,6 +2,7 @@ package dev.escrow.log;
 
 import dev.escrow.log.Message.Present;
 import dev.escrow.log.Message.RollCall;
+import dev.escrow.log.ReplicatedLog.Restriction;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -65,6 +66,7 @@ final class Admission {
   private final RandomGenerator random;
   private final Listener listener;
   private Members wanted = Members.NONE;
+  private Restriction restriction = Restriction.NONE;
   private long run;
   private boolean proven;
   private boolean caughtUp;
@@ -100,10 +102,16 @@ final class Admission {
 
   /** Begins a run, on a log that has just been read from disk. */
   void begin(boolean knownDamaged) {
+    damaged = knownDamaged;
+    revoke();
+    callRoll();
+  }
+
+  /** The node counts for nothing until it is admitted again, as a new run. */
+  void revoke() {
     run = random.nextLong();
     proven = false;
     caughtUp = false;
-    damaged = knownDamaged;
     floor = null;
     lost = Members.NONE;
     newTerm = NO_TERM;
@@ -111,7 +119,14 @@ final class Admission {
     latest.clear();
     answers.clear();
     nextRound();
-    callRoll();
+  }
+
+  void restrict(Restriction next) {
+    restriction = next;
+  }
+
+  Restriction restriction() {
+    return restriction;
   }
 
   /** An old disk may name only some of today's members, so the roll includes these too. */
@@ -141,7 +156,7 @@ final class Admission {
   }
 
   void noteCaughtUp() {
-    caughtUp = true;
+    caughtUp = proven;
   }
 
   boolean mayVoteFor(Position candidatesLast) {
@@ -149,7 +164,7 @@ final class Admission {
   }
 
   void applied(Content.Rejoin rejoin) {
-    proven |= rejoin.run() == run;
+    proven |= rejoin.run() == run && restriction != Restriction.SUSPENDED;
   }
 
   /**
@@ -235,7 +250,8 @@ final class Admission {
 
   /** A site that has a leader is left alone, since a new term would depose it. */
   private void endRoundIfEnoughAnswered() {
-    if (proven() || ticks - begunTick < PATIENCE_TICKS || !thisRound().suffices()) {
+    boolean mayTry = restriction == Restriction.NONE && ticks - begunTick >= PATIENCE_TICKS;
+    if (proven() || !mayTry || !thisRound().suffices()) {
       return;
     }
     Map<Integer, Present> steady = new TreeMap<>(answers);
@@ -267,7 +283,7 @@ final class Admission {
 
   private void conclude(Attendance attendance) {
     objection = attendance.objection();
-    if (objection != null) {
+    if (objection != null || restriction != Restriction.NONE) {
       return;
     }
     Position best = attendance.best().last();

@@ -223,6 +223,24 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void restrict(Restriction next) {
+    boolean suspends = next == Restriction.SUSPENDED && admission.restriction() != next;
+    admission.restrict(next);
+    if (suspends) {
+      admission.revoke();
+      if (!loading) {
+        consensus.standDown(replica.term());
+        settle();
+      }
+    }
+  }
+
+  @Override
+  public int highestMember() {
+    return replica.members().and(replica.committedMembers()).nodes().getLast();
+  }
+
+  @Override
   public Optional<Obstacle> obstacle() {
     return loading || waitingTicks < EXPLAIN_WAIT_AFTER_TICKS
         ? Optional.empty()
@@ -387,7 +405,9 @@ public final class RaftLog implements ReplicatedLog {
       leadership.want(wanted);
       leadership.tick();
     }
-    waitingTicks = leader() == NOBODY && !admission.proven() ? waitingTicks + 1 : 0;
+    boolean waits =
+        leader() == NOBODY && !admission.proven() && admission.restriction() == Restriction.NONE;
+    waitingTicks = waits ? waitingTicks + 1 : 0;
     settle();
   }
 

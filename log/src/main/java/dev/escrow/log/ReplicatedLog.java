@@ -70,6 +70,21 @@ public interface ReplicatedLog {
    */
   Optional<String> declareLost(int node);
 
+  /** Limits the ways in which this node may gain the right to vote. At first there is no limit. */
+  void restrict(Restriction restriction);
+
+  /** How far a node must hold back, because the list of nodes that it was given may be stale. */
+  enum Restriction {
+    NONE,
+    /** Only a leader can admit it, since a roll call might leave out most of the site. */
+    NO_ROLL_CALL,
+    /** It gives up its vote and any lead, and is not ready, since its leader may be a false one. */
+    SUSPENDED
+  }
+
+  /** The highest number of a member in this node's log, committed or not. */
+  int highestMember();
+
   /** What has kept this node from voting for some seconds, if its site has no leader. */
   Optional<Obstacle> obstacle();
 

@@ -2,6 +2,7 @@ package dev.escrow.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.log.ReplicatedLog.Restriction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -190,5 +191,40 @@ class RestartTest {
 
     site.start(Site.range(3, 7));
     site.awaitRecovery();
+  }
+
+  @Test
+  void aNodeThatMayCompleteNoRollCallIsStillAdmittedByALeader() {
+    Site site = Site.running(5, 3);
+    int node = site.followers().getFirst();
+    site.wipeAndRestart(node);
+    restrict(site, List.of(node), Restriction.NO_ROLL_CALL);
+    site.awaitRecovery();
+
+    site.losePower(site.founders);
+    site.start(site.founders);
+    restrict(site, site.founders, Restriction.NO_ROLL_CALL);
+    site.assertStalled();
+
+    restrict(site, site.founders, Restriction.NONE);
+    site.awaitRecovery();
+  }
+
+  @Test
+  void aSuspendedLeaderStandsDownAndIsNotAdmittedByItsSuccessor() {
+    Site site = Site.running(6, 3);
+    int leader = site.leader();
+
+    restrict(site, List.of(leader), Restriction.SUSPENDED);
+    site.awaitEntries(500);
+    assertThat(site.leader()).isNotEqualTo(leader);
+    assertThat(site.ready(leader)).isFalse();
+
+    restrict(site, List.of(leader), Restriction.NONE);
+    site.awaitRecovery();
+  }
+
+  private static void restrict(Site site, Iterable<Integer> nodes, Restriction restriction) {
+    nodes.forEach(node -> site.machine(node).execute(() -> site.log(node).restrict(restriction)));
   }
 }

@@ -142,6 +142,17 @@ public final class Node {
     }
   }
 
+  /** A suspended node does not even pass calls on, since its leader may be a false one. */
+  public void restrict(ReplicatedLog.Restriction restriction) {
+    log.restrict(restriction);
+    hasServed &= restriction != ReplicatedLog.Restriction.SUSPENDED;
+  }
+
+  /** See {@link ReplicatedLog#highestMember}. */
+  public int highestMember() {
+    return log.highestMember();
+  }
+
   /** Checks and fingerprints a call, on any thread. */
   public Submission prepare(Call call) {
     return translator.prepare(call);

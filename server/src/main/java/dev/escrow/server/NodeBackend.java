@@ -1,5 +1,6 @@
 package dev.escrow.server;
 
+import dev.escrow.log.ReplicatedLog;
 import dev.escrow.node.Caller;
 import dev.escrow.node.Cluster;
 import dev.escrow.node.Intake;
@@ -29,6 +30,16 @@ public record NodeBackend(Node node) implements Backend {
   @Override
   public void reconfigure(Cluster cluster) {
     node.reconfigure(cluster);
+  }
+
+  @Override
+  public void restrict(ReplicatedLog.Restriction restriction) {
+    node.restrict(restriction);
+  }
+
+  @Override
+  public int highestMember() {
+    return node.highestMember();
   }
 
   @Override

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.escrow.host.Host;
+import dev.escrow.log.ReplicatedLog;
 import dev.escrow.log.ReplicatedLog.Obstacle;
 import dev.escrow.node.NodeStatus;
 import dev.escrow.server.config.ClusterFile;
@@ -21,12 +22,14 @@ import dev.escrow.server.machine.FileDisk;
 import dev.escrow.server.machine.NettyLoop;
 import dev.escrow.server.machine.Sockets;
 import dev.escrow.server.peer.PeerNetwork;
+import dev.escrow.server.peer.SiteSize;
 import dev.escrow.server.security.Guard;
 import dev.escrow.server.security.Tls;
 import io.netty.channel.EventLoopGroup;
 import java.lang.management.ManagementFactory;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
@@ -63,6 +66,7 @@ public final class Server {
   private final Lobby lobby;
   private final EventLoopGroup doorThreads;
   private final GrpcDoor grpc;
+  private final StaleFileCheck fileCheck = new StaleFileCheck();
   private ClusterFile file;
 
   /**
@@ -95,6 +99,7 @@ public final class Server {
       LOG.warn("Could not call this node on loopback, so its first callers may be slow");
     }
     network.open();
+    loop.execute(this::checkFile);
     grpc = new GrpcDoor(settings.member().grpc(), lobby, tls, doorThreads);
     watch.onNews(grpc::announce);
     HttpDoor.open(settings.member().http(), lobby, tls, doorThreads);
@@ -128,12 +133,27 @@ public final class Server {
   }
 
   private View begin() {
+    node.restrict(fileCheck.restriction());
     node.start(watch::refresh);
     watch.start();
     if (settings.tokenKeys() != null) {
       reloadKeys();
     }
     return watch.view();
+  }
+
+  private void checkFile() {
+    loop.schedule(StaleFileCheck.TICK_NANOS, this::checkFile);
+    View view = watch.view();
+    ReplicatedLog.Progress progress = view.status().progress();
+    // An empty log takes every listed node for a member.
+    if (progress.appliedIndex() > 0) {
+      network.reportJoined(Collections.max(progress.members()) + 1);
+    }
+    int listed = file.sites().get(settings.self().site()).nodes().size();
+    fileCheck.tick(
+        new SiteSize(listed, node.highestMember() + 1), network.reportedSize(), view.ready());
+    node.restrict(fileCheck.restriction());
   }
 
   private void reloadKeys() {
@@ -146,6 +166,7 @@ public final class Server {
     counters.putAll(network.counters());
     List<String> alarms = new ArrayList<>(status.alarms());
     status.obstacle().map(this::explain).ifPresent(alarms::add);
+    fileCheck.alarm(status.ready()).ifPresent(alarms::add);
     guard.alarm().ifPresent(alarms::add);
     return new View(
         file,

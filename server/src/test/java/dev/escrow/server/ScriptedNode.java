@@ -166,6 +166,14 @@ public final class ScriptedNode implements Backend, Orders {
   public void reconfigure(Cluster cluster) {}
 
   @Override
+  public void restrict(ReplicatedLog.Restriction restriction) {}
+
+  @Override
+  public int highestMember() {
+    return 1;
+  }
+
+  @Override
   public NodeStatus status() {
     var progress =
         new ReplicatedLog.Progress(

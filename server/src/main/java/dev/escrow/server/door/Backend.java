@@ -1,5 +1,6 @@
 package dev.escrow.server.door;
 
+import dev.escrow.log.ReplicatedLog;
 import dev.escrow.node.Caller;
 import dev.escrow.node.Cluster;
 import dev.escrow.node.Intake;
@@ -16,6 +17,11 @@ public interface Backend {
   Orders orders();
 
   void reconfigure(Cluster cluster);
+
+  void restrict(ReplicatedLog.Restriction restriction);
+
+  /** See {@link ReplicatedLog#highestMember}. */
+  int highestMember();
 
   NodeStatus status();
 

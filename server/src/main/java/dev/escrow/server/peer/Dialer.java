@@ -37,6 +37,7 @@ final class Dialer {
   private final NodeId self;
   private final @Nullable Tls tls;
   private final Seals seals;
+  private final SiteSizes sizes;
   private final NettyLoop loop;
   private final Complaints complaints;
   private final long run;
@@ -49,12 +50,14 @@ final class Dialer {
       NodeId self,
       @Nullable Tls tls,
       Seals seals,
+      SiteSizes sizes,
       NettyLoop loop,
       Complaints complaints) {
     this.file = file;
     this.self = self;
     this.tls = tls;
     this.seals = seals;
+    this.sizes = sizes;
     this.loop = loop;
     this.complaints = complaints;
     this.run = loop.random().nextLong();
@@ -129,7 +132,16 @@ final class Dialer {
   void greet(Channel socket, NodeId to, boolean bulk, int roundTripMillis) {
     String cluster = file.identityUpTo(Math.max(self.site(), to.site()));
     var hello =
-        new Hello(cluster, self, to, bulk, run, ++serial, roundTripMillis, seals.keyFor(to));
+        new Hello(
+            cluster,
+            self,
+            to,
+            bulk,
+            run,
+            ++serial,
+            roundTripMillis,
+            sizes.reportFor(to, file),
+            seals.keyFor(to));
     ByteBuf bytes = socket.alloc().ioBuffer();
     Frames.write(bytes, Frames.HELLO, hello.encode());
     socket.write(bytes);

@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class Frames {
   static final int HEADER_BYTES = 8;
 
-  /** The type of the first frame. Any other has the ordinal of its channel. */
+  /** The type of the first frame. A message's type is the ordinal of its channel. */
   static final int HELLO = 15;
+
+  /** A {@link SiteSizes.Report} that replaces the one in the first frame. */
+  static final int SIZES = 14;
 
   private static final int VERSION = 3;
 

@@ -16,6 +16,7 @@ import javax.crypto.SecretKey;
  * @param run tells one process of the sender from the next
  * @param serial counts the connections that this process has made
  * @param roundTripMillis how long the connection took to open
+ * @param sizes what the sender knows of the two sites' sizes
  * @param key of its datagrams to this peer: see {@link Seals}
  */
 record Hello(
@@ -26,9 +27,11 @@ record Hello(
     long run,
     long serial,
     int roundTripMillis,
+    SiteSizes.Report sizes,
     SecretKey key) {
   private static final int CLUSTER_BYTES = 16;
-  static final int BYTES = CLUSTER_BYTES + 5 + 2 * Long.BYTES + Integer.BYTES + Seals.KEY_BYTES;
+  static final int BYTES =
+      CLUSTER_BYTES + 5 + SiteSizes.Report.BYTES + 2 * Long.BYTES + Integer.BYTES + Seals.KEY_BYTES;
 
   byte[] encode() {
     return ByteBuffer.allocate(BYTES)
@@ -41,6 +44,7 @@ record Hello(
         .putLong(run)
         .putLong(serial)
         .putInt(roundTripMillis)
+        .put(sizes.encode())
         .put(key.getEncoded())
         .array();
   }
@@ -59,6 +63,7 @@ record Hello(
         in.getLong(),
         in.getLong(),
         Math.clamp(in.getInt(), 0, Dialer.CONNECT_MILLIS),
+        SiteSizes.Report.read(in),
         Seals.key(Arrays.copyOfRange(bytes, in.position(), BYTES)));
   }
 

@@ -15,11 +15,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
+import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,7 @@ public final class PeerNetwork implements Network {
   private final ConnectionLimit limit = new ConnectionLimit(MAX_CONNECTIONS);
   private final Dialer dialer;
   private final Seals seals;
+  private final SiteSizes sizes;
   private final Datagrams datagrams;
   private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
   private final Map<Lane, Link> links = new HashMap<>();
@@ -59,7 +62,8 @@ public final class PeerNetwork implements Network {
     this.tls = tls;
     this.loop = loop;
     this.seals = new Seals(self);
-    this.dialer = new Dialer(file, self, tls, seals, loop, complaints);
+    this.sizes = new SiteSizes(self.site());
+    this.dialer = new Dialer(file, self, tls, seals, sizes, loop, complaints);
     this.datagrams = new Datagrams(file.identityUpTo(0), self, loop, seals, this::deliverDatagram);
   }
 
@@ -121,12 +125,46 @@ public final class PeerNetwork implements Network {
         nodes.stream().filter(members::contains).map(to -> file.member(to).peer()));
   }
 
+  /** The most that any peer has said of the size of this node's site. On the loop. */
+  public SiteSize reportedSize() {
+    return sizes.reported();
+  }
+
+  /** Tells the peers how many of this site's nodes have joined, if that is news. On the loop. */
+  public void reportJoined(int joined) {
+    if (sizes.noteJoined(self.site(), joined)) {
+      reportSizes(_ -> true);
+    }
+  }
+
   /** Running totals by metric name. On the loop. */
   public Map<String, Long> counters() {
     return Map.of(
         "escrow_wan_sent_bytes_total", dialer.wanSentBytes(),
         "escrow_peer_dropped_messages_total", droppedMessages,
         "escrow_peer_refused_connections_total", complaints.count());
+  }
+
+  /** A report can stop this node, so that of a retired node is ignored. */
+  private void hearSizes(NodeId from, SiteSizes.Report report) {
+    if (!isRetired(from) && sizes.hear(from, report)) {
+      reportSizes(peer -> peer.site() == from.site());
+    }
+  }
+
+  private boolean isRetired(NodeId node) {
+    return members.contains(node)
+        && !file.sites().get(node.site()).members().contains(node.number());
+  }
+
+  /** A peer that is not connected now is told in the first frame of its next connection. */
+  private void reportSizes(Predicate<NodeId> receivers) {
+    links.forEach(
+        (lane, link) -> {
+          if (!lane.bulk() && receivers.test(lane.peer())) {
+            link.send(Frames.SIZES, sizes.reportFor(lane.peer(), file).encode());
+          }
+        });
   }
 
   private boolean mayCarry(NodeId peer, Channel channel) {
@@ -193,7 +231,12 @@ public final class PeerNetwork implements Network {
       int type = frame.type();
       if (type == Frames.HELLO && hello == null) {
         hello = Hello.decode(frame);
+        hearSizes(from, hello.sizes());
         seals.learn(from, hello.key());
+        return;
+      }
+      if (type == Frames.SIZES) {
+        hearSizes(from, SiteSizes.Report.read(ByteBuffer.wrap(frame.message())));
         return;
       }
       require(type < CHANNELS.length && mayCarry(from, CHANNELS[type]), "it used a wrong channel");
@@ -205,13 +248,26 @@ public final class PeerNetwork implements Network {
 
     private void welcome(Hello claim) {
       NodeId from = claim.from();
-      require(members.contains(from) && !from.equals(self), "it is not one of our peers");
+      boolean unlisted = from.site() == self.site() && !members.contains(from);
+      require(
+          unlisted || (members.contains(from) && !from.equals(self)), "it is not one of our peers");
       String cluster = file.identityUpTo(Math.max(from.site(), self.site()));
       require(claim.cluster().equals(cluster), "its secret, sites or stewards differ from ours");
       require(claim.to().equals(self), "it was meant for another node");
+      if (unlisted && isNewerNodeOfThisSite()) {
+        hearSizes(from, claim.sizes());
+      }
+      require(!unlisted, "it is not in our cluster file");
+      if (isRetired(from) && !claim.bulk()) {
+        // It may have been restored from an image, and must hear this even if it is refused.
+        ByteBuf report = socket.alloc().ioBuffer();
+        Frames.write(report, Frames.SIZES, sizes.reportFor(from, file).encode());
+        socket.writeAndFlush(report);
+      }
       require(
           tls == null || Tls.proves(socket.pipeline().get(SslHandler.class), file, from),
           "its certificate is not that of " + file.member(from).name());
+      hearSizes(from, claim.sizes());
       hello = claim;
       limit.trust(socket.remoteAddress());
 
@@ -238,6 +294,11 @@ public final class PeerNetwork implements Network {
       } else {
         loop.execute(link::dialNow);
       }
+    }
+
+    private boolean isNewerNodeOfThisSite() {
+      return tls == null
+          || Tls.provesUnlisted(socket.pipeline().get(SslHandler.class), file, self.site());
     }
 
     private void require(boolean holds, String complaint) {

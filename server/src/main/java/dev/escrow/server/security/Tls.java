@@ -19,6 +19,8 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.TrustManagerFactory;
@@ -126,11 +128,29 @@ public final class Tls {
     }
   }
 
+  /**
+   * Whether the other end holds a certificate for a node of this site that the file does not name.
+   * A file keeps the names of retired nodes, so such a node is newer than the file.
+   */
+  public static boolean provesUnlisted(SslHandler handler, ClusterFile file, int site) {
+    String prefix = uriPrefix(file, site);
+    List<String> listed = file.sites().get(site).nodeNames();
+    try {
+      var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+      return uriIn(certificate)
+          .filter(uri -> uri.startsWith(prefix) && !listed.contains(uri.substring(prefix.length())))
+          .isPresent();
+    } catch (SSLPeerUnverifiedException e) {
+      return false;
+    }
+  }
+
+  private static String uriPrefix(ClusterFile file, int site) {
+    return "spiffe://escrow/" + file.sites().get(site).name() + "/";
+  }
+
   static String uri(ClusterFile file, NodeId node) {
-    return "spiffe://escrow/"
-        + file.sites().get(node.site()).name()
-        + "/"
-        + file.member(node).name();
+    return uriPrefix(file, node.site()) + file.member(node).name();
   }
 
   private static boolean names(X509Certificate certificate, String uri)
@@ -138,6 +158,18 @@ public final class Tls {
     Collection<List<?>> names = certificate.getSubjectAlternativeNames();
     return names != null
         && names.stream().anyMatch(name -> name.get(0).equals(URI_NAME) && name.get(1).equals(uri));
+  }
+
+  static Optional<String> uriIn(X509Certificate certificate) {
+    try {
+      return Stream.ofNullable(certificate.getSubjectAlternativeNames())
+          .flatMap(Collection::stream)
+          .filter(name -> name.get(0).equals(URI_NAME))
+          .map(name -> (String) name.get(1))
+          .findFirst();
+    } catch (CertificateParsingException e) {
+      return Optional.empty();
+    }
   }
 
   private static SslHandler forPeer(SslHandler handler) {

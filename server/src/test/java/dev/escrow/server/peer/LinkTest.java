@@ -26,7 +26,8 @@ class LinkTest {
     try (var peer = new ServerSocket(0, 0, InetAddress.getByName("localhost"));
         var loop = new NettyLoop(failures::add)) {
       ClusterFile file = withPeerAt(new Address("localhost", peer.getLocalPort()));
-      var dialer = new Dialer(file, SELF, null, new Seals(SELF), loop, new Complaints());
+      var dialer =
+          new Dialer(file, SELF, null, new Seals(SELF), new SiteSizes(0), loop, new Complaints());
       var link = new Link(PEER, /* bulk= */ false, dialer, loop, _ -> {});
       peer.setSoTimeout(1);
 

@@ -44,6 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerNetworkTest {
   private static final SecretKey KEY = Seals.key(new byte[Seals.KEY_BYTES]);
+  private static final SiteSizes.Report NO_SIZES = new SiteSizes.Report(0, 0, 0);
   private static final NodeId IAD_0 = new NodeId(0, 0);
   private static final NodeId IAD_1 = new NodeId(0, 1);
   private static final NodeId IAD_3 = new NodeId(0, 3);
@@ -189,6 +190,56 @@ class PeerNetworkTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatTheFileLacksIsHeardOnlyAboutTheSizeOfItsSite(boolean secured) {
+    Peer restored = new Peer(withIad(2), IAD_0, secured ? tls(IAD_0) : null);
+    Peer newer = new Peer(file, IAD_3, secured ? tls(IAD_3) : null);
+
+    newer.reportJoined(4);
+    newer.send(IAD_0, Channel.LOG, "entries");
+
+    restored.awaitReport(new SiteSize(4, 4));
+    assertThat(restored.heard).isEmpty();
+  }
+
+  @Test
+  void anotherSiteRepeatsWhatItHearsOfASitesSize() {
+    Peer restored = new Peer(withIad(2), IAD_1, null);
+    new Peer(file, FRA_0, null);
+    restored.awaitReport(new SiteSize(4, 0));
+
+    new Peer(withoutTheAddressOfIad1(), IAD_3, null).reportJoined(4);
+
+    restored.awaitReport(new SiteSize(4, 4));
+  }
+
+  @Test
+  void aListedCertificateCannotPassForANewerNode() {
+    Peer receiver = new Peer(withIad(2), IAD_0, tls(IAD_0));
+
+    new Peer(file, IAD_3, tls(IAD_1)).send(IAD_0, Channel.LOG, "entries");
+
+    await("refusals", () -> receiver.counter("escrow_peer_refused_connections_total") >= 2);
+    assertThat(receiver.loop.call(receiver.network::reportedSize)).isEqualTo(SiteSize.UNKNOWN);
+  }
+
+  @Test
+  void aRetiredNodeHearsOfItsSitesSizeEvenFromASiteThatRefusesItsCertificate() {
+    new Peer(withIad(4, "iad-0"), FRA_0, tls(FRA_0));
+
+    new Peer(withIad(2), IAD_0, tls(IAD_1)).awaitReport(new SiteSize(4, 0));
+  }
+
+  @Test
+  void aRetiredNodeIsNotBelievedAboutTheSizeOfItsSite() {
+    Peer receiver = new Peer(withIad(2, "iad-1"), IAD_0, null);
+
+    new Peer(file, IAD_1, null).sendUntilHeard(receiver, Channel.LOG);
+
+    assertThat(receiver.loop.call(receiver.network::reportedSize)).isEqualTo(SiteSize.UNKNOWN);
+  }
+
   @Test
   void anotherSiteMayUseOnlyItsChannel() throws Exception {
     Peer receiver = new Peer(file, IAD_0, null);
@@ -203,7 +254,7 @@ class PeerNetworkTest {
     Peer receiver = new Peer(file, IAD_0, null);
     String otherCluster = new ClusterFile("other", null, null, null, file.sites()).identity();
 
-    inject(new Hello(otherCluster, FRA_0, IAD_0, false, 1, 1, 0, KEY), Channel.SITES);
+    inject(new Hello(otherCluster, FRA_0, IAD_0, false, 1, 1, 0, NO_SIZES, KEY), Channel.SITES);
     inject(hello(new NodeId(7, 0), IAD_0), Channel.SITES);
     inject(hello(IAD_0, IAD_0), Channel.SITES);
     inject(hello(FRA_0, IAD_1), Channel.SITES);
@@ -330,6 +381,21 @@ class PeerNetworkTest {
     assertThat(intruder.heard).isEmpty();
   }
 
+  private ClusterFile withIad(int size, String... retired) {
+    return withIad(file.sites().getFirst().nodes().subList(0, size), List.of(retired));
+  }
+
+  private ClusterFile withoutTheAddressOfIad1() {
+    var nodes = new ArrayList<>(file.sites().getFirst().nodes());
+    nodes.set(1, Clusters.of(2).member(IAD_1));
+    return withIad(nodes, List.of());
+  }
+
+  private ClusterFile withIad(List<ClusterFile.Member> nodes, List<String> retired) {
+    var iad = new ClusterFile.Site("iad", nodes, retired);
+    return new ClusterFile(file.secret(), null, null, null, List.of(iad, file.sites().getLast()));
+  }
+
   private Tls tls(NodeId node) {
     Authority.certify(folder, file);
     return Tls.load(folder, file, node);
@@ -337,7 +403,7 @@ class PeerNetworkTest {
 
   private Hello hello(NodeId from, NodeId to) {
     int lastSite = Math.min(Math.max(from.site(), to.site()), file.sites().size() - 1);
-    return new Hello(file.identityUpTo(lastSite), from, to, false, 1, 1, 0, KEY);
+    return new Hello(file.identityUpTo(lastSite), from, to, false, 1, 1, 0, NO_SIZES, KEY);
   }
 
   /** After the hello, each channel's name on that channel. */
@@ -396,6 +462,14 @@ class PeerNetworkTest {
             send(other.self, channel, "ping");
             return !other.texts(channel).isEmpty();
           });
+    }
+
+    void reportJoined(int joined) {
+      loop.execute(() -> network.reportJoined(joined));
+    }
+
+    void awaitReport(SiteSize size) {
+      await("a report of " + size, () -> loop.call(network::reportedSize).equals(size));
     }
 
     List<String> texts(Channel channel) {
