@@ -91,11 +91,11 @@ class PeerNetworkTest {
   @Test
   void aMessageToAFarNodeWaitsForItsConnectionAndIsCounted() {
     Peer receiver = new Peer(file, FRA_3, null);
-    Peer sender = new Peer(file, IAD_0, null);
+    Peer sender = new Peer(file, IAD_3, null); // No gateway, or the receiver would dial too.
 
     sender.send(FRA_3, Channel.SITES, "grant");
 
-    await("it", () -> receiver.heard.contains(new Heard(IAD_0, Channel.SITES, "grant")));
+    await("it", () -> receiver.heard.contains(new Heard(IAD_3, Channel.SITES, "grant")));
     assertThat(sender.counter("escrow_wan_sent_bytes_total"))
         .isEqualTo(2 * Frames.HEADER_BYTES + Hello.BYTES + "grant".length());
   }
