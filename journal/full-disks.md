@@ -18,7 +18,7 @@ Recovery needs three things, and all three were missing:
 
 | Option | Verdict |
 |---|---|
-| Refuse every call at the door | It would stop retries and lookups, which need no space and are what a caller in doubt needs. So the entry carries a flag, and the ledger turns away only new IDs. The door refuses only at the last level |
+| Refuse every call at the door | It would stop retries and lookups, which need no space and are what a caller in doubt needs. So the entry carries a flag, and the ledger turns away only new IDs. The leader refuses everything only at the last level |
 | Go by the leader's own disk | A leader with a larger disk would let the majority fill (`FullDisksTest.theLeadersLargerDisk…`) |
 | Go by the fullest disk | One small disk would stop a site that can do without it |
 | One level | A steward's disks are also filled by other sites' IDs, whatever its own callers do (`FullDisksTest.aStewardThatOtherSitesFill…`) |
@@ -27,8 +27,9 @@ Recovery needs three things, and all three were missing:
 
 Only the chosen design was built. The others were ruled out by the cases named, not by measurement.
 
-**A mistake.** Our first version let a node with little space save a checkpoint before anything was committed. A checkpoint shows that a site was once founded,
+**Two mistakes.** Our first version let a node with little space save a checkpoint before anything was committed. A checkpoint shows that a site was once founded,
 so the new site then refused to be founded at all. Seeds 3 and 107 of the log's `RandomFaultsTest` found it.
+It also refused calls only as they arrived, so one that was already queued when the log stopped waited until its deadline. `DisksIT` found that.
 
 ## What remains
 

@@ -203,8 +203,7 @@ final class Leader {
     if (attempt.ticket != Attempt.NO_TICKET && ticketing.adopt(attempt)) {
       return;
     }
-    // A fence drops the lost site's outboxes, which may be what has filled the disks.
-    if (space == DiskSpace.CRITICAL && !(attempt.request instanceof Request.Fence)) {
+    if (lacksSpaceFor(attempt)) {
       attempts.answer(attempt, Answer.No.DISKS_FULL);
     } else if (queue.size() >= EntrySize.MOST_PER_SPELL
         && attempt.arrivedNanos - queue.getFirst().arrivedNanos > MAX_QUEUE_NANOS) {
@@ -265,6 +264,16 @@ final class Leader {
     space = log.majoritySpace();
     inbox.setPaused(Lane.BULK, !space.isBetterThan(DiskSpace.VERY_LOW));
     inbox.setPaused(Lane.URGENT, space == DiskSpace.CRITICAL);
+    if (space == DiskSpace.CRITICAL) {
+      List<Attempt> turnedAway = queue.stream().filter(this::lacksSpaceFor).toList();
+      queue.removeIf(this::lacksSpaceFor);
+      turnedAway.forEach(attempt -> attempts.answer(attempt, Answer.No.DISKS_FULL));
+    }
+  }
+
+  /** A fence is taken, since it drops the lost site's outboxes, which may have filled the disks. */
+  private boolean lacksSpaceFor(Attempt attempt) {
+    return space == DiskSpace.CRITICAL && !(attempt.request instanceof Request.Fence);
   }
 
   /**

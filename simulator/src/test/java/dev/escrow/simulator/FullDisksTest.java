@@ -88,6 +88,18 @@ class FullDisksTest {
     assertThat(burst(site, 100)).containsOnly(CHARGED);
   }
 
+  /** Some of the calls are queued after the log has stopped and before the leader has noticed. */
+  @Test
+  void noCallWaitsInTheQueueOfALogThatHasStoppedForLackOfSpace() {
+    for (int millis = 100; millis < 200; millis += 10) {
+      var site = new LoneSite(1, 1, SMALL_STORE);
+      site.buy(100);
+      site.disk(0).setCapacity(0);
+      site.pass(millis);
+      assertThat(site.ask(0, LoneSite.job(0))).matches(FullDisksTest::blamesTheDisks);
+    }
+  }
+
   @Test
   void theLeadersLargerDiskDoesNotHideThatTheMajoritysAreFull() {
     LoneSite site = siteWithSmallDisks(1, List.of());
