@@ -42,5 +42,5 @@ Those with a star are retold in `FoundBySeedsTest`. None overspent or lost a yes
   showed one unbroken cut. So the check blamed a true `cut_off` (seed 4874 at `3300ba6`). Links are now set once for each instant.
 
 ## What the seeds draw
-Two to twelve sites, every fault of `FORMAT.md`, and a crash at each of a transfer's five steps; `SimulationTest` holds the first 300 to that. In a fifth, leaders also hand over. They block UDP only with `--block-udp`, and never fence a site or change members.
+Two to twelve sites, every fault of `FORMAT.md`, and a crash at each of a transfer's five steps; `SimulationTest` holds the first 300 to that. In a fifth, leaders also hand over. They block UDP only with `--block-udp`. Each seed also has [a second scenario](operations-in-the-seeds.md) that fences a site, adds one or changes members.
 [Late answers](late-answers.md) has the results. A wrong `id_reused` once took until seed 14,729 to show, so more seeds may well find more.

@@ -432,6 +432,11 @@ public final class Ledger {
     return site.counting;
   }
 
+  /** Whether this site has sales or duplicates to tell its heir of that are in no stream yet. */
+  public boolean hasUnsentBequests() {
+    return !estates.bequests.isEmpty();
+  }
+
   public Topology topology() {
     return site.topology;
   }

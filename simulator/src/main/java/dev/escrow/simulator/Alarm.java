@@ -26,6 +26,11 @@ final class Alarm {
     }
   }
 
+  /** It never rings again. */
+  void cancel() {
+    setForNanos = Long.MIN_VALUE;
+  }
+
   private void ring(long dueNanos) {
     if (dueNanos != setForNanos) return;
     advance.accept(dueNanos);

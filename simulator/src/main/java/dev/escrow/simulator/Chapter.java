@@ -10,12 +10,14 @@ import java.util.List;
 /**
  * What one entry of a site's log did.
  *
+ * @param writer the number of the node that applied it first
  * @param ledger the site's state just after it
  * @param verdicts the answers that it gave, to its own requests or earlier ones
  * @param waited its redemptions that had to wait for another site
  */
 record Chapter(
     int site,
+    int writer,
     Ledger ledger,
     Entry entry,
     List<Verdict> verdicts,

@@ -1,5 +1,7 @@
 package dev.escrow.simulator;
 
+import dev.escrow.api.Call;
+import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
 import dev.escrow.client.core.AttemptListener;
 import dev.escrow.client.core.Connector;
@@ -11,7 +13,13 @@ import dev.escrow.workload.model.Client;
 import dev.escrow.workload.model.Workload;
 import dev.escrow.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The shipped client library, once in each site. */
@@ -26,6 +34,8 @@ final class Clients implements Service {
   private final DeadlinesKept deadlines;
   private final Listener listener;
   private final List<Dispatcher> dispatchers = new ArrayList<>();
+  private final Map<Integer, Integer> redirects = new HashMap<>();
+  private @Nullable Set<Call> payments;
 
   Clients(
       World world,
@@ -62,26 +72,74 @@ final class Clients implements Service {
   @Override
   public void send(Attempt attempt) {
     long sentNanos = world.nanos();
-    long deadlineNanos = sentNanos + client.timeoutNanos(attempt.call());
-    deadlines.sent(attempt.call(), deadlineNanos);
-    dispatchers
-        .get(attempt.site())
-        .attempt(
-            attempt.call(),
-            attempt.node() == Attempt.ANY_NODE ? Dispatcher.ANY_NODE : attempt.node(),
-            deadlineNanos,
-            new AttemptListener() {
-              @Override
-              public void answered(int node, Reply reply) {
-                attempt.sentTo(node);
-                listener.ended(attempt, sentNanos, reply);
-              }
+    boolean direct = !isRedirected(attempt.site());
+    send(
+        redirects.getOrDefault(attempt.site(), attempt.site()),
+        direct && attempt.node() != Attempt.ANY_NODE ? attempt.node() : Dispatcher.ANY_NODE,
+        attempt.call(),
+        new AttemptListener() {
+          @Override
+          public void answered(int node, Reply reply) {
+            if (direct) attempt.sentTo(node);
+            listener.ended(attempt, sentNanos, reply);
+          }
 
-              @Override
-              public void unanswered(int node, Silence why) {
-                attempt.sentTo(node);
-                listener.ended(attempt, sentNanos, null);
-              }
-            });
+          @Override
+          public void unanswered(int node, Silence why) {
+            if (direct) attempt.sentTo(node);
+            listener.ended(attempt, sentNanos, null);
+          }
+        });
+  }
+
+  /** Makes one attempt that is no part of the workload, and passes on the reply if one comes. */
+  void call(int site, Call call, Consumer<Reply> done) {
+    send(
+        site,
+        Dispatcher.ANY_NODE,
+        call,
+        new AttemptListener() {
+          @Override
+          public void answered(int node, Reply reply) {
+            done.accept(reply);
+          }
+
+          @Override
+          public void unanswered(int node, Silence why) {}
+        });
+  }
+
+  private void send(int site, int node, Call call, AttemptListener ended) {
+    long deadlineNanos = world.nanos() + client.timeoutNanos(call);
+    deadlines.sent(call, deadlineNanos);
+    if (payments != null
+        && call.kind() == Call.Kind.PURCHASE
+        && MintedId.parse(call.id()) == null) {
+      payments.add(call);
+    }
+    dispatchers.get(site).attempt(call, node, deadlineNanos, ended);
+  }
+
+  /** Sends the workload's attempts for one site to another from now on. */
+  void redirect(int site, int to) {
+    redirects.put(site, to);
+  }
+
+  void endRedirects() {
+    redirects.clear();
+  }
+
+  boolean isRedirected(int site) {
+    return !redirects.isEmpty() && redirects.containsKey(site);
+  }
+
+  /** Keeps the {@link #payments} from now on. A long run has too many to keep. */
+  void recordPayments() {
+    payments = new LinkedHashSet<>();
+  }
+
+  /** Every purchase that has been sent under an own ID, as a payment system would list them. */
+  List<Call> payments() {
+    return List.copyOf(Objects.requireNonNull(payments));
   }
 }

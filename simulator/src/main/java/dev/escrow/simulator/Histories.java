@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ final class Histories {
     void read(Chapter chapter);
   }
 
+  /** All that one site had sent to another in one lane at some moment. */
+  record Sent(int from, int to, Lane lane, long end) {}
+
   private static final class History {
     final Map<Long, Request> unanswered = new HashMap<>();
     long[] digests = new long[1024];
@@ -41,6 +45,7 @@ final class Histories {
 
   private final List<History> sites;
   private final List<Reader> readers = new ArrayList<>();
+  private long fencedSites;
 
   Histories(int siteCount) {
     sites = Stream.generate(History::new).limit(siteCount).toList();
@@ -67,6 +72,22 @@ final class Histories {
       if (ledger != null && (siteBits >> site & 1) != 0) held += ledger.held(account);
     }
     return held;
+  }
+
+  /** What a site that has begun its history has sent to another so far. */
+  Sent sent(int from, int to, Lane lane) {
+    long end = Objects.requireNonNull(latest(from)).streams().outbox(to, lane).end();
+    return new Sent(from, to, lane, end);
+  }
+
+  boolean hasArrived(Sent sent) {
+    return Objects.requireNonNull(latest(sent.to)).streams().cursor(sent.from, sent.lane)
+        >= sent.end;
+  }
+
+  /** The sites that any site has fenced, as bits. */
+  long fencedSites() {
+    return fencedSites;
   }
 
   Observer observe(NodeId replica, Supplier<Ledger> ledger) {
@@ -115,6 +136,7 @@ final class Histories {
       writing =
           new Chapter(
               id.site(),
+              id.number(),
               ledger.get(),
               entry,
               new ArrayList<>(),
@@ -173,6 +195,7 @@ final class Histories {
       }
       history.digests[history.chapters++] = digest;
       history.latest = chapter.ledger();
+      fencedSites |= chapter.ledger().topology().roster().fenced();
       readers.forEach(reader -> reader.read(chapter));
     }
 

@@ -43,6 +43,23 @@ public sealed interface Outcome {
   }
 
   /**
+   * It lost a site, and passed the {@link AuditAfterFence}.
+   *
+   * @param faults what was injected and when, for people
+   */
+  record SurvivedFence(List<String> faults, long trace) implements Outcome {
+    @Override
+    public boolean passed() {
+      return true;
+    }
+
+    @Override
+    public String reason() {
+      return "";
+    }
+  }
+
+  /**
    * A node failed or an invariant broke.
    *
    * @param atS from the start of load

@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class RandomLoad {
   final List<Group> groups = new ArrayList<>();
   final List<Stream> streams = new ArrayList<>();
+  final double durationS;
 
   private final Dice dice;
   private final int sites;
-  private final double durationS;
 
   RandomLoad(Dice dice, int sites, double durationS) {
     this.dice = dice;

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /**
  * No request is called insufficient if, recent purchases apart, the sites held enough for it all
- * the while that it waited.
+ * the while that it waited. Rights at a fenced site do not count.
  *
  * <p>The contract's check forgives a site that has not heard of a purchase just after a heal. This
  * one does not, since a steward that has noticed a cut claims to catch up before it refuses.
@@ -25,8 +25,6 @@ import java.util.function.Consumer;
 final class RefusalsFounded implements Histories.Reader {
   /** By then the steward has heard of an acknowledged purchase, or noticed that it might not. */
   private static final long RECENT_NANOS = 1_500_000_000;
-
-  private static final long ALL_SITES = -1;
 
   private record Acknowledged(long nanos, long units) {}
 
@@ -110,7 +108,7 @@ final class RefusalsFounded implements Histories.Reader {
   }
 
   private void noteHeld(Key key) {
-    Objects.requireNonNull(watched.get(key)).note(histories.held(key, ALL_SITES));
+    Objects.requireNonNull(watched.get(key)).note(histories.held(key, ~histories.fencedSites()));
   }
 
   private void end(Chapter.Verdict verdict) {

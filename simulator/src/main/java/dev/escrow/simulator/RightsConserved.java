@@ -20,7 +20,7 @@ import java.util.Set;
  *       bought. The rest is in flight.
  *   <li>Once an account has been still for as long as anything could be in flight, there is no
  *       rest. That time is counted in tides: a tide ends when every record that was in an outbox at
- *       its start has been applied.
+ *       its start has been applied. After a fence, {@link LossesBounded} judges the rest instead.
  * </ul>
  */
 final class RightsConserved implements Histories.Reader {
@@ -37,6 +37,7 @@ final class RightsConserved implements Histories.Reader {
     final Set<Key> purchases = new HashSet<>();
     final Map<Key, Long> costs = new HashMap<>();
     long bought;
+    long credited;
     long cost;
     long held;
     long lastStirredTide;
@@ -74,6 +75,9 @@ final class RightsConserved implements Histories.Reader {
       if (verdict.request() instanceof Request.Redeem redeem
           && verdict.answer() instanceof Answer.Yes) {
         count(redeem);
+      } else if (verdict.request() instanceof Request.Credit credit
+          && verdict.answer() instanceof Answer.Yes) {
+        count(credit);
       }
     }
     chapter.verdicts().forEach(verdict -> checkBound(verdict.request().account()));
@@ -93,7 +97,8 @@ final class RightsConserved implements Histories.Reader {
     watched.forEach(
         (key, account) -> {
           checkBound(key);
-          boolean still = tide - account.lastStirredTide > TIDES_IN_FLIGHT;
+          boolean still =
+              tide - account.lastStirredTide > TIDES_IN_FLIGHT && histories.fencedSites() == 0;
           if (still && account.held + account.cost < account.bought) throw broken("lost", account);
         });
   }
@@ -108,6 +113,14 @@ final class RightsConserved implements Histories.Reader {
     account.purchases.add(purchase.id().key());
     account.bought += purchase.units();
     account.lastStirredTide = tide;
+  }
+
+  /** A credit states a total, and counts as a purchase. */
+  private void count(Request.Credit credit) {
+    Account account = watched.get(credit.account());
+    if (account == null || credit.totalUnits() <= account.credited) return;
+    account.bought += credit.totalUnits() - account.credited;
+    account.credited = credit.totalUnits();
   }
 
   private void count(Request.Redeem redeem) {

@@ -1,5 +1,6 @@
 package dev.escrow.simulator;
 
+import dev.escrow.core.Placement;
 import dev.escrow.workload.check.Cause;
 import dev.escrow.workload.check.Findings;
 import dev.escrow.workload.model.Wan;
@@ -15,8 +16,11 @@ import java.util.stream.LongStream;
  *
  * <p>Any wrong answer fails a seed, and so does a late one with no {@link Cause}. Other late ones
  * are counted by cause, since under some faults no service could be on time.
+ *
+ * @param operations whether the scenarios are those with {@link Operation}s; each seed has one
+ *     scenario with them and one without
  */
-public record Seeds(Wan network, String policy, boolean udpBlocked) {
+public record Seeds(Wan network, String policy, boolean udpBlocked, boolean operations) {
   /** In a range, one seed in so many is run twice to see that it does the same. */
   private static final int REPEAT_ONE_IN = 16;
 
@@ -43,8 +47,21 @@ public record Seeds(Wan network, String policy, boolean udpBlocked) {
     }
   }
 
+  public Seeds(Wan network, String policy, boolean udpBlocked) {
+    this(network, policy, udpBlocked, false);
+  }
+
+  public Seeds withOperations() {
+    return new Seeds(network, policy, udpBlocked, true);
+  }
+
   public Scenario scenario(long seed) {
-    return Scenario.random(seed, network, Policies.named(policy)).withUdpBlocked(udpBlocked);
+    Placement placement = Policies.named(policy);
+    Scenario scenario =
+        operations
+            ? Scenario.randomWithOperations(seed, network, placement)
+            : Scenario.random(seed, network, placement);
+    return scenario.withUdpBlocked(udpBlocked);
   }
 
   /** Returns the results in order of seed. It also tells each failure at once, on any thread. */
@@ -85,13 +102,18 @@ public record Seeds(Wan network, String policy, boolean udpBlocked) {
   }
 
   private static boolean sameCourse(Outcome first, Outcome second) {
-    return first instanceof Outcome.Finished a
-        && second instanceof Outcome.Finished b
-        && a.trace() == b.trace();
+    return switch (first) {
+      case Outcome.Finished a -> second instanceof Outcome.Finished b && a.trace() == b.trace();
+      case Outcome.SurvivedFence _, Outcome.BrokeDown _ -> first.equals(second);
+    };
   }
 
   private String replayCommand(long seed) {
-    String command = "./escrow simulate --seed " + seed + (udpBlocked ? " --block-udp" : "");
+    String command =
+        "./escrow simulate --seed "
+            + seed
+            + (operations ? " --operations" : "")
+            + (udpBlocked ? " --block-udp" : "");
     return policy.equals(Policies.SHIPPED) ? command : command + " --policy " + policy;
   }
 }

@@ -3,6 +3,7 @@ package dev.escrow.simulator;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Cluster;
 import dev.escrow.node.Node;
+import dev.escrow.node.Orders;
 import dev.escrow.workload.faults.Injector;
 import dev.escrow.workload.faults.Link;
 import dev.escrow.workload.faults.NodeRef;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Every node of every site, and the means to harm them. */
@@ -29,33 +31,54 @@ final class SimulatedCluster implements Injector {
 
   private final Wires wires;
   private final List<List<SimulatedNode>> sites = new ArrayList<>();
+  private final List<SimulatedNode> founders = new ArrayList<>();
   private final Map<DiskCopy, MemoryDisk.Snapshot> diskCopies = new HashMap<>();
   private final Map<Direction, Wires.Fault> linkFaults = new HashMap<>();
   private List<Wires.Fault> unplugged = List.of();
 
   SimulatedCluster(
       World world, Wan wan, Cluster cluster, Node.Settings settings, Histories histories) {
+    this(world, wan, cluster, cluster.nodeCounts(), settings, histories);
+  }
+
+  /** The machines that the cluster file does not list yet are there, but are not started. */
+  SimulatedCluster(
+      World world,
+      Wan wan,
+      Cluster cluster,
+      List<Integer> machineCounts,
+      Node.Settings settings,
+      Histories histories) {
     wires = world.wires();
     wires.setDelays((from, to) -> wan.oneWayNanos(from.site(), to.site()));
     for (int site = 0; site < wan.size(); site++) {
       List<SimulatedNode> nodes = new ArrayList<>();
-      for (int number = 0; number < cluster.nodeCounts().get(site); number++) {
+      for (int number = 0; number < machineCounts.get(site); number++) {
         nodes.add(new SimulatedNode(world, new NodeId(site, number), cluster, settings, histories));
       }
       sites.add(nodes);
+      if (site < cluster.topology().size()) {
+        founders.addAll(nodes.subList(0, cluster.nodeCounts().get(site)));
+      }
     }
   }
 
   void start() {
-    sites.forEach(nodes -> nodes.forEach(node -> node.machine().start()));
+    founders.forEach(node -> node.machine().start());
   }
 
   boolean isAllReady() {
-    return sites.stream().flatMap(List::stream).allMatch(SimulatedNode::isReady);
+    return founders.stream().allMatch(SimulatedNode::isReady);
   }
 
   List<SimulatedNode> site(int site) {
     return sites.get(site);
+  }
+
+  /** Gives an order to a random node of the site. It is lost if that node is not running. */
+  void order(int site, Dice dice, Consumer<Orders> order) {
+    SimulatedNode.Running running = dice.oneOf(site(site)).running();
+    if (running != null) running.loop().execute(() -> order.accept(running.node().orders()));
   }
 
   @Override
@@ -148,7 +171,7 @@ final class SimulatedCluster implements Injector {
     node(node).setClockOffset(offsetMillis);
   }
 
-  private SimulatedNode node(NodeRef node) {
+  SimulatedNode node(NodeRef node) {
     return site(node.site()).get(node.node());
   }
 

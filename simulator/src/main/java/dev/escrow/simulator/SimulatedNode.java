@@ -25,6 +25,7 @@ final class SimulatedNode {
   private final Set<ClientStream> streams = new LinkedHashSet<>();
   private Cluster cluster;
   private @Nullable Running running;
+  private int sitesAtStart;
   private boolean powered = true;
   private boolean lostADisk;
   private long syncDelayNanos;
@@ -71,9 +72,13 @@ final class SimulatedNode {
     if (powered) resetStreams();
   }
 
-  /** Takes effect at its next start. */
+  /** New members take effect at once, and a new site at the node's next start. */
   void setClusterFile(Cluster changed) {
     cluster = changed;
+    Running now = running;
+    if (now != null && changed.topology().size() == sitesAtStart) {
+      now.loop().execute(() -> now.node().reconfigure(changed));
+    }
   }
 
   void noteDiskLost() {
@@ -109,6 +114,7 @@ final class SimulatedNode {
 
   private void boot(Host host) {
     powered = true;
+    sitesAtStart = cluster.topology().size();
     resetStreams();
     var observer = histories.observe(host.self(), () -> requireNonNull(running).node().ledger());
     var node = new Node(cluster, host, settings, observer);

@@ -5,6 +5,7 @@ import dev.escrow.node.Cluster;
 import dev.escrow.node.Translator;
 import dev.escrow.workload.check.Attempt;
 import dev.escrow.workload.faults.FaultSchedule;
+import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.workload.faults.Timeline;
 import dev.escrow.workload.load.Driver;
 import dev.escrow.workload.load.Shard;
@@ -16,9 +17,12 @@ import dev.escrow.workload.report.Report;
 import dev.escrow.world.World;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.ObjDoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +47,12 @@ public final class Simulation {
   private final Insights insights;
   private final SimulatedCluster cluster;
   private final Timeline timeline;
+  private final Clients clients;
+  private final @Nullable AuditAfterFence fenceAudit;
   private final Driver driver;
   private final Alarm driverAlarm;
   private final Set<String> toldExamples = new HashSet<>();
+  private BooleanSupplier isOperatorDone = () -> true;
   private long loadStartNanos;
 
   public Simulation(Scenario scenario) {
@@ -55,7 +62,8 @@ public final class Simulation {
     if (scenario.spareProcessors()) world.giveSpareProcessors();
     if (scenario.udpBlocked()) world.wires().blockUdp();
     world.chargeForPackets(scenario.packetNanos());
-    var layout = Cluster.of(scenario.topology(), "secret " + workload.seed(), workload.nodes());
+    Cluster founding = scenario.foundingFile();
+    var layout = Cluster.of(scenario.topology(), founding.secret(), workload.nodes());
     translator = new Translator(layout);
     timeline = new Timeline(workload);
     histories = new Histories(workload.sites());
@@ -66,13 +74,25 @@ public final class Simulation {
     histories.addReader(refusals);
     histories.addReader(insights);
     watchSomeAccounts();
-    cluster = new SimulatedCluster(world, workload.wan(), layout, scenario.settings(), histories);
-    histories.addReader(new SyncedByMajority(cluster));
+    cluster =
+        new SimulatedCluster(
+            world, workload.wan(), founding, workload.nodes(), scenario.settings(), histories);
+    histories.addReader(new SyncedByMajority(cluster, scenario.operations()));
     var deadlines = new DeadlinesKept(translator);
     if (workload.faults().stream().noneMatch(fault -> fault.action() instanceof Fault.Clock)) {
       histories.addReader(deadlines);
     }
-    var clients = new Clients(world, workload, cluster, deadlines, this::ended);
+    clients = new Clients(world, workload, cluster, deadlines, this::ended);
+    // A site that has yet to join cannot take opening purchases.
+    if (founding.topology().size() < workload.sites()) clients.redirect(workload.sites() - 1, 0);
+    fenceAudit =
+        scenario
+            .loss()
+            .map(
+                loss ->
+                    new AuditAfterFence(
+                        scenario, loss.site(), world, cluster, histories, clients, translator))
+            .orElse(null);
     driver = new Driver(workload, Shard.WHOLE, timeline, clients);
     driverAlarm = new Alarm(world, driver::nextDueNanos, driver::advance);
   }
@@ -90,12 +110,24 @@ public final class Simulation {
       driverAlarm.set();
       runUntil(driver::isOpened, "open its accounts");
       startLoadAt(world.nanos() + Driver.QUIET_NANOS);
-      runUntil(driver::isDone, "finish");
+      if (fenceAudit != null) return finishAfterFence(fenceAudit);
+      runUntil(() -> driver.isDone() && isOperatorDone.getAsBoolean(), "finish");
     } catch (RuntimeException e) {
       return new Outcome.BrokeDown(e, (world.nanos() - loadStartNanos) / 1e9, timeline.events());
     }
     var report = new Report(workload, driver.results(), timeline, insights);
     return new Outcome.Finished(report, world.trace());
+  }
+
+  private Outcome finishAfterFence(AuditAfterFence audit) {
+    long loadEndNanos = loadStartNanos + Workload.nanos(workload.durationS());
+    runUntil(() -> world.nanos() >= loadEndNanos, "end its load");
+    driverAlarm.cancel();
+    runUntil(isOperatorDone, "finish its operations");
+    long auditNanos = world.nanos() + Driver.QUIET_NANOS;
+    runUntil(() -> world.nanos() >= auditNanos, "settle");
+    runUntil(audit.start()::isDone, "finish its audit");
+    return new Outcome.SurvivedFence(timeline.events(), world.trace());
   }
 
   private void tell(Consumer<String> progress, Progress earlier) {
@@ -111,6 +143,7 @@ public final class Simulation {
 
   private void startLoadAt(long startNanos) {
     loadStartNanos = startNanos;
+    clients.endRedirects();
     long waitNanos = startNanos - world.nanos();
     driver.startLoadAt(startNanos, World.EPOCH_MILLIS + startNanos / 1_000_000);
     driverAlarm.set();
@@ -131,6 +164,7 @@ public final class Simulation {
           faults.strike(action, forS, world.nanos());
           faultAlarm.set();
         };
+    if (!scenario.operations().isEmpty()) startOperator(faults, faultAlarm);
     if (scenario.stragglers()) {
       histories.addReader(new Stragglers(world, workload, startNanos, strike));
     }
@@ -148,6 +182,21 @@ public final class Simulation {
         waitNanos + Workload.nanos(workload.durationS()) + Driver.QUIET_NANOS, insights::close);
   }
 
+  private void startOperator(FaultSchedule faults, Alarm faultAlarm) {
+    BiFunction<Fault.Action, List<NodeRef>, Runnable> hold =
+        (action, nodes) -> {
+          LongConsumer end = faults.hold(action, nodes, world.nanos());
+          faultAlarm.set();
+          return () -> {
+            end.accept(world.nanos());
+            faultAlarm.set();
+          };
+        };
+    var operator = new Operator(scenario, world, cluster, histories, clients, hold);
+    operator.start(loadStartNanos);
+    isOperatorDone = operator::isDone;
+  }
+
   private void runUntil(BooleanSupplier done, String task) {
     long limitNanos = world.nanos() + Workload.nanos(workload.durationS()) + PATIENCE.toNanos();
     while (!done.getAsBoolean()) {
@@ -162,6 +211,7 @@ public final class Simulation {
       driver.timedOut(attempt, world.nanos());
     } else {
       insights.answered(attempt, world.nanos() - sentNanos, reply);
+      if (fenceAudit != null) fenceAudit.answered(attempt, reply);
       driver.answered(attempt, reply, world.nanos());
     }
     driverAlarm.set();

@@ -1,10 +1,14 @@
 package dev.escrow.simulator;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.node.Node;
 import dev.escrow.world.MemoryDisk;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * When an entry first takes effect, more than half of its site's disks would keep it through a loss
@@ -21,10 +25,14 @@ final class SyncedByMajority implements Histories.Reader {
   private static final int TAIL_BYTES = 512 << 10;
 
   private final SimulatedCluster cluster;
+  private final Set<Integer> changingSites = new HashSet<>();
   private long debtBytes;
 
-  SyncedByMajority(SimulatedCluster cluster) {
+  SyncedByMajority(SimulatedCluster cluster, List<Operation> operations) {
     this.cluster = cluster;
+    for (Operation operation : operations) {
+      if (operation instanceof Operation.ChangeMembers change) changingSites.add(change.site());
+    }
   }
 
   @Override
@@ -32,7 +40,8 @@ final class SyncedByMajority implements Histories.Reader {
     debtBytes = Math.max(0, debtBytes - SEARCHED_BYTES_PER_ENTRY);
     if (debtBytes > 0) return;
     String entry = new String(chapter.entry().encode(new Encoder()), ISO_8859_1);
-    List<SimulatedNode> nodes = cluster.site(chapter.site());
+    List<SimulatedNode> nodes = membersAt(chapter);
+    if (nodes.isEmpty()) return;
     // A disk that has been lost may have had the entry when its node said so.
     long copies =
         nodes.stream().filter(n -> n.hasLostADisk() || keeps(n.machine().disk(), entry)).count();
@@ -41,6 +50,17 @@ final class SyncedByMajority implements Histories.Reader {
           "site %d applies an entry that only %d of its %d nodes have synced"
               .formatted(chapter.site(), copies, nodes.size()));
     }
+  }
+
+  /**
+   * All of the site's nodes, unless an operator changes its members in this run. Then only a leader
+   * can tell which members count, so there are none for an entry that a follower applies first.
+   */
+  private List<SimulatedNode> membersAt(Chapter chapter) {
+    List<SimulatedNode> nodes = cluster.site(chapter.site());
+    if (!changingSites.contains(chapter.site())) return nodes;
+    Node writer = requireNonNull(nodes.get(chapter.writer()).running()).node();
+    return writer.status().progress().lagByMember().keySet().stream().map(nodes::get).toList();
   }
 
   private boolean keeps(MemoryDisk disk, String entry) {

@@ -22,6 +22,27 @@ class SimulationTest {
   }
 
   @Test
+  void fencesJoinsAndChangesOfMembersUnderRandomFaultsGiveNoWrongAnswer() {
+    int cores = Math.min(12, Runtime.getRuntime().availableProcessors());
+    assertThat(seeds.withOperations().run(1, 15 * cores, cores, _ -> {}))
+        .filteredOn(result -> result.verdict() == Seeds.Verdict.FAILED)
+        .isEmpty();
+  }
+
+  @Test
+  void aFewDozenSeedsDrawEveryOperationAndLoseStewardsInEveryManner() {
+    List<Scenario> drawn =
+        LongStream.rangeClosed(1, 60).mapToObj(seeds.withOperations()::scenario).toList();
+
+    assertThat(drawn.stream().map(s -> s.operations().size())).contains(1, 2, 3).doesNotContain(0);
+    assertThat(
+            drawn.stream()
+                .flatMap(s -> s.loss().filter(l -> s.topology().isSteward(l.site())).stream())
+                .map(Operation.LoseSite::manner))
+        .contains(Operation.Manner.values());
+  }
+
+  @Test
   void faultsThatCrowdIntoOneSecondAreNeverTakenForACut() {
     LongStream.rangeClosed(1, 500)
         .parallel()

@@ -104,6 +104,27 @@ final class Bugs {
               "out.all(Map.<Key, List<Long>>of().entrySet(),",
               DIVERGED + "|" + MADE + "|NullPointerException"),
           new Bug(
+              "no-suspension",
+              "An heir credits an own ID that the lost steward may have credited",
+              "core/Suspensions",
+              "? No.SUSPENDED : null",
+              "? null : null",
+              "credited at site|" + MADE),
+          new Bug(
+              "sale-untold",
+              "A steward does not tell its heir of a sale",
+              "core/Estates",
+              "sale.units(), sale.units(), 0, id, name",
+              "0, 0, 0, name",
+              "after the fence, the purchases"),
+          new Bug(
+              "duplicate-untold",
+              "A steward does not tell its heir of a duplicate that it has returned",
+              "core/Payments",
+              "bequests.add(payment);",
+              "",
+              "after the fence"),
+          new Bug(
               "past-deadline",
               "An attempt enters the log after its deadline",
               "node/Leader",

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -33,7 +34,7 @@ public final class FaultSchedule {
 
   private record Step(long atNanos, Stage stage, Occurrence occurrence) {}
 
-  /** One time that a fault happens. Its nodes are picked as it begins. */
+  /** One time that a fault happens. Unless its nodes are given, they are picked as it begins. */
   private record Occurrence(
       int number, int position, int index, Fault.Action action, List<NodeRef> nodes) {}
 
@@ -87,6 +88,19 @@ public final class FaultSchedule {
       steps.add(new Step(now, Stage.BEGIN, occurrence));
       steps.add(new Step(end, Stage.END, occurrence));
     }
+  }
+
+  /**
+   * Adds a fault that begins now, on exactly these nodes, and has no planned end. It loses no disk.
+   *
+   * @return ends the fault at the time that it is given
+   */
+  public LongConsumer hold(Fault.Action action, List<NodeRef> victims, long nowNanos) {
+    int number = occurrences++;
+    var occurrence =
+        new Occurrence(number, workload.faults().size(), number, action, new ArrayList<>(victims));
+    steps.add(new Step(nowNanos - loadStartNanos, Stage.BEGIN, occurrence));
+    return endNanos -> steps.add(new Step(endNanos - loadStartNanos, Stage.END, occurrence));
   }
 
   public void advance(long nowNanos) {
@@ -153,15 +167,19 @@ public final class FaultSchedule {
     long leadersFailed = 0;
     List<String> victims = new ArrayList<>();
     if (occurrence.action instanceof Fault.OnNodes fault) {
-      for (int site : sitesHit(occurrence)) {
-        int leader = injector.leader(site).orElse(-1);
-        for (int node : pick(occurrence, fault, site, leader)) {
-          occurrence.nodes.add(new NodeRef(site, node));
-          nodes[site][node].begin(fault, occurrence.number);
-          victims.add(siteName(site) + "-" + node + (node == leader ? " (leader)" : ""));
-          if (node == leader && !(fault instanceof Fault.Clock)) {
-            leadersFailed |= 1L << site;
-          }
+      if (occurrence.nodes.isEmpty()) {
+        for (int site : sitesHit(occurrence)) {
+          pick(occurrence, fault, site, injector.leader(site).orElse(-1))
+              .forEach(node -> occurrence.nodes.add(new NodeRef(site, node)));
+        }
+      }
+      for (NodeRef victim : occurrence.nodes) {
+        int site = victim.site();
+        boolean leads = injector.leader(site).orElse(-1) == victim.node();
+        nodes[site][victim.node()].begin(fault, occurrence.number);
+        victims.add(siteName(site) + "-" + victim.node() + (leads ? " (leader)" : ""));
+        if (leads && !(fault instanceof Fault.Clock)) {
+          leadersFailed |= 1L << site;
         }
       }
     }

@@ -1,0 +1,52 @@
+# Fences, joins and changes of members in the random seeds
+
+**Decision.** Each seed has a second scenario, in which a simulated operator follows `docs/operating.md` while the usual random load and faults go on.
+It changes a site's members, adds a site, loses and fences a site, or does two or all three. `./escrow simulate --seeds N` runs both scenarios of each seed,
+and `--operations` selects the second. A run with a fence is judged from the sites' own logs, against the limits that `docs/guarantees.md` lists.
+
+**The problem.** The seeds never changed the cluster. `LostSiteTest` did, but with its own small load, which sent no ID twice, and with two kinds of fault.
+So no random test met a purchase that is retried after a fence, and such a purchase was [credited twice](suspending-purchases.md).
+
+| Option | Why not, or why |
+|---|---|
+| Draw operations in the existing scenarios | Every seed would take a new course, and those with a fence would lose the contract's checks and their count of late answers |
+| Teach the workload's checker about fences | It sees only what callers saw, so it cannot know which answers of the lost site had reached another. It would have to excuse them all |
+| Extend `LostSiteTest` | It would need a second copy of the load generator and the fault schedule |
+| **A second scenario for each seed, on the same load generator and fault schedule** | The first scenario is unchanged. The price is the second run's CPU time |
+
+## What a run does
+- **Members.** One edit adds up to two nodes and retires up to three. Each node reads the file up to a second later than another.
+- **A join.** Every site restarts its nodes one at a time with the new file, and then the new site starts. In runs with a fence it may start too early.
+- **A loss.** The site loses power, or is cut off and goes on selling and spending. After the fence it is switched off, or its links heal and it must halt.
+  Every own-ID purchase of the run is sent again at another site, before and after the operator blocks the unknown ones and reopens the accounts.
+
+## What is checked
+Without a fence, all of the contract's checks apply. The fault timeline takes a node that is not yet or no longer a member for a stopped one, and a site that has yet to join for one that is down.
+That excuses `cut_off` before a join, and makes ordinary waits look late, so late answers are not counted.
+
+With a fence, the checks that read the logs go on: replicas agree, a majority has synced, no rights are made, and no `insufficient` is said while the surviving sites hold enough.
+No purchase may be credited twice. At the end, surviving sites must replay their yeses, and one site must redeem all that remains and the credit. `LossesBounded` holds each account to three bounds:
+
+| Figure | At least | At most |
+|---|---|---|
+| `purchased` | The survivors' sales, and each sale of the lost site whose record reached the steward or heir | All sales |
+| Charged: `purchased` less what is held and written off | The cost of all IDs, less what the lost site paid and what a hidden duplicate could explain | That cost, plus the two kinds of duplicate that stay paid twice |
+| Rights that are at no site | 0 | The transfers and grants whose records did not arrive, plus duplicates that the lost site was party to |
+
+Three planted bugs show that the checks can fail: `no-suspension` and `sale-untold` fail seed 1, and `duplicate-untold` seed 38.
+
+## What they found
+**A steward that is lost in a join's census takes the other sites' sums with it.** In a census each holder hands its tally of sales and spending to the steward, and forgets it.
+If the steward is lost before it has told its heir, that spending is written off as if it were unspent. 20 of the first 400 seeds showed it; in one, 3,908 units were written off where the lost site held 493.
+Nothing is overspent unless the operator credits it. The guarantees had admitted this only after a second loss. They now state it for a join, and the check allows it only in runs where those records did not reach the heir.
+
+It is not cured. A holder would have to keep each tally until the heir confirms it, and tallies would need numbers so that the heir counts none twice.
+Having a join's census take no tallies is simpler, but fails when a join follows a fence or gives a lone site its first heir. Both were argued, and neither was built.
+
+## Mistakes in the checks themselves
+- An account can be listed twice among the losses, and a read of a balance can set rights moving. The audit now takes the first listing, and counts rights before it reads.
+- A loan that has arrived is not yet safe: the holder may have pledged it back, in a record that is then lost.
+- An entry commits on a majority of the leader's latest members, not of the committed ones. `SyncedByMajority` first used the wrong set.
+- A caller that retries only at one node waits for ever once that node is retired. These callers now also try any node.
+
+**Out of reach.** A run lasts under a minute, so it cannot show a fault that needs IDs to expire, such as the purchase that a join made up after a cut of a day. `core`'s random games cover those. No run loses two sites.

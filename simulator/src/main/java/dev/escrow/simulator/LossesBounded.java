@@ -1,0 +1,216 @@
+package dev.escrow.simulator;
+
+import dev.escrow.core.Answer;
+import dev.escrow.core.Key;
+import dev.escrow.core.Lane;
+import dev.escrow.core.Request;
+import dev.escrow.core.Topology;
+import dev.escrow.simulator.Histories.Sent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fence loses only what {@code docs/guarantees.md} lists. This reads the sites' histories, so it
+ * knows what the lost site did, and which of its records reached another site before the fence.
+ * Where the lost site sold and spent nothing and nothing was in flight, each bound is an equality.
+ */
+final class LossesBounded implements Histories.Reader {
+  private static final class Sale {
+    final int site;
+    final long units;
+    final boolean afterFence;
+
+    /** For a sale of the lost site, the records that tell the steward or the heir of it. */
+    @Nullable Sent report;
+
+    Sale(int site, long units, boolean afterFence) {
+      this.site = site;
+      this.units = units;
+      this.afterFence = afterFence;
+    }
+  }
+
+  /** One site's charge for an ID. */
+  private record Payment(int site, long units, boolean minted, boolean afterFence) {}
+
+  private static final class Account {
+    final Map<Key, Sale> sales = new HashMap<>();
+    final Map<Key, Integer> creditedAt = new HashMap<>();
+    final Map<Key, List<Payment>> payments = new HashMap<>();
+  }
+
+  private final Histories histories;
+  private final Topology founding;
+  private final int lost;
+  private final RightsInFlight inFlight;
+  private final Map<Key, Account> accounts = new HashMap<>();
+  private final List<Sale> untoldToHeir = new ArrayList<>();
+
+  /** What each site sent the lost one in a join's census, until that has been sent to the heir. */
+  private final Map<Integer, Sent> tallies = new HashMap<>();
+
+  private @Nullable Sent talliesReport;
+
+  LossesBounded(Histories histories, Topology founding, int lost) {
+    this.histories = histories;
+    this.founding = founding;
+    this.lost = lost;
+    inFlight = new RightsInFlight(histories, founding, lost);
+  }
+
+  @Override
+  public void read(Chapter chapter) {
+    inFlight.read(chapter);
+    for (Request request : chapter.requests()) {
+      if (request instanceof Request.Purchase purchase) noteSale(purchase, chapter);
+    }
+    for (Chapter.Verdict verdict : chapter.verdicts()) {
+      if (!(verdict.answer() instanceof Answer.Yes yes) || yes.replayed()) continue;
+      if (verdict.request() instanceof Request.Purchase purchase) noteCredit(purchase, chapter);
+      if (verdict.request() instanceof Request.Redeem redeem) notePayment(redeem, chapter);
+    }
+    if (chapter.ledger().isCounting() && !isAfterFence(chapter)) {
+      tallies.put(chapter.site(), histories.sent(chapter.site(), lost, Lane.URGENT));
+    }
+    if (chapter.site() == lost && !chapter.ledger().hasUnsentBequests()) noteHeirTold(chapter);
+  }
+
+  /** A purchase counts in the entry that brings it, though its yes may be held back. */
+  private void noteSale(Request.Purchase purchase, Chapter chapter) {
+    for (Chapter.Verdict verdict : chapter.verdicts()) {
+      if (verdict.request().equals(purchase) && verdict.answer() instanceof Answer.No) return;
+    }
+    Key account = purchase.account();
+    var sale = new Sale(chapter.site(), purchase.units(), isAfterFence(chapter));
+    boolean isNew = account(account).sales.putIfAbsent(purchase.id().key(), sale) == null;
+    if (!isNew || chapter.site() != lost) return;
+    if (isStewardLost(account)) {
+      untoldToHeir.add(sale);
+    } else {
+      sale.report = histories.sent(lost, founding.stewardOf(account), Lane.URGENT);
+    }
+  }
+
+  private void noteCredit(Request.Purchase purchase, Chapter chapter) {
+    Integer first = account(purchase.account()).creditedAt.put(purchase.id().key(), chapter.site());
+    if (first != null) {
+      throw new BrokenInvariantException(
+          "a purchase was credited at site %d and again at site %d"
+              .formatted(first, chapter.site()));
+    }
+  }
+
+  private void notePayment(Request.Redeem redeem, Chapter chapter) {
+    boolean minted = redeem.id().minted();
+    List<Payment> earlier =
+        account(redeem.account())
+            .payments
+            .computeIfAbsent(redeem.id().key(), _ -> new ArrayList<>());
+    if (earlier.stream().anyMatch(other -> minted || other.site == chapter.site())) {
+      throw new BrokenInvariantException("site " + chapter.site() + " charged an ID again");
+    }
+    earlier.add(new Payment(chapter.site(), redeem.units(), minted, isAfterFence(chapter)));
+  }
+
+  private void noteHeirTold(Chapter chapter) {
+    Sent bequests = histories.sent(lost, founding.heirOf(lost), Lane.URGENT);
+    untoldToHeir.forEach(sale -> sale.report = bequests);
+    untoldToHeir.clear();
+    if (!chapter.ledger().isCounting()
+        && tallies.values().removeIf(sent -> sent.from() == lost || histories.hasArrived(sent))) {
+      talliesReport = bequests;
+    }
+  }
+
+  /** Whether the surviving sites must know that the purchase was credited. */
+  boolean mustBeRemembered(Request.Purchase purchase) {
+    Sale sale = account(purchase.account()).sales.get(purchase.id().key());
+    return sale != null && mustBeRemembered(sale);
+  }
+
+  private boolean mustBeRemembered(Sale sale) {
+    return sale.site != lost || (sale.report != null && histories.hasArrived(sale.report));
+  }
+
+  /** Checks an account's settled figures, before any credit. The survivors hold {@code held}. */
+  void check(String name, Key key, long purchased, long held, long writtenOff) {
+    Account account = account(key);
+    boolean inherited = isStewardLost(key);
+    boolean talliesLost = inherited && wasLostInACensus();
+
+    long sold = sold(account, _ -> true);
+    long remembered =
+        sold(account, s -> (talliesLost && s.site != lost) ? s.afterFence : mustBeRemembered(s));
+    requireBetween(name, "the purchases", remembered, purchased, sold);
+
+    long cost = cost(account);
+    long unreported = paid(account, p -> p.site == lost || (talliesLost && !p.afterFence));
+    // The heir may take what was spent of a forgotten purchase for a returned duplicate.
+    long mistaken =
+        Math.min(sold - purchased, paid(account, p -> inherited && !p.minted && !p.afterFence));
+    long paidTwice = duplicates(account, p -> inherited && (p.site == lost || p.afterFence));
+    long charged = purchased - held - writtenOff;
+    requireBetween(name, "the charges", cost - unreported - mistaken, charged, cost + paidTwice);
+
+    long missing = sold - cost - held - histories.held(key, 1L << lost);
+    long unreturned = duplicates(account, p -> inherited || p.site == lost);
+    requireBetween(name, "the rights at no site", 0, missing, inFlight.atMost(key) + unreturned);
+  }
+
+  /** Whether the lost site took part in a join's census, and its heir has not heard all of that. */
+  private boolean wasLostInACensus() {
+    return talliesReport == null
+        ? tallies.containsKey(lost)
+        : !tallies.isEmpty() || !histories.hasArrived(talliesReport);
+  }
+
+  private static long sold(Account account, Predicate<Sale> which) {
+    return account.sales.values().stream().filter(which).mapToLong(sale -> sale.units).sum();
+  }
+
+  /** Each ID costs the largest of its payments. */
+  private static long cost(Account account) {
+    return paid(account, _ -> true) - duplicates(account, _ -> true);
+  }
+
+  private static long paid(Account account, Predicate<Payment> which) {
+    return account.payments.values().stream()
+        .flatMap(List::stream)
+        .filter(which)
+        .mapToLong(Payment::units)
+        .sum();
+  }
+
+  /** What was paid beyond their cost, for the IDs that have a payment of the given kind. */
+  private static long duplicates(Account account, Predicate<Payment> kind) {
+    return account.payments.values().stream()
+        .filter(all -> all.stream().anyMatch(kind))
+        .map(all -> all.stream().mapToLong(Payment::units).summaryStatistics())
+        .mapToLong(units -> units.getSum() - units.getMax())
+        .sum();
+  }
+
+  private static void requireBetween(String name, String what, long least, long found, long most) {
+    if (found < least || found > most) {
+      throw new BrokenInvariantException(
+          "after the fence, %s of account %s came to %d, and not %d to %d"
+              .formatted(what, name, found, least, most));
+    }
+  }
+
+  private boolean isAfterFence(Chapter chapter) {
+    return chapter.ledger().topology().roster().isFenced(lost);
+  }
+
+  private boolean isStewardLost(Key account) {
+    return founding.stewardOf(account) == lost;
+  }
+
+  private Account account(Key key) {
+    return accounts.computeIfAbsent(key, _ -> new Account());
+  }
+}

@@ -1,0 +1,39 @@
+package dev.escrow.simulator;
+
+/** A change that an operator makes to a running cluster, as {@code docs/operating.md} describes. */
+public sealed interface Operation {
+  /** When it begins, in seconds from the start of load. */
+  double atS();
+
+  /** Adds the site's last nodes and retires some of its first ones, in one edit of the file. */
+  record ChangeMembers(double atS, int site, int added, int retired) implements Operation {}
+
+  /** Adds the workload's last site, which until then is switched off and in no cluster file. */
+  record AddSite(double atS) implements Operation {}
+
+  /**
+   * Loses a site for ever, fences it, and reopens the accounts that it stewarded.
+   *
+   * @param fenceAfterS the time from the loss to the first attempt at the fence
+   * @param stopAfterS the time from the fence until the site is switched off or its links heal
+   * @param reopenAfterS the time from then until the payments are compared
+   */
+  record LoseSite(
+      double atS,
+      int site,
+      Manner manner,
+      double fenceAfterS,
+      double stopAfterS,
+      double reopenAfterS)
+      implements Operation {}
+
+  /** How a site is lost. */
+  enum Manner {
+    /** All of its nodes lose power. */
+    DESTROYED,
+    /** It is cut off and goes on serving its callers, until it is switched off after the fence. */
+    CUT_OFF,
+    /** It is cut off and goes on serving. After the fence its links heal, and it must halt. */
+    RETURNS
+  }
+}
