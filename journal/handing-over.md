@@ -35,3 +35,14 @@ for its predecessor, without knowing which it had answered, could charge one tha
 
 **What is left.** Seeds 20,001 to 24,500 with a handover every 300 ms had no wrong answer, and 8 a late one while nothing was wrong. In three of the six that we looked at, a site had handed over twice in 25 ms. If the old leader dies within a round trip, the
 site is silent for the rest of it.
+
+## Two late seeds that are not cured
+At `30e40c5`, `./escrow simulate --seed 20004829` and `--seed 20006101` fail on `late` with no fault near. (The seeds' loads have since changed, so they show this only at that commit.)
+We traced both and left them, since each costs one caller a round trip or a retry, and no answer is wrong.
+
+| Seed | What happens | What a cure would take |
+|---|---|---|
+| 20004829 | A follower's call is refused in the old leader's last entry. That follower has just stood for the next term, so it drops the refusal: it is about to send the call again, and that copy could be charged. The new leader asks the steward again, 345 ms away and back, and `insufficient` comes after 731 ms | The follower would have to hold its calls until the old leader's last answers are in, which delays every call at every handover. Or the briefing would carry those answers |
+| 20006101 | A site hands over twice in 15 ms. The middle leader applies three yeses before the follower has sent their calls to it, and keeps them in memory only (`Ticketing`). The third leader finds the IDs charged, [cannot tell by which attempt](sending-twice.md), and says `unavailable`. A retry gets the yes | The briefing would carry the answers that no call has claimed. A rolling restart never hands over twice so quickly |
+
+Our first guesses were wrong for both: no packet was dropped between two successors, and no call to another site was missing from a briefing.
