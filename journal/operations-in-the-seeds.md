@@ -43,6 +43,10 @@ Nothing is overspent unless the operator credits it. The guarantees had admitted
 It is not cured. A holder would have to keep each tally until the heir confirms it, and tallies would need numbers so that the heir counts none twice.
 Having a join's census take no tallies is simpler, but fails when a join follows a fence or gives a lone site its first heir. Both were argued, and neither was built.
 
+**A join made up a purchase** (1 of 1,500 seeds). A new site borrowed from a steward, which was lost before the heir had heard of that site. The heir's census wrote the new site's units off.
+When the new site then reached the heir, a second census found them, and took them for a forgotten purchase: 63,587 units bought read as 66,511, and the write-off stayed too high.
+Now a surplus first reverses a write-off that was made for the same fenced sites (`Losses`, and a scripted case in `FenceTest`). After a further fence it does not, since a forgotten purchase could then explain it.
+
 ## Mistakes in the checks themselves
 - An account can be listed twice among the losses, and a read of a balance can set rights moving. The audit now takes the first listing, and counts rights before it reads.
 - A loan that has arrived is not yet safe: the holder may have pledged it back, in a record that is then lost.

@@ -14,6 +14,9 @@ final class Losses {
   private static final int WRITTEN_OFF = 0;
   private static final int CREDITED = 1;
 
+  /** The sites that were fenced at the account's latest write-off. */
+  private static final int FENCED_THEN = 2;
+
   /** A page is read on the node's one thread, while callers wait. */
   private static final int PAGE_ACCOUNTS = 5_000;
 
@@ -54,14 +57,30 @@ final class Losses {
     long hidden = estates.takeHiddenDuplicates(account);
     if (lost > 0) {
       table.findOrAdd(account).add(WRITTEN_OFF, lost);
+      table.findOrAdd(account).set(FENCED_THEN, site.topology.roster().fenced());
       steward.reviewLine(account);
     } else if (lost < 0) {
-      book.inherit(Math.max(0, -lost - hidden), 0); // Only a forgotten purchase explains that much.
+      long surplus = -lost - reverseWriteOff(account, -lost);
+      book.inherit(
+          Math.max(0, surplus - hidden), 0); // Only a forgotten purchase explains that much.
     }
     // A grant is in nobody's tally until it is taken up, and a loss must outlive this site too.
-    long owed = figure(account, WRITTEN_OFF) - figure(account, CREDITED);
+    long owed = Math.max(0, figure(account, WRITTEN_OFF) - figure(account, CREDITED));
     long unspent = book.ceiling() + granted.getOrDefault(account, 0L) + owed;
     estates.restate(account, steward.purchased(account), unspent);
+  }
+
+  /**
+   * Takes units that have turned up off the account's write-off, and returns how many. If no site
+   * has been fenced since that write-off, they were at a new site that its census did not know of.
+   */
+  private long reverseWriteOff(Key account, long found) {
+    boolean sameLoss = figure(account, FENCED_THEN) == site.topology.roster().fenced();
+    long units = sameLoss ? Math.min(found, figure(account, WRITTEN_OFF)) : 0;
+    if (units > 0) {
+      table.findOrAdd(account).add(WRITTEN_OFF, -units);
+    }
+    return units;
   }
 
   /** A credit states a total, so that it counts once however late it is repeated. */

@@ -449,6 +449,31 @@ class FenceTest {
   }
 
   @Test
+  void whatANewSiteHadFromALostStewardLeavesTheWriteOffAndIsNoPurchase() {
+    Sites pair = new Sites(2, 50, new EvenSplit());
+    pair.settle(STEWARD, ORDER);
+    long kept = pair.ledger(HEIR).held(ACME);
+    pair.isolate(HEIR);
+    int newcomer = pair.join();
+    pair.isolate(HEIR);
+    assertThat(pair.settle(newcomer, redeem("job", 10))).isInstanceOf(Yes.class);
+    pair.send(HEIR, new Request.Fence(STEWARD, true));
+    pair.runUntilSettled();
+    assertThat(pair.ledger(HEIR).writtenOff(0).losses())
+        .containsExactly(new Loss("acme", 100 - kept, 0));
+
+    pair.isolate(STEWARD); // Only now does the heir hear of the new site.
+    pair.runUntilSettled();
+
+    long left = kept + pair.ledger(newcomer).held(ACME);
+    assertThat(pair.ledger(HEIR).writtenOff(0).losses())
+        .containsExactly(new Loss("acme", 100 - 10 - left, 0));
+    assertThat(pair.settle(HEIR, new Request.Balance(ACME)))
+        .isInstanceOfSatisfying(
+            Answer.Balance.class, balance -> assertThat(balance.purchased()).isEqualTo(100));
+  }
+
+  @Test
   void anEntryOrCheckpointUnderOtherRulesIsRefused() {
     byte[] written = new Encoder().tag(Rules.VERSION + 1).count(0).take();
 
