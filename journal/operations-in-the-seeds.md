@@ -47,6 +47,10 @@ Having a join's census take no tallies is simpler, but fails when a join follows
 When the new site then reached the heir, a second census found them, and took them for a forgotten purchase: 63,587 units bought read as 66,511, and the write-off stayed too high.
 Now a surplus first reverses a write-off that was made for the same fenced sites (`Losses`, and a scripted case in `FenceTest`). After a further fence it does not, since a forgotten purchase could then explain it.
 
+**An ID was charged after a lookup's 404** (seed 2396, as first drawn). A new site was started during a cut, and a redemption there waited for the steward. The steward had not heard of that site,
+so it polled only the others and said 404. After the heal it granted the request. Now a steward whose cluster file names a site that has not joined says `unavailable` instead (`Reads`, and a case in `FenceTest`).
+Having the new site drop its waiting requests as it joins would have missed those that it had already charged.
+
 ## Mistakes in the checks themselves
 - An account can be listed twice among the losses, and a read of a balance can set rights moving. The audit now takes the first listing, and counts rights before it reads.
 - A loan that has arrived is not yet safe: the holder may have pledged it back, in a record that is then lost.

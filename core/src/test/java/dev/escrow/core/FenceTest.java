@@ -449,6 +449,23 @@ class FenceTest {
   }
 
   @Test
+  void aLookupDeniesNoChargeThatANewSiteMayStillMake() {
+    int newcomer = sites.join();
+    Pending parked = sites.send(newcomer, redeem("job", 10));
+    Pending lookup = sites.send(STEWARD, new Request.Lookup(ACME, own("job")));
+    for (int founder : List.of(HEIR, WEST)) {
+      sites.deliver(STEWARD, founder, Lane.URGENT);
+      sites.deliver(founder, STEWARD, Lane.URGENT);
+    }
+    assertThat(lookup.answer).isEqualTo(No.UNDECIDED);
+
+    sites.runUntilSettled();
+    assertThat(parked.isYes()).isTrue();
+    assertThat(sites.settle(STEWARD, new Request.Lookup(ACME, own("other"))))
+        .isEqualTo(No.NOT_CHARGED);
+  }
+
+  @Test
   void whatANewSiteHadFromALostStewardLeavesTheWriteOffAndIsNoPurchase() {
     Sites pair = new Sites(2, 50, new EvenSplit());
     pair.settle(STEWARD, ORDER);
