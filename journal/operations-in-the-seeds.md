@@ -33,7 +33,8 @@ No purchase may be credited twice. At the end, surviving sites must replay their
 | Charged: `purchased` less what is held and written off | The cost of all IDs, less what the lost site paid and what a hidden duplicate could explain | That cost, plus the two kinds of duplicate that stay paid twice |
 | Rights that are at no site | 0 | The transfers and grants whose records did not arrive, plus duplicates that the lost site was party to |
 
-Three planted bugs show that the checks can fail: `no-suspension` and `sale-untold` fail seed 1, and `duplicate-untold` seed 38.
+Three planted bugs show that the checks can fail: when they were written, `no-suspension` and `sale-untold` failed seed 1, and `duplicate-untold` seed 38.
+A thousand of these scenarios take about 310 CPU seconds on a busy machine.
 
 ## What they found
 **A steward that is lost in a join's census takes the other sites' sums with it.** In a census each holder hands its tally of sales and spending to the steward, and forgets it.

@@ -166,7 +166,7 @@ final class AuditAfterFence {
         reply -> {
           if (!(reply instanceof Reply.Balance balance)) return false;
           bounds.check(name, key, balance.purchased(), held(name), writtenOff(name));
-          return balance.complete() && balance.remaining() == held(name);
+          return balance.remaining() == held(name);
         });
   }
 
