@@ -307,7 +307,7 @@ class Recorder:
                    self.cut_off_then_topped_up: 1.5, self.one_id_for_everything: 0.5, self.ask_for_most_then_read: 1.5,
                    self.stop_at_a_refusal: 5, self.quoted_and_bare: 0.5, self.read_an_idle_account: 1.5}
         around_a_loss = {**stories, self.spend: 40, self.sold_as_a_site_is_lost: 14, self.duplicate_as_a_site_is_lost: 22,
-                         self.sold_and_spent_by_the_lost_site: 10}
+                         self.sold_and_spent_by_the_lost_site: 10, self.read_an_idle_account: 30}
         self.wire.phase, self.give_up_at = "load", float("inf")
         running, due = set(), now()
         while not self.omens.over.is_set():
