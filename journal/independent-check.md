@@ -3,7 +3,31 @@
 `check/` was written from the documents alone, by people who had written none of the service. [`check/PROMISES.md`](../check/PROMISES.md) lists
 the promises and how each is tested. A seed fixes the draws, not the timing, so only a scripted test shows that a finding is mended.
 
-## The latest round
+## Runs against the more exact contract
+The check now tests that a refusal is final, when a heal counts, the 150 ms wait, quoted keys, partial balances, `/readyz`, `declare-lost`, and the reopening after a fence.
+New stories and scenes changed what each seed draws, so these seeds do not compare with those of the next section.
+All runs shared a busy machine, so slow answers say little. "Before its merge" means a build of that fix on its own branch. The first seven runs also showed the known faults
+that their builds had not yet fixed: quoted keys, false figures in partial balances, and giving up after 100 ms.
+
+| Build | `check/run --seed` | Calls | Result |
+|---|---|--:|---|
+| `30e40c5` | `31 --faults short_cuts,isolate,no_leader --duration 70 --rate 60` | 38,888 | **17 of 433 refused IDs were charged afterwards,** 6 after `cut_off` and 11 after a 404. 18 probes were ready without a leader |
+| `30e40c5` | `32 --lose steward --cut-first --faults isolate --duration 20 --rate 50` | 52,846 | **139 purchases were credited twice, and 52 accounts overspent** |
+| Final refusals, before its merge | Seed 31 as above; then seed 34, with long cuts and failovers in a cut | 112,365 | None of 1,392 refused IDs was charged |
+| Reopening, before its merge | Seeds 33 and 35, `--lose steward --cut-first`, on 3 and 4 sites | 142,820 | 283 payments were blocked, and none was credited twice. Refusals were not yet final: 3 were charged |
+| `75fd5ab` | `37 --faults declare_lost,amnesia,isolate --duration 70 --rate 40` | 33,297 | Two declarations; nothing new |
+| `0dd52ec`, before its merge | `36 --faults short_cuts,isolate,no_leader,long_cut,cut_link,kill_leader --duration 70 --rate 60` | 39,482 | No wrong answer. Finding 17 |
+| The same | `38 --duration 170 --rate 50` | 80,630 | No wrong answer |
+| The same | `39 --sites iad,fra,sin,gru --lose steward --cut-first --duration 70 --rate 50` | 96,382 | **One wrong answer,** finding 16 |
+
+Three more runs were void. One was of an unrelated branch. In one the check passed `declare-lost` an option that it does not have.
+The third began while its jars were being rebuilt, so nodes that restarted ran another build than their peers, and halted on their digests.
+
+Two kinds of late answer in these runs may be the check's error. They are still counted.
+- A site is held to 200 ms until a returning majority passes `/readyz`, although that site may be reachable slightly sooner.
+- In the second after a link is routed round, `unavailable` must come within 500 ms. The service gives a forwarded call its round trip as well, about 635 ms in all, and the contract can be read either way.
+
+## The round before
 Every run is here, on real processes, and none was repeated without a change. **None that was judged had a wrong answer.** The last three are of the last change to the service.
 The others shared their few cores with other work, so their late answers say little.
 
@@ -54,6 +78,9 @@ Numbers 1 to 4 have tests in `LedgerTest` or `ServerTest`, and 5 to 10 in `Found
     It is now added when the second confirms (`5682082`).
 14. **Finding 1 came back** with `1b0b76f`: the steward's own site charged the duplicate after the read had polled it, and no longer told the steward at once. A read now polls that site last.
 15. **After a fence, three accounts of 5,879 were each wrong by one duplicate own ID,** in the write-off or in `purchased`. [Duplicates are now counted by payment](losing-a-site.md), and `FenceTest` has all three.
+16. **During a lost steward's census, a balance says that every reachable site holds 0.** It is marked incomplete, but the contract has unknown figures left out. It lasts about a round trip.
+17. **While partitioned, a forwarded minted ID never gets its refusal from a far site.** With `fra` cut off, each retry at `iad` of an ID minted for `sin`, 236 ms there and back,
+    is `unavailable` until the heal. The guarantees list this, but the contract owes the verdict to a retry after 500 ms, so it counts as late.
 
 Earlier rounds made some 35 runs of up to 360,000 calls.
 By hand: a site whose disks were all rolled back over three minted redemptions did not stop, and spent them again, as it had sent nothing about them.
