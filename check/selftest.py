@@ -213,6 +213,11 @@ class DoctoredRecords(unittest.TestCase):
                     calls[name]["reply"].update(reply_changes)
                     self.assertIn(promise, broken(calls, faults))
 
+    def test_a_200_with_another_calls_body_is_no_yes(self):
+        self.assertEqual(Wire._understand("buy", 200, b'{"units": 4, "replayed": false}')["code"], "yes")
+        reply = Wire._understand("buy", 200, b'{"site": "a", "held": 0}')
+        self.assertIn("malformed", broken_by(call(2, "buy", "a", "q", 4) | reply))
+
     def test_a_call_that_counts_after_a_read_is_not_lost(self):
         self.assertEqual(wrong(*unresolved()), set())
 

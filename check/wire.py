@@ -10,6 +10,8 @@ from urllib.parse import quote, urlsplit
 TIMEOUT_S = 3
 REFUSALS = ("insufficient", "cut_off", "id_reused", "expired", "invalid")
 ANSWERS = ("yes", "not_found", *REFUSALS)
+SUCCESS_HAS = dict(buy={"units", "replayed"}, redeem={"units", "site", "replayed"}, lookup={"units", "site"},
+                   read={"complete"}, local={"site", "held"})
 _MINTED = re.compile(r"req_([a-z]+)_[0-7][0-9a-hjkmnp-tv-z]{25}")
 _EPOCH_S = time.time() - time.monotonic()
 
@@ -53,7 +55,7 @@ class Wire:
                     phase=self.phase, sent=now(), **labels)
         try:
             status, body = await asyncio.wait_for(self._exchange(url, self._request(call)), TIMEOUT_S)
-            call.update(status=status, **({"code": "probed"} if op == "ready" else self._understand(status, body)))
+            call.update(status=status, **({"code": "probed"} if op == "ready" else self._understand(op, status, body)))
         except asyncio.TimeoutError:
             call.update(status=0, code="timeout")
         except ConnectionRefusedError:
@@ -68,10 +70,10 @@ class Wire:
         self.record.write(json.dumps(line, separators=(",", ":")) + "\n")
 
     @staticmethod
-    def _understand(status, body):
+    def _understand(op, status, body):
         try:
             reply = json.loads(body)
-            if status == 200:
+            if status == 200 and SUCCESS_HAS[op] <= reply.keys():
                 return dict(code="yes", reply=reply)
             return dict(code=reply["code"], detail=reply["detail"])
         except (ValueError, KeyError):
