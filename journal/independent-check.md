@@ -19,9 +19,11 @@ that their builds had not yet fixed: quoted keys, false figures in partial balan
 | `0dd52ec`, before its merge | `36 --faults short_cuts,isolate,no_leader,long_cut,cut_link,kill_leader --duration 70 --rate 60` | 39,482 | No wrong answer. Finding 17 |
 | The same | `38 --duration 170 --rate 50` | 80,630 | No wrong answer |
 | The same | `39 --sites iad,fra,sin,gru --lose steward --cut-first --duration 70 --rate 50` | 96,382 | **One wrong answer,** finding 16 |
+| `0dd52ec` | `40 --sites iad,fra,sin,gru --lose steward --cut-first --duration 20 --rate 50`, with more reads of idle accounts | 49,395 | **7 wrong answers,** all finding 16. No node halted |
 
 Three more runs were void. One was of an unrelated branch. In one the check passed `declare-lost` an option that it does not have.
-The third began while its jars were being rebuilt, so nodes that restarted ran another build than their peers, and halted on their digests.
+The third began while its jars were being rebuilt, so nodes that restarted ran another build than their peers.
+Those halted on their digests, and 9 calls got the body of another kind of call. Seed 40 above is its repeat on one build.
 
 Two kinds of late answer in these runs may be the check's error. They are still counted.
 - A site is held to 200 ms until a returning majority passes `/readyz`, although that site may be reachable slightly sooner.
