@@ -9,8 +9,8 @@ It is *cut* once [that is proven](../docs/guarantees.md#when-a-site-is-called-cu
 
 **Beacons decide the second stage** (`Lookout`). TCP turns a lost packet into a stall, and what then arrives is old. So leaders also send each other a
 UDP datagram every 50 ms, and every other one by way of another node. A beacon reports which links to its sender are silent or slow, and passes on the reports of sites that the receiver misses.
-It tells ages, so one makes up for all that were lost. Every node reads them, so a site between leaders reports too. Beacons never make a site up, and the latest news of a link stands,
-so while real ones get through a forged one can only turn `cut_off` into `unavailable`. A connection that stays stalled for 10 s is a cut after all.
+It tells ages, so one makes up for all that were lost. Every node reads them, so a site between leaders reports too. Beacons never make a site up, and the latest news of a link stands.
+They are [authenticated](security.md#datagrams), since a forged one could turn `cut_off` into `unavailable`. A connection that stays stalled for 10 s is a cut after all.
 
 | Option | Random seeds with a wrong refusal | With a late answer |
 |---|---|---|

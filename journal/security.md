@@ -1,4 +1,7 @@
-# Tokens and certificates
+# Tokens, certificates, and whom a node believes
+
+**Decision.** Callers carry HS256 tokens. A peer must hold the key that one file, `nodes.pem`, lists for it. That file revokes certificates, and gives each two nodes
+a key for datagrams and relayed packets. A site that is told to stop does so at once, but only until the other site's log denies it. Beyond that, current members are trusted.
 
 ## Tokens
 **Problem.** A cut-off site must check tokens by itself, on one core, and a proxy may send a different customer's token with every request.
@@ -26,17 +29,50 @@ and refuses any other bad character before a library can see it.
 `/livez`, `/readyz`, `/metrics` and gRPC health need no token and name no account. `/v1/status` and reflection take any valid one.
 
 ## Peers
-Nodes speak TLS 1.3 on BoringSSL, both ends with a certificate from the cluster's own authority that names `spiffe://escrow/SITE/NODE`. The dialler checks that name before
-it sends anything, and the listener checks it against the node that the first frame claims to be. Host names would not do, since nodes' files may give different addresses for the same peer.
+Nodes speak TLS 1.3 on BoringSSL, both ends with a certificate from the cluster's own authority that names `spiffe://escrow/SITE/NODE`. The dialler checks the key that is listed for that name before
+it sends anything, and the listener checks it for the node that the first frame claims to be. Host names would not do, since nodes' files may give different addresses for the same peer.
 From another site only the channels between sites are accepted, so a stolen node cannot vote or forward calls elsewhere. The same certificate carries the node's hosts, for callers.
-
-Copies of those packets [may go by UDP](round-a-stall.md), sealed with AES-GCM and numbered. Each process draws a key for each peer and tells it over TLS. A key made from the cluster's secret would need no connection first,
-but that secret can never change, so a stolen node could never be shut out. DTLS or QUIC would need a handshake of their own, just when handshakes are the trouble. Beacons and pulses are not sealed: a forged one only puts off a verdict.
 
 With TLS on every link, pipelined HTTP cost the leader 8.6 µs a call against 8.1 without (`front-door.md`).
 
-**Not covered.** A node with a good certificate is trusted: the protocol stands crashes, not lies. Certificates cannot be revoked one by one, and are read only at start. To shut one out, move to a
-new authority with rolling restarts; `ca.pem` may hold both meanwhile.
+**Problem.** A review found that one 4-byte `FENCED` packet, sent with a retired node's certificate, stopped a site for ever, and that forged beacons hid a cut for 10 s.
+Reading on, we found that a false receipt also stopped a site for ever, that a relay could write in any site's name, and that a retired node could depose its old site's leader.
+We had thought a forged beacon harmless, because it moves no rights. The options below were argued, not built, except where a figure is given.
+
+### Revocation
+`nodes.pem` lists the keys that are allowed, where a revocation list would name those that are not. Datagrams need every node's public key anyway, so one file does both jobs.
+It pins keys and not certificates, so that a renewal needs no new file. The price is that adding a node means handing out two files, and that nodes' keys must be on one elliptic curve.
+
+### Retired nodes
+Refusing a node as soon as the cluster file retires it would break retirement itself: the node votes until the log has removed it, and may lead until its successors have caught up.
+So its own site goes by the log's members, 10 s late. We first refused a node at the moment of its removal, and its callers' last calls were lost: 29 late answers in seed 56 with `--operations`.
+Other sites go by the file, but hear the leader that they already know until its successor speaks.
+A retired node's roll call is still answered, since the answer changes nothing and tells an old disk that it is old.
+
+### Datagrams
+| Keys from | Verdict |
+|---|---|
+| The cluster's secret | It can never change, so a stolen node could never be shut out. Used only without TLS |
+| Each connection's first frame, as copies of packets had before | A node that starts during a cut has had no connection, so `cut_off` would outlast the heal by a handshake. A restarted receiver also took old datagrams again |
+| A file for each pair of sites | Revoking one node would mean new secrets on every machine, changed in step |
+| **Diffie-Hellman between the two nodes' listed keys** | No connection and no new secret. It costs one key agreement for each listed node at the start, and datagrams lose forward secrecy |
+
+All datagrams now have one form, with AES-GCM in place of the checksum. A beacon is 18 bytes longer, and a copy of a packet 6 shorter.
+Their numbers start from the wall clock, so that they rise across restarts. Judging every datagram's age by the wall clock was rejected, because a step of that clock would then look like a cut.
+
+### Relayed packets
+The author does not know which node leads the receiving site, and a signature takes 633 µs to check (above). So a relayed packet carries one 8-byte HMAC for each node of that site,
+as the authenticators of PBFT do: 162 bytes for a site of 20, and only while a direct link is down.
+
+### Objections
+A site must stop at the first word that it is fenced or has gone back in time, since waiting for a second opinion would let it spend rights that are not its own.
+Asking for two sites' word fails with two sites, and with a rollback that only one site can see. So the stop stayed immediate, and became revocable: the stopped site
+sends a nonce, and the objecting site's leader answers only after it has committed a further entry, which a deposed leader cannot do. A site that really holds the fence never answers.
+If the objecting site is lost before it can answer, an operator overrules it by fencing it.
+
+Two other packets could harm a site for good, and are now dropped: an order to fence that another site forwards, and a roster in which its receiver is fenced.
+
+**Not covered.** See [the limits](../docs/guarantees.md#whom-the-service-trusts). In particular, a current member can announce a false fence of a third site, and the others will adopt it.
 
 ## Fuzzing
 `DoorFuzzTest` and `PeerNetworkTest` send damaged copies of valid HTTP requests, gRPC batches, HTTP/2 frames and peer frames over real sockets. They are seeded, not guided by coverage.

@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
     name = "init",
     description = {
       "Make a cluster file, certificates, token keys and a token for each role.",
-      "It replaces nothing. Run it again, without --site, to make what is missing: the certificate"
+      "Unless told to revoke, it replaces no key or token. Run it again, without --site, to make what is missing: the certificate"
           + " of a node added to the file, or one deleted so as to renew it."
     },
     footer = {
@@ -38,7 +38,8 @@ import picocli.CommandLine.Parameters;
       "Example:",
       "  ./escrow init prod --site iad=10.0.0.1,10.0.0.2,10.0.0.3 \\",
       "      --site fra=10.1.0.1,10.1.0.2,10.1.0.3 --wan workloads/wan-12.json",
-      "  ./escrow init prod --add-site sin=10.2.0.1,10.2.0.2,10.2.0.3 --wan workloads/wan-12.json"
+      "  ./escrow init prod --add-site sin=10.2.0.1,10.2.0.2,10.2.0.3 --wan workloads/wan-12.json",
+      "  ./escrow init prod --revoke iad-1"
     })
 @SuppressWarnings("NullAway.Init") // picocli fills in the required parameter.
 final class InitCommand implements Callable<Void> {
@@ -73,6 +74,13 @@ final class InitCommand implements Callable<Void> {
       description = "Round trips between the sites, as in workloads/wan-12.json.")
   @Nullable Path wan;
 
+  @Option(
+      names = "--revoke",
+      paramLabel = "NODE",
+      description =
+          "Give the node a new key and certificate. Each node that gets the new tls/nodes.pem refuses the old ones.")
+  List<String> revoked = new ArrayList<>();
+
   @Override
   public Void call() throws IOException {
     Path clusterFile = dir.resolve("cluster.json");
@@ -91,11 +99,13 @@ final class InitCommand implements Callable<Void> {
     }
     ClusterFile file = ClusterFile.read(clusterFile);
     Authority.certify(dir.resolve("tls"), file);
+    revoked.forEach(node -> Authority.revoke(dir.resolve("tls"), file, file.find(node)));
     makeTokens();
     System.out.printf(
         """
         Made in %1$s:
           cluster.json, token-keys.json, tls/ca.pem   for every node
+          tls/nodes.pem                               for every node, again whenever a key is new
           tls/NAME.pem, tls/NAME.key                  for that node alone
           tls/ca.pem, tokens/ROLE                     for callers; the tokens last a year
           tls/ca.key                                  for no node: lock it away

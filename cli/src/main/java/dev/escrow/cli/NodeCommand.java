@@ -52,7 +52,7 @@ final class NodeCommand implements Callable<Void> {
   @Option(
       names = "--tls",
       paramLabel = "DIR",
-      description = "Holds ca.pem, NAME.pem and NAME.key, for callers and peers alike.")
+      description = "Holds ca.pem, nodes.pem, NAME.pem and NAME.key, for callers and peers alike.")
   @Nullable Path tls;
 
   @Option(

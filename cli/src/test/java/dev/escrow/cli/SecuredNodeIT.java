@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -55,6 +56,23 @@ final class SecuredNodeIT {
     assertThat(run(2, "redeem acme 1" + at + spender)).contains("revoked");
     String admin = Files.readString(dir.resolve("tokens/admin")).strip();
     assertThat(run(0, "redeem acme 3 --id job" + at + admin)).contains("already");
+  }
+
+  @Test
+  void aRunningNodeTakesUpARevocationAndCannotStartWithTheOldCertificate() throws Exception {
+    run(0, "init . --site iad=127.0.0.1");
+    moveToFreePorts();
+    String oldCertificate = Files.readString(dir.resolve("tls/iad-0.pem"));
+    Process node = start(SECURED);
+    BufferedReader log = node.inputReader(UTF_8);
+    assertThat(log.lines().anyMatch(line -> line.contains("is ready"))).isTrue();
+
+    run(0, "init . --revoke iad-0");
+
+    assertThat(log.lines().anyMatch(line -> line.contains("certificate is revoked"))).isTrue();
+    node.destroyForcibly().waitFor();
+    Files.writeString(dir.resolve("tls/iad-0.pem"), oldCertificate);
+    assertThat(run(2, SECURED)).contains("iad-0.pem is revoked");
   }
 
   /** Returns the gRPC address. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param elapsedMillis monotonic time since the previous entry; too little is harmless
  * @param wallMillis the leader's wall clock, used only to judge the age of minted IDs
  * @param wasAway whether this site may have been down long enough for others to act without it
- * @param fenced whether another site has said that this one is fenced
+ * @param objections what other sites have said of this one's right to serve
  * @param timing in each leader's first entry and after a change, so that replicas agree even if
  *     their files do not
  * @param disksFull whether the site lacks the space to remember more of its callers' IDs
@@ -22,7 +22,7 @@ public record Entry(
     long wallMillis,
     View view,
     boolean wasAway,
-    boolean fenced,
+    Objections.News objections,
     Topology.@Nullable Timing timing,
     List<Receipt> receipts,
     List<Frame> frames,
@@ -36,7 +36,7 @@ public record Entry(
       long wallMillis,
       View view,
       boolean wasAway,
-      boolean fenced,
+      Objections.News objections,
       Topology.@Nullable Timing timing,
       List<Receipt> receipts,
       List<Frame> frames,
@@ -46,7 +46,7 @@ public record Entry(
         wallMillis,
         view,
         wasAway,
-        fenced,
+        objections,
         timing,
         receipts,
         frames,
@@ -57,7 +57,7 @@ public record Entry(
 
   public byte[] encode(Encoder out) {
     view.encode(Rules.stamp(out).count(elapsedMillis).signed(wallMillis));
-    out.flag(wasAway).flag(fenced).flag(timing != null);
+    objections.encode(out.flag(wasAway)).flag(timing != null);
     if (timing != null) {
       timing.encode(out);
     }
@@ -80,7 +80,7 @@ public record Entry(
         in.signed(),
         View.decode(in),
         in.flag(),
-        in.flag(),
+        Objections.News.decode(in),
         in.flag() ? Topology.Timing.decode(in) : null,
         in.all(() -> Receipt.decode(in)),
         in.all(() -> Frame.decode(in)),

@@ -2,6 +2,7 @@ package dev.escrow.core;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -57,12 +58,19 @@ public record Frame(int from, Lane lane, long first, List<byte[]> records, int c
 
   /**
    * Whether a caller may be waiting for any of it. It throws a {@link MalformedException} now, so
-   * that a bad record never reaches the log.
+   * that a bad record never reaches the receiver's log.
    */
-  public boolean isHurried() {
+  public boolean isHurried(int receiver) {
     boolean[] hurried = {false};
     for (byte[] record : records) {
-      MessageCodec.skim(record, message -> hurried[0] |= !(message instanceof Message.Leisurely));
+      MessageCodec.skim(
+          record,
+          message -> {
+            if (message instanceof Message.Step step && step.roster().isFenced(receiver)) {
+              throw new MalformedException("a roster in which its receiver is fenced");
+            }
+            hurried[0] |= !(message instanceof Message.Leisurely);
+          });
     }
     return hurried[0];
   }

@@ -64,7 +64,7 @@ public final class Ledger {
   private final Losses losses;
   private final Suspensions suspensions;
   private final Census census;
-  private boolean fenced;
+  private Objections objections = Objections.NONE;
   private long entries;
   private long nextTicket = 1;
 
@@ -117,12 +117,8 @@ public final class Ledger {
 
   private void take(Entry entry) {
     site.streams.beginEntry();
-    entry.receipts().forEach(site.streams::receive);
-    fenced |= entry.fenced();
-    if (stopped()) {
-      entry.requests().forEach(_ -> site.answer(nextTicket++, Answer.No.UNDECIDED));
-      return;
-    }
+    boolean wasAway = entry.wasAway() || stopped();
+    takeObjections(entry);
     if (entry.timing() != null) {
       site.topology = site.topology.with(entry.timing());
       if (entries == 1) {
@@ -130,11 +126,15 @@ public final class Ledger {
         setRoster(new Roster(entry.timing().rttMillis().length, 0));
       }
     }
+    if (stopped()) {
+      entry.requests().forEach(_ -> site.answer(nextTicket++, Answer.No.UNDECIDED));
+      return;
+    }
     site.nowMillis += entry.elapsedMillis();
     ids.advance(entry.wallMillis());
     View view = viewOf(entry.view());
-    if (entry.wasAway() || !view.equals(site.view)) {
-      changeView(view, entry.wasAway() ? ~(1 << site.self) : site.view.notUp());
+    if (wasAway || !view.equals(site.view)) {
+      changeView(view, wasAway ? ~(1 << site.self) : site.view.notUp());
     }
     site.congestion.measure();
     estates.bequests.beginEntry();
@@ -171,6 +171,30 @@ public final class Ledger {
       case Request.Purchase purchase -> ids.settled(purchase.id(), purchase.units()) == null;
       default -> false;
     };
+  }
+
+  private void takeObjections(Entry entry) {
+    int ended = stopped() ? entry.objections().withdrawnBy() | overruledIn(entry) : 0;
+    int contradictedBy = site.streams.receive(entry.receipts());
+    // A site that is fenced here has no say, though its word may have been in flight.
+    int fencedBy = entry.objections().fencedBy() & ~site.topology.roster().fenced();
+    objections = objections.without(ended).and(fencedBy, contradictedBy);
+  }
+
+  /**
+   * The sites that an operator declares lost in this entry. A lost site can never withdraw its
+   * objection. A stopped site reaches no other, so only an order to fence as a minority counts.
+   */
+  private static int overruledIn(Entry entry) {
+    int sites = 0;
+    for (Request request : entry.requests()) {
+      if (request instanceof Request.Fence order
+          && order.asMinority()
+          && entry.view().of(order.site()) == Reach.CUT) {
+        sites |= 1 << order.site();
+      }
+    }
+    return sites;
   }
 
   private void expect(Request request) {
@@ -417,14 +441,18 @@ public final class Ledger {
         && !stopped();
   }
 
-  /** Whether it has stopped for good, since the rights that it seems to hold are not its own. */
+  /** Whether it has stopped, since the rights that it seems to hold may not be its own. */
   public boolean stopped() {
-    return fenced || site.streams.wentBack();
+    return objections.sites() != 0;
   }
 
-  /** Whether it has heard that the other sites have fenced this one. */
+  public Objections objections() {
+    return objections;
+  }
+
+  /** Whether another site says that it has fenced this one. */
   public boolean isFenced() {
-    return fenced;
+    return objections.fencedBy() != 0;
   }
 
   /** Whether a change of the roster is still being settled, so that losses are not final. */
@@ -494,12 +522,8 @@ public final class Ledger {
     Encoder out = new Encoder();
     site.view.encode(Rules.stamp(out).count(entries).count(nextTicket).count(site.nowMillis));
     site.topology.timing().encode(out);
-    site.topology
-        .roster()
-        .encode(out)
-        .flag(fenced)
-        .count(site.fencedMillis)
-        .count(site.tracedMillis);
+    site.topology.roster().encode(out);
+    objections.encode(out).count(site.fencedMillis).count(site.tracedMillis);
     census.save(out);
     estates.save(out);
     suspensions.save(out);
@@ -543,7 +567,7 @@ public final class Ledger {
     site.view = View.decode(in);
     site.topology = site.topology.with(Topology.Timing.decode(in));
     setRoster(Roster.decode(in));
-    fenced = in.flag();
+    objections = Objections.decode(in);
     site.fencedMillis = in.count();
     site.tracedMillis = in.count();
     census.load(in);

@@ -34,7 +34,6 @@ public final class Streams {
   private final List<Message> toSelf = new ArrayList<>();
   private final long[] spareMillis = new long[Topology.MAX_SITES];
   private Roster roster;
-  private boolean wentBack;
   private int hurriedSites;
   private long writtenLanes;
 
@@ -90,18 +89,14 @@ public final class Streams {
     return checksums[index(from, lane)];
   }
 
-  /** Whether another site remembers a past of this site that this site does not. */
-  public boolean wentBack() {
-    return wentBack;
-  }
-
   /** Whether the receipt would change anything. */
   public boolean isNews(Receipt receipt) {
-    return receipt.received() > outbox(receipt.from(), receipt.lane()).start() || belies(receipt);
+    return receipt.received() > outbox(receipt.from(), receipt.lane()).start()
+        || contradicts(receipt);
   }
 
   /** Whether the receipt speaks of records that this site has no memory of. */
-  private boolean belies(Receipt receipt) {
+  public boolean contradicts(Receipt receipt) {
     int index = index(receipt.from(), receipt.lane());
     return !outboxes[index].began(receipt.received(), receipt.checksum())
         || receipt.confirmed() > cursors[index];
@@ -204,15 +199,20 @@ public final class Streams {
     }
   }
 
-  void receive(Receipt receipt) {
-    if (roster.isFenced(receipt.from())) {
-      return;
+  /** Returns the sites whose receipts {@linkplain #contradicts contradict} this one's memory. */
+  int receive(List<Receipt> receipts) {
+    int contradicting = 0;
+    for (Receipt receipt : receipts) {
+      if (roster.isFenced(receipt.from())) {
+        continue;
+      }
+      if (contradicts(receipt)) {
+        contradicting |= 1 << receipt.from();
+      } else {
+        outbox(receipt.from(), receipt.lane()).confirm(receipt.received());
+      }
     }
-    if (belies(receipt)) {
-      wentBack = true;
-    } else {
-      outbox(receipt.from(), receipt.lane()).confirm(receipt.received());
-    }
+    return contradicting;
   }
 
   void sealAll() {
@@ -232,7 +232,6 @@ public final class Streams {
   }
 
   void save(Encoder out) {
-    out.flag(wentBack);
     for (int index = 0; index < 2 * roster.size(); index++) {
       outboxes[index].save(out.count(cursors[index]).checksum(checksums[index]));
       codecs[index].save(out);
@@ -240,7 +239,6 @@ public final class Streams {
   }
 
   void load(Decoder in) {
-    wentBack = in.flag();
     for (int index = 0; index < 2 * roster.size(); index++) {
       cursors[index] = in.count();
       checksums[index] = in.checksum();

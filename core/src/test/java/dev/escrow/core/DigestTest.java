@@ -95,7 +95,7 @@ class DigestTest {
             0,
             View.CONNECTED,
             false,
-            false,
+            Objections.News.NONE,
             null,
             List.of(),
             List.of(),

@@ -111,7 +111,7 @@ class RetentionTest {
                 sites.wallMillis,
                 View.CONNECTED,
                 false,
-                false,
+                Objections.News.NONE,
                 timing,
                 List.of(),
                 List.of(),

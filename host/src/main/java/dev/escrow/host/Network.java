@@ -1,6 +1,7 @@
 package dev.escrow.host;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages between nodes. Each arrives whole and from the node that it names, or not at all. Those
@@ -32,6 +33,12 @@ public interface Network {
    */
   void pulseWhileBusy(List<NodeId> nodes);
 
+  /**
+   * A key that only this node and that one have, or null if that node is unknown or its certificate
+   * is not listed. The array must not be changed.
+   */
+  byte @Nullable [] keySharedWith(NodeId peer);
+
   /** Who a message is for. */
   enum Channel {
     LOG,
@@ -39,11 +46,13 @@ public interface Network {
     CATCH_UP,
     CALLS,
     SITES,
-    /** Tiny datagrams, which need no connection, and so could be forged. */
+    /**
+     * Tiny datagrams that show whether a link works. Like all datagrams, they need no connection.
+     */
     BEACON,
-    /** Datagrams that cannot be forged, between nodes that have been connected before. */
+    /** Datagrams with copies of packets that a stalled connection is holding up. */
     EXPRESS,
-    /** See {@link Network#pulseWhileBusy}. Anyone can forge one. */
+    /** See {@link Network#pulseWhileBusy}. */
     PULSE;
 
     /** Such a message is never resent, so one that is lost holds up no other. */

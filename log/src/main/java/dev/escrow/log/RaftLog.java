@@ -8,6 +8,7 @@ import dev.escrow.log.Message.Append;
 import dev.escrow.log.Message.Standing;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,10 @@ import org.slf4j.LoggerFactory;
 public final class RaftLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
   static final long TICK_NANOS = 25_000_000;
+
+  /** A removed node has this long to learn of its removal, and to pass on its last calls. */
+  private static final long DRAIN_TICKS = 400;
+
   private static final int CHECK_ROOM_EVERY_TICKS = 4;
   private static final int EXPLAIN_WAIT_AFTER_TICKS = 400;
 
@@ -80,6 +85,7 @@ public final class RaftLog implements ReplicatedLog {
   private final List<Runnable> awaitingHandOver = new ArrayList<>();
 
   private @Nullable Leadership leadership;
+  private final Map<Integer, Long> lastMemberTick = new HashMap<>();
   private Members wanted = Members.NONE;
   private Reign announced = new Reign(NOBODY, 0, false);
   private int successor = NOBODY;
@@ -248,6 +254,14 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean hasLeft(int node) {
+    return !wanted.contains(node)
+        && !replica.members().contains(node)
+        && ticks - lastMemberTick.getOrDefault(node, -DRAIN_TICKS) >= DRAIN_TICKS
+        && admission.caughtUp();
+  }
+
+  @Override
   public Progress progress() {
     return new Progress(
         replica.committed().index(),
@@ -294,6 +308,9 @@ public final class RaftLog implements ReplicatedLog {
   private void receive(int from, Message message) {
     if (loading) {
       return;
+    }
+    if (hasLeft(from) && !(message instanceof Message.RollCall)) {
+      return; // A node that has left may ask how the site stands, but has no say in it.
     }
     switch (message) {
       case Append append -> follow(from, from, append);
@@ -405,6 +422,7 @@ public final class RaftLog implements ReplicatedLog {
       leadership.want(wanted);
       leadership.tick();
     }
+    replica.committedMembers().nodes().forEach(node -> lastMemberTick.put(node, ticks));
     boolean waits =
         leader() == NOBODY && !admission.proven() && admission.restriction() == Restriction.NONE;
     waitingTicks = waits ? waitingTicks + 1 : 0;

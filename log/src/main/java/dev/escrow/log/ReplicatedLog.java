@@ -97,6 +97,13 @@ public interface ReplicatedLog {
     record Objection(String reason) implements Obstacle {}
   }
 
+  /**
+   * Whether the node is not wanted and has not been a member for 10 s, so that its messages must be
+   * refused. A log that has not caught up since its start cannot tell, and may need that node's
+   * data.
+   */
+  boolean hasLeft(int node);
+
   Progress progress();
 
   /**

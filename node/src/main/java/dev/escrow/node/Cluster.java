@@ -2,6 +2,7 @@ package dev.escrow.node;
 
 import dev.escrow.core.Topology;
 import dev.escrow.host.Network;
+import dev.escrow.host.NodeId;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -31,6 +32,12 @@ public record Cluster(
   /** Every node that may hold some of the site's data. */
   List<Integer> listed(int site) {
     return numbersBelow(listedCounts.get(site));
+  }
+
+  boolean hasRetired(NodeId node) {
+    return node.site() < members.size()
+        && node.number() < listedCounts.get(node.site())
+        && !members.get(node.site()).contains(node.number());
   }
 
   public List<Integer> nodeCounts() {

@@ -23,6 +23,7 @@ final class Inbox {
    */
   private static final int BULK_BYTES_PER_REQUEST = 8;
 
+  private final int self;
   private final Streams streams;
   private final long[][] queuedEnds;
   private final int[][] queuedChecksums;
@@ -32,7 +33,8 @@ final class Inbox {
   private boolean hurried;
   private int bulkOverdraftBytes;
 
-  Inbox(int sites, Streams streams) {
+  Inbox(int self, int sites, Streams streams) {
+    this.self = self;
     this.streams = streams;
     queuedEnds = new long[sites][Lane.ALL.size()];
     queuedChecksums = new int[sites][Lane.ALL.size()];
@@ -54,11 +56,17 @@ final class Inbox {
       queuedChecksums[from][lane] = streams.checksum(from, frame.lane());
     }
     if (frame.continues(queuedEnds[from][lane], queuedChecksums[from][lane])) {
-      hurried |= frame.isHurried() && !paused.contains(frame.lane());
+      hurried |= frame.isHurried(self) && !paused.contains(frame.lane());
       lanes.get(lane).add(frame);
       queuedEnds[from][lane] = frame.end();
       queuedChecksums[from][lane] = frame.checksum();
     }
+  }
+
+  /** A stopped ledger drops the frames in its entries, so their senders must send them again. */
+  void forgetFrames() {
+    lanes.forEach(ArrayDeque::clear);
+    Arrays.stream(queuedEnds).forEach(ends -> Arrays.fill(ends, 0));
   }
 
   void offer(Receipt receipt) {

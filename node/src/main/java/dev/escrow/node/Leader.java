@@ -49,6 +49,7 @@ final class Leader {
   private final Attempts attempts;
   private final Inbox inbox;
   private final Links links;
+  private final Challenges challenges;
   private final Ticketing ticketing;
   private final Sightings sightings;
   private final ReplicaComparison replicas;
@@ -73,7 +74,6 @@ final class Leader {
   private long ledgerClockNanos;
   private long runningNanos;
   private boolean proposalScheduled;
-  private boolean fenced;
   private boolean deposed;
 
   /**
@@ -98,21 +98,22 @@ final class Leader {
     term = log.term();
     entryGap =
         new EntryGap(cluster.members().get(self).size(), sites - 1, loop.hasSpareProcessors());
-    inbox = new Inbox(sites, ledger.streams());
+    inbox = new Inbox(self, sites, ledger.streams());
     ticketing = new Ticketing(ledger, attempts, this::enqueue);
     sightings = new Sightings(ledger.view());
-    fenced = ledger.isFenced();
     links =
         new Links(
             host,
             cluster,
             term,
             ledger.streams(),
+            ledger::stopped,
             inbox,
             lookout,
             afterAbsence ? allSilent() : ledger.view(),
             attempts,
             this::enqueue);
+    challenges = new Challenges(host, ledger, links);
     runningNanos = loop.nanos();
     ledgerClockNanos = runningNanos;
     lastPassedOn = new LastPassedOn(runningNanos);
@@ -219,16 +220,15 @@ final class Leader {
 
   void receive(NodeId from, Packet.Envelope envelope, Decoder packet) {
     noticeStall();
-    links.receive(from, envelope, packet);
-    if (inbox.pressing()) {
+    switch (envelope.kind()) {
+      case FENCED -> challenges.receiveFenced(envelope.from());
+      case CHALLENGE -> challenges.receiveChallenge(envelope.from(), packet);
+      case RESPONSE -> challenges.receiveResponse(envelope.from(), packet);
+      default -> links.receive(from, envelope, packet);
+    }
+    if (inbox.pressing() || challenges.needAnEntry()) {
       proposeSoon();
     }
-  }
-
-  /** Another site says that this one is fenced. No request enters the log ahead of that news. */
-  void stopForGood() {
-    fenced = true;
-    proposeSoon();
   }
 
   void tick() {
@@ -239,9 +239,8 @@ final class Leader {
     if (!backed) {
       sightings.fellSilent();
     }
-    if (!ledger.stopped()) {
-      links.tick(now, backed, overdueNanos);
-    }
+    links.tick(now, backed && !ledger.stopped(), overdueNanos);
+    challenges.tick(now);
     sightings.saw(view());
     watchSpace();
     replicas.tick(now);
@@ -312,7 +311,7 @@ final class Leader {
   }
 
   private boolean pressing() {
-    return fenced != ledger.isFenced()
+    return challenges.needAnEntry()
         || !queue.isEmpty()
         || inbox.pressing()
         || sightings.needAnEntry(view());
@@ -352,7 +351,7 @@ final class Leader {
             loop.wallMillis(),
             view(),
             sightings.propose(view()),
-            fenced,
+            challenges.propose(),
             replicas.takeTiming(),
             inbox.takeReceipts(),
             batch.isEmpty() || queue.isEmpty()
@@ -392,7 +391,12 @@ final class Leader {
     mayBeDeserted = false;
     long startNanos = loop.nanos();
     entryGap.committed(proposal.attempts.size(), startNanos - proposal.nanos);
+    boolean wasStopped = ledger.stopped();
     ticketing.apply(proposal.entry, proposal.attempts);
+    if (wasStopped && !ledger.stopped()) {
+      inbox.forgetFrames();
+    }
+    challenges.committed();
     entrySize.applied(proposal.attempts.size(), loop.nanos() - startNanos);
     attempts.flush();
     links.hurry(ledger.streams().hurriedSites(), ledger.streams()::spareMillis);

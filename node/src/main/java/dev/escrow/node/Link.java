@@ -5,6 +5,7 @@ import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Reach;
 import dev.escrow.core.Receipt;
+import dev.escrow.core.Request;
 import dev.escrow.core.Streams;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
@@ -15,6 +16,7 @@ import dev.escrow.node.Packet.Load;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -30,18 +32,21 @@ final class Link {
   /**
    * This end, which all of a leader's links share.
    *
+   * @param stopped whether this site has stopped, and so must be silent
    * @param toLedger takes attempts for the ledger here, the reads that could not be sent included
    */
   record Home(
       Host host,
       Reign reign,
       Streams streams,
+      BooleanSupplier stopped,
       Inbox inbox,
       Reachability reachability,
       Hiccups hiccups,
       Attempts attempts,
       Consumer<Attempt> toLedger,
       IntFunction<Link> linkTo,
+      Authenticator authenticator,
       Encoder out) {}
 
   final int site;
@@ -184,6 +189,9 @@ final class Link {
     if (home.streams.isFenced(site)) {
       return; // It would take the dropped outbox for a sign that it had gone back in time.
     }
+    if (home.stopped.getAsBoolean()) {
+      return;
+    }
     home.hiccups.keepTime(nowNanos);
     pacer.sent(nowNanos);
     boolean relayed = relay != Reachability.NO_RELAY;
@@ -228,8 +236,12 @@ final class Link {
             Math.max(0, leader.reign()),
             load);
     byte[] bytes = packet.encode(new Envelope(kind, home.host.self().site(), site), home.out);
-    (kind == Envelope.Kind.RELAYED ? home.linkTo.apply(relay) : this)
-        .transmit(kind, bytes, nowNanos);
+    if (kind == Envelope.Kind.RELAYED) {
+      byte[] tagged = home.authenticator.append(bytes, site, leader.listedNodes());
+      home.linkTo.apply(relay).transmit(kind, tagged, nowNanos);
+    } else {
+      transmit(kind, bytes, nowNanos);
+    }
   }
 
   void transmit(Envelope.Kind kind, byte[] packet, long nowNanos) {
@@ -269,6 +281,9 @@ final class Link {
     }
     calls.receiveAnswers(packet.load(), nowNanos);
     for (Forwarded call : packet.load().calls()) {
+      if (call.request() instanceof Request.Fence) {
+        throw new MalformedException("an order to fence, which no site forwards to another");
+      }
       Attempt attempt = calls.admit(call.onClockBehindBy(home.reign.aheadNanos()), site, nowNanos);
       if (attempt != null) {
         home.toLedger.accept(attempt);

@@ -9,10 +9,12 @@ import dev.escrow.core.View;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.host.Host;
+import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Packet.Envelope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 
@@ -43,6 +45,7 @@ final class Links {
       Cluster cluster,
       long term,
       Streams streams,
+      BooleanSupplier stopped,
       Inbox inbox,
       Lookout lookout,
       View inherited,
@@ -64,12 +67,14 @@ final class Links {
             host,
             reign,
             streams,
+            stopped,
             inbox,
             reachability,
             hiccups,
             attempts,
             toLedger,
             links::get,
+            new Authenticator(host),
             new Encoder());
     for (int site = 0; site < topology.size(); site++) {
       links.add(new Link(home, cluster, site));
@@ -213,6 +218,21 @@ final class Links {
         // The log must learn that the link is up no later than it gets the link's frames.
         reachability.update(now);
       }
+    }
+  }
+
+  /** Whether that node leads its site, as far as this leader has heard. */
+  boolean isLeader(NodeId node) {
+    return links.get(node.site()).leader.is(node.number());
+  }
+
+  /** Sends a packet of {@link Challenges}, which may have to find the site's leader first. */
+  void sendAside(int site, byte[] packet) {
+    if (site < links.size()) {
+      links
+          .get(site)
+          .leader
+          .send(Channel.SITES, packet, /* siteIsUp= */ false, host.loop().nanos());
     }
   }
 

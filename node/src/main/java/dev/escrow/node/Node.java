@@ -11,11 +11,13 @@ import dev.escrow.core.Answer;
 import dev.escrow.core.Entry;
 import dev.escrow.core.Key;
 import dev.escrow.core.Ledger;
+import dev.escrow.core.Objections;
 import dev.escrow.core.Observer;
 import dev.escrow.core.Placement;
 import dev.escrow.core.Reach;
 import dev.escrow.core.Request;
 import dev.escrow.core.Roster;
+import dev.escrow.core.Topology;
 import dev.escrow.core.View;
 import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.core.placement.Layered;
@@ -34,6 +36,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,9 +233,12 @@ public final class Node {
       }
     }
     List<String> alarms = new ArrayList<>();
+    Objections objections = ledger.objections();
     if (ledger.isFenced()) {
       fenced.add(translator.name(site));
-      alarms.add("this site has been fenced, so it has stopped for good; switch its nodes off");
+      alarms.add(
+          namesOf(objections.fencedBy())
+              + " says that this site has been fenced, so it has stopped; if you fenced it, switch its nodes off");
     }
     if (roster.size() > cluster.topology().size()) {
       alarms.add(
@@ -259,9 +266,11 @@ public final class Node {
       alarms.add(
           "too many of this site's disks are nearly full, so it turns new request IDs away until old ones expire; give them more space");
     }
-    if (ledger.streams().wentBack()) {
+    if (objections.contradictedBy() != 0) {
       alarms.add(
-          "this site's data is older than another site remembers, so it has stopped serving; put its newest disks back");
+          "this site's data is older than another site remembers ("
+              + namesOf(objections.contradictedBy())
+              + "), so it has stopped serving; put its newest disks back");
     }
     if (leader != null) {
       alarms.addAll(leader.links().alarms());
@@ -278,6 +287,13 @@ public final class Node {
         log.obstacle(),
         alarms,
         counters.byName());
+  }
+
+  private String namesOf(int sites) {
+    return IntStream.range(0, Topology.MAX_SITES)
+        .filter(other -> Reachability.has(sites, other))
+        .mapToObj(translator::name)
+        .collect(Collectors.joining(", "));
   }
 
   /** Whether this node has led, or has heard from a leader, in the last few seconds. */
@@ -340,12 +356,22 @@ public final class Node {
   private void route(Attempt attempt) {
     if (leader != null) {
       leader.accept(attempt);
-    } else if (serving() || (hasServed && !ledger.stopped())) {
-      // One that has only fallen behind need not catch up to pass on the leader's answers.
+    } else if (mayForward(attempt)) {
       forwarding.forward(attempt);
     } else {
       attempts.answer(attempt, Answer.No.UNDECIDED);
     }
+  }
+
+  /**
+   * A node that has only fallen behind need not catch up to pass on the leader's answers. A stopped
+   * site still takes an order to fence, which may overrule the objection that stopped it.
+   */
+  private boolean mayForward(Attempt attempt) {
+    if (ledger.stopped()) {
+      return attempt.request instanceof Request.Fence;
+    }
+    return serving() || hasServed;
   }
 
   /**

@@ -136,7 +136,10 @@ record Packet(
       /** From a leader that has just been replaced to its successor: see {@link Briefing}. */
       BRIEFING,
       /** Direct, in a datagram. */
-      EXPRESS
+      EXPRESS,
+      /** From a site that has stopped, to one that objects to it: see {@link Challenges}. */
+      CHALLENGE,
+      RESPONSE
     }
 
     Encoder encode(Encoder out) {

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes in the packets and beacons of other sites, at whichever node they reach, and gets them to
- * the leader. No message that it cannot read stops the node.
+ * the leader. It refuses retired nodes, and messages in another site's name. No message that it
+ * cannot read stops the node.
  */
 final class Switchboard {
   private static final Logger LOGGER = LoggerFactory.getLogger(Switchboard.class);
@@ -32,6 +33,7 @@ final class Switchboard {
   private final Ticker ticker;
   private final Counters counters;
   private final Alarm alarm;
+  private final Authenticator authenticator;
 
   Switchboard(
       Node node,
@@ -54,6 +56,7 @@ final class Switchboard {
     this.counters = counters;
     site = host.self().site();
     alarm = new Alarm(host.loop());
+    authenticator = new Authenticator(host);
   }
 
   void start() {
@@ -64,7 +67,26 @@ final class Switchboard {
 
   void listen(Channel channel, Network.Receiver receiver) {
     host.network()
-        .listen(channel, (from, message) -> guarded(from, () -> receiver.receive(from, message)));
+        .listen(
+            channel,
+            (from, message) -> {
+              if (!refuses(from)) {
+                guarded(from, () -> receiver.receive(from, message));
+              }
+            });
+  }
+
+  /**
+   * Whether the node is retired. A retired leader goes on until its site has a successor for it, so
+   * it is heard until the successor is.
+   */
+  private boolean refuses(NodeId sender) {
+    if (sender.site() == site) {
+      return log.hasLeft(sender.number());
+    }
+    Leader leader = node.leader();
+    return node.cluster().hasRetired(sender)
+        && (leader == null || !leader.links().isLeader(sender));
   }
 
   Optional<String> alarm() {
@@ -75,7 +97,11 @@ final class Switchboard {
     if (ticker.justResumed()) {
       return; // It would hide a cut that began during the pause.
     }
-    lookout.saw(Beacon.decode(bytes, node.cluster().topology().size()), host.loop().nanos());
+    Beacon beacon = Beacon.decode(bytes, node.cluster().topology().size());
+    if (beacon.from() == site || (from.site() != site && beacon.from() != from.site())) {
+      throw new MalformedException("a beacon that is not from the site that it names");
+    }
+    lookout.saw(beacon, host.loop().nanos());
     if (node.leads() || from.site() == site) {
       return;
     }
@@ -98,10 +124,13 @@ final class Switchboard {
       receiveFromOwnSite(from.number(), envelope.kind(), in);
       return;
     }
-    boolean passedOn =
-        from.site() == site || (envelope.kind() == Envelope.Kind.RELAYED && envelope.to() == site);
+    boolean relayed = envelope.kind() == Envelope.Kind.RELAYED && envelope.to() == site;
+    boolean passedOn = from.site() == site || relayed;
     if (envelope.from() == site || (!passedOn && envelope.from() != from.site())) {
       throw new MalformedException("a packet that is not from the site that it names");
+    }
+    if (relayed && refuses(authenticator.authorOf(packet, envelope.from()))) {
+      return;
     }
     Leader leader = node.leader();
     if (node.ledger().topology().roster().isFenced(envelope.from())) {
@@ -115,8 +144,6 @@ final class Switchboard {
       }
     } else if (leader == null) {
       passToLeader(from, Channel.SITES, packet);
-    } else if (envelope.kind() == Envelope.Kind.FENCED) {
-      leader.stopForGood();
     } else if (envelope.to() == site) {
       leader.receive(from, envelope, in);
     } else if (envelope.kind() == Envelope.Kind.RELAYED) {

@@ -57,6 +57,7 @@ public final class Server {
   private static final long KEY_RELOAD_NANOS = SECONDS.toNanos(1);
 
   private final Settings settings;
+  private final @Nullable Tls tls;
   private final Guard guard;
   private final DataFolder folder;
   private final NettyLoop loop;
@@ -78,7 +79,7 @@ public final class Server {
     this.settings = settings;
     file = settings.file();
     settings.checkExposure();
-    Tls tls =
+    tls =
         settings.tls() == null ? null : Tls.load(settings.tls(), settings.file(), settings.self());
     guard = new Guard(settings.tokenKeys(), InstantSource.system());
     settings.addresses().forEach(Sockets::checkFree);
@@ -92,7 +93,7 @@ public final class Server {
     loop.call(this::begin);
 
     lobby = new Lobby(loop, node, guard, new Metrics(), watch::view);
-    watchProcess(host, tls);
+    watchProcess(host);
     int cores = Runtime.getRuntime().availableProcessors();
     doorThreads = Sockets.threads("door", Math.clamp(cores - 1L, 1, 4)); // The loop keeps one.
     if (!DoorRehearsal.run(new Lobby(loop, node, guard, new Metrics(), watch::view), doorThreads)) {
@@ -139,6 +140,9 @@ public final class Server {
     if (settings.tokenKeys() != null) {
       reloadKeys();
     }
+    if (tls != null) {
+      reloadCertificates(tls);
+    }
     return watch.view();
   }
 
@@ -160,6 +164,11 @@ public final class Server {
     loop.schedule(KEY_RELOAD_NANOS, () -> loop.offload(guard::reload, this::reloadKeys));
   }
 
+  private void reloadCertificates(Tls tls) {
+    network.closeRevoked();
+    loop.schedule(KEY_RELOAD_NANOS, () -> loop.offload(tls::reload, () -> reloadCertificates(tls)));
+  }
+
   private View look() {
     NodeStatus status = node.status();
     var counters = new TreeMap<>(status.counters());
@@ -168,6 +177,9 @@ public final class Server {
     status.obstacle().map(this::explain).ifPresent(alarms::add);
     fileCheck.alarm(status.ready()).ifPresent(alarms::add);
     guard.alarm().ifPresent(alarms::add);
+    if (tls != null) {
+      tls.alarm().ifPresent(alarms::add);
+    }
     return new View(
         file,
         settings.file().sites().get(settings.self().site()).name(),
@@ -198,7 +210,7 @@ public final class Server {
     };
   }
 
-  private void watchProcess(Host host, @Nullable Tls tls) {
+  private void watchProcess(Host host) {
     Metrics metrics = lobby.metrics();
     metrics.watch("escrow_open_requests", "Calls that await their reply.", lobby::openCalls);
     metrics.watch(

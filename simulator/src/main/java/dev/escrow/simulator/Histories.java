@@ -47,6 +47,8 @@ final class Histories {
   private final List<Reader> readers = new ArrayList<>();
   private long fencedSites;
 
+  private boolean receiptsMayBeForged;
+
   Histories(int siteCount) {
     sites = Stream.generate(History::new).limit(siteCount).toList();
   }
@@ -88,6 +90,11 @@ final class Histories {
   /** The sites that any site has fenced, as bits. */
   long fencedSites() {
     return fencedSites;
+  }
+
+  /** A site may then be told that it went back in time, though it did not. */
+  void allowForgedReceipts() {
+    receiptsMayBeForged = true;
   }
 
   Observer observe(NodeId replica, Supplier<Ledger> ledger) {
@@ -174,7 +181,9 @@ final class Histories {
 
     @Override
     public void applied() {
-      if (ledger.get().streams().wentBack()) throw broken("finds that its site went back in time");
+      if (ledger.get().objections().contradictedBy() != 0 && !receiptsMayBeForged) {
+        throw broken("finds that its site went back in time");
+      }
       digestRecordsSent();
       Chapter chapter = writing;
       writing = null;

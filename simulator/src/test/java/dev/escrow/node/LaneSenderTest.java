@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.core.Entry;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Ledger;
+import dev.escrow.core.Objections;
 import dev.escrow.core.Observer;
 import dev.escrow.core.Outbox;
 import dev.escrow.core.Topology;
@@ -36,7 +37,16 @@ class LaneSenderTest {
     var ledger =
         new Ledger(topology, 0, new Layered(), stores.getFirst().shelf(), new Observer() {});
     ledger.apply(
-        new Entry(0, 0, View.CONNECTED, true, false, null, List.of(), List.of(), List.of()));
+        new Entry(
+            0,
+            0,
+            View.CONNECTED,
+            true,
+            Objections.News.NONE,
+            null,
+            List.of(),
+            List.of(),
+            List.of()));
     return ledger.streams().outbox(1, Lane.URGENT);
   }
 }

@@ -37,6 +37,7 @@ final class Story {
 
   final World world = new World(1);
   final SimulatedCluster cluster;
+  final Histories histories;
 
   private final Wan wan;
   private int ids;
@@ -127,7 +128,7 @@ final class Story {
     wan = NETWORK.only(List.of(sites));
     var topology = new Topology(wan.sites(), List.of(0), Scenario.rttMillis(wan), retentionSeconds);
     var layout = Cluster.of(topology, "secret", Collections.nCopies(sites.length, nodesPerSite));
-    var histories = new Histories(sites.length);
+    histories = new Histories(sites.length);
     cluster = new SimulatedCluster(world, wan, layout, settings, histories);
     cluster.start();
     pass(3000);

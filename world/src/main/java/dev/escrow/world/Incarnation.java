@@ -3,6 +3,7 @@ package dev.escrow.world;
 import dev.escrow.host.Loop;
 import dev.escrow.host.Network;
 import dev.escrow.host.NodeId;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -100,6 +101,16 @@ final class Incarnation implements Loop, Network {
   public void pulseWhileBusy(List<NodeId> nodes) {
     pulsed = nodes;
     if (processor.canBeBusy()) pulseUnlessRenewed(++pulseOrders);
+  }
+
+  @Override
+  public byte[] keySharedWith(NodeId peer) {
+    int own = machine.id().site() << Byte.SIZE | machine.id().number();
+    int other = peer.site() << Byte.SIZE | peer.number();
+    return ByteBuffer.allocate(Long.BYTES)
+        .putInt(Math.min(own, other))
+        .putInt(Math.max(own, other))
+        .array();
   }
 
   private void pulseUnlessRenewed(long order) {

@@ -17,8 +17,7 @@ final class Link {
   private static final int PACKET_BYTES = 1448;
   private static final int TCP_IP_HEADER_BYTES = 52;
 
-  private static final int DATAGRAM_HEADER_BYTES = 42;
-  private static final int SEAL_BYTES = 24;
+  private static final int DATAGRAM_HEADER_BYTES = 60;
 
   private static final long MAX_JITTER_NANOS = 500_000;
   private static final long MIN_TIMEOUT_NANOS = 200_000_000;
@@ -105,8 +104,7 @@ final class Link {
 
   private void sendDatagram(Incarnation receiver, Channel channel, byte[] message) {
     if (message.length > Network.MAX_DATAGRAM_BYTES) return;
-    int bytes =
-        message.length + DATAGRAM_HEADER_BYTES + (channel == Channel.EXPRESS ? SEAL_BYTES : 0);
+    int bytes = message.length + DATAGRAM_HEADER_BYTES;
     bytesSent += bytes;
     if (cut || (loss > 0 && random.nextDouble() < loss) || isFull()) return;
     receiver.deliver(

@@ -1,6 +1,7 @@
 package dev.escrow.world;
 
 import dev.escrow.host.Host;
+import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -39,6 +40,11 @@ public final class Machine {
     if (process != null) throw new IllegalStateException(id + " is running already");
     process = new Incarnation(world, this, random.split());
     boot.accept(new Host(id, process, disk, process));
+  }
+
+  /** Sends a message that the process did not, as someone who had stolen the machine could. */
+  public void send(NodeId to, Channel channel, byte[] message) {
+    world.wires().send(this, to, channel, message);
   }
 
   /** Ends the process, if any. Its unsynced writes stay, but are still unsynced. */

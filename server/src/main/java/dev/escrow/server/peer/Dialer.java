@@ -120,10 +120,12 @@ final class Dialer {
             handshake -> {
               if (!handshake.isSuccess()) {
                 complaints.about("to " + file.member(to).name(), handshake.cause());
-              } else if (Tls.proves(handler, file, to)) {
+              } else if (tls.proves(handler, file, to)) {
                 loop.execute(greet);
               } else {
-                complaints.about("to " + file.member(to).name(), "another node answered");
+                complaints.about(
+                    "to " + file.member(to).name(),
+                    "another node answered, or its certificate is revoked");
                 socket.close();
               }
             });
@@ -141,7 +143,7 @@ final class Dialer {
             ++serial,
             roundTripMillis,
             sizes.reportFor(to, file),
-            seals.keyFor(to));
+            seals.nextNumber());
     ByteBuf bytes = socket.alloc().ioBuffer();
     Frames.write(bytes, Frames.HELLO, hello.encode());
     socket.write(bytes);

@@ -3,13 +3,11 @@ package dev.escrow.server.peer;
 import dev.escrow.host.NodeId;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HexFormat;
-import javax.crypto.SecretKey;
 
 /**
- * The first frame of a connection. Messages follow it at once. A node of another site answers with
- * its own, for the sake of the key.
+ * The first frame of a connection. Messages follow it at once. The other node answers with its own,
+ * for the sake of the datagram number.
  *
  * @param cluster the sender's {@code ClusterFile.identityUpTo}
  * @param bulk whether this is the sender's second connection, for catching up
@@ -17,7 +15,7 @@ import javax.crypto.SecretKey;
  * @param serial counts the connections that this process has made
  * @param roundTripMillis how long the connection took to open
  * @param sizes what the sender knows of the two sites' sizes
- * @param key of its datagrams to this peer: see {@link Seals}
+ * @param datagramNumber its later datagrams have higher numbers: see {@link Seals}
  */
 record Hello(
     String cluster,
@@ -28,10 +26,10 @@ record Hello(
     long serial,
     int roundTripMillis,
     SiteSizes.Report sizes,
-    SecretKey key) {
+    long datagramNumber) {
   private static final int CLUSTER_BYTES = 16;
   static final int BYTES =
-      CLUSTER_BYTES + 5 + SiteSizes.Report.BYTES + 2 * Long.BYTES + Integer.BYTES + Seals.KEY_BYTES;
+      CLUSTER_BYTES + 5 + SiteSizes.Report.BYTES + 3 * Long.BYTES + Integer.BYTES;
 
   byte[] encode() {
     return ByteBuffer.allocate(BYTES)
@@ -45,7 +43,7 @@ record Hello(
         .putLong(serial)
         .putInt(roundTripMillis)
         .put(sizes.encode())
-        .put(key.getEncoded())
+        .putLong(datagramNumber)
         .array();
   }
 
@@ -64,7 +62,7 @@ record Hello(
         in.getLong(),
         Math.clamp(in.getInt(), 0, Dialer.CONNECT_MILLIS),
         SiteSizes.Report.read(in),
-        Seals.key(Arrays.copyOfRange(bytes, in.position(), BYTES)));
+        in.getLong());
   }
 
   boolean precedes(Hello other) {

@@ -1,6 +1,7 @@
 package dev.escrow.server.peer;
 
 import static dev.escrow.core.Invariants.check;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.escrow.host.Network;
 import dev.escrow.host.NodeId;
@@ -16,12 +17,15 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,14 +49,20 @@ public final class PeerNetwork implements Network {
   private final Complaints complaints = new Complaints();
   private final ConnectionLimit limit = new ConnectionLimit(MAX_CONNECTIONS);
   private final Dialer dialer;
+  private final SecretKey secretWithoutTls;
+  private final PairKeys keys;
   private final Seals seals;
   private final SiteSizes sizes;
   private final Datagrams datagrams;
   private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
   private final Map<Lane, Link> links = new HashMap<>();
   private final Map<Lane, Inlet> inlets = new HashMap<>();
-  private ClusterFile file;
-  private Set<NodeId> members;
+  private final Map<io.netty.channel.Channel, NodeId> connectedPeers = new HashMap<>();
+
+  /** The pulse's thread reads these two as well. */
+  private volatile ClusterFile file;
+
+  private volatile Set<NodeId> members;
   private long droppedMessages;
 
   public PeerNetwork(ClusterFile file, NodeId self, @Nullable Tls tls, NettyLoop loop) {
@@ -61,10 +71,12 @@ public final class PeerNetwork implements Network {
     this.self = self;
     this.tls = tls;
     this.loop = loop;
-    this.seals = new Seals(self);
+    this.secretWithoutTls = new SecretKeySpec(file.identityUpTo(0).getBytes(UTF_8), "Generic");
+    this.keys = new PairKeys(self, this::secretSharedWith);
+    this.seals = new Seals(self, keys, Instant.now());
     this.sizes = new SiteSizes(self.site());
     this.dialer = new Dialer(file, self, tls, seals, sizes, loop, complaints);
-    this.datagrams = new Datagrams(file.identityUpTo(0), self, loop, seals, this::deliverDatagram);
+    this.datagrams = new Datagrams(loop, seals, this::deliverDatagram);
   }
 
   /** Opens the port and dials the usual peers. Not for the loop. It all closes with the loop. */
@@ -100,6 +112,17 @@ public final class PeerNetwork implements Network {
     }
   }
 
+  /** Closes the connections whose certificates have been revoked since they opened. On the loop. */
+  public void closeRevoked() {
+    Map.copyOf(connectedPeers)
+        .forEach(
+            (socket, peer) -> {
+              if (socket.isActive() && !proves(socket, peer)) {
+                socket.close();
+              }
+            });
+  }
+
   @Override
   public void send(NodeId to, Channel channel, byte[] message) {
     check(message.length <= MAX_MESSAGE_BYTES, "messages fit in a frame");
@@ -122,7 +145,13 @@ public final class PeerNetwork implements Network {
   @Override
   public void pulseWhileBusy(List<NodeId> nodes) {
     datagrams.pulseWhileBusy(
-        nodes.stream().filter(members::contains).map(to -> file.member(to).peer()));
+        nodes.stream().filter(members::contains).toList(), to -> file.member(to).peer());
+  }
+
+  @Override
+  public byte @Nullable [] keySharedWith(NodeId peer) {
+    PairKeys.Keys pair = keys.with(peer);
+    return pair == null ? null : pair.relaying().getEncoded();
   }
 
   /** The most that any peer has said of the size of this node's site. On the loop. */
@@ -167,6 +196,22 @@ public final class PeerNetwork implements Network {
         });
   }
 
+  private @Nullable SecretKey secretSharedWith(NodeId peer) {
+    if (!members.contains(peer)) {
+      return null;
+    }
+    return tls == null ? secretWithoutTls : tls.secretSharedWith(file, peer);
+  }
+
+  private boolean proves(io.netty.channel.Channel socket, NodeId peer) {
+    return tls == null || tls.proves(socket.pipeline().get(SslHandler.class), file, peer);
+  }
+
+  private void noteConnected(io.netty.channel.Channel socket, NodeId peer) {
+    connectedPeers.put(socket, peer);
+    socket.closeFuture().addListener(_ -> connectedPeers.remove(socket));
+  }
+
   private boolean mayCarry(NodeId peer, Channel channel) {
     return peer.site() == self.site() || channel.crossesSites();
   }
@@ -178,6 +223,7 @@ public final class PeerNetwork implements Network {
   }
 
   private void introduced(Lane lane, io.netty.channel.Channel socket) {
+    noteConnected(socket, lane.peer());
     if (!lane.bulk()) {
       Dialer.listen(socket, new Inlet(socket, lane));
     }
@@ -188,7 +234,7 @@ public final class PeerNetwork implements Network {
   }
 
   private void deliverDatagram(NodeId from, Channel channel, byte[] message) {
-    if (members.contains(from) && mayCarry(from, channel)) {
+    if (mayCarry(from, channel)) {
       deliver(from, channel, message);
     }
   }
@@ -232,7 +278,7 @@ public final class PeerNetwork implements Network {
       if (type == Frames.HELLO && hello == null) {
         hello = Hello.decode(frame);
         hearSizes(from, hello.sizes());
-        seals.learn(from, hello.key());
+        seals.learn(from, hello.run(), hello.datagramNumber());
         return;
       }
       if (type == Frames.SIZES) {
@@ -265,8 +311,9 @@ public final class PeerNetwork implements Network {
         socket.writeAndFlush(report);
       }
       require(
-          tls == null || Tls.proves(socket.pipeline().get(SslHandler.class), file, from),
-          "its certificate is not that of " + file.member(from).name());
+          proves(socket, from),
+          "its certificate is revoked, or is not that of " + file.member(from).name());
+      noteConnected(socket, from);
       hearSizes(from, claim.sizes());
       hello = claim;
       limit.trust(socket.remoteAddress());
@@ -282,13 +329,11 @@ public final class PeerNetwork implements Network {
         other.shut();
       }
       inlets.put(lane, this);
-      seals.learn(from, claim.key());
+      seals.learn(from, claim.run(), claim.datagramNumber());
       Link link = link(lane);
       if (!lane.bulk()) {
         dialer.prepareToSend(socket, from, /* bulk= */ false, claim.roundTripMillis());
-        if (from.site() != self.site()) {
-          dialer.greet(socket, from, /* bulk= */ false, claim.roundTripMillis());
-        }
+        dialer.greet(socket, from, /* bulk= */ false, claim.roundTripMillis());
         socket.closeFuture().addListener(_ -> loop.execute(() -> link.closed(socket)));
         link.share(socket);
       } else {

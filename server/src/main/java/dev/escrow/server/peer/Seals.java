@@ -1,90 +1,123 @@
 package dev.escrow.server.peer;
 
+import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes datagrams as safe as connections, with AES-GCM. Each process draws a key for each peer, and
- * tells it in every {@link Hello}. So only a node whose certificate was good can seal one, and a
- * key outlives the connection that brought it. Datagrams are numbered, and none is taken twice.
+ * Encrypts and authenticates datagrams, with AES-GCM under the {@link PairKeys} of their two ends.
+ *
+ * <p>Against replay, a datagram is opened only if its number is higher than the last one from that
+ * peer on that channel. The keys outlast restarts, so the numbers must too: they are nanoseconds on
+ * a clock that is set from the wall clock as the process starts. A receiver that has just started
+ * takes only numbers beyond its own start. Wall clocks can be wrong, so the first {@link Hello} of
+ * each of a peer's processes says where its numbers stand.
  */
 final class Seals {
-  static final int KEY_BYTES = 16;
+  private static final byte VERSION = 4;
 
-  private static final int NONCE_BYTES = 12;
+  /** The version, the sender's site and number, and the channel. They are not encrypted. */
+  private static final int HEAD_BYTES = 4;
+
+  /** The number, then random bytes that keep a nonce unique even if the wall clock went back. */
+  private static final int NONCE_BYTES = Long.BYTES + Integer.BYTES;
+
   private static final int TAG_BYTES = 16;
+  private static final int BODY_OFFSET = HEAD_BYTES + NONCE_BYTES;
+  private static final Channel[] CHANNELS = Channel.values();
+  private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(Seals::newCipher);
 
-  private final SecureRandom random = new SecureRandom();
-  private final Map<NodeId, SecretKey> ours = new HashMap<>();
-  private final Map<NodeId, SecretKey> theirs = new HashMap<>();
-  private final Map<NodeId, Long> lastOpened = new HashMap<>();
-  private final Cipher cipher;
-  private long lastSealed;
+  record Opened(NodeId from, Channel channel, byte[] message) {}
 
-  Seals(NodeId self) {
-    try {
-      cipher = Cipher.getInstance("AES/GCM/NoPadding");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
-    }
+  private final NodeId self;
+  private final PairKeys keys;
+  private final int salt = new SecureRandom().nextInt();
+  private final long startNanos = System.nanoTime();
+  private final long firstNumber;
+  private final AtomicLong lastNumber = new AtomicLong();
+
+  /** The number of the last datagram from each peer, by channel. */
+  private final Map<NodeId, long[]> lastOpened = new HashMap<>();
+
+  private final Map<NodeId, Long> runs = new HashMap<>();
+
+  Seals(NodeId self, PairKeys keys, Instant now) {
+    this.self = self;
+    this.keys = keys;
+    firstNumber = ChronoUnit.NANOS.between(Instant.EPOCH, now);
     // The first use loads classes for longer than a heartbeat, and would come in an emergency.
-    learn(self, keyFor(self));
-    var _ = open(self, seal(self, new byte[1]));
-  }
-
-  static SecretKey key(byte[] bytes) {
-    return new SecretKeySpec(bytes, "AES");
-  }
-
-  SecretKey keyFor(NodeId peer) {
-    return ours.computeIfAbsent(peer, _ -> drawKey());
-  }
-
-  private SecretKey drawKey() {
-    byte[] bytes = new byte[KEY_BYTES];
-    random.nextBytes(bytes);
-    return key(bytes);
-  }
-
-  void learn(NodeId peer, SecretKey key) {
-    if (!key.equals(theirs.put(peer, key))) {
-      lastOpened.remove(peer);
+    byte[] rehearsal = seal(self, Channel.BEACON, new byte[1]);
+    if (rehearsal != null) {
+      var _ = open(rehearsal);
     }
   }
 
-  byte[] seal(NodeId to, byte[] message) {
-    var sealed = ByteBuffer.allocate(Long.BYTES + message.length + TAG_BYTES).putLong(++lastSealed);
+  /** A number that is higher than that of every datagram sealed so far. For any thread. */
+  long nextNumber() {
+    long clock = firstNumber + (System.nanoTime() - startNanos);
+    return lastNumber.updateAndGet(last -> Math.max(last + 1, clock));
+  }
+
+  /** Takes the word of a {@link Hello} that the peer's later datagrams are beyond this number. */
+  void learn(NodeId peer, long run, long number) {
+    if (!Long.valueOf(run).equals(runs.put(peer, run))) {
+      lastOpened.put(peer, onEveryChannel(number));
+    }
+  }
+
+  /** The whole datagram, or null if there is no key for the peer. For any thread. */
+  byte @Nullable [] seal(NodeId to, Channel channel, byte[] message) {
+    PairKeys.Keys pair = keys.with(to);
+    if (pair == null) {
+      return null;
+    }
+    var datagram = ByteBuffer.allocate(BODY_OFFSET + message.length + TAG_BYTES);
+    datagram.put(VERSION).put((byte) self.site()).put((byte) self.number());
+    datagram.put((byte) channel.ordinal()).putLong(nextNumber()).putInt(salt);
     try {
-      cipher.init(Cipher.ENCRYPT_MODE, keyFor(to), nonce(lastSealed));
-      cipher.doFinal(ByteBuffer.wrap(message), sealed);
+      cipherFor(Cipher.ENCRYPT_MODE, pair.sending(), datagram.array())
+          .doFinal(message, 0, message.length, datagram.array(), BODY_OFFSET);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
-    return sealed.array();
+    return datagram.array();
   }
 
-  /** Null unless the peer sealed it, and after the last one that was opened. */
-  byte @Nullable [] open(NodeId from, byte[] sealed) {
-    SecretKey key = theirs.get(from);
-    long number = sealed.length < Long.BYTES + TAG_BYTES ? 0 : ByteBuffer.wrap(sealed).getLong();
-    if (key == null || number <= lastOpened.getOrDefault(from, 0L)) {
+  /** Null unless the node that it names sealed it for this one, and it is no replay. */
+  @Nullable Opened open(byte[] datagram) {
+    if (datagram.length < BODY_OFFSET + TAG_BYTES || datagram[0] != VERSION) {
+      return null;
+    }
+    var from = new NodeId(datagram[1], datagram[2]);
+    int channel = Byte.toUnsignedInt(datagram[3]);
+    PairKeys.Keys pair = keys.with(from);
+    if (pair == null || channel >= CHANNELS.length || !CHANNELS[channel].isDatagram()) {
+      return null;
+    }
+    long[] last = lastOpened.computeIfAbsent(from, _ -> onEveryChannel(firstNumber));
+    long number = ByteBuffer.wrap(datagram).getLong(HEAD_BYTES);
+    if (number <= last[channel]) {
       return null;
     }
     try {
-      cipher.init(Cipher.DECRYPT_MODE, key, nonce(number));
-      byte[] message = cipher.doFinal(sealed, Long.BYTES, sealed.length - Long.BYTES);
-      lastOpened.put(from, number);
-      return message;
+      byte[] message =
+          cipherFor(Cipher.DECRYPT_MODE, pair.receiving(), datagram)
+              .doFinal(datagram, BODY_OFFSET, datagram.length - BODY_OFFSET);
+      last[channel] = number;
+      return new Opened(from, CHANNELS[channel], message);
     } catch (AEADBadTagException _) {
       return null;
     } catch (GeneralSecurityException e) {
@@ -92,8 +125,26 @@ final class Seals {
     }
   }
 
-  private static GCMParameterSpec nonce(long number) {
-    byte[] nonce = ByteBuffer.allocate(NONCE_BYTES).putLong(number).array();
-    return new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce);
+  private static long[] onEveryChannel(long number) {
+    long[] numbers = new long[CHANNELS.length];
+    Arrays.fill(numbers, number);
+    return numbers;
+  }
+
+  private static Cipher cipherFor(int mode, SecretKey key, byte[] datagram)
+      throws GeneralSecurityException {
+    Cipher cipher = CIPHER.get();
+    cipher.init(
+        mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, datagram, HEAD_BYTES, NONCE_BYTES));
+    cipher.updateAAD(datagram, 0, HEAD_BYTES);
+    return cipher;
+  }
+
+  private static Cipher newCipher() {
+    try {
+      return Cipher.getInstance("AES/GCM/NoPadding");
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has AES-GCM", e);
+    }
   }
 }

@@ -13,11 +13,13 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Map;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -32,11 +34,15 @@ import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster's own certificate authority, kept in a folder with the certificates that it signs. */
 public final class Authority {
   /** What nodes and callers trust. */
   public static final String CERTIFICATE_FILE = "ca.pem";
+
+  /** The certificates of all the nodes. Every node needs it, and refuses any key that it lacks. */
+  public static final String NODES_FILE = "nodes.pem";
 
   /** What no node needs, and none should have. */
   public static final String KEY_FILE = "ca.key";
@@ -47,35 +53,55 @@ public final class Authority {
 
   private Authority() {}
 
-  /** Gives a certificate to each node that has none, making the authority first if need be. */
+  /**
+   * Gives a certificate to each node that has none, making the authority first if need be. A node
+   * whose key is still in the folder keeps it, so that a renewal concerns no other node.
+   */
   public static void certify(Path folder, ClusterFile file) {
     try {
       if (!Files.exists(folder.resolve(CERTIFICATE_FILE))) {
         found(folder);
       }
+      Path list = folder.resolve(NODES_FILE);
+      Map<String, PublicKey> listed = Files.exists(list) ? NodeKeys.in(list) : Map.of();
+      var certificates = new StringBuilder();
       for (NodeId node : file.nodeIds()) {
-        if (!Files.exists(folder.resolve(file.member(node).name() + ".pem"))) {
-          certify(folder, file, node);
+        Path certificate = folder.resolve(file.member(node).name() + ".pem");
+        if (!Files.exists(certificate)) {
+          certify(folder, file, node, listed.get(Tls.uri(file, node)));
         }
+        certificates.append(
+            Pem.text(Pem.CERTIFICATE, Pem.certificates(certificate)[0].getEncoded()));
       }
+      SecretFiles.write(list, certificates.toString());
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new SetupException("cannot make certificates in " + folder, e);
     }
   }
 
-  private static void found(Path folder)
-      throws IOException, GeneralSecurityException, OperatorCreationException {
-    KeyPair keys = newKeys();
-    var name = new X500Principal("CN=escrow authority " + SecretFiles.randomHex(4));
-    X509v3CertificateBuilder certificate =
-        draft(name, name, keys, AUTHORITY_LIFE)
-            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-    Pem.write(folder.resolve(KEY_FILE), Pem.PRIVATE_KEY, keys.getPrivate().getEncoded());
-    sign(certificate, keys.getPrivate(), folder.resolve(CERTIFICATE_FILE));
+  /** Gives the node a new key, so that the new {@link #NODES_FILE} shuts the old one out. */
+  public static void revoke(Path folder, ClusterFile file, NodeId node) {
+    try {
+      certify(folder, file, node, /* listedKey= */ null);
+    } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+      throw new SetupException("cannot make a certificate in " + folder, e);
+    }
+    certify(folder, file);
   }
 
-  private static void certify(Path folder, ClusterFile file, NodeId node)
+  private static void found(Path folder)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    PublicKey key = makeKey(folder.resolve(KEY_FILE));
+    var name = new X500Principal("CN=escrow authority " + SecretFiles.randomHex(4));
+    X509v3CertificateBuilder certificate =
+        draft(name, name, key, AUTHORITY_LIFE)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    sign(certificate, Pem.privateKey(folder.resolve(KEY_FILE)), folder.resolve(CERTIFICATE_FILE));
+  }
+
+  private static void certify(
+      Path folder, ClusterFile file, NodeId node, @Nullable PublicKey listedKey)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     X509Certificate authority = Pem.certificates(folder.resolve(CERTIFICATE_FILE))[0];
     PrivateKey authorityKey = Pem.privateKey(folder.resolve(KEY_FILE));
@@ -89,10 +115,11 @@ public final class Authority {
                     .map(Authority::hostName))
             .toArray(GeneralName[]::new);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-    KeyPair keys = newKeys();
+    Path keyFile = folder.resolve(member.name() + ".key");
+    PublicKey key = listedKey != null && Files.exists(keyFile) ? listedKey : makeKey(keyFile);
     var subject = new X500Principal("CN=" + member.name());
     X509v3CertificateBuilder certificate =
-        draft(authority.getSubjectX500Principal(), subject, keys, NODE_LIFE)
+        draft(authority.getSubjectX500Principal(), subject, key, NODE_LIFE)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -101,13 +128,19 @@ public final class Authority {
                 Extension.authorityKeyIdentifier,
                 false,
                 new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority.getPublicKey()));
-    Path key = folder.resolve(member.name() + ".key");
-    Pem.write(key, Pem.PRIVATE_KEY, keys.getPrivate().getEncoded());
     sign(certificate, authorityKey, folder.resolve(member.name() + ".pem"));
   }
 
+  private static PublicKey makeKey(Path path) throws GeneralSecurityException {
+    var generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    KeyPair keys = generator.generateKeyPair();
+    Pem.write(path, Pem.PRIVATE_KEY, keys.getPrivate().getEncoded());
+    return keys.getPublic();
+  }
+
   private static X509v3CertificateBuilder draft(
-      X500Principal issuer, X500Principal subject, KeyPair keys, Duration life)
+      X500Principal issuer, X500Principal subject, PublicKey key, Duration life)
       throws IOException, GeneralSecurityException {
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
@@ -116,11 +149,11 @@ public final class Authority {
             Date.from(now.minus(CLOCK_ERROR)),
             Date.from(now.plus(life)),
             subject,
-            keys.getPublic())
+            key)
         .addExtension(
             Extension.subjectKeyIdentifier,
             false,
-            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
   }
 
   private static void sign(X509v3CertificateBuilder draft, PrivateKey key, Path path)
@@ -132,11 +165,5 @@ public final class Authority {
   private static GeneralName hostName(String host) {
     boolean numeric = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
     return new GeneralName(numeric ? GeneralName.iPAddress : GeneralName.dNSName, host);
-  }
-
-  private static KeyPair newKeys() throws GeneralSecurityException {
-    var generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp256r1"));
-    return generator.generateKeyPair();
   }
 }

@@ -12,7 +12,6 @@ import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 
@@ -39,19 +38,18 @@ final class Pem {
     try {
       String base64 = Files.readString(path).replaceAll("-----[A-Z ]+-----", "");
       var encoded = new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64));
-      try {
-        return KeyFactory.getInstance("EC").generatePrivate(encoded);
-      } catch (InvalidKeySpecException e) {
-        return KeyFactory.getInstance("RSA").generatePrivate(encoded);
-      }
+      return KeyFactory.getInstance("EC").generatePrivate(encoded);
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
-      throw new SetupException("cannot read an EC or RSA key in PKCS #8 form from " + path, e);
+      throw new SetupException("cannot read an EC key in PKCS #8 form from " + path, e);
     }
   }
 
   static void write(Path path, String label, byte[] der) {
+    SecretFiles.write(path, text(label, der));
+  }
+
+  static String text(String label, byte[] der) {
     String base64 = Base64.getMimeEncoder(64, "\n".getBytes(US_ASCII)).encodeToString(der);
-    SecretFiles.write(
-        path, "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n".formatted(label, base64));
+    return "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n".formatted(label, base64);
   }
 }

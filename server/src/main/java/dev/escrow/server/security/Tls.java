@@ -14,21 +14,27 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import javax.crypto.SecretKey;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's TLS, on BoringSSL where Netty has it. Callers check the node's certificate against the
- * host that they dialled. Peers check each other's against the cluster's authority and the URI
- * {@code spiffe://escrow/SITE/NODE}, so addresses can change and no node can pass for another.
+ * host that they dialled. Peers check each other's against the cluster's authority, and against the
+ * key that {@link NodeKeys} lists for {@code spiffe://escrow/SITE/NODE}. So addresses can change,
+ * and no node can pass for another.
  */
 public final class Tls {
   private static final int URI_NAME = 6;
@@ -41,9 +47,16 @@ public final class Tls {
   private final SslContext http;
   private final SslContext grpc;
   private final Instant expiry;
+  private final NodeKeys nodes;
+  private final String ownUri;
+  private final PublicKey ownKey;
 
-  private Tls(X509Certificate[] authorities, X509Certificate[] chain, PrivateKey key)
+  private Tls(
+      X509Certificate[] authorities, X509Certificate[] chain, PrivateKey key, NodeKeys nodes)
       throws IOException {
+    this.nodes = nodes;
+    ownUri = uriIn(chain[0]).orElseThrow();
+    ownKey = chain[0].getPublicKey();
     toPeers =
         SslContextBuilder.forClient()
             .keyManager(key, chain)
@@ -62,7 +75,9 @@ public final class Tls {
     expiry = chain[0].getNotAfter().toInstant();
   }
 
-  /** Reads {@code ca.pem}, {@code NODE.pem} and {@code NODE.key} from the folder. */
+  /**
+   * Reads {@code ca.pem}, {@code nodes.pem}, {@code NODE.pem} and {@code NODE.key} from the folder.
+   */
   public static Tls load(Path folder, ClusterFile file, NodeId self) {
     String name = file.member(self).name();
     Path certificate = folder.resolve(name + ".pem");
@@ -71,10 +86,16 @@ public final class Tls {
     PrivateKey key = Pem.privateKey(folder.resolve(name + ".key"));
     try {
       chain[0].checkValidity();
-      if (!names(chain[0], uri(file, self))) {
+      if (!uriIn(chain[0]).equals(Optional.of(uri(file, self)))) {
         throw new SetupException(certificate + " does not name " + uri(file, self));
       }
-      return new Tls(authorities, chain, key);
+      var tls =
+          new Tls(authorities, chain, key, new NodeKeys(folder.resolve(Authority.NODES_FILE), key));
+      if (!tls.lists(tls.ownUri, tls.ownKey)) {
+        throw new SetupException(
+            certificate + " is revoked, or newer than " + Authority.NODES_FILE);
+      }
+      return tls;
     } catch (IOException | GeneralSecurityException e) {
       throw new SetupException("cannot use " + certificate, e);
     }
@@ -118,12 +139,25 @@ public final class Tls {
     return expiry;
   }
 
-  /** Whether the other end of a finished handshake holds this node's certificate. */
-  public static boolean proves(SslHandler handler, ClusterFile file, NodeId peer) {
+  /** Takes up a new list of the nodes' certificates. It may block. */
+  public void reload() {
+    nodes.reload();
+  }
+
+  public Optional<String> alarm() {
+    return lists(ownUri, ownKey)
+        ? nodes.alarm()
+        : Optional.of("this node's certificate is revoked; restart it with its new one");
+  }
+
+  /**
+   * Whether the other end of a finished handshake holds the key that is now listed for the peer.
+   */
+  public boolean proves(SslHandler handler, ClusterFile file, NodeId peer) {
     try {
-      var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
-      return names(certificate, uri(file, peer));
-    } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
+      Certificate certificate = handler.engine().getSession().getPeerCertificates()[0];
+      return lists(uri(file, peer), certificate.getPublicKey());
+    } catch (SSLPeerUnverifiedException e) {
       return false;
     }
   }
@@ -149,15 +183,19 @@ public final class Tls {
     return "spiffe://escrow/" + file.sites().get(site).name() + "/";
   }
 
-  static String uri(ClusterFile file, NodeId node) {
-    return uriPrefix(file, node.site()) + file.member(node).name();
+  /** What only this node and the peer know, or null if the peer is not listed. For any thread. */
+  public @Nullable SecretKey secretSharedWith(ClusterFile file, NodeId peer) {
+    NodeKeys.Listed listed = nodes.find(uri(file, peer));
+    return listed == null ? null : listed.sharedSecret();
   }
 
-  private static boolean names(X509Certificate certificate, String uri)
-      throws CertificateParsingException {
-    Collection<List<?>> names = certificate.getSubjectAlternativeNames();
-    return names != null
-        && names.stream().anyMatch(name -> name.get(0).equals(URI_NAME) && name.get(1).equals(uri));
+  private boolean lists(String uri, PublicKey key) {
+    NodeKeys.Listed listed = nodes.find(uri);
+    return listed != null && Arrays.equals(listed.key().getEncoded(), key.getEncoded());
+  }
+
+  static String uri(ClusterFile file, NodeId node) {
+    return uriPrefix(file, node.site()) + file.member(node).name();
   }
 
   static Optional<String> uriIn(X509Certificate certificate) {

@@ -169,5 +169,10 @@ final class StoreBenchmark {
 
     @Override
     public void pulseWhileBusy(List<NodeId> nodes) {}
+
+    @Override
+    public byte[] keySharedWith(NodeId peer) {
+      throw new UnsupportedOperationException();
+    }
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -26,8 +27,8 @@ class LinkTest {
     try (var peer = new ServerSocket(0, 0, InetAddress.getByName("localhost"));
         var loop = new NettyLoop(failures::add)) {
       ClusterFile file = withPeerAt(new Address("localhost", peer.getLocalPort()));
-      var dialer =
-          new Dialer(file, SELF, null, new Seals(SELF), new SiteSizes(0), loop, new Complaints());
+      var seals = new Seals(SELF, new PairKeys(SELF, _ -> null), Instant.now());
+      var dialer = new Dialer(file, SELF, null, seals, new SiteSizes(0), loop, new Complaints());
       var link = new Link(PEER, /* bulk= */ false, dialer, loop, _ -> {});
       peer.setSoTimeout(1);
 

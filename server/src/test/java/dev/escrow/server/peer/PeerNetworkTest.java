@@ -33,17 +33,16 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
-import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerNetworkTest {
-  private static final SecretKey KEY = Seals.key(new byte[Seals.KEY_BYTES]);
   private static final SiteSizes.Report NO_SIZES = new SiteSizes.Report(0, 0, 0);
   private static final NodeId IAD_0 = new NodeId(0, 0);
   private static final NodeId IAD_1 = new NodeId(0, 1);
@@ -101,7 +100,7 @@ class PeerNetworkTest {
   }
 
   @Test
-  void sealedDatagramsCrossSitesOnceTheNodesHaveMet() {
+  void sealedDatagramsCrossSites() {
     Peer receiver = new Peer(file, IAD_0, tls(IAD_0));
     new Peer(file, FRA_0, tls(FRA_0)).sendUntilHeard(receiver, Channel.EXPRESS);
   }
@@ -131,6 +130,7 @@ class PeerNetworkTest {
 
       node.send(IAD_1, Channel.LOG, "answer");
 
+      socket.getInputStream().skipNBytes(Frames.HEADER_BYTES + Hello.BYTES);
       byte[] frame = socket.getInputStream().readNBytes(Frames.HEADER_BYTES + "answer".length());
       assertThat(new String(frame, UTF_8)).endsWith("answer");
     }
@@ -254,7 +254,7 @@ class PeerNetworkTest {
     Peer receiver = new Peer(file, IAD_0, null);
     String otherCluster = new ClusterFile("other", null, null, null, file.sites()).identity();
 
-    inject(new Hello(otherCluster, FRA_0, IAD_0, false, 1, 1, 0, NO_SIZES, KEY), Channel.SITES);
+    inject(new Hello(otherCluster, FRA_0, IAD_0, false, 1, 1, 0, NO_SIZES, 0), Channel.SITES);
     inject(hello(new NodeId(7, 0), IAD_0), Channel.SITES);
     inject(hello(IAD_0, IAD_0), Channel.SITES);
     inject(hello(FRA_0, IAD_1), Channel.SITES);
@@ -297,6 +297,134 @@ class PeerNetworkTest {
     receiver.send(FRA_0, Channel.SITES, "transfer");
 
     assertNeitherHears(receiver, forger);
+  }
+
+  @Test
+  void aNodeCannotSendBeaconsOrPulsesInAnothersName() {
+    Peer receiver = new Peer(file, IAD_0, tls(IAD_0));
+    Peer impostor = new Peer(file, IAD_1, tls(FRA_0));
+    Peer honest = new Peer(file, IAD_3, tls(IAD_3));
+
+    for (int round = 0; round < 20; round++) {
+      impostor.send(IAD_0, Channel.BEACON, "forged");
+      impostor.send(IAD_0, Channel.PULSE, "forged");
+      honest.sendUntilHeard(receiver, Channel.BEACON, "round " + round);
+    }
+
+    assertThat(receiver.heard).allMatch(heard -> heard.from().equals(IAD_3));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BEACON", "PULSE"})
+  void aRecordedDatagramIsTakenOnceAndNotAgainAfterARestart(Channel channel) throws Exception {
+    Address tapped = file.member(IAD_0).http();
+    try (var tap = DatagramChannel.open().bind(tapped.resolve())) {
+      tap.configureBlocking(false);
+      Peer receiver = new Peer(file, IAD_0, tls(IAD_0));
+      Peer sender = new Peer(withFirstNodeAt(tapped), IAD_1, tls(IAD_1));
+      Peer marker = new Peer(file, IAD_3, tls(IAD_3));
+      var recorded = ByteBuffer.allocate(100);
+      while (tap.receive(recorded) == null) {
+        sender.send(IAD_0, channel, "recorded");
+        Thread.sleep(5);
+      }
+      marker.sendUntilHeard(receiver, channel, "up");
+
+      tap.send(recorded.flip(), file.member(IAD_0).peer().resolve());
+      tap.send(recorded.rewind(), file.member(IAD_0).peer().resolve());
+      marker.sendUntilHeard(receiver, channel, "last");
+      assertThat(receiver.texts(channel)).containsOnlyOnce("recorded");
+
+      sender.loop.close();
+      receiver.loop.close();
+      Peer restarted = new Peer(file, IAD_0, tls(IAD_0));
+      marker.sendUntilHeard(restarted, channel, "up");
+      tap.send(recorded.rewind(), file.member(IAD_0).peer().resolve());
+      marker.sendUntilHeard(restarted, channel, "last");
+      assertThat(restarted.texts(channel)).doesNotContain("recorded");
+    }
+  }
+
+  @Test
+  void beaconsNeedNoConnectionNotEvenAnEarlierOne() {
+    Peer receiver = new Peer(file, IAD_3, tls(IAD_3));
+    Peer sender = new Peer(file, FRA_3, tls(FRA_3));
+
+    sender.sendUntilHeard(receiver, Channel.BEACON);
+
+    assertThat(sender.counter("escrow_wan_sent_bytes_total")).isZero();
+  }
+
+  @Test
+  void eachTwoNodesShareAKeyOfTheirOwn() {
+    Network iad = new Peer(file, IAD_0, tls(IAD_0)).network;
+    Network fra = new Peer(file, FRA_0, tls(FRA_0)).network;
+    Network impostor = new Peer(file, FRA_3, tls(FRA_0)).network;
+    Network third = new Peer(file, IAD_1, tls(IAD_1)).network;
+
+    assertThat(iad.keySharedWith(FRA_0))
+        .isNotNull()
+        .isEqualTo(fra.keySharedWith(IAD_0))
+        .isNotEqualTo(third.keySharedWith(FRA_0))
+        .isNotEqualTo(third.keySharedWith(IAD_0));
+    assertThat(iad.keySharedWith(FRA_3)).isNotEqualTo(impostor.keySharedWith(IAD_0));
+    assertThat(iad.keySharedWith(new NodeId(7, 0))).isNull();
+  }
+
+  @Test
+  void aRevokedNodeIsShutOutWithoutARestartAndItsNewKeyIsLetIn() {
+    Tls honestTls = tls(IAD_0);
+    Peer honest = new Peer(file, IAD_0, honestTls);
+    Peer stolen = new Peer(file, FRA_0, tls(FRA_0));
+    Peer bystander = new Peer(file, IAD_1, tls(IAD_1));
+    stolen.sendUntilHeard(honest, Channel.SITES);
+    stolen.sendUntilHeard(honest, Channel.BEACON);
+    byte[] oldKey = stolen.network.keySharedWith(IAD_0);
+
+    Authority.revoke(folder, file, FRA_0);
+    honestTls.reload();
+    honest.loop.call(
+        () -> {
+          honest.network.closeRevoked();
+          return true;
+        });
+    honest.send(FRA_0, Channel.SITES, "transfer");
+    await(
+        "refusals",
+        () -> {
+          for (Channel channel : List.of(Channel.SITES, Channel.BEACON, Channel.EXPRESS)) {
+            stolen.send(IAD_0, channel, "revoked");
+          }
+          return honest.counter("escrow_peer_refused_connections_total") >= 6;
+        });
+
+    assertThat(honest.heard).noneMatch(heard -> heard.text().equals("revoked"));
+    assertThat(stolen.heard).isEmpty();
+    assertThat(honest.network.keySharedWith(FRA_0)).isNotEqualTo(oldKey);
+    bystander.sendUntilHeard(honest, Channel.LOG);
+    stolen.loop.close();
+    Peer replacement = new Peer(file, FRA_0, tls(FRA_0));
+    replacement.sendUntilHeard(honest, Channel.SITES, "new");
+    replacement.sendUntilHeard(honest, Channel.BEACON, "new");
+  }
+
+  @Test
+  void aRenewedCertificateNeedsNoNewList() throws IOException {
+    Peer receiver = new Peer(file, IAD_0, tls(IAD_0));
+    Files.delete(folder.resolve("fra-0.pem"));
+
+    new Peer(file, FRA_0, tls(FRA_0)).sendUntilHeard(receiver, Channel.SITES);
+  }
+
+  @Test
+  void aBrokenListRaisesAnAlarmAndChangesNothing() throws IOException {
+    Tls tls = tls(IAD_0);
+    Files.writeString(folder.resolve(Authority.NODES_FILE), "");
+
+    tls.reload();
+
+    assertThat(tls.alarm()).get().asString().contains("nodes.pem");
+    assertThat(tls.secretSharedWith(file, FRA_0)).isNotNull();
   }
 
   @Test
@@ -346,13 +474,15 @@ class PeerNetworkTest {
   @Test
   @Timeout(60)
   void damagedDatagramsDeliverOnlyWhatWasSent() throws Exception {
+    Address tapped = file.member(IAD_0).http();
     Peer receiver = new Peer(file, IAD_0, null);
     Peer sender = new Peer(file, FRA_0, null);
-    try (var tap = DatagramChannel.open().bind(file.member(IAD_1).peer().resolve())) {
+    Peer recorded = new Peer(withFirstNodeAt(tapped), FRA_3, null);
+    try (var tap = DatagramChannel.open().bind(tapped.resolve())) {
       tap.configureBlocking(false);
       var datagram = ByteBuffer.allocate(100);
       while (tap.receive(datagram) == null) {
-        sender.send(IAD_1, Channel.BEACON, "ping");
+        recorded.send(IAD_0, Channel.BEACON, "ping");
         sender.sendUntilHeard(receiver, Channel.BEACON);
         Thread.sleep(5);
       }
@@ -396,6 +526,14 @@ class PeerNetworkTest {
     return new ClusterFile(file.secret(), null, null, null, List.of(iad, file.sites().getLast()));
   }
 
+  /** The file, except that iad-0's peers send to this address. */
+  private ClusterFile withFirstNodeAt(Address address) {
+    var nodes = new ArrayList<>(file.sites().getFirst().nodes());
+    ClusterFile.Member first = nodes.getFirst();
+    nodes.set(0, new ClusterFile.Member(first.name(), address, first.peer(), first.grpc()));
+    return withIad(nodes, List.of());
+  }
+
   private Tls tls(NodeId node) {
     Authority.certify(folder, file);
     return Tls.load(folder, file, node);
@@ -403,7 +541,7 @@ class PeerNetworkTest {
 
   private Hello hello(NodeId from, NodeId to) {
     int lastSite = Math.min(Math.max(from.site(), to.site()), file.sites().size() - 1);
-    return new Hello(file.identityUpTo(lastSite), from, to, false, 1, 1, 0, NO_SIZES, KEY);
+    return new Hello(file.identityUpTo(lastSite), from, to, false, 1, 1, 0, NO_SIZES, 0);
   }
 
   /** After the hello, each channel's name on that channel. */
@@ -456,11 +594,15 @@ class PeerNetworkTest {
     }
 
     void sendUntilHeard(Peer other, Channel channel) {
+      sendUntilHeard(other, channel, "ping");
+    }
+
+    void sendUntilHeard(Peer other, Channel channel, String text) {
       await(
           "a connection",
           () -> {
-            send(other.self, channel, "ping");
-            return !other.texts(channel).isEmpty();
+            send(other.self, channel, text);
+            return other.texts(channel).contains(text);
           });
     }
 

@@ -1,11 +1,15 @@
 package dev.escrow.server.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import java.time.Instant;
 import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SealsTest {
@@ -13,46 +17,82 @@ class SealsTest {
   private static final NodeId RECEIVER = new NodeId(1, 0);
   private static final byte[] GRANT = "grant".getBytes(UTF_8);
 
-  private final Seals sender = new Seals(SENDER);
-  private final Seals receiver = new Seals(RECEIVER);
+  private static final Instant NOON = Instant.parse("2030-01-01T12:00:00Z");
 
-  @BeforeEach
-  void meet() {
-    receiver.learn(SENDER, sender.keyFor(RECEIVER));
-  }
+  private final Seals receiver = started(RECEIVER, NOON);
+  private final Seals sender = started(SENDER, NOON.plusSeconds(1));
 
   @Test
-  void aDatagramOpensOnceThoughItsKeyIsToldAgain() {
-    byte[] sealed = sender.seal(RECEIVER, GRANT);
-    assertThat(receiver.open(SENDER, sealed)).isEqualTo(GRANT);
-    meet();
-    assertThat(receiver.open(SENDER, sealed)).isNull();
+  void aDatagramOpensOnceThoughItsSenderSaysHelloAgain() {
+    long hello = sender.nextNumber();
+    receiver.learn(SENDER, 1, hello);
+    byte[] sealed = grant(sender);
+    assertThat(open(receiver, sealed)).isEqualTo(GRANT);
+    receiver.learn(SENDER, 1, hello);
+    assertThat(open(receiver, sealed)).isNull();
   }
 
   @Test
   void oneThatIsChangedOrCutShortDoesNotOpenNorSpoilTheTrueOne() {
-    byte[] sealed = sender.seal(RECEIVER, GRANT);
+    byte[] sealed = grant(sender);
     for (int i = 0; i < sealed.length; i++) {
-      byte[] changed = sealed.clone();
-      changed[i] ^= 0x40;
-      assertThat(receiver.open(SENDER, changed)).isNull();
-      assertThat(receiver.open(SENDER, Arrays.copyOf(sealed, i))).isNull();
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        byte[] changed = sealed.clone();
+        changed[i] ^= (byte) (1 << bit);
+        assertThat(open(receiver, changed)).isNull();
+      }
+      assertThat(open(receiver, Arrays.copyOf(sealed, i))).isNull();
     }
-    assertThat(receiver.open(SENDER, sealed)).isEqualTo(GRANT);
+    assertThat(open(receiver, sealed)).isEqualTo(GRANT);
   }
 
   @Test
   void oneThatWasMeantForAnotherNodeDoesNotOpen() {
-    assertThat(receiver.open(SENDER, sender.seal(new NodeId(1, 1), GRANT))).isNull();
+    byte[] sealed = requireNonNull(sender.seal(new NodeId(1, 1), Channel.EXPRESS, GRANT));
+    assertThat(open(receiver, sealed)).isNull();
   }
 
   @Test
-  void aRestartedSenderIsBelievedOnceItHasSaidHello() {
-    var _ = receiver.open(SENDER, sender.seal(RECEIVER, GRANT));
-    var restarted = new Seals(SENDER);
-    byte[] sealed = restarted.seal(RECEIVER, GRANT);
-    assertThat(receiver.open(SENDER, sealed)).isNull();
-    receiver.learn(SENDER, restarted.keyFor(RECEIVER));
-    assertThat(receiver.open(SENDER, sealed)).isEqualTo(GRANT);
+  void aRestartedSenderIsBelievedAtOnceAndItsOldDatagramsAreNot() {
+    byte[] old = grant(sender);
+    assertThat(open(receiver, grant(started(SENDER, NOON.plusSeconds(600))))).isEqualTo(GRANT);
+    assertThat(open(receiver, old)).isNull();
+  }
+
+  @Test
+  void aRestartedReceiverOpensNothingFromBeforeItsStart() {
+    assertThat(open(started(RECEIVER, NOON.plusSeconds(600)), grant(sender))).isNull();
+  }
+
+  @Test
+  void aSenderWhoseClockWentBackIsBelievedOnceItHasSaidHello() {
+    receiver.learn(SENDER, 1, sender.nextNumber());
+    Seals restarted = started(SENDER, NOON.minusSeconds(600));
+    long hello = restarted.nextNumber();
+    byte[] sealed = grant(restarted);
+    assertThat(open(receiver, sealed)).isNull();
+    receiver.learn(SENDER, 2, hello);
+    assertThat(open(receiver, sealed)).isEqualTo(GRANT);
+  }
+
+  @Test
+  void aBeaconThatAnotherChannelHasOvertakenStillOpens() {
+    byte[] beacon = requireNonNull(sender.seal(RECEIVER, Channel.BEACON, GRANT));
+    assertThat(open(receiver, grant(sender))).isNotNull();
+    assertThat(open(receiver, beacon)).isNotNull();
+  }
+
+  private static Seals started(NodeId self, Instant now) {
+    return new Seals(
+        self, new PairKeys(self, _ -> new SecretKeySpec(new byte[32], "Generic")), now);
+  }
+
+  private static byte[] grant(Seals from) {
+    return requireNonNull(from.seal(RECEIVER, Channel.EXPRESS, GRANT));
+  }
+
+  private static byte @Nullable [] open(Seals at, byte[] datagram) {
+    Seals.Opened opened = at.open(datagram);
+    return opened == null ? null : opened.message();
   }
 }

@@ -1,0 +1,93 @@
+package dev.escrow.server.security;
+
+import dev.escrow.server.config.SetupException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import javax.crypto.KeyAgreement;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The public key of every node, from the file {@link Authority#NODES_FILE}. A peer is accepted only
+ * with the key that is listed for it, so replacing a key there revokes the old certificate.
+ *
+ * <p>The list also gives each two nodes a secret of their own, by Diffie-Hellman. They need no
+ * connection for that, which matters for a node that starts while its site is cut off.
+ */
+final class NodeKeys {
+  record Listed(PublicKey key, SecretKey sharedSecret) {}
+
+  private final Path path;
+  private final PrivateKey ownKey;
+  private byte[] lastContent = new byte[0];
+  private volatile Map<String, Listed> byUri = Map.of();
+  private volatile @Nullable String trouble;
+
+  NodeKeys(Path path, PrivateKey ownKey) {
+    this.path = path;
+    this.ownKey = ownKey;
+    read();
+  }
+
+  /** The keys in such a file, by the URIs of their nodes. */
+  static Map<String, PublicKey> in(Path path) {
+    Map<String, PublicKey> keys = new HashMap<>();
+    for (X509Certificate certificate : Pem.certificates(path)) {
+      Tls.uriIn(certificate).ifPresent(uri -> keys.put(uri, certificate.getPublicKey()));
+    }
+    return keys;
+  }
+
+  @Nullable Listed find(String uri) {
+    return byUri.get(uri);
+  }
+
+  /** Reads the file again. If it cannot be used, the list stays as it was. */
+  void reload() {
+    try {
+      read();
+      trouble = null;
+    } catch (SetupException e) {
+      trouble = "Mend the list of certificates; the last good one stays in use. " + e.getMessage();
+    }
+  }
+
+  Optional<String> alarm() {
+    return Optional.ofNullable(trouble);
+  }
+
+  private synchronized void read() {
+    try {
+      byte[] content = Files.readAllBytes(path);
+      if (byUri.isEmpty() || !Arrays.equals(content, lastContent)) {
+        Map<String, Listed> latest = new HashMap<>();
+        for (var node : in(path).entrySet()) {
+          Listed known = byUri.get(node.getKey());
+          boolean same = known != null && known.key.equals(node.getValue());
+          latest.put(node.getKey(), same ? known : agreeWith(node.getValue()));
+        }
+        byUri = latest;
+        lastContent = content;
+      }
+    } catch (IOException | GeneralSecurityException e) {
+      throw new SetupException("cannot use " + path + ", which escrow init makes", e);
+    }
+  }
+
+  private Listed agreeWith(PublicKey peer) throws GeneralSecurityException {
+    var agreement = KeyAgreement.getInstance("ECDH");
+    agreement.init(ownKey);
+    agreement.doPhase(peer, /* lastPhase= */ true);
+    return new Listed(peer, new SecretKeySpec(agreement.generateSecret(), "Generic"));
+  }
+}

@@ -1,0 +1,92 @@
+package dev.escrow.node;
+
+import dev.escrow.core.Frame;
+import dev.escrow.core.Request;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.node.Packet.Envelope;
+import dev.escrow.node.Packet.Load;
+import dev.escrow.node.Packet.Position;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** Lets a test of whole clusters make the packets that a stolen node could send. */
+public final class Forgeries {
+  private final Packet model;
+  private final int from;
+  private final int to;
+
+  /** Forgeries that resemble a true packet, which has been overheard. */
+  public Forgeries(byte[] overheard, int sites) {
+    var in = new Decoder(overheard);
+    Envelope envelope = Envelope.decode(in, sites);
+    from = envelope.from();
+    to = envelope.to();
+    model = Packet.decode(in);
+  }
+
+  public static boolean isDirect(byte[] packet, int sites) {
+    return Envelope.decode(new Decoder(packet), sites).kind() == Envelope.Kind.DIRECT;
+  }
+
+  public static byte[] fenced(int from, int to) {
+    return new Envelope(Envelope.Kind.FENCED, from, to).encode(new Encoder()).take();
+  }
+
+  public static byte[] beacon(int from, long clockMillis) {
+    return new Beacon(from, clockMillis, 0, List.of()).encode();
+  }
+
+  /** The packet in the form that an {@link Authenticator} gives it, but without the keys. */
+  public static byte[] withGuessedTags(byte[] packet, int nodes) {
+    byte[] tagged = Arrays.copyOf(packet, packet.length + nodes * Long.BYTES + 2);
+    tagged[tagged.length - 2] = (byte) nodes;
+    return tagged;
+  }
+
+  /** It claims to have applied far more records than the receiver has ever written. */
+  public byte[] receiptForTooMuch(boolean relayed) {
+    var position = new Position(1_000_000, 0, 0, 0);
+    Envelope.Kind kind = relayed ? Envelope.Kind.RELAYED : Envelope.Kind.DIRECT;
+    return packet(kind, List.of(position, position), Load.NONE);
+  }
+
+  public byte[] orderToFence(int site, long receiversNanos) {
+    long deadlineNanos = receiversNanos + Millis.toNanos(2_000);
+    var order = new Request.Fence(site, /* asMinority= */ true);
+    var call =
+        new Forwarded(
+            1L << 40,
+            deadlineNanos,
+            deadlineNanos,
+            OptionalLong.empty(),
+            Attempt.NO_TICKET,
+            false,
+            order);
+    return packet(
+        Envelope.Kind.DIRECT, model.lanes(), new Load(List.of(), List.of(call), List.of(), 0));
+  }
+
+  public byte[] carrying(Frame frame) {
+    return packet(
+        Envelope.Kind.DIRECT, model.lanes(), new Load(List.of(frame), List.of(), List.of(), 0));
+  }
+
+  /** Its clock is a little ahead, so that it is the latest when it arrives. */
+  private byte[] packet(Envelope.Kind kind, List<Position> lanes, Load load) {
+    return new Packet(
+            model.reign(),
+            model.leader(),
+            model.clockNanos() + Millis.toNanos(200),
+            model.echo(),
+            model.wallMinutes(),
+            model.hearing(),
+            model.running(),
+            model.calm(),
+            lanes,
+            model.receiversReign(),
+            load)
+        .encode(new Envelope(kind, from, to), new Encoder());
+  }
+}
