@@ -5,30 +5,37 @@ import org.jspecify.annotations.Nullable;
 /** A shelf that adds each change to a digest, and then passes it on. */
 record DigestedShelf(Shelf shelf, RunningDigest digest) implements Shelf {
   @Override
-  public @Nullable Charge charge(Key request) {
-    return shelf.charge(request);
-  }
-
-  @Override
-  public void expect(Key request) {
-    shelf.expect(request);
-  }
-
-  @Override
-  public void put(Key request, Charge charge) {
-    digest.add(request).add(charge.units()).add(charge.second() << Integer.SIZE | charge.site());
-    shelf.put(request, charge);
-  }
-
-  @Override
-  public void forgetBefore(long second) {
-    digest.add(second);
-    shelf.forgetBefore(second);
+  public Charges charges(IdKind kind) {
+    return new DigestedCharges(shelf.charges(kind), digest);
   }
 
   @Override
   public Spool spool(int number) {
     return new DigestedSpool(shelf.spool(number), number, digest);
+  }
+
+  private record DigestedCharges(Charges charges, RunningDigest digest) implements Charges {
+    @Override
+    public @Nullable Charge get(Key id) {
+      return charges.get(id);
+    }
+
+    @Override
+    public void put(Key id, Charge charge) {
+      digest.add(id).add(charge.units()).add(charge.second() << Integer.SIZE | charge.site());
+      charges.put(id, charge);
+    }
+
+    @Override
+    public void forgetBefore(long second) {
+      digest.add(second);
+      charges.forgetBefore(second);
+    }
+
+    @Override
+    public void keepFor(long keptSeconds) {
+      charges.keepFor(keptSeconds);
+    }
   }
 
   private record DigestedSpool(Spool spool, int spoolNumber, RunningDigest digest)

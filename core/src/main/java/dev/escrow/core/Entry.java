@@ -55,7 +55,7 @@ public record Entry(
         null);
   }
 
-  public byte[] encode(Encoder out) {
+  public Encoder encode(Encoder out) {
     view.encode(Rules.stamp(out).count(elapsedMillis).signed(wallMillis));
     objections.encode(out.flag(wasAway)).flag(timing != null);
     if (timing != null) {
@@ -69,11 +69,10 @@ public record Entry(
     if (agreedDigest != null) {
       agreedDigest.encode(out);
     }
-    return out.take();
+    return out;
   }
 
-  public static Entry decode(byte[] bytes) {
-    Decoder in = new Decoder(bytes);
+  public static Entry decode(Decoder in) {
     Rules.check(in, "an entry of this site's log");
     return new Entry(
         in.count(),

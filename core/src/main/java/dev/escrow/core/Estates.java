@@ -44,15 +44,18 @@ final class Estates {
   final Bequests bequests;
 
   private final Site site;
-  private final RequestIds ids;
+  private final RequestIds redemptionIds;
+  private final RequestIds purchaseIds;
   private final Names names;
 
   /** The first stewards whose accounts' estates are whole here, though others were their heirs. */
   private int restated;
 
-  Estates(Site site, RequestIds ids, Names names, Bequests bequests) {
+  Estates(
+      Site site, RequestIds redemptionIds, RequestIds purchaseIds, Names names, Bequests bequests) {
     this.site = site;
-    this.ids = ids;
+    this.redemptionIds = redemptionIds;
+    this.purchaseIds = purchaseIds;
     this.names = names;
     this.bequests = bequests;
   }
@@ -108,7 +111,7 @@ final class Estates {
     estate.add(UNSPENT, bequest.unspent());
     estate.add(UNTALLIED, bequest.untallied());
     if (bequest.id() != null) {
-      ids.remember(RequestId.own(bequest.id()), bequest.purchased(), from);
+      purchaseIds.remember(RequestId.own(bequest.id()), bequest.purchased(), from);
     }
     if (!bequest.name().isEmpty() && estate.get(NAMED) == 0) {
       estate.set(NAMED, 1);
@@ -118,7 +121,7 @@ final class Estates {
 
   void onVoided(Voided payment) {
     table.findOrAdd(payment.account()).add(UNSPENT, payment.units());
-    ids.rememberVoided(payment);
+    redemptionIds.rememberVoided(payment);
   }
 
   void onSettled(Settled news) {

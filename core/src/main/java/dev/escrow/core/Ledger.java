@@ -52,7 +52,8 @@ public final class Ledger {
   static final long TICK_MILLIS = 250;
 
   private final Site site;
-  private final RequestIds ids;
+  private final RequestIds redemptionIds;
+  private final RequestIds purchaseIds;
   private final Holdings holdings;
   private final Asks asks;
   private final Redemptions redemptions;
@@ -77,20 +78,21 @@ public final class Ledger {
     Nicknames nicknames = new Nicknames(this::topology, self, this::holdings, books);
     Streams streams = new Streams(topology.roster(), self, shelf, nicknames);
     site = new Site(topology, self, streams, observer, digest);
-    ids = new RequestIds(site, shelf);
+    redemptionIds = new RequestIds(site, IdKind.REDEMPTION, shelf);
+    purchaseIds = new RequestIds(site, IdKind.PURCHASE, shelf);
     Bequests bequests = new Bequests(site, shelf.spool(Streams.SPOOLS + 1));
-    claims = new Claims(site, ids, new Payments(site, ids, bequests));
+    claims = new Claims(site, redemptionIds, new Payments(site, redemptionIds, bequests));
     holdings = new Holdings(site, placement, claims);
     Names names = new Names(shelf.spool(Streams.SPOOLS));
-    estates = new Estates(site, ids, names, bequests);
+    estates = new Estates(site, redemptionIds, purchaseIds, names, bequests);
     steward = new Steward(site, books, placement, claims, estates, names);
     asks = new Asks(site, holdings);
-    suspensions = new Suspensions(site, ids);
-    purchases = new Purchases(site, ids, holdings, asks, steward, estates, suspensions);
-    reads = new Reads(site, holdings, steward, claims, ids);
-    redemptions = new Redemptions(site, holdings, purchases, asks, ids, reads);
+    suspensions = new Suspensions(site, purchaseIds);
+    purchases = new Purchases(site, purchaseIds, holdings, asks, steward, estates, suspensions);
+    reads = new Reads(site, holdings, steward, claims, redemptionIds);
+    redemptions = new Redemptions(site, holdings, purchases, asks, redemptionIds, reads);
     losses = new Losses(site, holdings, steward, claims, estates, names);
-    census = new Census(site, holdings, steward, estates, losses, names, ids);
+    census = new Census(site, holdings, steward, estates, losses, names, redemptionIds);
   }
 
   private Holdings holdings() {
@@ -131,7 +133,8 @@ public final class Ledger {
       return;
     }
     site.nowMillis += entry.elapsedMillis();
-    ids.advance(entry.wallMillis());
+    redemptionIds.advance(entry.wallMillis());
+    purchaseIds.advance(entry.wallMillis());
     View view = viewOf(entry.view());
     if (wasAway || !view.equals(site.view)) {
       changeView(view, wasAway ? ~(1 << site.self) : site.view.notUp());
@@ -167,8 +170,9 @@ public final class Ledger {
   /** A replay, or an ID that is refused for its own sake, needs no space on the disks. */
   private boolean wouldAddAnId(Request request) {
     return switch (request) {
-      case Request.Redeem redeem -> ids.settled(redeem.id(), redeem.units()) == null;
-      case Request.Purchase purchase -> ids.settled(purchase.id(), purchase.units()) == null;
+      case Request.Redeem redeem -> redemptionIds.settled(redeem.id(), redeem.units()) == null;
+      case Request.Purchase purchase ->
+          purchaseIds.settled(purchase.id(), purchase.units()) == null;
       default -> false;
     };
   }
@@ -199,34 +203,18 @@ public final class Ledger {
 
   private void expect(Request request) {
     int prefix = Index.prefixOf(request.account());
-    if (request instanceof Request.Redeem redeem) {
-      ids.expect(redeem.id().key());
+    if (request instanceof Request.Redeem) {
       holdings.table.expect(prefix);
     } else if (request instanceof Request.Purchase purchase) {
-      ids.expect(purchase.id().key());
       (purchase.id().minted() ? holdings.table : steward.books).expect(prefix);
     }
   }
 
-  private void expect(int from, Message message, int prefix) {
+  private void expect(Message message, int prefix) {
     switch (message) {
-      case Charged charged -> {
-        steward.books.expect(prefix);
-        if (from != site.self) {
-          ids.expect(charged.id());
-        }
-      }
-      case Ask ask -> {
-        steward.expect(prefix);
-        ids.expect(ask.id());
-      }
-      case Bequest bequest -> {
-        estates.table.expect(prefix);
-        if (bequest.id() != null) {
-          ids.expect(bequest.id());
-        }
-      }
-      case Report _, Return _, Offer _, Bought _ -> steward.expect(prefix);
+      case Charged _ -> steward.books.expect(prefix);
+      case Bequest _ -> estates.table.expect(prefix);
+      case Ask _, Report _, Return _, Offer _, Bought _ -> steward.expect(prefix);
       default -> holdings.table.expect(prefix);
     }
   }
@@ -329,7 +317,7 @@ public final class Ledger {
           site.streams.takeToSelf(),
           message -> {
             if (message instanceof Message.About about) {
-              expect(site.self, about, Index.prefixOf(about.account()));
+              expect(about, Index.prefixOf(about.account()));
             }
           },
           message -> receive(site.self, message));
@@ -344,10 +332,7 @@ public final class Ledger {
     if (frame.from() >= site.topology.size()) {
       hearOf(new Roster(frame.from() + 1, 0)); // A site joins by speaking.
     }
-    site.streams.receive(
-        frame,
-        (message, prefix) -> expect(frame.from(), message, prefix),
-        message -> receive(frame.from(), message));
+    site.streams.receive(frame, this::expect, message -> receive(frame.from(), message));
   }
 
   private void receive(int from, Message message) {
@@ -430,7 +415,7 @@ public final class Ledger {
    * idle ledger needs a few in each retention period in order to forget IDs.
    */
   public long maxIdleMillis() {
-    return wantsTicks() ? TICK_MILLIS : ids.markMillis();
+    return wantsTicks() ? TICK_MILLIS : redemptionIds.markMillis();
   }
 
   boolean wantsTicks() {
@@ -463,6 +448,11 @@ public final class Ledger {
   /** Whether this site has sales or duplicates to tell its heir of that are in no stream yet. */
   public boolean hasUnsentBequests() {
     return !estates.bequests.isEmpty();
+  }
+
+  /** The time on the ledger's own clock, by which IDs expire. */
+  public long nowSecond() {
+    return site.nowSecond();
   }
 
   public Topology topology() {
@@ -529,7 +519,8 @@ public final class Ledger {
     suspensions.save(out);
     site.streams.save(out);
     site.congestion.save(out);
-    ids.save(out);
+    redemptionIds.save(out);
+    purchaseIds.save(out);
     holdings.save(out);
     asks.save(out);
     redemptions.save(out);
@@ -575,7 +566,8 @@ public final class Ledger {
     suspensions.load(in);
     site.streams.load(in);
     site.congestion.load(in);
-    ids.load(in);
+    redemptionIds.load(in);
+    purchaseIds.load(in);
     holdings.load(in);
     asks.load(in);
     redemptions.load(in);

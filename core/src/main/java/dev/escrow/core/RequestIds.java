@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNullElse;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests that this site has said yes to, and the callers' own IDs that it has heard of as
- * their steward. One record serves both: an ID's first charge, made here or elsewhere. The rare ID
- * that is then charged for more elsewhere gets a second, so that a yes given here always replays.
+ * The requests of one kind that this site has said yes to, and the callers' own IDs that it has
+ * heard of as their steward. One record serves both: an ID's first charge, made here or elsewhere.
+ * The rare ID that is then charged for more elsewhere gets a second, so that a yes given here
+ * always replays.
  *
  * <p>They are forgotten by the ledger's own clock, so a wrong wall clock can never drop one early.
  * And no minted ID is accepted unless it is newer than all that were forgotten, so a wrong wall
@@ -19,32 +21,26 @@ import org.jspecify.annotations.Nullable;
 final class RequestIds {
   private static final int MARKS_PER_RETENTION = 64;
 
-  /** A caller's clock and a node's may each be an hour off. */
-  private static final long OPPOSITE_ERRORS_SECONDS = 2 * 60 * 60;
-
   /** No ID charged before this second was minted after this time. */
   private record Mark(long second, long newestMintedMillis) {}
 
   private final Site site;
-  private final Shelf shelf;
+  private final IdKind kind;
+  private final Shelf.Charges charges;
 
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
   private long newestMintedMillis;
   private long forgottenMintedMillis;
   private long wallMillis;
 
-  RequestIds(Site site, Shelf shelf) {
+  RequestIds(Site site, IdKind kind, Shelf shelf) {
     this.site = site;
-    this.shelf = shelf;
+    this.kind = kind;
+    charges = shelf.charges(kind);
   }
 
   private long retentionSeconds() {
-    return site.topology.retentionSeconds();
-  }
-
-  /** How far ahead a minted ID's time may be: three hours, by default. */
-  private long toleranceSeconds() {
-    return Math.clamp(OPPOSITE_ERRORS_SECONDS, retentionSeconds() / 8, retentionSeconds()) + 1;
+    return kind.retentionSeconds(site.topology.retentionSeconds());
   }
 
   /** The least time between two marks, which is the step in which IDs are forgotten. */
@@ -54,11 +50,12 @@ final class RequestIds {
 
   void advance(long wallMillis) {
     this.wallMillis = wallMillis;
+    long keptSeconds = kind.keptSeconds(site.topology.retentionSeconds());
+    charges.keepFor(keptSeconds);
     long now = site.nowSecond();
-    while (!marks.isEmpty()
-        && now - marks.getFirst().second > retentionSeconds() + toleranceSeconds()) {
+    while (!marks.isEmpty() && now - marks.getFirst().second > keptSeconds) {
       Mark mark = marks.removeFirst();
-      shelf.forgetBefore(mark.second);
+      charges.forgetBefore(mark.second);
       forgottenMintedMillis = mark.newestMintedMillis;
     }
     if (marks.isEmpty()
@@ -67,13 +64,8 @@ final class RequestIds {
     }
   }
 
-  /** A hint that the ID will soon be looked up. */
-  void expect(Key id) {
-    shelf.expect(id);
-  }
-
   @Nullable Charge charge(RequestId id) {
-    return shelf.charge(id.key());
+    return charges.get(id.key());
   }
 
   /** The answer that the ID alone decides, or null if it is new. */
@@ -86,7 +78,8 @@ final class RequestIds {
     if (expired(id)) {
       return Answer.No.EXPIRED;
     }
-    boolean future = id.minted() && id.mintedMillis() > wallMillis + 1000 * toleranceSeconds();
+    long toleranceSeconds = IdKind.toleranceSeconds(site.topology.retentionSeconds());
+    boolean future = id.minted() && id.mintedMillis() > wallMillis + 1000 * toleranceSeconds;
     return future ? Answer.No.MINTED_IN_THE_FUTURE : null;
   }
 
@@ -112,7 +105,7 @@ final class RequestIds {
 
   void remember(RequestId id, long units, int chargedAt) {
     newestMintedMillis = Math.max(newestMintedMillis, id.mintedMillis());
-    shelf.put(id.key(), new Charge(units, chargedAt, site.nowSecond()));
+    charges.put(id.key(), new Charge(units, chargedAt, site.nowSecond()));
   }
 
   /**
@@ -120,7 +113,7 @@ final class RequestIds {
    * so that an ID reused after the retention period is not taken for a duplicate.
    */
   @Nullable Charge anywhere(Key id) {
-    Charge first = shelf.charge(id);
+    Charge first = charges.get(id);
     if (first == null) {
       return null;
     }
@@ -129,39 +122,45 @@ final class RequestIds {
   }
 
   void rememberAnywhere(Key id, long units, int chargedAt) {
-    Charge first = shelf.charge(id);
+    Charge first = charges.get(id);
     Key key = first == null || lapsed(first) ? id : laterKey(id);
-    shelf.put(key, new Charge(units, chargedAt, site.nowSecond()));
+    charges.put(key, new Charge(units, chargedAt, site.nowSecond()));
   }
 
   /** The site's payment for the ID, if that is known to be {@linkplain Payments void}. */
   @Nullable Charge voided(Key id, int payer) {
-    Charge payment = shelf.charge(payerKey(id, payer));
+    Charge payment = charges.get(payerKey(id, payer));
     return payment == null || lapsed(payment) ? null : payment;
   }
 
   void rememberVoided(Message.Voided payment) {
     int payer = payment.payer();
-    shelf.put(payerKey(payment.id(), payer), new Charge(payment.units(), payer, site.nowSecond()));
+    charges.put(
+        payerKey(payment.id(), payer), new Charge(payment.units(), payer, site.nowSecond()));
   }
 
   /** What this site itself paid for a caller's own ID, or 0. */
   long paidHere(Key id) {
-    Charge first = shelf.charge(id);
+    Charge first = charges.get(id);
     return first == null || first.site() != site.self || lapsed(first) ? 0 : first.units();
   }
 
   /** Keeps a purchase's own ID from being credited here, for the retention period. */
   void block(RequestId id) {
-    shelf.put(blockedKey(id.key()), new Charge(1, site.self, site.nowSecond()));
+    charges.put(blockedKey(id.key()), new Charge(1, site.self, site.nowSecond()));
   }
 
   boolean isBlocked(RequestId id) {
-    return shelf.charge(blockedKey(id.key())) != null;
+    return charges.get(blockedKey(id.key())) != null;
   }
 
   private static Key blockedKey(Key id) {
     return new Key(~id.high(), id.low());
+  }
+
+  /** The keys that are usually looked up once an ID's first charge has been found. */
+  static List<Key> keysFollowing(Key id, Charge first) {
+    return List.of(laterKey(id), payerKey(id, first.site()));
   }
 
   private static Key payerKey(Key id, int payer) {
@@ -169,7 +168,7 @@ final class RequestIds {
   }
 
   private @Nullable Charge laterCharge(Key id, Charge first) {
-    Charge charge = shelf.charge(laterKey(id));
+    Charge charge = charges.get(laterKey(id));
     return charge != null && charge.second() >= first.second() ? charge : null;
   }
 

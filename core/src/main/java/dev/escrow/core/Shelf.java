@@ -7,23 +7,28 @@ import org.jspecify.annotations.Nullable;
  * replicas agree however their shelves are laid out.
  */
 public interface Shelf {
-  /** The latest charge put under this key, if it is not forgotten. */
-  @Nullable Charge charge(Key request);
-
-  /**
-   * A hint that this key will soon be looked up. A lookup mostly waits for memory, and hints for a
-   * few dozen keys in a row share that wait.
-   */
-  default void expect(Key request) {}
-
-  /** Seconds never fall from one call to the next. */
-  void put(Key request, Charge charge);
-
-  /** Forgets exactly the charges of earlier seconds. The argument never falls. */
-  void forgetBefore(long second);
+  Charges charges(IdKind kind);
 
   /** The spool with this number, empty at first. */
   Spool spool(int number);
+
+  /**
+   * The charges of one kind of ID. Keys that agree in their high half and in the lower 32 bits of
+   * their low half may count as the same key, but then they do so on every replica.
+   */
+  interface Charges {
+    /** The latest charge put under this key, if it is not forgotten. */
+    @Nullable Charge get(Key id);
+
+    /** Seconds never fall from one call to the next. */
+    void put(Key id, Charge charge);
+
+    /** Forgets exactly the charges of earlier seconds. The argument never falls. */
+    void forgetBefore(long second);
+
+    /** A hint that charges are forgotten after about this long. It changes no answer. */
+    default void keepFor(long keptSeconds) {}
+  }
 
   /** A queue of records, numbered from 0 for ever, that can be read anywhere. */
   interface Spool {

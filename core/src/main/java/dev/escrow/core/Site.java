@@ -61,12 +61,12 @@ final class Site {
 
   /** Whether charges to the account may be known only to a steward that is lost. */
   boolean inheritedLately(Key account) {
-    return topology.isInherited(account) && isRetained(fencedMillis);
+    return topology.isInherited(account) && isRetained(IdKind.REDEMPTION, fencedMillis);
   }
 
   /** Whether an ID of that moment must still be remembered. */
-  boolean isRetained(long millis) {
-    return (nowMillis - millis) / 1000 <= topology.retentionSeconds();
+  boolean isRetained(IdKind kind, long millis) {
+    return (nowMillis - millis) / 1000 <= kind.retentionSeconds(topology.retentionSeconds());
   }
 
   void answer(long ticket, Answer answer) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * accounts that it takes over are <em>suspended</em>: they take no purchase under an own ID that it
  * does not know. An operator compares the payments with what it knows, <em>blocks</em> the IDs that
  * the lost site may have credited, and <em>reopens</em> the accounts. A suspension also ends after
- * the retention period, since the lost site's IDs then no longer count as retries.
+ * the retention period of purchases, since the lost site's IDs then no longer count as retries.
  *
  * <p>None of this is passed on to the next heir, which suspends the accounts afresh.
  */
@@ -46,7 +46,7 @@ final class Suspensions {
 
   private boolean isSuspended(int firstSteward) {
     Long millis = sinceMillis.get(firstSteward);
-    return millis != null && site.isRetained(millis);
+    return millis != null && site.isRetained(IdKind.PURCHASE, millis);
   }
 
   /** Why a purchase that this site has no record of must not be credited, or null if it may be. */

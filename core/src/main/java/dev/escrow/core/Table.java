@@ -170,7 +170,7 @@ final class Table {
     return chunks[chunk];
   }
 
-  /** A hint like {@link Shelf#expect}, for any key with this {@link Index#prefixOf prefix}. */
+  /** A hint like {@link Lookahead}, for any key with this {@link Index#prefixOf prefix}. */
   void expect(int prefix) {
     if (expectedCount == MAX_EXPECTED) {
       fetchExpected();

@@ -1,5 +1,6 @@
 package dev.escrow.core;
 
+import dev.escrow.core.bytes.Decoder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,7 +42,7 @@ class DigestTest {
   @Test
   void aReplicaWhoseShelfHasLostAnIdAppliesNothingOnceTheOthersDigestIsInTheLog() {
     finishRound(ORDER, JOB);
-    secondShelf.forgetBefore(1);
+    secondShelf.charges(IdKind.REDEMPTION).forgetBefore(1);
     finishRound(JOB);
     long ticket = second.nextTicket();
     assertThatThrownBy(() -> finishRound(JOB)).isInstanceOf(Digest.MismatchException.class);
@@ -102,6 +103,6 @@ class DigestTest {
             List.of(requests),
             false,
             agreed);
-    return Entry.decode(entry.encode(new Encoder()));
+    return Entry.decode(new Decoder(entry.encode(new Encoder()).take()));
   }
 }

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Answer.Yes;
 import dev.escrow.core.Sites.Pending;
+import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -162,7 +164,7 @@ class FenceTest {
             sites.settle(
                 HEIR, new Request.Purchase(fresh, "fresh", sites.minted("new", HEIR), 1, HEIR)))
         .isInstanceOf(Yes.class);
-    sites.elapse(1000 * (Topology.DEFAULT_RETENTION_SECONDS + 1));
+    sites.elapse(Duration.ofDays(30).plusSeconds(1).toMillis());
     assertThat(sites.settle(HEIR, order)).isEqualTo(new Yes(100, HEIR, false));
   }
 
@@ -494,7 +496,7 @@ class FenceTest {
   void anEntryOrCheckpointUnderOtherRulesIsRefused() {
     byte[] written = new Encoder().tag(Rules.VERSION + 1).count(0).take();
 
-    assertThatThrownBy(() -> Entry.decode(written))
+    assertThatThrownBy(() -> Entry.decode(new Decoder(written)))
         .isInstanceOf(Rules.UnknownException.class)
         .hasMessageContaining("run a release that knows both");
     assertThatThrownBy(() -> sites.ledger(WEST).load(List.of(written).iterator()))

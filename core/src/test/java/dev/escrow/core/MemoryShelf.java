@@ -1,6 +1,7 @@
 package dev.escrow.core;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,27 +9,36 @@ import org.jspecify.annotations.Nullable;
 
 /** The plain collections that a {@link Shelf} must behave like. */
 final class MemoryShelf implements Shelf {
-  private final Map<Key, Charge> charges = new HashMap<>();
+  private final Map<IdKind, MemoryCharges> charges = new EnumMap<>(IdKind.class);
   private final Map<Integer, MemorySpool> spools = new HashMap<>();
 
   @Override
-  public @Nullable Charge charge(Key request) {
-    return charges.get(request);
-  }
-
-  @Override
-  public void put(Key request, Charge charge) {
-    charges.put(request, charge);
-  }
-
-  @Override
-  public void forgetBefore(long second) {
-    charges.values().removeIf(charge -> charge.second() < second);
+  public Charges charges(IdKind kind) {
+    return charges.computeIfAbsent(kind, _ -> new MemoryCharges());
   }
 
   @Override
   public Spool spool(int number) {
     return spools.computeIfAbsent(number, _ -> new MemorySpool());
+  }
+
+  private static final class MemoryCharges implements Charges {
+    private final Map<Key, Charge> byId = new HashMap<>();
+
+    @Override
+    public @Nullable Charge get(Key id) {
+      return byId.get(id);
+    }
+
+    @Override
+    public void put(Key id, Charge charge) {
+      byId.put(id, charge);
+    }
+
+    @Override
+    public void forgetBefore(long second) {
+      byId.values().removeIf(charge -> charge.second() < second);
+    }
   }
 
   private static final class MemorySpool implements Spool {

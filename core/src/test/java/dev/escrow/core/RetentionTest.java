@@ -87,6 +87,19 @@ class RetentionTest {
   }
 
   @Test
+  void aPurchaseIsRememberedForThirtyDays() {
+    var retry = new Request.Purchase(ACME, "acme", own("order"), 100, STEWARD);
+    buy("order", 100);
+    for (int day = 0; day < 30; day++) {
+      sites.elapse(24 * HOUR);
+      assertThat(sites.settle(STEWARD, retry)).isEqualTo(new Yes(100, STEWARD, true));
+    }
+
+    sites.elapse(2 * 24 * HOUR);
+    assertThat(sites.settle(STEWARD, retry)).isEqualTo(new Yes(100, STEWARD, false));
+  }
+
+  @Test
   void anOwnIdIsNewOnceEverySiteHasForgottenIt() {
     buy("first", 100);
     sites.settle(EAST, job(5));

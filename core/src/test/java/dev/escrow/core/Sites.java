@@ -2,6 +2,7 @@ package dev.escrow.core;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -292,6 +293,6 @@ final class Sites {
             receipts,
             frames,
             requests);
-    ledger(site).apply(Entry.decode(entry.encode(new Encoder())));
+    ledger(site).apply(Entry.decode(new Decoder(entry.encode(new Encoder()).take())));
   }
 }

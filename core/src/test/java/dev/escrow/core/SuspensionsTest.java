@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Answer.Yes;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,7 +90,7 @@ class SuspensionsTest {
 
   @Test
   void aSuspensionEndsWithTheRetentionPeriodAndAnUnrelatedFenceDoesNotRenewIt() {
-    sites.elapse(1000 * Topology.DEFAULT_RETENTION_SECONDS);
+    sites.elapse(Duration.ofDays(30).toMillis());
     assertThat(sites.settle(HEIR, purchase("new", 7))).isEqualTo(No.SUSPENDED);
     sites.elapse(1000);
     sites.cutOff(1 << STEWARD | 1 << NEXT_HEIR);

@@ -26,4 +26,10 @@ public interface Loop {
 
   /** Runs slow work off the loop, and {@code then} back on it. Two works may run at once. */
   void offload(Runnable work, Runnable then);
+
+  /**
+   * Runs a few reads of the disk that a caller is waiting for, and {@code then} back on the loop.
+   * Dozens of these may run at once, and none waits behind slow work.
+   */
+  void offloadReads(Runnable work, Runnable then);
 }

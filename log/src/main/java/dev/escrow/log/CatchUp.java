@@ -2,7 +2,6 @@ package dev.escrow.log;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.escrow.host.Disk;
 import dev.escrow.host.Host;
 import dev.escrow.log.Checkpoints.Checkpoint;
 import dev.escrow.log.Message.Answer;
@@ -15,7 +14,6 @@ import dev.escrow.log.Message.Request;
 import dev.escrow.log.Message.WantChunk;
 import dev.escrow.log.Message.WantEntries;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,20 +28,21 @@ final class CatchUp {
   private static final int REPEAT_EVERY_TICKS = 20;
   private static final int GIVE_UP_TICKS = 3 * REPEAT_EVERY_TICKS;
 
-  /** Unsynced bulk writes would otherwise pile up in front of the log's own syncs. */
-  private static final long SYNC_EVERY_BYTES = 16 << 20;
+  /** An unfinished copy that nothing has resumed for ten minutes is deleted. */
+  private static final int ABANDON_TICKS = 1200 * REPEAT_EVERY_TICKS;
 
   interface Listener {
     /** Takes committed entries, or returns false if the node has no more use for them. */
     boolean copied(Stretch stretch);
 
-    /** Has the node read its disk afresh, where there is a new checkpoint. */
+    /** Has the node read its disk afresh, whose checkpoint has been replaced or deleted. */
     void reload(Runnable done);
 
     void caughtUp();
   }
 
   private final Host host;
+  private final StateMachine machine;
   private final Peers peers;
   private final Replica replica;
   private final Syncer syncer;
@@ -53,16 +52,18 @@ final class CatchUp {
   private long ticket;
   private @Nullable Request unanswered;
   private long waitedTicks;
-  private @Nullable Download download;
+  private @Nullable Copy copy;
 
   CatchUp(
       Host host,
+      StateMachine machine,
       Peers peers,
       Replica replica,
       Syncer syncer,
       Checkpoints checkpoints,
       Listener listener) {
     this.host = host;
+    this.machine = machine;
     this.peers = peers;
     this.replica = replica;
     this.syncer = syncer;
@@ -90,8 +91,10 @@ final class CatchUp {
       stop();
     } else if (unanswered != null) {
       peers.send(source, unanswered);
-    } else if (download != null) {
-      download.keepLoan();
+    } else if (copy != null) {
+      copy.keepLoan();
+    } else if (!active() && (syncer.shortOfDisk() || waitedTicks == ABANDON_TICKS)) {
+      Download.discardIncoming(host.disk());
     }
   }
 
@@ -103,7 +106,7 @@ final class CatchUp {
     switch (answer) {
       case Entries entries -> take(entries);
       case Offer offer -> consider(offer);
-      case Chunk chunk -> requireNonNull(download).write(chunk.bytes());
+      case Chunk chunk -> requireNonNull(copy).write(chunk.bytes());
       case Nothing nothing -> stop();
     }
   }
@@ -128,10 +131,40 @@ final class CatchUp {
     } else if (checkpoints.filling()) {
       stop();
     } else {
-      LOG.info("{} is copying a checkpoint from node {}", host.self(), source);
-      download = new Download(offer, checkpoints.beginFolder());
-      download.proceed();
+      beginCopy(offer);
     }
+  }
+
+  private void beginCopy(Offer offer) {
+    var download = new Download(host, machine, offer.manifest(), checkpoints.latest());
+    long lackingBytes = download.missingBytes() + syncer.reserveBytes() - host.disk().freeBytes();
+    if (lackingBytes > 0 && lackingBytes <= download.obsoleteBytes()) {
+      makeRoom(download);
+      return;
+    }
+    LOG.info(
+        "{} is copying a checkpoint from node {}, and lacks {} of its {} bytes",
+        host.self(),
+        source,
+        download.missingBytes(),
+        offer.manifest().bytes());
+    copy = new Copy(offer, download, checkpoints.beginFolder());
+    copy.proceed();
+  }
+
+  /**
+   * Deletes this node's state, after which it counts as a damaged disk until it has caught up. That
+   * endangers no entry: a majority without this node has committed a later one than any it holds.
+   */
+  private void makeRoom(Download download) {
+    LOG.warn("{} deletes its outdated checkpoint, to have room for a current one", host.self());
+    try {
+      download.keepHeldFiles();
+    } catch (UncheckedIOException diskFull) {
+      LOG.warn("{} will have to fetch files that it had: {}", host.self(), diskFull.getMessage());
+    }
+    checkpoints.discardAll();
+    listener.reload(this::stop);
   }
 
   private void askForEntries() {
@@ -151,39 +184,42 @@ final class CatchUp {
   private void stop() {
     source = ReplicatedLog.NOBODY;
     unanswered = null;
-    if (download != null) {
-      download = null;
+    if (copy != null) {
+      copy = null;
       checkpoints.endFolder();
     }
   }
 
   /** The copying of one checkpoint, a chunk at a time. */
-  private final class Download {
+  private final class Copy {
     private final Offer offer;
+    private final Download download;
     private final long number;
-    private int part;
-    private long offset;
 
-    Download(Offer offer, long number) {
+    Copy(Offer offer, Download download, long number) {
       this.offer = offer;
+      this.download = download;
       this.number = number;
     }
 
     void proceed() {
-      if (part < partCount()) {
-        ask(new WantChunk(++ticket, offer.checkpoint(), part, offset));
-      } else {
-        checkpoints.verify(number, this::verified);
+      if (!download.isComplete()) {
+        ask(new WantChunk(++ticket, offer.checkpoint(), download.part(), download.offset()));
+        return;
       }
+      try {
+        download.linkInto(Checkpoints.folder(number));
+      } catch (UncheckedIOException e) {
+        fail(e);
+        return;
+      }
+      machine.verify(Checkpoints.folder(number), download::isFetched, this::verified);
     }
 
     /** Verifying can take minutes, and the source must keep its log. The answer is ignored. */
     void keepLoan() {
-      peers.send(source, new WantChunk(ticket, offer.checkpoint(), partCount(), 0));
-    }
-
-    private int partCount() {
-      return offer.manifest().parts().size();
+      int parts = offer.manifest().parts().size();
+      peers.send(source, new WantChunk(ticket, offer.checkpoint(), parts, 0));
     }
 
     /** Chunks are checked only on the wire, and may have been damaged on the source's disk. */
@@ -198,49 +234,17 @@ final class CatchUp {
 
     private void complain() {
       peers.send(source, new Complaint(offer.checkpoint()));
+      Download.discardIncoming(host.disk());
       stop();
     }
 
     void write(byte[] bytes) {
-      Manifest.Part target = offer.manifest().parts().get(part);
-      Disk.File file;
-      try {
-        file = host.disk().open(Checkpoints.folder(number) + "/" + target.name());
-      } catch (UncheckedIOException e) {
-        fail(e);
-        return;
-      }
-      long at = offset;
-      Files.inBackground(
-          host,
-          () -> {
-            file.write(at, ByteBuffer.wrap(bytes));
-            return at + bytes.length;
-          },
-          end -> written(file, end, end >= target.bytes()),
-          failure -> {
-            file.close();
-            fail(failure);
-          });
-    }
-
-    private void written(Disk.File file, long end, boolean whole) {
-      part += whole ? 1 : 0;
-      offset = whole ? 0 : end;
-      Runnable next =
-          () -> {
-            file.close();
-            proceed();
-          };
-      if (offset % SYNC_EVERY_BYTES == 0) {
-        file.sync(next);
-      } else {
-        next.run();
-      }
+      download.write(Checkpoints.folder(number), bytes, this::proceed, this::fail);
     }
 
     private void fail(RuntimeException failure) {
       LOG.error("{} cannot copy a checkpoint: {}", host.self(), failure.getMessage());
+      Download.discardIncoming(host.disk());
       stop();
     }
 
@@ -250,7 +254,8 @@ final class CatchUp {
         complain();
         return;
       }
-      download = null;
+      copy = null;
+      Download.discardIncoming(host.disk());
       checkpoints.endFolder();
       askForEntries();
     }

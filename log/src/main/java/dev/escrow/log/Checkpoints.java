@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +50,11 @@ final class Checkpoints {
   /** The log on disk grows to about this many intervals before a checkpoint trims it. */
   private static final int INTERVALS_PER_MARGIN = 3;
 
+  /** The archived log is at most these shares of the checkpoint, and of the free space. */
+  private static final int CHECKPOINT_PER_ARCHIVE = 8;
+
+  private static final int FREE_PER_ARCHIVE = 4;
+
   record Checkpoint(long number, Manifest manifest) {
     long index() {
       return manifest.position().index();
@@ -65,6 +69,7 @@ final class Checkpoints {
   private final Replica replica;
   private final Segments segments;
   private final long maxIntervalBytes;
+  private final long maxArchiveBytes;
   private final Runnable onDamagedState;
   private final Map<Integer, Loan> loansByPeer = new TreeMap<>();
   private @Nullable Checkpoint latest;
@@ -83,13 +88,14 @@ final class Checkpoints {
       StateMachine machine,
       Replica replica,
       Segments segments,
-      long maxIntervalBytes,
+      RaftLog.Settings settings,
       Runnable onDamagedState) {
     this.host = host;
     this.machine = machine;
     this.replica = replica;
     this.segments = segments;
-    this.maxIntervalBytes = maxIntervalBytes;
+    maxIntervalBytes = settings.checkpointBytes();
+    maxArchiveBytes = settings.archiveBytes();
     this.onDamagedState = onDamagedState;
   }
 
@@ -113,6 +119,7 @@ final class Checkpoints {
    */
   boolean restore(Members founders) {
     discardUnsealed();
+    deleteInBackground(host.disk().list(Segment.ARCHIVE));
     boolean damaged = restoreLatest(founders);
     loansByPeer.clear();
     inDoubt = false;
@@ -223,7 +230,7 @@ final class Checkpoints {
           restUntilTick = ticks + Math.min(MAX_REST_TICKS, REST_PER_SAVING * (ticks - startTick));
           var saved = new Checkpoint(number, new Manifest(position, members, partsOf(number)));
           if (verifies) {
-            verify(number, sound -> verified(saved, sound));
+            machine.verify(folder(number), _ -> true, sound -> verified(saved, sound));
           } else {
             seal(number, saved.manifest(), () -> adopt(saved), this::endFolder);
           }
@@ -243,11 +250,6 @@ final class Checkpoints {
       endFolder();
       onDamagedState.run();
     }
-  }
-
-  /** Tells whether the folder being filled is sound. */
-  void verify(long number, Consumer<Boolean> sound) {
-    machine.verify(folder(number), sound);
   }
 
   private void adopt(Checkpoint checkpoint) {
@@ -281,6 +283,13 @@ final class Checkpoints {
   void endFolder() {
     filling = false;
     discardUnused();
+  }
+
+  /** Deletes every checkpoint. The caller must then {@link #restore}. */
+  void discardAll() {
+    host.disk().list(FOLDER).forEach(host.disk()::delete);
+    latest = null;
+    loansByPeer.clear();
   }
 
   /** Makes a folder whose files are durable into a checkpoint. */
@@ -358,13 +367,27 @@ final class Checkpoints {
       kept.add(loan.checkpoint().number());
       trimIndex = Math.min(trimIndex, loan.afterIndex());
     }
-    List<String> unused = segments.releaseThrough(trimIndex, maxIntervalBytes);
+    List<String> unused = segments.releaseThrough(trimIndex, maxIntervalBytes, archiveBytes());
     for (String path : host.disk().list(FOLDER)) {
       if (!kept.contains(Files.numberOf(FOLDER, path))) {
         unused.add(path);
       }
     }
-    host.loop().offload(() -> unused.forEach(host.disk()::delete), () -> {});
+    deleteInBackground(unused);
+  }
+
+  private void deleteInBackground(List<String> paths) {
+    host.loop().offload(() -> paths.forEach(host.disk()::delete), () -> {});
+  }
+
+  /**
+   * How much older log is kept for peers that were away. Without it, a few minutes' absence could
+   * cost a copy of the machine's largest file, which is about an eighth of its checkpoint.
+   */
+  private long archiveBytes() {
+    long spareBytes = (segments.archivedBytes() + host.disk().freeBytes()) / FREE_PER_ARCHIVE;
+    long wantedBytes = latest == null ? 0 : latest.manifest().bytes() / CHECKPOINT_PER_ARCHIVE;
+    return Math.min(Math.min(wantedBytes, spareBytes), maxArchiveBytes);
   }
 
   private List<Manifest.Part> partsOf(long number) {

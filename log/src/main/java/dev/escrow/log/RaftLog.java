@@ -50,12 +50,16 @@ public final class RaftLog implements ReplicatedLog {
    * @param segmentBytes the size at which a new file of the log is begun
    * @param reserveBytes the node takes no entries while less than this is free. See {@link
    *     DiskSpace} for what its site gives up before that
+   * @param archiveBytes the most log that is kept beyond that, for peers that were away. The
+   *     default is 20 minutes at 107,000 IDs a second
    */
-  public record Settings(long checkpointBytes, int segmentBytes, long reserveBytes) {
-    public static final Settings DEFAULT = new Settings(64 << 20, 8 << 20, 64 << 20);
+  public record Settings(
+      long checkpointBytes, int segmentBytes, long reserveBytes, long archiveBytes) {
+    public static final Settings DEFAULT = new Settings(64 << 20, 8 << 20, 64 << 20, 4L << 30);
 
     public Settings checkpointingEvery(long bytes) {
-      return new Settings(bytes, (int) Math.min(bytes / 8, segmentBytes), reserveBytes);
+      return new Settings(
+          bytes, (int) Math.min(bytes / 8, segmentBytes), reserveBytes, archiveBytes);
     }
 
     /** How much committed log stays in memory, for followers that miss a few messages. */
@@ -114,12 +118,11 @@ public final class RaftLog implements ReplicatedLog {
     syncer = new Syncer(host, replica, segments, settings.reserveBytes(), this::synced);
     applier = new Applier(host.loop(), replica, this::settle);
     checkpoints =
-        new Checkpoints(
-            host, machine, replica, segments, settings.checkpointBytes(), () -> reload(() -> {}));
+        new Checkpoints(host, machine, replica, segments, settings, () -> reload(() -> {}));
     consensus = new Consensus(peers.self(), replica, host.loop(), settings.recentBytes());
     admission = new Admission(peers, replica, this.founders, checkpoints, random, new Terms());
     elections = new Elections(peers, replica, syncer, admission, consensus, random);
-    catchUp = new CatchUp(host, peers, replica, syncer, checkpoints, new Copies());
+    catchUp = new CatchUp(host, machine, peers, replica, syncer, checkpoints, new Copies());
     catchUpSource = new CatchUpSource(host, peers, replica, segments, checkpoints);
     relay = new Relay(peers, host.loop());
     following =

@@ -9,7 +9,10 @@ import java.util.function.Function;
 final class Segment {
   static final String FOLDER = "log/";
 
-  final String path;
+  /** For files that only peers may need. A restart deletes them, and so need not read them. */
+  static final String ARCHIVE = "archive/";
+
+  String path;
 
   /** Where the next frame would go. */
   int endOffset;

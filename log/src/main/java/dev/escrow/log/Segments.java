@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.host.Disk;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,7 @@ final class Segments {
   private final Disk disk;
   private final int segmentBytes;
   private final List<Segment> segments = new ArrayList<>();
+  private final ArrayDeque<Segment> archive = new ArrayDeque<>();
   private final Encoder scratch = new Encoder();
   private Disk.@Nullable File file;
   private long fileBytes;
@@ -34,6 +38,7 @@ final class Segments {
   void reset() {
     closeFile();
     segments.clear();
+    archive.clear();
   }
 
   /** Takes on a file, which comes after all the others. */
@@ -81,12 +86,15 @@ final class Segments {
 
   /** How to read from an index on, or null if that entry is not here. */
   Segment.@Nullable Reading reading(long fromIndex, long throughIndex) {
-    for (Segment segment : segments) {
-      if (segment.holds(fromIndex)) {
-        return segment.reading(fromIndex, throughIndex);
-      }
-    }
-    return null;
+    return Stream.concat(segments.stream(), archive.stream())
+        .filter(segment -> segment.holds(fromIndex))
+        .findFirst()
+        .map(segment -> segment.reading(fromIndex, throughIndex))
+        .orElse(null);
+  }
+
+  long archivedBytes() {
+    return archive.stream().mapToLong(segment -> segment.endOffset).sum();
   }
 
   /** The size of the files that hold anything after the index. */
@@ -97,8 +105,11 @@ final class Segments {
         .sum();
   }
 
-  /** Gives up files that hold nothing after the index, down to so much log. Returns their paths. */
-  List<String> releaseThrough(long index, long keptBytes) {
+  /**
+   * Archives the files that hold nothing after the index, down to so much log, and gives up the
+   * oldest of the archive beyond its size. Returns the paths to delete.
+   */
+  List<String> releaseThrough(long index, long keptBytes, long archiveBytes) {
     long spareBytes = segments.stream().mapToLong(segment -> segment.endOffset).sum() - keptBytes;
     List<String> paths = new ArrayList<>();
     // One of the last two has the latest synced ballot.
@@ -106,9 +117,26 @@ final class Segments {
         && !segments.getFirst().holdsAnyAfter(index)
         && segments.getFirst().endOffset <= spareBytes) {
       spareBytes -= segments.getFirst().endOffset;
-      paths.add(segments.removeFirst().path);
+      archive.add(segments.removeFirst());
     }
+    for (long excess = archivedBytes() - archiveBytes; excess > 0; ) {
+      excess -= archive.getFirst().endOffset;
+      paths.add(archive.removeFirst().path);
+    }
+    archive.forEach(this::moveToArchive);
     return paths;
+  }
+
+  private void moveToArchive(Segment segment) {
+    if (segment.path.startsWith(Segment.FOLDER)) {
+      String path = Segment.ARCHIVE + segment.path.substring(Segment.FOLDER.length());
+      try {
+        disk.rename(segment.path, path);
+        segment.path = path;
+      } catch (UncheckedIOException diskFull) {
+        // The file serves as well where it is, and the next call tries again.
+      }
+    }
   }
 
   private void startSegment() {

@@ -1,6 +1,7 @@
 package dev.escrow.log;
 
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the log drives. All calls are on the loop. */
@@ -16,11 +17,17 @@ public interface StateMachine {
   void checkpoint(String folder, Runnable done);
 
   /**
-   * Reads every byte of a checkpoint in the background, which a restore need not, and tells whether
-   * it is sound. If it is not, the next restore refuses any checkpoint that shares the damage.
-   * Nothing is saved or restored meanwhile.
+   * Reads every byte of a checkpoint's chosen files in the background, which a restore need not,
+   * and tells whether they are sound. If they are not, the next restore refuses any checkpoint that
+   * shares the damage. Nothing is saved or restored meanwhile.
    */
-  void verify(String folder, Consumer<Boolean> sound);
+  void verify(String folder, Predicate<String> chosenNames, Consumer<Boolean> sound);
+
+  /**
+   * Whether every file of this name has the same bytes, in any checkpoint on any node. A copy from
+   * a peer skips such files if it has them already.
+   */
+  boolean isNamedUniquely(String name);
 
   /**
    * A few bytes that this node's leader should know of its machine. They go with each of a

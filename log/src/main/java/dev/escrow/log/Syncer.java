@@ -91,6 +91,10 @@ final class Syncer {
     return shortOfDisk() || replica.unwrittenBytes() > MAX_BACKLOG_BYTES;
   }
 
+  long reserveBytes() {
+    return reserveBytes;
+  }
+
   boolean shortOfDisk() {
     return belowReserve || writeFailed;
   }

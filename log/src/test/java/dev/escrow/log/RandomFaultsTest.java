@@ -32,6 +32,13 @@ class RandomFaultsTest {
   }
 
   @Test
+  void everyPromiseHoldsWithFilesThatCopiesSkip() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
+        .parallel()
+        .forEach(seed -> run(seed, same -> new DiskStorm(same).withBulkFiles()));
+  }
+
+  @Test
   void everyPromiseHoldsWhileNodesStayAway() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
         .parallel()

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 
 /** One simulated site under steady load, with {@link History} watching. */
 final class Site {
-  static final RaftLog.Settings SMALL = new RaftLog.Settings(32 << 10, 4 << 10, 64 << 10);
+  static final RaftLog.Settings SMALL = new RaftLog.Settings(32 << 10, 4 << 10, 64 << 10, 0);
 
   final World world;
   final History history = new History();
@@ -31,6 +31,7 @@ final class Site {
   RaftLog.Settings settings = SMALL;
   Set<Integer> founders;
   int stateBytes = 64;
+  Tally.Bulk bulk = Tally.Bulk.NONE;
   int entryBytes = 50;
   long entryEveryNanos = 5_000_000;
   boolean loaded = true;
@@ -192,7 +193,7 @@ final class Site {
   }
 
   private void boot(Host host) {
-    Tally tally = new Tally(host, founders, settings, history, stateBytes);
+    Tally tally = new Tally(host, founders, settings, history, stateBytes, bulk);
     tallies.put(host.self().number(), tally);
     tally.log.wantMembers(wanted);
     tally.log.start();

@@ -170,7 +170,7 @@ class StorageTest {
   @ValueSource(longs = {0, 64 << 10})
   void aSiteOfFullDisksWaitsForRoomAndLosesNothing(long reserveBytes) {
     Site site = new Site(9, 3);
-    site.settings = new RaftLog.Settings(1 << 20, 64 << 10, reserveBytes);
+    site.settings = new RaftLog.Settings(1 << 20, 64 << 10, reserveBytes, 0);
     site.entryBytes = 1000;
     site.founders.forEach(node -> site.disk(node).setCapacity(256 << 10));
     site.found().runMillis(2000);
@@ -213,7 +213,7 @@ class StorageTest {
   void whatACrashLeftOfACopyDoesNotKeepTheDiskFull() {
     Site site = new Site(13, 3);
     site.stateBytes = 3 << 20;
-    site.settings = new RaftLog.Settings(32 << 10, 4 << 10, 2 << 20);
+    site.settings = new RaftLog.Settings(32 << 10, 4 << 10, 2 << 20, 0);
     site.found().awaitEntries(2000);
     int node = site.followers().getFirst();
     site.wipeAndRestart(node);

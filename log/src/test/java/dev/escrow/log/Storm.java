@@ -45,6 +45,13 @@ class Storm {
     return this;
   }
 
+  /** Copies then skip files and resume, and peers serve archived log. */
+  Storm withBulkFiles() {
+    site.bulk = new Tally.Bulk(random.nextInt(1, 100_000), 1 << random.nextInt(4, 10), 5);
+    site.settings = new RaftLog.Settings(32 << 10, 4 << 10, 64 << 10, 1 << 20);
+    return this;
+  }
+
   long blow() {
     site.start(Site.range(0, machines));
     for (int fault = 0; fault < FAULTS; fault++) {

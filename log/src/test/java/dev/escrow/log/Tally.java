@@ -14,30 +14,53 @@ import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a node whose state is how many entries it has applied. It checks what it is told. */
 final class Tally implements StateMachine {
   private static final long SAVE_NANOS = 20_000_000;
 
+  /** Files that are the same on every node: one for each period, of which the last few are kept. */
+  record Bulk(int fileBytes, int entriesPerFile, int files) {
+    static final Bulk NONE = new Bulk(0, 1, 0);
+
+    IntStream numbersAt(int count) {
+      int end = count / entriesPerFile;
+      return IntStream.range(end - files, end);
+    }
+
+    byte[] bytesOf(int number) {
+      byte[] bytes = new byte[fileBytes];
+      Arrays.fill(bytes, (byte) (number | 0x80));
+      return bytes;
+    }
+  }
+
   final RaftLog log;
   int count;
   int restores;
   long verifyNanos = SAVE_NANOS;
+  long verifiedBytes;
 
   private final Host host;
   private final History history;
   private final int stateBytes;
+  private final Bulk bulk;
   private final Queue<Long> inFlight = new ArrayDeque<>();
   private boolean leading;
   private boolean saving;
+  private @Nullable String lastFolder;
 
   Tally(
       Host host,
       Set<Integer> founders,
       RaftLog.Settings settings,
       History history,
-      int stateBytes) {
+      int stateBytes,
+      Bulk bulk) {
+    this.bulk = bulk;
     this.host = host;
     this.history = history;
     this.stateBytes = stateBytes;
@@ -102,6 +125,7 @@ final class Tally implements StateMachine {
               Disk.File file;
               try {
                 host.disk().open(folder + "/empty").close();
+                bulk.numbersAt(savedCount).forEach(number -> saveBulk(folder, number));
                 file = host.disk().open(folder + "/state");
                 file.write(0, ByteBuffer.wrap(state(savedCount)));
               } catch (UncheckedIOException diskFull) {
@@ -112,16 +136,32 @@ final class Tally implements StateMachine {
                   () -> {
                     file.close();
                     saving = false;
+                    lastFolder = folder;
                     done.run();
                   };
               file.sync(() -> host.disk().syncNames(saved));
             });
   }
 
+  /** The sync of the state, which is asked for later, ends no sooner than this one. */
+  private void saveBulk(String folder, int number) {
+    String path = folder + "/bulk" + number;
+    String earlier = lastFolder + "/bulk" + number;
+    host.disk().delete(path);
+    if (host.disk().list(earlier).contains(earlier)) {
+      host.disk().link(earlier, path);
+      return;
+    }
+    Disk.File file = host.disk().open(path);
+    file.write(0, ByteBuffer.wrap(bulk.bytesOf(number)));
+    file.sync(file::close);
+  }
+
   @Override
   public void restore(@Nullable String folder) {
     expect(!saving && !leading, "nothing is restored while saving or leading");
     restores++;
+    lastFolder = folder;
     count = 0;
     if (folder != null) {
       count = countIn(folder).orElseThrow(() -> new MalformedException("the state is damaged"));
@@ -129,7 +169,12 @@ final class Tally implements StateMachine {
   }
 
   @Override
-  public void verify(String folder, Consumer<Boolean> sound) {
+  public boolean isNamedUniquely(String name) {
+    return name.startsWith("bulk");
+  }
+
+  @Override
+  public void verify(String folder, Predicate<String> chosenNames, Consumer<Boolean> sound) {
     expect(!saving, "nothing is verified while saving");
     saving = true;
     host.loop()
@@ -137,6 +182,12 @@ final class Tally implements StateMachine {
             verifyNanos,
             () -> {
               saving = false;
+              for (String path : host.disk().list(folder + "/")) {
+                try (Disk.File file = host.disk().open(path)) {
+                  verifiedBytes +=
+                      chosenNames.test(path.substring(folder.length() + 1)) ? file.size() : 0;
+                }
+              }
               sound.accept(countIn(folder).isPresent());
             });
   }
@@ -145,7 +196,16 @@ final class Tally implements StateMachine {
     try (Disk.File file = host.disk().open(folder + "/state")) {
       byte[] state = Files.read(file, 0, file.size());
       int saved = ByteBuffer.wrap(state).getInt();
-      return Arrays.equals(state, state(saved)) ? OptionalInt.of(saved) : OptionalInt.empty();
+      boolean sound =
+          Arrays.equals(state, state(saved))
+              && bulk.numbersAt(saved).allMatch(number -> isSound(folder, number));
+      return sound ? OptionalInt.of(saved) : OptionalInt.empty();
+    }
+  }
+
+  private boolean isSound(String folder, int number) {
+    try (Disk.File file = host.disk().open(folder + "/bulk" + number)) {
+      return Arrays.equals(Files.read(file, 0, file.size()), bulk.bytesOf(number));
     }
   }
 

@@ -120,6 +120,11 @@ final class Inbox {
     return frames;
   }
 
+  /** Undoes the taking of the latest frames, which have not entered the log. */
+  void putBack(List<Frame> frames) {
+    frames.reversed().forEach(frame -> lanes.get(frame.lane().ordinal()).addFirst(frame));
+  }
+
   /** Frames are taken whole. Returns by how much they exceed the allowance. */
   private int take(Lane lane, int allowedBytes, List<Frame> into) {
     ArrayDeque<Frame> queue = lanes.get(lane.ordinal());

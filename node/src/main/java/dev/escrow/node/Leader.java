@@ -2,6 +2,8 @@ package dev.escrow.node;
 
 import dev.escrow.core.Answer;
 import dev.escrow.core.Entry;
+import dev.escrow.core.EntryIds;
+import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
@@ -15,10 +17,12 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.log.DiskSpace;
 import dev.escrow.log.ReplicatedLog;
+import dev.escrow.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node does for one term as its site's leader: it gathers requests and frames into entries.
@@ -37,15 +41,40 @@ final class Leader {
 
   private static final long STALL_NANOS = Millis.toNanos(40);
 
-  private record Proposal(Entry entry, List<Attempt> attempts, long nanos) {}
+  /**
+   * A leader whose disk takes this long to look up an entry's IDs hands over, since its log would
+   * not notice: no entry is waiting for a sync.
+   */
+  private static final long SLOW_LOOKUP_NANOS = Millis.toNanos(500);
+
+  /** All of a site's nodes may be as slow, so each leads for this long before it hands over. */
+  private static final long LEAST_TERM_NANOS = Millis.toNanos(5_000);
+
+  /** The contents of the next entry, which wait while the store looks their IDs up. */
+  private static final class Draft {
+    final List<Attempt> attempts;
+    final List<Frame> frames;
+    final long begunNanos;
+    @Nullable IdPrefetch prefetch;
+
+    Draft(List<Attempt> attempts, List<Frame> frames, long begunNanos) {
+      this.begunNanos = begunNanos;
+      this.attempts = attempts;
+      this.frames = frames;
+    }
+  }
+
+  private record Proposal(Entry entry, IdPrefetch prefetch, List<Attempt> attempts, long nanos) {}
 
   private final Host host;
   private final Loop loop;
   private final int self;
   private final int sites;
   private final long term;
+  private final long electedNanos;
   private final ReplicatedLog log;
   private final Ledger ledger;
+  private final Store store;
   private final Attempts attempts;
   private final Inbox inbox;
   private final Links links;
@@ -60,6 +89,7 @@ final class Leader {
 
   private final ArrayDeque<Attempt> queue = new ArrayDeque<>();
   private final ArrayDeque<Proposal> inFlight = new ArrayDeque<>();
+  private @Nullable Draft draft;
 
   /** After a long stall, only a commit shows that its majority is still there. */
   private boolean mayBeDeserted;
@@ -84,12 +114,14 @@ final class Leader {
       Cluster cluster,
       ReplicatedLog log,
       Ledger ledger,
+      Store store,
       Attempts attempts,
       Lookout lookout,
       boolean afterAbsence) {
     this.host = host;
     this.log = log;
     this.ledger = ledger;
+    this.store = store;
     this.attempts = attempts;
     loop = host.loop();
     replicas = new ReplicaComparison(log, ledger, cluster.topology().rttMillis(), loop.nanos());
@@ -115,6 +147,7 @@ final class Leader {
             this::enqueue);
     challenges = new Challenges(host, ledger, links);
     runningNanos = loop.nanos();
+    electedNanos = runningNanos;
     ledgerClockNanos = runningNanos;
     lastPassedOn = new LastPassedOn(runningNanos);
     proposedNanos = runningNanos - entryGap.nanos();
@@ -159,6 +192,9 @@ final class Leader {
   void depose() {
     deposed = true;
     links.close();
+    if (draft != null) {
+      inbox.putBack(draft.frames);
+    }
     int successor = log.successor();
     if (successor != ReplicatedLog.NOBODY && isInGoodOrder()) {
       new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
@@ -244,6 +280,7 @@ final class Leader {
     sightings.saw(view());
     watchSpace();
     replicas.tick(now);
+    handOverIfLookupIsSlow(now);
     ticketing.forgetExpired();
     while (!queue.isEmpty() && queue.getFirst().done) {
       queue.removeFirst();
@@ -296,6 +333,16 @@ final class Leader {
             && hiccups.suspectedAround(attempt.askedNanos, nowNanos));
   }
 
+  private void handOverIfLookupIsSlow(long nowNanos) {
+    if (draft != null
+        && nowNanos - draft.begunNanos >= SLOW_LOOKUP_NANOS
+        && nowNanos - electedNanos >= LEAST_TERM_NANOS
+        && !log.paused()
+        && log.progress().members().size() > 1) {
+      log.handOver(() -> {});
+    }
+  }
+
   private long noticeStall() {
     long now = loop.nanos();
     long stalledNanos = now - runningNanos;
@@ -312,6 +359,7 @@ final class Leader {
 
   private boolean pressing() {
     return challenges.needAnEntry()
+        || draft != null
         || !queue.isEmpty()
         || inbox.pressing()
         || sightings.needAnEntry(view());
@@ -320,7 +368,10 @@ final class Leader {
   private void proposeSoon() {
     boolean full = queue.size() >= entrySize.requests();
     int unhurried = entryGap.overlaps(queue.size()) ? 2 : 1;
-    if (proposalScheduled || inFlight.size() >= (full ? entrySize.mostInFlight() : unhurried)) {
+    boolean lookingUp = draft != null && draft.prefetch == null;
+    if (proposalScheduled
+        || lookingUp
+        || inFlight.size() >= (full ? entrySize.mostInFlight() : unhurried)) {
       return;
     }
     proposalScheduled = true;
@@ -337,12 +388,48 @@ final class Leader {
     if (deposed || log.paused()) {
       return;
     }
+    if (draft == null) {
+      beginDraft();
+    } else if (draft.prefetch != null) {
+      append(draft, draft.prefetch);
+    }
+  }
+
+  private void beginDraft() {
     long now = noticeStall();
     watchSpace();
     boolean holding = holdUntilNanos - now > 0 && !links.heardFromAll();
     List<Attempt> batch = holding ? List.of() : nextBatch(now);
-    List<Request> requests = new ArrayList<>(batch.size());
-    batch.forEach(attempt -> requests.add(attempt.entering(now)));
+    List<Frame> frames =
+        batch.isEmpty() || queue.isEmpty()
+            ? inbox.takeFrames()
+            : inbox.takeFramesBeside(batch.size());
+    var begun = new Draft(batch, frames, now);
+    draft = begun;
+    IdPrefetch.lookUp(
+        store,
+        new EntryIds(frames, batch.stream().map(attempt -> attempt.request).toList()),
+        prefetch -> {
+          begun.prefetch = prefetch;
+          propose();
+        });
+  }
+
+  /** The lookup may have been slow, so everything that depends on the time is decided only now. */
+  private void append(Draft ready, IdPrefetch prefetch) {
+    draft = null;
+    long now = noticeStall();
+    List<Attempt> batch = new ArrayList<>(ready.attempts.size());
+    List<Request> requests = new ArrayList<>(ready.attempts.size());
+    for (Attempt attempt : ready.attempts) {
+      if (now - attempt.deadlineNanos >= 0) {
+        attempts.answer(attempt, Answer.No.UNDECIDED);
+      } else if (!attempt.done) {
+        attempt.passedOn = true;
+        batch.add(attempt);
+        requests.add(attempt.entering(now));
+      }
+    }
 
     long elapsedMillis = (now - ledgerClockNanos) / Millis.toNanos(1);
     Entry entry =
@@ -354,17 +441,15 @@ final class Leader {
             challenges.propose(),
             replicas.takeTiming(),
             inbox.takeReceipts(),
-            batch.isEmpty() || queue.isEmpty()
-                ? inbox.takeFrames()
-                : inbox.takeFramesBeside(batch.size()),
+            ready.frames,
             requests,
             space != DiskSpace.AMPLE,
             replicas.takeAgreedDigest());
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
-    inFlight.add(new Proposal(entry, batch, now));
+    inFlight.add(new Proposal(entry, prefetch, batch, now));
     lastPassedOn.add(batch, now);
-    log.append(entry.encode(out));
+    log.append(prefetch.encode(entry.encode(out)).take());
     if (!batch.isEmpty() && !queue.isEmpty()) {
       proposeSoon();
     }
@@ -374,10 +459,7 @@ final class Leader {
     List<Attempt> batch = new ArrayList<>(Math.min(queue.size(), entrySize.requests()));
     while (!queue.isEmpty() && batch.size() < entrySize.requests()) {
       Attempt attempt = queue.remove();
-      if (nowNanos - attempt.deadlineNanos >= 0) {
-        attempts.answer(attempt, Answer.No.UNDECIDED);
-      } else if (!attempt.done) {
-        attempt.passedOn = true;
+      if (!attempt.done) {
         batch.add(attempt);
       }
     }
@@ -392,6 +474,7 @@ final class Leader {
     long startNanos = loop.nanos();
     entryGap.committed(proposal.attempts.size(), startNanos - proposal.nanos);
     boolean wasStopped = ledger.stopped();
+    proposal.prefetch.prime(store);
     ticketing.apply(proposal.entry, proposal.attempts);
     if (wasStopped && !ledger.stopped()) {
       inbox.forgetFrames();

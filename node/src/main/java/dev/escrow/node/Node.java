@@ -9,6 +9,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Entry;
+import dev.escrow.core.EntryIds;
 import dev.escrow.core.Key;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Objections;
@@ -19,6 +20,7 @@ import dev.escrow.core.Request;
 import dev.escrow.core.Roster;
 import dev.escrow.core.Topology;
 import dev.escrow.core.View;
+import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.core.placement.Layered;
 import dev.escrow.host.Host;
@@ -38,6 +40,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -276,6 +279,11 @@ public final class Node {
       alarms.addAll(leader.links().alarms());
       leader.replicas().alarm().ifPresent(alarms::add);
     }
+    Store.Usage usage = store.usage(ledger.nowSecond(), host.disk().freeBytes());
+    if (usage.lacksMemory()) {
+      alarms.add(
+          "the request IDs have outgrown this node's memory, so as leader it reads its disk too often and callers wait; add memory or shorten retention_s (see `escrow size`)");
+    }
     return new NodeStatus(
         serving() && hasBeacons && hadLeaderLately(),
         log.leader(),
@@ -286,6 +294,7 @@ public final class Node {
         ledger.isCounting(),
         log.obstacle(),
         alarms,
+        usage,
         counters.byName());
   }
 
@@ -543,12 +552,14 @@ public final class Node {
       if (leader != null) {
         leader.applyCommitted();
       } else {
-        follow(Entry.decode(entry));
+        follow(new Decoder(entry));
       }
       recent.add(entry, loop.nanos());
     }
 
-    private void follow(Entry entry) {
+    private void follow(Decoder in) {
+      Entry entry = Entry.decode(in);
+      IdPrefetch.decode(new EntryIds(entry.frames(), entry.requests()), in).prime(store);
       long errorMinutes = MILLISECONDS.toMinutes(entry.wallMillis() - loop.wallMillis());
       if (Math.abs(errorMinutes) > FarLeader.MAX_CLOCK_ERROR_MINUTES && serving()) {
         clockAlarm.raise(
@@ -563,8 +574,13 @@ public final class Node {
     }
 
     @Override
-    public void verify(String folder, Consumer<Boolean> sound) {
-      store.verify(folder, sound);
+    public void verify(String folder, Predicate<String> chosenNames, Consumer<Boolean> sound) {
+      store.verify(folder, chosenNames, sound);
+    }
+
+    @Override
+    public boolean isNamedUniquely(String name) {
+      return Store.isNamedUniquely(name);
     }
 
     @Override
@@ -612,7 +628,7 @@ public final class Node {
 
     private Leader takeLead(@Nullable Briefing briefing) {
       boolean afterAbsence = loop.nanos() - ledNanos >= Reachability.AWAY_NANOS;
-      var next = new Leader(host, cluster, log, ledger, attempts, lookout, afterAbsence);
+      var next = new Leader(host, cluster, log, ledger, store, attempts, lookout, afterAbsence);
       try {
         if (briefing != null) {
           next.takeBriefing(briefing);

@@ -2,6 +2,7 @@ package dev.escrow.node;
 
 import dev.escrow.core.Reach;
 import dev.escrow.log.ReplicatedLog;
+import dev.escrow.store.Store;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import java.util.Optional;
  * @param counting whether a fence or a new site is still being settled
  * @param obstacle what has kept this node from voting for some seconds
  * @param alarms what needs an operator, each saying what to do
+ * @param store what the request IDs take up and cost
  * @param counters running totals since this process started, by metric name
  */
 public record NodeStatus(
@@ -27,6 +29,7 @@ public record NodeStatus(
     boolean counting,
     Optional<ReplicatedLog.Obstacle> obstacle,
     List<String> alarms,
+    Store.Usage store,
     Map<String, Long> counters) {
   /** The counter of callers who were told to retry for trouble on a link, while connected. */
   public static final String LINK_RETRIES = "escrow_link_retries_total";

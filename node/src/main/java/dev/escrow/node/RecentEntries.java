@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.escrow.core.Entry;
 import dev.escrow.core.Request;
+import dev.escrow.core.bytes.Decoder;
 import java.util.ArrayDeque;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,9 @@ final class RecentEntries {
     boolean holds(Request request) {
       if (requests == null) {
         requests =
-            Entry.decode(entry).requests().stream().map(r -> r.withAge(0, 0)).collect(toSet());
+            Entry.decode(new Decoder(entry)).requests().stream()
+                .map(r -> r.withAge(0, 0))
+                .collect(toSet());
       }
       return requests.contains(request);
     }

@@ -15,6 +15,7 @@ import dev.escrow.node.Intake;
 import dev.escrow.node.NodeStatus;
 import dev.escrow.node.Orders;
 import dev.escrow.server.door.Backend;
+import dev.escrow.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -189,6 +190,7 @@ public final class ScriptedNode implements Backend, Orders {
         false,
         Optional.empty(),
         List.of(),
+        Store.Usage.NONE,
         counters);
   }
 

@@ -39,7 +39,7 @@ final class SyncedByMajority implements Histories.Reader {
   public void read(Chapter chapter) {
     debtBytes = Math.max(0, debtBytes - SEARCHED_BYTES_PER_ENTRY);
     if (debtBytes > 0) return;
-    String entry = new String(chapter.entry().encode(new Encoder()), ISO_8859_1);
+    String entry = new String(chapter.entry().encode(new Encoder()).take(), ISO_8859_1);
     List<SimulatedNode> nodes = membersAt(chapter);
     if (nodes.isEmpty()) return;
     // A disk that has been lost may have had the entry when its node said so.

@@ -109,6 +109,8 @@ class BadDisksTest {
             .filter(path -> path.contains("charges"))
             .max(Comparator.comparingInt(disk::syncedSize))
             .orElseThrow();
+    String name = run.substring(run.lastIndexOf('/') + 1);
+    assertThat(disk.list("store/")).as("the run is in use").anyMatch(path -> path.endsWith(name));
     disk.corrupt(run, 100);
   }
 
@@ -119,6 +121,7 @@ class BadDisksTest {
   private static LoneSite withJobs(LoneSite site) {
     site.buy(JOBS);
     assertThat(site.redeem(JOBS)).containsOnly(new Reply.Yes(1, LoneSite.NAME, false));
+    assertEveryJobIsRemembered(site); // This adds no IDs, so checkpoints catch up with merges.
     return site;
   }
 

@@ -1,108 +1,197 @@
 package dev.escrow.store;
 
 import static dev.escrow.core.Invariants.check;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.escrow.core.Charge;
+import dev.escrow.core.Key;
+import dev.escrow.core.Shelf;
+import dev.escrow.core.bytes.Decoder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every charge that is not forgotten, by key. From newest to oldest they lie in the active table,
- * in sealed tables that wait to be written, and in {@link Runs}; the newest under a key is the
- * answer.
+ * Every charge of one kind that is not forgotten, by key. From newest to oldest they lie in the
+ * active table, in sealed tables that wait to be written, and in {@link Runs}; the newest under a
+ * key is the answer.
+ *
+ * <p>The loop should not wait for the disk. So the leader {@linkplain #find finds} an entry's keys
+ * in the background, and every replica {@linkplain #prime caches} the answers in its active table
+ * before it applies the entry. A lookup of any other key searches the runs on the loop.
  *
  * <p>Forgetting only moves the horizon, which every answer is held against. So it is exact, however
  * late the space is given back.
  */
-final class Charges {
+final class Charges implements Shelf.Charges {
   /** Tables start this small, so that a store with little in it costs little. */
   private static final int FIRST_TABLE_CHARGES = 256;
 
   private static final int TABLE_GROWTH = 4;
-  private static final int MAX_EXPECTED = 64;
 
-  record Snapshot(long horizonSecond, List<Run> runs) {
+  /** The table's cache lines are loaded for this many keys at once, so that the misses overlap. */
+  private static final int KEYS_AHEAD = 32;
+
+  /**
+   * Cached for a key that has no charge. It is older than any horizon, so it is never an answer.
+   */
+  private static final Charge NONE = new Charge(0, 0, -1);
+
+  record Snapshot(long horizonSecond, long puts, long digest, List<Run> runs) {
     void save(Manifest.Writer manifest) {
-      manifest.out().count(horizonSecond).all(runs, run -> run.save(manifest));
+      manifest.out().count(horizonSecond).count(puts).word(digest);
+      manifest.out().all(runs, run -> run.save(manifest));
     }
   }
 
-  private record Sealed(Table table, Filter cover) {}
-
   /** A snapshot that lacks the tables up to and including {@code lastTable}. */
-  private record AwaitedSnapshot(Table lastTable, Consumer<Snapshot> taker) {}
+  private record AwaitedSnapshot(Table lastTable, Consumer<List<Run>> taker) {}
 
-  private final Workspace workspace;
   private final int maxTableCharges;
-  private final Ring<Sealed> sealed = new Ring<>();
-  private final Runs runs;
-  private final Cover cover;
+  private final ReadCounts reads;
+  private Workspace workspace;
+  private Runs runs;
   private Table active;
+  private Ring<Table> sealed;
+
+  /** The last table that was written. Requests that wait for rights look their keys up again. */
+  private @Nullable Table written;
+
   private @Nullable Table spare;
   private @Nullable AwaitedSnapshot awaited;
   private long horizonSecond;
   private long latestSecond;
-  private final long[] expected = new long[MAX_EXPECTED];
-  private int expectedCount;
 
-  /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
-  @SuppressWarnings("UnusedVariable")
-  private long touched;
+  Charges(int maxTableCharges, ReadCounts reads, Workspace workspace, Filters filters) {
+    this.maxTableCharges = maxTableCharges;
+    this.reads = reads;
+    reset(workspace, filters);
+  }
 
-  Charges(Workspace workspace, Store.Settings settings) {
-    this.workspace = workspace;
-    maxTableCharges = settings.tableCharges();
-    runs = new Runs(workspace, settings.filterBytes());
-    cover = new Cover(workspace, runs);
+  /** Forgets every charge. Its files went with the workspace that it had. */
+  void reset(Workspace fresh, Filters filters) {
+    workspace = fresh;
+    runs = new Runs(fresh, filters);
     active = new Table(Math.min(FIRST_TABLE_CHARGES, maxTableCharges));
+    sealed = new Ring<>();
+    written = null;
+    spare = null;
+    awaited = null;
+    horizonSecond = 0;
+    latestSecond = 0;
   }
 
-  /** A hint that a key with this high half will soon be looked up. */
-  void expect(long high) {
-    if (expectedCount == expected.length) {
-      fetchExpected();
+  @Override
+  public @Nullable Charge get(Key key) {
+    Charge latest = inUnwrittenTables(key, 0);
+    if (latest == null && written != null) {
+      latest = written.get(key);
     }
-    expected[expectedCount++] = high;
+    return unlessForgotten(latest != null ? latest : inRuns(key, runs.since(0)));
   }
 
-  /** Loads the cache lines of those lookups. Each loop is short, so many misses overlap. */
-  private void fetchExpected() {
-    long sum = runs.touch(expected, expectedCount) + cover.touch(expected, expectedCount);
-    sum += active.touch(expected, expectedCount);
-    for (int i = 0; i < sealed.size(); i++) {
-      sum += sealed.get(i).table().touch(expected, expectedCount);
-    }
-    touched += sum;
-    expectedCount = 0;
-  }
-
-  @Nullable Charge get(long high, long low) {
-    if (expectedCount > 0) {
-      fetchExpected();
-    }
-    Charge latest = active.get(high, low);
+  /** The key's record in the active table, or in a sealed one that has puts from this one on. */
+  private @Nullable Charge inUnwrittenTables(Key key, long sincePut) {
+    Charge latest = active.get(key);
     for (int i = sealed.size() - 1; latest == null && i >= 0; i--) {
-      latest = sealed.get(i).table().get(high, low);
+      latest = sealed.get(i).endPut() > sincePut ? sealed.get(i).get(key) : null;
     }
-    if (latest == null && runs.mayHold(high, low)) {
-      latest = runs.get(high, low);
-    }
-    return latest != null && latest.second() >= horizonSecond ? latest : null;
+    return latest;
   }
 
-  void put(long high, long low, Charge charge) {
+  private @Nullable Charge inRuns(Key key, List<Run> some) {
+    return some.isEmpty() ? null : Search.onLoop(workspace, reads, some, key);
+  }
+
+  private @Nullable Charge unlessForgotten(@Nullable Charge charge) {
+    return charge != null && charge.second() >= horizonSecond ? charge : null;
+  }
+
+  /** Looks the keys up without making the loop wait. It answers at once if it needs no run. */
+  void find(List<Key> keys, Consumer<Findings> done) {
+    var findings = new Findings(active.endPut(), new LinkedHashMap<>());
+    List<Key> older = new ArrayList<>(keys.size());
+    for (int i = 0; i < keys.size(); i++) {
+      loadAhead(keys, i);
+      Charge latest = inUnwrittenTables(keys.get(i), 0);
+      if (latest == null) {
+        older.add(keys.get(i));
+      } else {
+        addUnlessForgotten(findings, keys.get(i), latest);
+      }
+    }
+    List<Run> all = older.isEmpty() ? List.of() : runs.all();
+    if (all.isEmpty()) {
+      done.accept(findings);
+      return;
+    }
+    Consumer<Map<Key, Charge>> finish =
+        found -> {
+          found.forEach((key, charge) -> addUnlessForgotten(findings, key, charge));
+          done.accept(findings);
+        };
+    Search.start(workspace, reads, all, older, finish);
+  }
+
+  private void addUnlessForgotten(Findings findings, Key key, Charge charge) {
+    if (unlessForgotten(charge) != null) {
+      findings.charges().put(key, charge);
+    }
+  }
+
+  /** Caches the latest charge of each key, given what an earlier lookup of all of them found. */
+  void prime(List<Key> keys, Findings findings) {
+    long since = findings.puts();
+    check(since <= active.endPut(), "findings are of the past");
+    Table lastWritten = written;
+    boolean writtenSuffices = lastWritten != null && lastWritten.firstPut() <= since;
+    List<Run> newerRuns = runs.since(since);
+    for (int i = 0; i < keys.size(); i++) {
+      loadAhead(keys, i);
+      Key key = keys.get(i);
+      Charge latest = inUnwrittenTables(key, since);
+      if (latest == null && !newerRuns.isEmpty()) {
+        latest =
+            lastWritten != null && writtenSuffices ? lastWritten.get(key) : inRuns(key, newerRuns);
+      }
+      if (latest == null) {
+        latest = findings.charges().isEmpty() ? null : findings.charges().get(key);
+      }
+      active.cache(key, requireNonNullElse(latest, NONE));
+      sealIfFull();
+    }
+  }
+
+  private void loadAhead(List<Key> keys, int next) {
+    if (next % KEYS_AHEAD == 0) {
+      active.touch(keys, next, Math.min(keys.size(), next + KEYS_AHEAD));
+    }
+  }
+
+  @Override
+  public void put(Key key, Charge charge) {
     check(charge.second() >= latestSecond, "the seconds of charges never fall");
     check(charge.site() >>> Cursor.SITE_BITS == 0, "a charge names a site");
-    latestSecond = charge.second();
-    cover.add(high, low);
-    active.put(high, low, charge);
-    if (active.isFull()) {
+    if (charge.second() != latestSecond
+        && active.hasPuts()
+        && !runs.policy().shareSmallestWindow(latestSecond, charge.second())) {
       seal();
     }
+    latestSecond = charge.second();
+    active.put(key, charge);
+    sealIfFull();
   }
 
-  void forgetBefore(long second) {
+  @Override
+  public void keepFor(long keptSeconds) {
+    runs.keepFor(keptSeconds);
+  }
+
+  @Override
+  public void forgetBefore(long second) {
     if (second > horizonSecond) {
       horizonSecond = second;
       // A snapshot that is still being written needs all that was remembered when it was asked for.
@@ -112,34 +201,63 @@ final class Charges {
     }
   }
 
+  Forecast forecast(long nowSecond) {
+    return new Forecast(runs.all(), nowSecond, runs.policy().keptSeconds());
+  }
+
+  List<Run> runs() {
+    return runs.all();
+  }
+
+  /**
+   * How many charges take up room, the expired ones of a generation that is still kept included.
+   */
+  long size() {
+    List<Run> all = runs.all();
+    Table oldest = sealed.isEmpty() ? active : sealed.getFirst();
+    return active.endPut()
+        - (all.isEmpty() ? oldest.firstPut() : all.getFirst().extent().firstPut());
+  }
+
   /** Hands over the charges as they are now, once they are all in runs. */
   void snapshot(Consumer<Snapshot> taker) {
     check(awaited == null, "one checkpoint runs at a time");
-    if (active.size() > 0) {
+    long horizon = horizonSecond;
+    long puts = active.endPut();
+    long digest = active.digest();
+    Consumer<List<Run>> withRuns = all -> taker.accept(new Snapshot(horizon, puts, digest, all));
+    if (active.hasPuts()) {
       seal();
     }
     if (sealed.isEmpty()) {
-      taker.accept(runs.snapshot());
+      withRuns.accept(runs.all());
     } else {
-      awaited = new AwaitedSnapshot(sealed.getLast().table(), taker);
+      awaited = new AwaitedSnapshot(sealed.getLast(), withRuns);
     }
   }
 
   /** Reads what {@link Snapshot#save} wrote. */
   void load(Manifest.Reader manifest) {
-    horizonSecond = manifest.in().count();
-    for (long left = manifest.in().count(); left > 0; left--) {
-      Run run = Run.load(manifest);
-      latestSecond = run.extent().lastSecond();
-      runs.addRestored(run);
+    Decoder in = manifest.in();
+    horizonSecond = in.count();
+    active.startAt(in.count(), in.word());
+    List<Run> saved = in.all(() -> Run.load(manifest));
+    latestSecond = saved.isEmpty() ? 0 : saved.getLast().extent().lastSecond();
+    runs.restore(saved, horizonSecond);
+  }
+
+  private void sealIfFull() {
+    if (active.isFull()) {
+      seal();
     }
-    runs.forgetBefore(horizonSecond);
   }
 
   private void seal() {
-    sealed.add(new Sealed(active, cover.endTable()));
-    boolean spareFits = spare != null && spare.capacity() >= active.capacity();
-    active = spare != null && spareFits ? spare : new Table(capacityAfter(active));
+    Table full = active;
+    sealed.add(full);
+    int capacity = Math.min(maxTableCharges, full.capacity() * (full.isFull() ? TABLE_GROWTH : 1));
+    active = spare != null && spare.capacity() >= capacity ? spare : new Table(capacity);
+    active.startAt(full.endPut(), full.digest());
     spare = null;
     if (sealed.size() == 1) {
       writeOldestSealed();
@@ -147,30 +265,38 @@ final class Charges {
   }
 
   private void writeOldestSealed() {
-    Table table = sealed.getFirst().table();
-    RunWriter.write(workspace, table.extent(), table::cursor, this::written);
+    Table table = sealed.getFirst();
+    if (!table.hasPuts()) {
+      workspace.after(0, this::retireOldestSealed);
+      return;
+    }
+    Extent extent = table.extent();
+    RunWriter.write(
+        workspace,
+        new RunWriter.Order(extent, table::cursor, Shape.of(extent.puts()).planes(), 0),
+        run -> {
+          runs.add(run);
+          retireOldestSealed();
+        });
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private void written(Run run) {
-    Table table = sealed.getFirst().table();
-    runs.add(run.withCover(sealed.removeFirst().cover()));
+  private void retireOldestSealed() {
+    Table unused = written;
+    written = sealed.removeFirst();
+    if (unused != null) {
+      // Tables are large and live long: reusing them spares the loop and the garbage collector.
+      int capacity = active.capacity();
+      workspace.compute(() -> unused.recycle(capacity), empty -> spare = empty);
+    }
     if (!sealed.isEmpty()) {
       writeOldestSealed();
     }
-    // Tables are large and live long: reusing them spares the loop and the garbage collector.
-    int capacity = Math.max(capacityAfter(table), active.capacity());
-    workspace.compute(() -> table.recycle(capacity), empty -> spare = empty);
-
-    if (awaited != null && awaited.lastTable() == table) {
-      Consumer<Snapshot> taker = awaited.taker();
+    if (awaited != null && awaited.lastTable() == written) {
+      Consumer<List<Run>> taker = awaited.taker();
       awaited = null;
-      taker.accept(runs.snapshot());
+      taker.accept(runs.all());
       runs.forgetBefore(horizonSecond);
     }
-  }
-
-  private int capacityAfter(Table table) {
-    return Math.min(maxTableCharges, table.capacity() * (table.isFull() ? TABLE_GROWTH : 1));
   }
 }

@@ -1,7 +1,9 @@
 package dev.escrow.store;
 
+import dev.escrow.core.IdKind;
 import dev.escrow.core.Image;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 
@@ -18,7 +20,8 @@ final class Checkpoint {
   private final Manifest.Writer manifest = new Manifest.Writer();
   private final List<SpillingSpool.Snapshot> spools = new ArrayList<>();
   private final List<FrameFile> held = new ArrayList<>();
-  private int partsLeft = 3;
+  private final Charges.Snapshot[] charges = new Charges.Snapshot[IdKind.ALL.size()];
+  private int partsLeft = charges.length + 2;
 
   Checkpoint(Workspace workspace, String folder, Runnable done) {
     this.workspace = workspace;
@@ -29,19 +32,23 @@ final class Checkpoint {
     held.addAll(List.of(imageFile, tailsFile));
   }
 
-  void save(Charges charges, Collection<SpillingSpool> liveSpools, Image image) {
+  void save(List<Charges> liveCharges, Collection<SpillingSpool> liveSpools, Image image) {
     for (SpillingSpool spool : liveSpools) {
       SpillingSpool.Snapshot snapshot = spool.snapshot();
       snapshot.blocks().forEach(block -> hold(block.file()));
       spools.add(snapshot);
     }
     saveTails(0);
-    charges.snapshot(
-        snapshot -> {
-          snapshot.runs().forEach(run -> hold(run.file()));
-          snapshot.save(manifest);
-          partSaved();
-        });
+    for (IdKind kind : IdKind.ALL) {
+      liveCharges
+          .get(kind.ordinal())
+          .snapshot(
+              snapshot -> {
+                snapshot.runs().forEach(run -> hold(run.file()));
+                charges[kind.ordinal()] = snapshot;
+                partSaved();
+              });
+    }
     workspace.loop().execute(() -> saveImage(image));
   }
 
@@ -93,6 +100,7 @@ final class Checkpoint {
     if (--partsLeft > 0) {
       return;
     }
+    Arrays.stream(charges).forEach(snapshot -> snapshot.save(manifest));
     manifest.out().all(spools, spool -> spool.save(manifest));
     manifest.file(imageFile);
     manifest.publish(

@@ -2,12 +2,15 @@ package dev.escrow.store;
 
 import dev.escrow.core.Charge;
 
-/** Walks charges in the unsigned order of their keys, without making an object for each. */
+/**
+ * Walks charges in the unsigned order of their keys, without making an object for each. The store
+ * keeps 96 bits of a key: its high half, and the lower 32 bits of its low half.
+ */
 abstract class Cursor {
   static final int SITE_BITS = 5;
 
   long high;
-  long low;
+  int low;
   long units;
 
   /** The second and the site in one number, which grows with the second. */
@@ -21,6 +24,6 @@ abstract class Cursor {
   }
 
   static Charge charge(long units, long stamp) {
-    return new Charge(units, (int) stamp & ((1 << SITE_BITS) - 1), stamp >>> SITE_BITS);
+    return new Charge(units, (int) stamp & ((1 << SITE_BITS) - 1), stamp >> SITE_BITS);
   }
 }

@@ -1,132 +1,77 @@
 package dev.escrow.store;
 
+import java.util.Arrays;
+
 /**
- * Says of most keys that a run does not hold them, at the cost of one cache miss.
+ * The part of a run's filter that is in memory. It says of most keys that the run does not hold
+ * them, and never says so of a key that the run does hold.
  *
- * <p>It is a blocked Bloom filter (Putze, Sanders and Singler, 2007): a key's high half picks a
- * block of eight words, and its low half one bit in each. Blocks follow the order of keys, so a run
- * fills its filter from end to end, and the filter can be folded to half its size by joining
- * neighbours. A false match costs a read of the disk, a thousand times dearer than a probe, which
- * is why it spends as much as 3 bytes on a key.
+ * <p>It is a homogeneous ribbon filter (Dillinger and Walzer, 2021). A key's hash selects some of
+ * 64 consecutive slots. A <em>plane</em> has one bit for each slot, chosen so that every key of the
+ * run selects an even number of ones. Any other key does so by chance, so each plane halves the
+ * false matches, at 1.1 bits a key. The planes are independent, and a node keeps in memory as many
+ * as it has room for.
+ *
+ * @param planes by plane and then by partition
  */
-final class Filter {
-  static final int BYTES_PER_KEY = 3;
+record Filter(Shape shape, long[][][] planes) {
+  /** In a crowded stretch of slots every key matches, whatever the planes. This is measured. */
+  private static final double CROWDED_SHARE = 1.5e-4;
 
-  private static final int BLOCK_WORDS = 8;
-  private static final int BLOCK_BYTES = BLOCK_WORDS * Long.BYTES;
-  private static final int BITS_PER_PICK = 6;
-
-  /** Just under 4 MiB: quick to allocate, yet large enough that collectors leave it in place. */
-  private static final int MAX_CHUNK_BLOCKS = (1 << 16) - 1;
-
-  /** With an array's header this makes one cache line, on which large arrays start. */
-  private static final int PADDING_WORDS = 6;
-
-  private final long[][] chunks;
-  private final int chunkBlocks;
-  private final int folds;
-
-  private Filter(int chunkCount, int chunkBlocks, int folds) {
-    this.chunks = new long[chunkCount][];
-    this.chunkBlocks = chunkBlocks;
-    this.folds = folds;
-    for (int i = 0; i < chunkCount; i++) {
-      chunks[i] = new long[PADDING_WORDS + BLOCK_WORDS * (((chunkBlocks - 1) >> folds) + 1)];
-    }
+  /** A filter that matches every key. */
+  static Filter empty(Shape shape) {
+    return new Filter(shape, new long[0][][]);
   }
 
-  static Filter forKeys(long keys) {
-    long blocks = Math.ceilDiv(keys * BYTES_PER_KEY, BLOCK_BYTES);
-    int chunkCount = Math.max(1, (int) Math.round((double) blocks / MAX_CHUNK_BLOCKS));
-    return new Filter(chunkCount, Math.clamp(blocks, 1, MAX_CHUNK_BLOCKS), 0);
+  /** Which of the 64 slots from its first a key selects. It always selects the first. */
+  static long selection(long high, int low) {
+    long mixed = (high ^ (high >>> 32) ^ Integer.toUnsignedLong(low)) * 0x9e3779b97f4a7c15L;
+    return (mixed ^ (mixed >>> 32)) | 1;
   }
 
-  void add(long high, long low) {
-    long[] chunk = chunkOf(high);
-    int at = blockOf(high);
-    for (int word = 0; word < BLOCK_WORDS; word++) {
-      chunk[at + word] |= 1L << (low >>> (word * BITS_PER_PICK));
-    }
+  /** The share of absent keys that it matches. */
+  double falseMatches() {
+    return falseMatches(planes.length);
   }
 
-  /** Loads the keys' blocks and returns some of them. Not every collector keeps one to a line. */
-  long touch(long[] highs, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      long[] chunk = chunkOf(highs[i]);
-      int at = blockOf(highs[i]);
-      sum += chunk[at] + chunk[at + BLOCK_WORDS - 1];
-    }
-    return sum;
-  }
-
-  /** Half a block is tested with one branch, which nearly always goes the same way. */
-  boolean mayHold(long high, long low) {
-    long[] chunk = chunkOf(high);
-    int at = blockOf(high);
-    return fourBitsSet(chunk, at, low) && fourBitsSet(chunk, at + 4, low >>> (4 * BITS_PER_PICK));
-  }
-
-  private static boolean fourBitsSet(long[] chunk, int at, long picks) {
-    long all =
-        (chunk[at] >>> picks)
-            & (chunk[at + 1] >>> (picks >>> BITS_PER_PICK))
-            & (chunk[at + 2] >>> (picks >>> (2 * BITS_PER_PICK)))
-            & (chunk[at + 3] >>> (picks >>> (3 * BITS_PER_PICK)));
-    return (all & 1) != 0;
-  }
-
-  private long[] chunkOf(long high) {
-    return chunks[(int) Math.unsignedMultiplyHigh(high, chunks.length)];
-  }
-
-  private int blockOf(long high) {
-    int block = (int) Math.unsignedMultiplyHigh(high * chunks.length, chunkBlocks) >> folds;
-    return PADDING_WORDS + BLOCK_WORDS * block;
+  static double falseMatches(int planes) {
+    return Math.scalb(1.0, -planes) + CROWDED_SHARE;
   }
 
   long bytes() {
-    return (long) chunks.length * chunkWords() * Long.BYTES;
+    return planes.length * shape.planeBytes();
   }
 
-  boolean canFold() {
-    return chunkWords() > BLOCK_WORDS;
+  Filter firstPlanes(int count) {
+    return new Filter(shape, Arrays.copyOf(planes, count));
   }
 
-  /** A filter of half the size, which matches all that this one does and more. */
-  Filter folded() {
-    var half = new Filter(chunks.length, chunkBlocks, folds + 1);
-    for (int i = 0; i < chunks.length; i++) {
-      for (int word = 0; word < chunkWords(); word++) {
-        int joined = word / (2 * BLOCK_WORDS) * BLOCK_WORDS + word % BLOCK_WORDS;
-        half.chunks[i][PADDING_WORDS + joined] |= chunks[i][PADDING_WORDS + word];
+  Filter withPlane(long[][] next) {
+    long[][][] more = Arrays.copyOf(planes, planes.length + 1);
+    more[planes.length] = next;
+    return new Filter(shape, more);
+  }
+
+  /**
+   * Writes the positions of the keys that match into {@code matching}, and returns their number.
+   * The keys are tested a plane at a time and without branches, so that their cache misses overlap.
+   */
+  int match(long[] highs, long[] selections, int[] matching) {
+    int count = highs.length;
+    Arrays.setAll(matching, position -> position);
+    for (int plane = 0; plane < planes.length && count > 0; plane++) {
+      long[][] partitions = planes[plane];
+      int kept = 0;
+      for (int i = 0; i < count; i++) {
+        int key = matching[i];
+        long[] words = partitions[shape.partitionOf(highs[key])];
+        int slot = shape.slotOf(highs[key]);
+        long bits = words[slot >>> 6] >>> slot | words[(slot >>> 6) + 1] << 1 << ~slot;
+        matching[kept] = key;
+        kept += ~Long.bitCount(bits & selections[key]) & 1;
       }
+      count = kept;
     }
-    return half;
-  }
-
-  int chunkCount() {
-    return chunks.length;
-  }
-
-  void writeChunk(int number, FrameFile file) {
-    file.addWords(chunks[number], PADDING_WORDS);
-  }
-
-  /** Reads a filter whose chunks are the frames from this position on. */
-  static Filter read(FrameFile file, long position, long keys) {
-    if (keys > file.size() - position) {
-      throw file.damaged(position, "there is no room for the filter");
-    }
-    Filter filter = forKeys(keys);
-    long at = position;
-    for (long[] chunk : filter.chunks) {
-      at = file.readWords(at, chunk, PADDING_WORDS);
-    }
-    return filter;
-  }
-
-  private int chunkWords() {
-    return chunks[0].length - PADDING_WORDS;
+    return count;
   }
 }

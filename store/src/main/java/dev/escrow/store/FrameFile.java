@@ -81,15 +81,6 @@ final class FrameFile {
     return size + start;
   }
 
-  void addWords(long[] words, int from) {
-    byte[] payload = new byte[(words.length - from) * Long.BYTES];
-    ByteBuffer.wrap(payload)
-        .order(LITTLE_ENDIAN)
-        .asLongBuffer()
-        .put(words, from, words.length - from);
-    add(payload);
-  }
-
   boolean wantsFlush() {
     return unflushed.position() + HEADER_BYTES >= STEP_BYTES;
   }
@@ -183,24 +174,16 @@ final class FrameFile {
     if (length < 0 || length > Math.min(size - position, Integer.MAX_VALUE) - HEADER_BYTES) {
       throw damaged(position, "a frame overruns the file");
     }
-    ByteBuffer frame = buffer(HEADER_BYTES + length);
-    readFrames(position, frame, frame.capacity());
     byte[] payload = new byte[length];
-    frame.get(HEADER_BYTES, payload);
+    read(position, length).get(payload);
     return payload;
   }
 
-  /** Reads what {@link #addWords} wrote, and returns the next frame's position. */
-  long readWords(long position, long[] into, int from) {
-    byte[] payload = read(position);
-    if (payload.length != (long) (into.length - from) * Long.BYTES) {
-      throw damaged(position, "a frame has the wrong size");
-    }
-    ByteBuffer.wrap(payload)
-        .order(LITTLE_ENDIAN)
-        .asLongBuffer()
-        .get(into, from, into.length - from);
-    return position + HEADER_BYTES + payload.length;
+  /** The payload of a frame whose length is known, in one read. */
+  ByteBuffer read(long position, int length) {
+    ByteBuffer frame = buffer(HEADER_BYTES + length);
+    readFrames(position, frame, frame.capacity());
+    return frame.position(HEADER_BYTES);
   }
 
   /** Fills the buffer up to its limit with whole frames of a known size, in one read. */

@@ -14,7 +14,7 @@ import java.util.Set;
  * charges, the spools, then the image. Those mention a file by its place in the list.
  */
 final class Manifest {
-  private static final String NAME = "manifest";
+  static final String NAME = "manifest";
 
   private Manifest() {}
 

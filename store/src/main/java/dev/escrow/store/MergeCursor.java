@@ -3,29 +3,30 @@ package dev.escrow.store;
 import java.util.List;
 
 /**
- * The latest charge of each key in many runs, unless it is forgotten. The runs meet in a tree of
- * losers (Knuth, volume 3, 5.4.1), where the newer of two equal keys comes out first.
+ * The latest charge of each key in many runs. The runs meet in a tree of losers (Knuth, volume 3,
+ * 5.4.1), where the newer of two equal keys comes out first.
  */
 final class MergeCursor extends Cursor {
   private final Cursor[] inputs;
   private final boolean[] ended;
 
-  /** The high half of each input's key as a fence, or the greatest there is after its last. */
+  /**
+   * The high half of each input's key, made to sort as a signed number, or the greatest there is
+   * after its last.
+   */
   private final long[] fronts;
 
   /** Node 1 is the root, and input i is the leaf {@code inputs.length + i}. */
   private final int[] losers;
 
-  private final long earliestStamp;
   private int winner;
   private boolean begun;
 
-  MergeCursor(List<Run> oldestFirst, long horizonSecond) {
+  MergeCursor(List<Run> oldestFirst) {
     inputs = oldestFirst.stream().map(Run::cursor).toArray(Cursor[]::new);
     ended = new boolean[inputs.length];
     fronts = new long[inputs.length];
     losers = new int[inputs.length];
-    earliestStamp = stamp(horizonSecond, 0);
     for (int i = 0; i < inputs.length; i++) {
       advanceInput(i);
     }
@@ -44,7 +45,7 @@ final class MergeCursor extends Cursor {
       stamp = input.stamp;
       advanceInput(winner);
       replay();
-      if (!superseded && stamp >= earliestStamp) {
+      if (!superseded) {
         return true;
       }
     }
@@ -53,7 +54,7 @@ final class MergeCursor extends Cursor {
 
   private void advanceInput(int number) {
     ended[number] = !inputs[number].advance();
-    fronts[number] = ended[number] ? Long.MAX_VALUE : Run.fenceOf(inputs[number].high);
+    fronts[number] = ended[number] ? Long.MAX_VALUE : inputs[number].high ^ Long.MIN_VALUE;
   }
 
   /** Plays every match under the node, and returns the winner. */
@@ -89,7 +90,7 @@ final class MergeCursor extends Cursor {
     if (ended[one] || ended[other]) {
       return ended[other];
     }
-    int order = Long.compareUnsigned(inputs[one].low, inputs[other].low);
+    int order = Integer.compareUnsigned(inputs[one].low, inputs[other].low);
     return order == 0 ? one > other : order < 0;
   }
 }

@@ -1,35 +1,75 @@
 package dev.escrow.store;
 
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
- * Chooses runs to merge. Only neighbours in time are merged, so that a run grows old as a whole and
- * is dropped without being rewritten.
+ * Chooses runs to merge, by time windows on the ledger's clock. The time for which charges are kept
+ * is divided into 8 <em>generations</em>, each of those into 12 windows, and each of those into 12
+ * more. When a window has ended, its runs are merged into one.
  *
- * @param maxCharges bounds the memory and disk that a merge needs
- * @param maxSpanSeconds bounds the space that forgotten charges keep
+ * <p>So a charge is written four times, a generation expires as a whole without being rewritten,
+ * and every replica arrives at the same files, which a copy between them can then skip.
  */
-record MergePolicy(long maxCharges, long maxSpanSeconds) {
-  /**
-   * The oldest stretch in which the first run is at most half, or none. So a charge is rewritten
-   * only when its run at least doubles, or soon after it was first written.
-   */
-  List<Run> choose(List<Run> oldestFirst) {
-    for (int first = 0; first < oldestFirst.size(); first++) {
-      Run.Extent oldest = oldestFirst.get(first).extent();
-      Run.Extent merged = oldest;
-      int end = first + 1;
-      while (end < oldestFirst.size() && fits(merged.followedBy(oldestFirst.get(end).extent()))) {
-        merged = merged.followedBy(oldestFirst.get(end++).extent());
-      }
-      if (merged.charges() >= 2 * oldest.charges()) {
-        return List.copyOf(oldestFirst.subList(first, end));
+record MergePolicy(long keptSeconds) {
+  /** More generations would cost more false matches, and fewer would keep more expired charges. */
+  static final int GENERATIONS = 8;
+
+  static final int WINDOWS_PER_LEVEL = 12;
+
+  /** Level 0 is the generations. */
+  static final int LEVELS = 3;
+
+  /** Each checkpoint ends a run, so the newest window can have many before it has ended. */
+  private static final int MAX_OPEN_RUNS = 16;
+
+  private static final int MIN_GROWTH = 4;
+
+  /** No run may hold two seconds for which this is false. */
+  boolean shareSmallestWindow(long second, long otherSecond) {
+    return windowOf(second, LEVELS - 1) == windowOf(otherSecond, LEVELS - 1);
+  }
+
+  private long windowOf(long second, int level) {
+    long windows = (long) GENERATIONS * Math.powExact(WINDOWS_PER_LEVEL, level);
+    return second * windows / keptSeconds;
+  }
+
+  /** The runs of the oldest window of this level that has ended and can be merged, or none. */
+  List<Run> chooseEnded(List<Run> oldestFirst, int level, Predicate<List<Run>> canMerge) {
+    int first = 0;
+    for (int end = 1; end < oldestFirst.size(); end++) {
+      long window = windowOf(oldestFirst.get(first).extent().firstSecond(), level);
+      if (windowOf(oldestFirst.get(end).extent().lastSecond(), level) != window) {
+        if (end - first > 1 && canMerge.test(oldestFirst.subList(first, end))) {
+          return List.copyOf(oldestFirst.subList(first, end));
+        }
+        first = end;
       }
     }
     return List.of();
   }
 
-  private boolean fits(Run.Extent run) {
-    return run.charges() <= maxCharges && run.lastSecond() - run.firstSecond() <= maxSpanSeconds;
+  /**
+   * Some of the newest window's runs, if it has too many. The oldest of them is a small part of the
+   * result, so that a charge is seldom rewritten.
+   */
+  List<Run> chooseOpen(List<Run> oldestFirst, Predicate<List<Run>> canMerge) {
+    if (oldestFirst.size() <= MAX_OPEN_RUNS) {
+      return List.of();
+    }
+    Extent newest = oldestFirst.getLast().extent();
+    List<Run> open =
+        oldestFirst.stream()
+            .dropWhile(run -> !shareSmallestWindow(run.extent().firstSecond(), newest.lastSecond()))
+            .toList();
+    for (int first = 0; open.size() > MAX_OPEN_RUNS && first < open.size(); first++) {
+      Extent oldest = open.get(first).extent();
+      List<Run> runs = open.subList(first, open.size());
+      if (oldest.followedBy(newest).puts() >= MIN_GROWTH * oldest.puts() && canMerge.test(runs)) {
+        return runs;
+      }
+    }
+    return List.of();
   }
 }

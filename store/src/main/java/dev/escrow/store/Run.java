@@ -1,83 +1,171 @@
 package dev.escrow.store;
 
 import dev.escrow.core.Charge;
-import dev.escrow.core.bytes.Decoder;
-import java.util.Arrays;
+import dev.escrow.core.Key;
+import dev.escrow.core.bytes.MalformedException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The charges of one stretch of time, sorted by key in a file: the pages, then the fences, then the
- * filter. The last two are also kept in memory, so a lookup reads one page at most.
+ * The charges of one {@link Extent}, sorted by key in a file that never changes. For each partition
+ * of its {@link Shape}, the file has the pages, then their fences, then the planes of the filter,
+ * and then padding that aligns the next partition's pages. A page's <em>fence</em> is the slot of
+ * its first key, so the fences tell which one page to read for a key.
  *
- * @param fences the high half of each page's first key, made to sort as a signed number
- * @param cover a filter that it shares with its neighbours, which spares a probe of each of theirs
+ * <p>The fences and some planes are kept in memory, as {@link Filters} decides. A run gives the
+ * same answers without them, at the price of more reads. Any thread may look a key up.
  */
-record Run(FrameFile file, Extent extent, long[] fences, Filter filter, @Nullable Filter cover) {
-  /** Bounds on what a run holds. */
-  record Extent(long charges, long firstSecond, long lastSecond) {
-    Extent followedBy(Extent later) {
-      return new Extent(charges + later.charges, firstSecond, later.lastSecond);
-    }
+final class Run {
+  private final FrameFile file;
+  private final Extent extent;
+  private final Shape shape;
+  private final List<Page.Range> partitions;
+  private volatile int @Nullable [][] fences;
+  private volatile Filter filter;
+
+  Run(FrameFile file, Extent extent, List<Page.Range> partitions) {
+    this.file = file;
+    this.extent = extent;
+    this.partitions = partitions;
+    shape = Shape.of(extent.puts());
+    filter = Filter.empty(shape);
   }
 
-  static long fenceOf(long high) {
-    return high ^ Long.MIN_VALUE;
+  FrameFile file() {
+    return file;
   }
 
-  @Nullable Charge get(long high, long low) {
-    long fence = fenceOf(high);
-    int found = Arrays.binarySearch(fences, fence);
-    // Keys that share their high half with a fence may lie on either side of it.
-    int firstPage = found >= 0 ? found : Math.max(0, -found - 2);
-    int endPage = firstPage + 1;
-    while (firstPage > 0 && fences[firstPage] == fence) {
-      firstPage--;
-    }
-    while (endPage < fences.length && fences[endPage] == fence) {
-      endPage++;
-    }
+  Extent extent() {
+    return extent;
+  }
 
-    Cursor cursor = new Page.Reader(file, extent.firstSecond(), firstPage, endPage);
-    while (cursor.advance()) {
-      if (cursor.high == high && cursor.low == low) {
+  Shape shape() {
+    return shape;
+  }
+
+  Filter filter() {
+    return filter;
+  }
+
+  void keep(Filter resident) {
+    filter = resident;
+  }
+
+  void keep(int[][] fencesByPartition) {
+    fences = fencesByPartition;
+  }
+
+  boolean hasFences() {
+    return fences != null;
+  }
+
+  /** Reads the disk, whatever the filter says. */
+  @Nullable Charge read(Key key) {
+    int partition = shape.partitionOf(key.high());
+    int[][] resident = fences;
+    int[] firstSlots = resident != null ? resident[partition] : readFences(partition);
+    int slot = shape.slotOf(key.high());
+    // Keys that share their slot with a fence may lie on either side of it.
+    int firstPage = Math.max(0, countBelow(firstSlots, slot) - 1);
+    int pages = Math.max(0, countBelow(firstSlots, slot + 1) - firstPage);
+    long position = partitions.get(partition).position() + (long) firstPage * Page.BYTES;
+    Cursor cursor = new Page.Reader(file, extent, List.of(new Page.Range(position, pages)));
+    while (cursor.advance() && Long.compareUnsigned(cursor.high, key.high()) <= 0) {
+      if (cursor.high == key.high() && cursor.low == (int) key.low()) {
         return Cursor.charge(cursor.units, cursor.stamp);
       }
     }
     return null;
   }
 
+  private static int countBelow(int[] sorted, int bound) {
+    int low = 0;
+    int high = sorted.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (sorted[middle] < bound) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   Cursor cursor() {
-    return new Page.Reader(file, extent.firstSecond(), 0, fences.length);
+    return new Page.Reader(file, extent, partitions);
   }
 
-  Run withFoldedFilter() {
-    return new Run(file, extent, fences, filter.folded(), cover);
+  int[] readFences(int partition) {
+    Page.Range pages = partitions.get(partition);
+    int[] firstSlots = new int[pages.pages()];
+    file.read(fencesAt(pages), firstSlots.length * Integer.BYTES).asIntBuffer().get(firstSlots);
+    return firstSlots;
   }
 
-  Run withCover(@Nullable Filter newCover) {
-    return new Run(file, extent, fences, filter, newCover);
+  long[] readPlane(int partition, int plane) {
+    long[] words = new long[shape.planeWords()];
+    long position = planeAt(shape, partitions.get(partition), plane);
+    file.read(position, words.length * Long.BYTES).asLongBuffer().get(words);
+    return words;
   }
 
-  /** The filter that a lookup probes first. */
-  Filter outerFilter() {
-    return cover != null ? cover : filter;
+  static byte[] payloadOf(int[] firstSlots) {
+    byte[] payload = new byte[firstSlots.length * Integer.BYTES];
+    ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer().put(firstSlots);
+    return payload;
+  }
+
+  static byte[] payloadOf(long[] plane) {
+    byte[] payload = new byte[plane.length * Long.BYTES];
+    ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(plane);
+    return payload;
+  }
+
+  private static long fencesAt(Page.Range pages) {
+    return pages.position() + (long) pages.pages() * Page.BYTES;
+  }
+
+  private static long planeAt(Shape shape, Page.Range pages, int plane) {
+    long planeFrameBytes = FrameFile.HEADER_BYTES + (long) shape.planeWords() * Long.BYTES;
+    long fencesFrameBytes = FrameFile.HEADER_BYTES + (long) pages.pages() * Integer.BYTES;
+    return fencesAt(pages) + fencesFrameBytes + plane * planeFrameBytes;
+  }
+
+  /** Where the partition with these pages ends, before its padding. */
+  static long endOf(Shape shape, Page.Range pages) {
+    return planeAt(shape, pages, shape.planes());
+  }
+
+  /** Where the next partition begins. The padding is a frame too, so it needs room for a header. */
+  static long startAfter(Shape shape, Page.Range pages) {
+    return Math.ceilDiv(endOf(shape, pages) + FrameFile.HEADER_BYTES, Page.BYTES) * Page.BYTES;
   }
 
   void save(Manifest.Writer manifest) {
     manifest.file(file);
-    manifest.out().count(extent.charges()).count(extent.firstSecond()).count(extent.lastSecond());
-    manifest.out().count(fences.length);
+    extent.save(manifest.out());
+    partitions.forEach(pages -> manifest.out().count(pages.pages()));
   }
 
+  /** Reads nothing of the run's own file, so a restore takes no longer for a large run. */
   static Run load(Manifest.Reader manifest) {
     FrameFile file = manifest.file();
-    Decoder in = manifest.in();
-    var extent = new Extent(in.count(), in.count(), in.count());
-    int pages = in.below((int) (file.size() / Page.BYTES) + 1);
-    long[] fences = new long[pages];
-    long filterAt = file.readWords((long) pages * Page.BYTES, fences, 0);
-    Filter filter = Filter.read(file, filterAt, extent.charges());
+    Extent extent = Extent.load(manifest.in());
+    Shape shape = Shape.of(extent.puts());
+    List<Page.Range> partitions = new ArrayList<>();
+    while (partitions.size() < shape.partitions()) {
+      long position = partitions.isEmpty() ? 0 : startAfter(shape, partitions.getLast());
+      partitions.add(new Page.Range(position, manifest.in().below(Integer.MAX_VALUE)));
+    }
+    if (!file.name().equals(extent.fileName())) {
+      throw new MalformedException(file.name() + " is listed as " + extent.fileName());
+    }
+    file.requireSize(endOf(shape, partitions.getLast()));
     file.retain();
-    return new Run(file, extent, fences, filter, null);
+    return new Run(file, extent, partitions);
   }
 }

@@ -2,39 +2,62 @@ package dev.escrow.store;
 
 import static dev.escrow.core.Invariants.check;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
 /** Writes a {@link Run} in the background, in steps short enough to let other work in between. */
 final class RunWriter {
+  /** Pacing never slows a run below a step in this time, so that small merges end promptly. */
+  private static final long MAX_PAUSE_NANOS = 50_000_000;
+
+  /**
+   * What to write.
+   *
+   * @param residentPlanes how many planes of its filter the run starts with in memory
+   * @param durationNanos the time over which to spread the work
+   */
+  record Order(Extent extent, Supplier<Cursor> source, int residentPlanes, long durationNanos) {}
+
   private final Workspace workspace;
   private final FrameFile file;
-  private final Run.Extent extent;
+  private final Order order;
+  private final Shape shape;
   private final Cursor source;
-  private final Filter filter;
   private final Page.Writer page;
-  private final LongStream.Builder pageFences = LongStream.builder();
-  private long[] fences = new long[0];
+  private final FilterBuilder filter;
+  private final long startNanos;
+  private final List<Page.Range> partitions = new ArrayList<>();
+  private final int[][] fences;
+  private final long[][][] planes;
   private boolean chargesLeft;
-  private int chunksWritten;
+  private long chargesWritten;
 
-  private RunWriter(Workspace workspace, FrameFile file, Run.Extent extent, Cursor source) {
+  // Of the partition that is being written.
+  private int partition;
+  private IntStream.Builder firstSlots = IntStream.builder();
+  private int planesWritten;
+
+  private RunWriter(Workspace workspace, FrameFile file, Order order) {
     this.workspace = workspace;
     this.file = file;
-    this.extent = extent;
-    this.source = source;
-    filter = Filter.forKeys(extent.charges());
-    page = new Page.Writer(extent.firstSecond());
+    this.order = order;
+    shape = Shape.of(order.extent.puts());
+    source = order.source.get();
+    page = new Page.Writer(order.extent);
+    filter = new FilterBuilder(shape);
+    startNanos = workspace.loop().nanos();
+    fences = new int[shape.partitions()][];
+    planes = new long[order.residentPlanes][shape.partitions()][];
     chargesLeft = source.advance();
     check(chargesLeft, "no run is empty");
   }
 
-  static void write(
-      Workspace workspace, Run.Extent extent, Supplier<Cursor> source, Consumer<Run> done) {
-    FrameFile file = workspace.create("charges");
-    workspace.compute(
-        () -> new RunWriter(workspace, file, extent, source.get()), writer -> writer.step(done));
+  static void write(Workspace workspace, Order order, Consumer<Run> done) {
+    FrameFile file = workspace.createNamed(order.extent.fileName());
+    workspace.compute(() -> new RunWriter(workspace, file, order), writer -> writer.step(done));
   }
 
   private void step(Consumer<Run> done) {
@@ -42,38 +65,83 @@ final class RunWriter {
         this::addFrames,
         complete -> {
           if (complete) {
-            file.finish(() -> done.accept(new Run(file, extent, fences, filter, null)));
+            file.finish(() -> done.accept(toRun()));
           } else {
-            file.flush(() -> step(done));
+            file.flush(() -> workspace.after(pauseNanos(), () -> step(done)));
           }
         });
   }
 
+  private long pauseNanos() {
+    double progress = (double) chargesWritten / order.extent.puts();
+    long elapsedNanos = workspace.loop().nanos() - startNanos;
+    return Math.clamp((long) (progress * order.durationNanos) - elapsedNanos, 0, MAX_PAUSE_NANOS);
+  }
+
   /** Returns whether the run is complete. */
   private boolean addFrames() {
-    while (!file.wantsFlush()) {
-      if (chargesLeft) {
+    while (!file.wantsFlush() && partition < shape.partitions()) {
+      if (nextChargeIsInPartition()) {
         addPage();
-      } else if (fences.length == 0) {
-        fences = pageFences.build().toArray();
-        file.addWords(fences, 0);
+      } else if (partitions.size() == partition) {
+        addFences();
+      } else if (planesWritten < shape.planes()) {
+        addPlanes();
       } else {
-        filter.writeChunk(chunksWritten++, file);
-        if (chunksWritten == filter.chunkCount()) {
-          return true;
-        }
+        endPartition();
       }
     }
-    return false;
+    return partition == shape.partitions();
+  }
+
+  private boolean nextChargeIsInPartition() {
+    return chargesLeft && shape.partitionOf(source.high) == partition;
   }
 
   private void addPage() {
-    pageFences.add(Run.fenceOf(source.high));
+    firstSlots.add(shape.slotOf(source.high));
     do {
       page.add(source);
       filter.add(source.high, source.low);
+      chargesWritten++;
       chargesLeft = source.advance();
-    } while (chargesLeft && page.hasRoom());
+    } while (nextChargeIsInPartition() && page.hasRoom());
     page.moveTo(file);
+  }
+
+  private void addFences() {
+    fences[partition] = firstSlots.build().toArray();
+    long position = partition == 0 ? 0 : Run.startAfter(shape, partitions.getLast());
+    partitions.add(new Page.Range(position, fences[partition].length));
+    file.add(Run.payloadOf(fences[partition]));
+  }
+
+  private void addPlanes() {
+    for (long[] plane : filter.solve(planesWritten)) {
+      file.add(Run.payloadOf(plane));
+      if (planesWritten < planes.length) {
+        planes[planesWritten][partition] = plane;
+      }
+      planesWritten++;
+    }
+  }
+
+  private void endPartition() {
+    if (++partition < shape.partitions()) {
+      Page.Range last = partitions.getLast();
+      long paddingBytes = Run.startAfter(shape, last) - Run.endOf(shape, last);
+      file.add(new byte[(int) paddingBytes - FrameFile.HEADER_BYTES]);
+      filter.clear();
+      firstSlots = IntStream.builder();
+      planesWritten = 0;
+    }
+  }
+
+  private Run toRun() {
+    check(!chargesLeft, "a run's charges are in the order of their keys");
+    var run = new Run(file, order.extent, partitions);
+    run.keep(fences);
+    run.keep(new Filter(shape, planes));
+    return run;
   }
 }

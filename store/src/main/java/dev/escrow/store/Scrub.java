@@ -2,6 +2,7 @@ package dev.escrow.store;
 
 import dev.escrow.core.bytes.MalformedException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,9 +13,12 @@ final class Scrub {
 
   private final Workspace workspace;
   private final String folder;
+  private final Predicate<String> chosenNames;
   private final Consumer<Boolean> sound;
 
-  Scrub(Workspace workspace, String folder, Consumer<Boolean> sound) {
+  Scrub(
+      Workspace workspace, String folder, Predicate<String> chosenNames, Consumer<Boolean> sound) {
+    this.chosenNames = chosenNames;
     this.workspace = workspace;
     this.folder = folder;
     this.sound = sound;
@@ -36,8 +40,9 @@ final class Scrub {
       return;
     }
     FrameFile file = manifest.files().get(number);
+    boolean chosen = chosenNames.test(file.name());
     workspace.compute(
-        () -> file.scrub(position, STEP_BYTES),
+        () -> chosen ? file.scrub(position, STEP_BYTES) : file.size(),
         end -> {
           if (end < file.size()) {
             step(manifest, number, end);

@@ -1,6 +1,6 @@
 package dev.escrow.store;
 
-import dev.escrow.core.Charge;
+import dev.escrow.core.IdKind;
 import dev.escrow.core.Image;
 import dev.escrow.core.Key;
 import dev.escrow.core.Shelf;
@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,20 +27,63 @@ public final class Store {
    * Sizes. They change speed and memory but never an answer, so nodes need not agree on them.
    *
    * @param tableCharges how many charges gather in memory before they are written
-   * @param filterBytes the memory for filters, which want 3 bytes for each retained charge
+   * @param filterBytes the memory for filters; with less of it, lookups read the disk more often
    * @param spoolBytes how much of one spool gathers in memory before it is written
    * @param scrubBytes a checkpoint up to this size is read in full when it is restored
    */
   public record Settings(int tableCharges, long filterBytes, int spoolBytes, long scrubBytes) {
+    /** The system property {@code escrow.filterBytes} overrides the filters' share of the heap. */
     public static final Settings DEFAULTS =
-        new Settings(1 << 20, Runtime.getRuntime().maxMemory() / 3, 4 << 20, 256 << 20);
+        new Settings(
+            1 << 20,
+            Long.getLong("escrow.filterBytes", filterBytesIn(Runtime.getRuntime().maxMemory())),
+            4 << 20,
+            256 << 20);
+
+    /** The filters' share of a heap: most of what the ledger and the callers' requests leave. */
+    public static long filterBytesIn(long heapBytes) {
+      return Math.max(heapBytes / 3, (heapBytes - (3L << 29)) / 100 * 85);
+    }
+  }
+
+  /**
+   * The stored request IDs, for operators.
+   *
+   * @param ids how many take up room, expired ones included until their generation is dropped
+   * @param idsPerSecond the recent rate of redemptions' IDs
+   * @param secondsUntilDiskFull at that rate, or infinity if IDs expire before the disk is full
+   * @param readsPerNewId the pages that a lookup of a new redemption's ID is expected to read
+   * @param loadingFilters whether filters are still being read, as they are after a restart
+   * @param reads the pages that lookups have read in the background since the node started
+   * @param readsOnLoop the pages for which the loop has had to wait since then
+   */
+  public record Usage(
+      long ids,
+      double idsPerSecond,
+      long diskBytes,
+      double secondsUntilDiskFull,
+      long filterBytes,
+      long filterBudgetBytes,
+      double readsPerNewId,
+      boolean loadingFilters,
+      long reads,
+      long readsOnLoop) {
+    public static final Usage NONE =
+        new Usage(0, 0, 0, Double.POSITIVE_INFINITY, 0, 0, 0, false, 0, 0);
+
+    /** Whether lookups need so many reads, for lack of memory, that they slow a leader down. */
+    public boolean lacksMemory() {
+      return !loadingFilters && idsPerSecond * readsPerNewId > Sizing.MOST_READS_PER_SECOND;
+    }
   }
 
   private final Settings settings;
+  private final ReadCounts reads = new ReadCounts();
+  private final List<Charges> chargesByKind;
   private final Shelf shelf = new CurrentShelf();
   private final SortedMap<Integer, SpillingSpool> spools = new TreeMap<>();
   private Workspace workspace;
-  private Charges charges;
+  private Filters filters;
 
   public Store(Host host) {
     this(host, Settings.DEFAULTS);
@@ -48,12 +92,51 @@ public final class Store {
   public Store(Host host, Settings settings) {
     this.settings = settings;
     workspace = new Workspace(host.loop(), host.disk());
-    charges = new Charges(workspace, settings);
+    filters = new Filters(workspace, settings.filterBytes());
+    chargesByKind =
+        IdKind.ALL.stream()
+            .map(_ -> new Charges(settings.tableCharges(), reads, workspace, filters))
+            .toList();
   }
 
-  /** The shelf and its spools stay valid across a restore. */
+  /** The shelf and its parts stay valid across a restore. */
   public Shelf shelf() {
     return shelf;
+  }
+
+  /**
+   * Looks the IDs up without making the loop wait for the disk. It calls {@code done} at once if it
+   * needs no file, and never if the shelf is restored meanwhile.
+   */
+  public void find(IdKind kind, List<Key> ids, Consumer<Findings> done) {
+    chargesByKind.get(kind.ordinal()).find(ids, done);
+  }
+
+  /**
+   * Says that these IDs will soon be looked up on the shelf, with what an earlier {@link #find} of
+   * every one of them found, on any replica. It spares reads of the disk, and changes no answer.
+   */
+  public void prime(IdKind kind, List<Key> ids, Findings findings) {
+    chargesByKind.get(kind.ordinal()).prime(ids, findings);
+  }
+
+  /** The time is the ledger's. */
+  public Usage usage(long nowSecond, long freeDiskBytes) {
+    Forecast forecast = chargesByKind.get(IdKind.REDEMPTION.ordinal()).forecast(nowSecond);
+    return new Usage(
+        chargesByKind.stream().mapToLong(Charges::size).sum(),
+        forecast.idsPerSecond(),
+        chargesByKind.stream()
+            .flatMap(charges -> charges.runs().stream())
+            .mapToLong(run -> run.file().size())
+            .sum(),
+        forecast.secondsToGrowBy(freeDiskBytes),
+        filters.bytes(),
+        settings.filterBytes(),
+        Search.falseMatches(forecast.oldestFirst()),
+        filters.isLoading(),
+        reads.offLoop,
+        reads.onLoop);
   }
 
   /**
@@ -61,15 +144,21 @@ public final class Store {
    * out a full disk, and calls {@code done} once all is durable. One runs at a time.
    */
   public void checkpoint(String folder, Image image, Runnable done) {
-    new Checkpoint(workspace, folder, done).save(charges, spools.values(), image);
+    new Checkpoint(workspace, folder, done).save(chargesByKind, spools.values(), image);
   }
 
   /**
-   * Reads all of a checkpoint in the background, whatever its size, and tells whether it is sound.
-   * If not, the next restore reads all of its own too, since the two may share files.
+   * Reads the chosen files of a checkpoint in the background, whatever their size, and tells
+   * whether they are sound. If not, the next restore reads all of its own too, since the two may
+   * share files.
    */
-  public void verify(String folder, Consumer<Boolean> sound) {
-    new Scrub(workspace, folder, sound).start();
+  public void verify(String folder, Predicate<String> chosenNames, Consumer<Boolean> sound) {
+    new Scrub(workspace, folder, chosenNames, sound).start();
+  }
+
+  /** Whether a checkpoint's file of this name has the same bytes on every node. */
+  public static boolean isNamedUniquely(String name) {
+    return !name.equals(Manifest.NAME);
   }
 
   /**
@@ -81,7 +170,8 @@ public final class Store {
    */
   public Iterator<byte[]> restore(@Nullable String folder) {
     workspace = workspace.startAfresh();
-    charges = new Charges(workspace, settings);
+    filters = new Filters(workspace, settings.filterBytes());
+    chargesByKind.forEach(charges -> charges.reset(workspace, filters));
     spools.values().forEach(spool -> spool.reset(workspace));
     try {
       return folder == null ? Collections.emptyIterator() : load(folder);
@@ -93,7 +183,7 @@ public final class Store {
 
   private Iterator<byte[]> load(String folder) {
     var manifest = new Manifest.Reader(workspace, folder);
-    charges.load(manifest);
+    chargesByKind.forEach(charges -> charges.load(manifest));
     manifest.in().all(() -> loadSpool(manifest));
     FrameFile image = manifest.file();
     List<FrameFile> files = manifest.files();
@@ -119,23 +209,8 @@ public final class Store {
 
   private final class CurrentShelf implements Shelf {
     @Override
-    public @Nullable Charge charge(Key request) {
-      return charges.get(request.high(), request.low());
-    }
-
-    @Override
-    public void expect(Key request) {
-      charges.expect(request.high());
-    }
-
-    @Override
-    public void put(Key request, Charge charge) {
-      charges.put(request.high(), request.low(), charge);
-    }
-
-    @Override
-    public void forgetBefore(long second) {
-      charges.forgetBefore(second);
+    public Shelf.Charges charges(IdKind kind) {
+      return chargesByKind.get(kind.ordinal());
     }
 
     @Override

@@ -3,11 +3,14 @@ package dev.escrow.store;
 import static dev.escrow.core.Invariants.check;
 
 import dev.escrow.core.Charge;
+import dev.escrow.core.Key;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest charges, in memory. It never grows, so it never pauses to rehash.
+ * The newest charges, in memory, and cached answers about older ones. It never grows, so it never
+ * pauses to rehash.
  *
  * <p>Charges are appended to pages, and found through a small index with linear probing. A slot
  * holds a charge's number and a few bits of its key, so a miss and the put after it share one cache
@@ -25,6 +28,9 @@ final class Table {
   private static final int STAMP = 3;
   private static final int WORDS = 4;
 
+  /** Marks the low word of a record that was only cached, and so is not written to a run. */
+  private static final long CACHED = 1L << Integer.SIZE;
+
   /** Fresh memory can take 3 ms a megabyte to touch, so it is taken a little at a time. */
   private static final int PAGE_CHARGES = 1 << 13;
 
@@ -35,8 +41,15 @@ final class Table {
   private final long[][] pages;
 
   private int size;
+  private long firstPut;
+  private long endPut;
+  private long digest;
   private long firstSecond;
   private long lastSecond;
+
+  /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
 
   Table(int capacity) {
     check(capacity > 0 && capacity <= NUMBER_MASK, "a table's charges can be numbered");
@@ -50,29 +63,48 @@ final class Table {
     return capacity;
   }
 
-  int size() {
-    return size;
+  /** Has an empty table continue a history of so many puts, with this {@link Extent#digest}. */
+  void startAt(long puts, long digestSoFar) {
+    firstPut = puts;
+    endPut = puts;
+    digest = digestSoFar;
+  }
+
+  long firstPut() {
+    return firstPut;
+  }
+
+  long endPut() {
+    return endPut;
+  }
+
+  long digest() {
+    return digest;
+  }
+
+  boolean hasPuts() {
+    return endPut > firstPut;
   }
 
   boolean isFull() {
     return size == capacity;
   }
 
-  Run.Extent extent() {
-    return new Run.Extent(size, firstSecond, lastSecond);
+  Extent extent() {
+    return new Extent(firstPut, endPut, digest, firstSecond, lastSecond);
   }
 
-  /** Loads the keys' cache lines, and returns some of them. */
-  long touch(long[] highs, int count) {
+  /** Loads the cache lines of the keys between these positions. */
+  void touch(List<Key> keys, int from, int to) {
     long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += index[homeSlot(highs[i])];
+    for (int i = from; i < to; i++) {
+      sum += index[homeSlot(keys.get(i).high())];
     }
-    return sum;
+    touched += sum;
   }
 
-  @Nullable Charge get(long high, long low) {
-    int entry = index[slotOf(high, low)];
+  @Nullable Charge get(Key key) {
+    int entry = index[slotOf(key)];
     if (entry == EMPTY) {
       return null;
     }
@@ -80,22 +112,40 @@ final class Table {
     return Cursor.charge(words[wordOf(entry) + UNITS], words[wordOf(entry) + STAMP]);
   }
 
-  void put(long high, long low, Charge charge) {
-    if (size == 0) {
+  void put(Key key, Charge charge) {
+    if (!hasPuts()) {
       firstSecond = charge.second();
     }
     lastSecond = charge.second();
-    int slot = slotOf(high, low);
+    endPut++;
+    long stamp = Cursor.stamp(charge.second(), charge.site());
+    digest = mix(mix(mix(digest, key.high()), charge.units()), stamp << 27 ^ (int) key.low());
+    set(slotOf(key), key, 0, charge);
+  }
+
+  private static long mix(long digest, long word) {
+    return Long.rotateLeft((digest ^ word) * 0x9e3779b97f4a7c15L, 29);
+  }
+
+  /** Notes the key's latest charge, which lies elsewhere, unless the table knows the key. */
+  void cache(Key key, Charge charge) {
+    int slot = slotOf(key);
     if (index[slot] == EMPTY) {
-      index[slot] = tagOf(low) | ++size;
+      set(slot, key, CACHED, charge);
+    }
+  }
+
+  private void set(int slot, Key key, long mark, Charge charge) {
+    if (index[slot] == EMPTY) {
+      index[slot] = tagOf(key) | ++size;
       if (pages[size / PAGE_CHARGES] == null) {
         pages[size / PAGE_CHARGES] = new long[WORDS * Math.min(PAGE_CHARGES, capacity + 1)];
       }
     }
     long[] words = pageOf(index[slot]);
     int at = wordOf(index[slot]);
-    words[at + HIGH] = high;
-    words[at + LOW] = low;
+    words[at + HIGH] = key.high();
+    words[at + LOW] = Integer.toUnsignedLong((int) key.low()) | mark;
     words[at + UNITS] = charge.units();
     words[at + STAMP] = Cursor.stamp(charge.second(), charge.site());
   }
@@ -110,20 +160,20 @@ final class Table {
     return this;
   }
 
-  /** For a table that no longer changes. */
+  /** Walks the charges that were put, for a table that no longer changes. */
   Cursor cursor() {
     return new SortingCursor();
   }
 
   /** The key's slot, or the empty one that it would take. */
-  private int slotOf(long high, long low) {
-    int tag = tagOf(low);
-    for (int slot = homeSlot(high); ; slot++) {
+  private int slotOf(Key key) {
+    int tag = tagOf(key);
+    for (int slot = homeSlot(key.high()); ; slot++) {
       int entry = index[slot];
       if (entry == EMPTY
           || ((entry & ~NUMBER_MASK) == tag
-              && pageOf(entry)[wordOf(entry) + HIGH] == high
-              && pageOf(entry)[wordOf(entry) + LOW] == low)) {
+              && pageOf(entry)[wordOf(entry) + HIGH] == key.high()
+              && (int) pageOf(entry)[wordOf(entry) + LOW] == (int) key.low())) {
         return slot;
       }
     }
@@ -133,8 +183,8 @@ final class Table {
     return (int) Math.unsignedMultiplyHigh(high, 2L * capacity);
   }
 
-  private static int tagOf(long low) {
-    return (int) (low >>> 32) & ~NUMBER_MASK;
+  private static int tagOf(Key key) {
+    return (int) key.low() & ~NUMBER_MASK;
   }
 
   private long[] pageOf(int entry) {
@@ -166,7 +216,7 @@ final class Table {
       }
       int at = order[next++];
       high = copies[at + HIGH];
-      low = copies[at + LOW];
+      low = (int) copies[at + LOW];
       units = copies[at + UNITS];
       stamp = copies[at + STAMP];
       return true;
@@ -187,17 +237,18 @@ final class Table {
         order[found] = index[i] & NUMBER_MASK;
         found += Integer.signum(order[found]);
       }
+      count = 0;
       for (int i = 0; i < found; i++) {
         long[] words = pageOf(order[i]);
         int from = wordOf(order[i]);
-        int to = WORDS * i;
+        int to = WORDS * count;
         copies[to + HIGH] = words[from + HIGH];
         copies[to + LOW] = words[from + LOW];
         copies[to + UNITS] = words[from + UNITS];
         copies[to + STAMP] = words[from + STAMP];
+        count += 1 - (int) (words[from + LOW] / CACHED);
       }
       slot = end;
-      count = found;
       next = 0;
     }
 

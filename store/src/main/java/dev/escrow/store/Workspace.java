@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -83,17 +84,25 @@ final class Workspace {
 
   /** Runs work that may read files, off the loop. */
   <T> void compute(Supplier<T> work, Consumer<T> then) {
-    compute(
-        work,
-        then,
-        damage -> {
-          throw fatal(damage);
-        });
+    compute(work, then, this::stop);
   }
 
   <T> void compute(Supplier<T> work, Consumer<T> then, Consumer<MalformedException> damaged) {
+    offload(loop::offload, work, then, damaged);
+  }
+
+  /** Runs a few reads that a caller is waiting for, off the loop. */
+  <T> void read(Supplier<T> work, Consumer<T> then) {
+    offload(loop::offloadReads, work, then, this::stop);
+  }
+
+  private <T> void offload(
+      BiConsumer<Runnable, Runnable> threads,
+      Supplier<T> work,
+      Consumer<T> then,
+      Consumer<MalformedException> damaged) {
     var outcome = new AtomicReference<Runnable>();
-    loop.offload(
+    threads.accept(
         () -> {
           try {
             T result = work.get();
@@ -103,6 +112,15 @@ final class Workspace {
           }
         },
         unlessAbandoned(() -> requireNonNull(outcome.get()).run()));
+  }
+
+  private void stop(MalformedException damage) {
+    throw fatal(damage);
+  }
+
+  /** Runs the task on the loop, unless the workspace is abandoned by then. */
+  void after(long delayNanos, Runnable task) {
+    loop.schedule(delayNanos, unlessAbandoned(task));
   }
 
   /** Runs a repeatable change to the disk off the loop, again and again until there is room. */
@@ -115,7 +133,7 @@ final class Workspace {
           }
           diskRefuses = failure.isPresent();
           if (diskRefuses) {
-            loop.schedule(RETRY_NANOS, unlessAbandoned(() -> write(change, then)));
+            after(RETRY_NANOS, () -> write(change, then));
           } else {
             then.run();
           }

@@ -61,7 +61,7 @@ class DamageTest {
 
   private static boolean isSound(Rig rig) {
     List<Boolean> verdicts = new ArrayList<>();
-    rig.store().verify("saved", verdicts::add);
+    rig.store().verify("saved", _ -> true, verdicts::add);
     rig.settle();
     assertThat(verdicts).hasSize(1);
     return verdicts.getFirst();
@@ -99,14 +99,14 @@ class DamageTest {
   @Test
   void damageFoundByAMergeIsNotCopiedUnderANewChecksum() {
     var rig = new Rig(1, TRUSTING);
-    rig.shelf().put(new Key(1, 1), new Charge(1, 0, 0));
+    rig.charges().put(new Key(1, 1), new Charge(1, 0, 0));
     rig.checkpoint("saved", List.of());
     rig.disk.corrupt(rig.workingFiles("charges").getFirst(), 100);
 
     assertThatThrownBy(
             () -> {
               for (int i = 0; i < 10_000; i++) {
-                rig.shelf().put(new Key(random.nextLong(), i), new Charge(1, 0, 0));
+                rig.charges().put(new Key(random.nextLong(), i), new Charge(1, 0, 0));
                 rig.settle();
               }
             })

@@ -5,13 +5,16 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.escrow.core.Charge;
+import dev.escrow.core.IdKind;
 import dev.escrow.core.Key;
 import dev.escrow.core.Shelf;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * What a shelf should hold, in plain collections. It makes random changes to itself and a shelf.
@@ -19,12 +22,14 @@ import java.util.random.RandomGenerator;
 final class Model {
   private static final int SPOOLS = 3;
 
-  private final Map<Key, Charge> charges = new HashMap<>();
-  private final List<Key> keys = new ArrayList<>();
+  private record Id(IdKind kind, Key key) {}
+
+  private final Map<Id, Charge> charges = new HashMap<>();
+  private final List<Id> ids = new ArrayList<>();
   private final List<List<byte[]>> records = new ArrayList<>();
   private final int[] starts = new int[SPOOLS];
   private long second = 1;
-  private long horizon;
+  private final long[] horizons = new long[IdKind.ALL.size()];
 
   Model() {
     for (int i = 0; i < SPOOLS; i++) {
@@ -35,13 +40,13 @@ final class Model {
   Model copy() {
     var copy = new Model();
     copy.charges.putAll(charges);
-    copy.keys.addAll(keys);
+    copy.ids.addAll(ids);
     for (int i = 0; i < SPOOLS; i++) {
       copy.records.get(i).addAll(records.get(i));
       copy.starts[i] = starts[i];
     }
     copy.second = second;
-    copy.horizon = horizon;
+    System.arraycopy(horizons, 0, copy.horizons, 0, horizons.length);
     return copy;
   }
 
@@ -61,33 +66,47 @@ final class Model {
         starts[spool] = random.nextInt(starts[spool], records.get(spool).size() + 1);
         shelf.spool(spool).trim(starts[spool]);
       } else {
-        horizon += random.nextLong(second - horizon + 1) >> random.nextInt(8);
-        shelf.forgetBefore(horizon);
+        IdKind kind = pickKind(random);
+        long forgettable = second - horizons[kind.ordinal()];
+        horizons[kind.ordinal()] += random.nextLong(forgettable + 1) >> random.nextInt(8);
+        shelf.charges(kind).forgetBefore(horizons[kind.ordinal()]);
+        shelf.charges(kind).keepFor(1L << random.nextInt(4, 20));
       }
     }
   }
 
   private void charge(Shelf shelf, RandomGenerator random) {
-    Key key = pickKey(random);
-    shelf.expect(key);
-    verify(shelf, key);
+    Id id = pickId(random);
+    verify(shelf, id);
     long units = random.nextLong() >>> (random.nextInt(4) == 0 ? random.nextInt(1, 64) : 60);
     var charge = new Charge(units, random.nextInt(30), second);
-    shelf.put(key, charge);
-    if (charges.put(key, charge) == null) {
-      keys.add(key);
+    shelf.charges(id.kind).put(id.key, charge);
+    if (charges.put(id, charge) == null) {
+      ids.add(id);
     }
   }
 
-  /** Mostly new and uniform, but also repeated, or sharing a half with many others. */
-  private Key pickKey(RandomGenerator random) {
-    return switch (keys.isEmpty() ? -1 : random.nextInt(12)) {
-      case 0, 1 -> keys.get(random.nextInt(keys.size()));
-      case 2 -> keys.getLast();
-      case 3 -> new Key(-random.nextInt(2), random.nextLong());
-      case 4 -> new Key(random.nextLong(), 0);
-      default -> new Key(random.nextLong(), random.nextLong());
+  static IdKind pickKind(RandomGenerator random) {
+    return random.nextInt(5) == 0 ? IdKind.PURCHASE : IdKind.REDEMPTION;
+  }
+
+  /** Mostly new and uniform, but also repeated, announced, or sharing a half with many others. */
+  private Id pickId(RandomGenerator random) {
+    return switch (ids.isEmpty() ? -1 : random.nextInt(12)) {
+      case 0, 1 -> ids.get(random.nextInt(ids.size()));
+      case 2 -> ids.getLast();
+      case 3 -> ids.get(ids.size() - 1 - random.nextInt(Math.min(ids.size(), 200)));
+      case 4 -> new Id(pickKind(random), new Key(-random.nextInt(2), random.nextInt()));
+      case 5 -> new Id(pickKind(random), new Key(random.nextLong(), 0));
+      default -> new Id(pickKind(random), new Key(random.nextLong(), random.nextLong()));
     };
+  }
+
+  /** Keys to look up ahead of their use. Later changes are likely to put some of them. */
+  List<Key> announce(IdKind kind, RandomGenerator random) {
+    List<Key> keys = Stream.generate(() -> pickId(random).key).limit(random.nextInt(60)).toList();
+    keys.forEach(key -> ids.add(new Id(kind, key)));
+    return keys;
   }
 
   private void append(Shelf shelf, int spool, RandomGenerator random) {
@@ -110,7 +129,7 @@ final class Model {
   }
 
   void verify(Shelf shelf) {
-    keys.forEach(key -> verify(shelf, key));
+    ids.forEach(id -> verify(shelf, id));
     for (int i = 0; i < SPOOLS; i++) {
       Shelf.Spool spool = shelf.spool(i);
       assertThat(spool.start()).isEqualTo(starts[i]);
@@ -121,15 +140,20 @@ final class Model {
     }
   }
 
-  private void verify(Shelf shelf, Key key) {
-    Charge charge = charges.get(key);
-    assertEquals(charge != null && charge.second() >= horizon ? charge : null, shelf.charge(key));
+  void verify(Shelf shelf, IdKind kind, List<Key> keys) {
+    keys.forEach(key -> verify(shelf, new Id(kind, key)));
+  }
+
+  private void verify(Shelf shelf, Id id) {
+    Charge charge = charges.get(id);
+    boolean kept = charge != null && charge.second() >= horizons[id.kind.ordinal()];
+    assertEquals(kept ? charge : null, shelf.charges(id.kind).get(id.key));
   }
 
   /** Looks up some of the keys and reads each spool, whatever the answers. */
   void askAround(Shelf shelf) {
-    for (int i = 0; i < keys.size(); i += 20) {
-      shelf.charge(keys.get(i));
+    for (int i = 0; i < ids.size(); i += 20) {
+      shelf.charges(ids.get(i).kind).get(ids.get(i).key);
     }
     for (int i = 0; i < SPOOLS; i++) {
       Shelf.Spool spool = shelf.spool(i);
@@ -141,8 +165,8 @@ final class Model {
 
   /** Lets everything go, which should give all the space back. */
   void forgetAll(Shelf shelf) {
-    horizon = ++second;
-    shelf.forgetBefore(horizon);
+    Arrays.fill(horizons, ++second);
+    IdKind.ALL.forEach(kind -> shelf.charges(kind).forgetBefore(second));
     for (int i = 0; i < SPOOLS; i++) {
       starts[i] = records.get(i).size();
       shelf.spool(i).trim(starts[i]);

@@ -2,7 +2,10 @@ package dev.escrow.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.core.IdKind;
+import dev.escrow.core.Key;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -35,6 +38,9 @@ class RandomHistoryTest {
   private static final class History {
     private record Saved(@Nullable String folder, Model model, List<byte[]> image) {}
 
+    private record Found(IdKind kind, List<Key> keys, Findings findings) {}
+
+    private final List<Found> unprimed = new ArrayList<>();
     private final SplittableRandom random;
     private final Rig rig;
     private Model model = new Model();
@@ -57,6 +63,7 @@ class RandomHistoryTest {
       for (int step = 0; step < 300; step++) {
         model.change(rig.shelf(), random, random.nextInt(150));
         rig.world.runFor(Duration.ofNanos(random.nextLong(100_000L << random.nextInt(10))));
+        lookAhead();
         switch (random.nextInt(100)) {
           case 0 -> losePower();
           case 1 -> restoreInPlace();
@@ -69,6 +76,18 @@ class RandomHistoryTest {
       verifyOnAnotherNode();
       verifyNothingLeaks();
       return rig.world.trace();
+    }
+
+    /** Findings are used after any number of puts, flushes and merges, and must still be right. */
+    private void lookAhead() {
+      IdKind kind = Model.pickKind(random);
+      List<Key> keys = model.announce(kind, random);
+      rig.store().find(kind, keys, findings -> unprimed.add(new Found(kind, keys, findings)));
+      if (!unprimed.isEmpty() && random.nextInt(8) > 0) {
+        Found found = unprimed.remove(random.nextInt(unprimed.size()));
+        rig.store().prime(found.kind, found.keys, found.findings);
+        model.verify(rig.shelf(), found.kind, found.keys);
+      }
     }
 
     private void startCheckpoint() {
@@ -106,6 +125,7 @@ class RandomHistoryTest {
       if (!saving) {
         assertThat(rig.restore(saved.folder())).containsExactlyElementsOf(saved.image());
         model = saved.model().copy();
+        unprimed.clear(); // They belong to a history that has been undone.
         model.verify(rig.shelf());
       }
     }

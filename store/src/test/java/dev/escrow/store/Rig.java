@@ -3,7 +3,9 @@ package dev.escrow.store;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.core.IdKind;
 import dev.escrow.core.Image;
+import dev.escrow.core.Key;
 import dev.escrow.core.Shelf;
 import dev.escrow.host.NodeId;
 import dev.escrow.world.Machine;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,27 @@ final class Rig {
 
   Shelf shelf() {
     return store().shelf();
+  }
+
+  Shelf.Charges charges() {
+    return shelf().charges(IdKind.REDEMPTION);
+  }
+
+  Store.Usage usage() {
+    return store().usage(0, 0);
+  }
+
+  Findings find(List<Key> keys) {
+    List<Findings> found = new ArrayList<>();
+    store().find(IdKind.REDEMPTION, keys, found::add);
+    assertThat(world.runUntil(() -> !found.isEmpty(), Duration.ofSeconds(60))).isTrue();
+    return found.getFirst();
+  }
+
+  /** A key that is as uniform as a fingerprint. */
+  static Key key(long number) {
+    var random = new SplittableRandom(number);
+    return new Key(random.nextLong(), random.nextLong());
   }
 
   void settle() {

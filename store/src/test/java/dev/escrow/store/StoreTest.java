@@ -1,45 +1,39 @@
 package dev.escrow.store;
 
+import static dev.escrow.store.Rig.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.escrow.core.Charge;
 import dev.escrow.core.Image;
-import dev.escrow.core.Key;
 import dev.escrow.core.Shelf;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class StoreTest {
   private final Rig rig = new Rig(1, new Store.Settings(1024, 1 << 30, 64 << 10, 0));
   private final Shelf shelf = rig.shelf();
 
-  private static Key key(long number) {
-    var random = new SplittableRandom(number);
-    return new Key(random.nextLong(), random.nextLong());
-  }
-
   @Test
   void aCheckpointKeepsWhatIsForgottenWhileItIsSaved() {
-    shelf.put(key(1), new Charge(5, 0, 10));
+    rig.charges().put(key(1), new Charge(5, 0, 10));
     rig.checkpoint("first", List.of());
-    shelf.put(key(2), new Charge(6, 0, 11));
+    rig.charges().put(key(2), new Charge(6, 0, 11));
 
     rig.store().checkpoint("second", Rig.imageOf(List.of()), () -> {});
-    shelf.put(key(3), new Charge(7, 0, 12));
-    shelf.forgetBefore(12);
+    rig.charges().put(key(3), new Charge(7, 0, 12));
+    rig.charges().forgetBefore(12);
     rig.settle();
     rig.losePower();
     rig.restore("second");
 
-    assertThat(rig.shelf().charge(key(1))).isEqualTo(new Charge(5, 0, 10));
-    assertThat(rig.shelf().charge(key(2))).isEqualTo(new Charge(6, 0, 11));
-    assertThat(rig.shelf().charge(key(3))).isNull();
+    assertThat(rig.charges().get(key(1))).isEqualTo(new Charge(5, 0, 10));
+    assertThat(rig.charges().get(key(2))).isEqualTo(new Charge(6, 0, 11));
+    assertThat(rig.charges().get(key(3))).isNull();
   }
 
   @Test
@@ -80,11 +74,13 @@ class StoreTest {
   void aSteadyLoadKeepsTheDiskAndTheNumberOfFilesBounded() {
     int perSecond = 200;
     int retentionSeconds = 500;
+    rig.charges().keepFor(retentionSeconds);
     for (int second = 0; second < 6 * retentionSeconds; second++) {
       for (int i = 0; i < perSecond; i++) {
-        shelf.put(key((long) second * perSecond + i), new Charge(1 + i % 5, i % 12, second));
+        rig.charges()
+            .put(key((long) second * perSecond + i), new Charge(1 + i % 5, i % 12, second));
       }
-      shelf.forgetBefore(Math.max(0, second - retentionSeconds));
+      rig.charges().forgetBefore(Math.max(0, second - retentionSeconds));
       rig.world.runFor(Duration.ofSeconds(1));
       if (second > 2 * retentionSeconds) {
         assertThat(rig.disk.usedBytes()).isLessThan(2L * 23 * perSecond * retentionSeconds);
@@ -97,11 +93,11 @@ class StoreTest {
   void filtersFarOverTheirBudgetStillGiveRightAnswers() {
     var tight = new Rig(1, new Store.Settings(1024, 12_000, 1024, 0));
     for (int i = 0; i < 30_000; i++) {
-      tight.shelf().put(key(i), new Charge(i, 0, 0));
+      tight.charges().put(key(i), new Charge(i, 0, 0));
       tight.world.runFor(Duration.ofMillis(1));
     }
     for (int i = 0; i < 31_000; i += 7) {
-      assertEquals(i < 30_000 ? new Charge(i, 0, 0) : null, tight.shelf().charge(key(i)));
+      assertEquals(i < 30_000 ? new Charge(i, 0, 0) : null, tight.charges().get(key(i)));
     }
   }
 
@@ -171,41 +167,18 @@ class StoreTest {
   }
 
   @Test
-  void aFilterOfSeveralChunksMatchesFewStrangersAndFoldsWithoutLosingAKey() {
-    int keys = 2 * 1_398_000;
-    Filter filter = Filter.forKeys(keys);
-    for (int i = 0; i < keys; i++) {
-      filter.add(key(i).high(), key(i).low());
-    }
-    assertThat(filter.chunkCount()).isEqualTo(2);
-
-    for (int allowedPerMillion : new int[] {150, 5_000, 120_000}) {
-      assertThat(matches(filter, 0, 1_000_000)).isEqualTo(1_000_000);
-      assertThat(matches(filter, keys, 1_000_000)).isLessThan(allowedPerMillion);
-      filter = filter.folded();
-    }
-  }
-
-  private static long matches(Filter filter, long first, long count) {
-    return LongStream.range(first, first + count)
-        .mapToObj(StoreTest::key)
-        .filter(key -> filter.mayHold(key.high(), key.low()))
-        .count();
-  }
-
-  @Test
-  void aRunOfManyFlushesAndFilterChunksSurvivesALossOfPower() {
+  void aRunOfManyFlushesAndPartitionsSurvivesALossOfPower() {
     int charges = 4_400_000;
     var large = new Rig(1, new Store.Settings(4_000_000, 1 << 30, 1024, 1L << 40));
     for (int i = 0; i < charges; i++) {
-      large.shelf().put(key(i), new Charge(i, i % 30, i / 1000));
+      large.charges().put(key(i), new Charge(i, i % 30, i / 1000));
     }
     large.checkpoint("saved", List.of());
     large.losePower();
     large.restore("saved");
 
     for (int i = 0; i < charges; i += 101) {
-      assertEquals(new Charge(i, i % 30, i / 1000), large.shelf().charge(key(i)));
+      assertEquals(new Charge(i, i % 30, i / 1000), large.charges().get(key(i)));
     }
   }
 }

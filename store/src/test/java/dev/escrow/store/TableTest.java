@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.escrow.core.Charge;
+import dev.escrow.core.Key;
 import java.lang.management.ManagementFactory;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -27,15 +28,15 @@ class TableTest {
     long[] keys = new SplittableRandom(1).longs(1 << 15).toArray();
     var table = new Table(keys.length);
     for (int i = 0; i < keys.length; i++) {
-      table.put(keys[i], i, new Charge(i + 1, 0, 0));
+      table.put(new Key(keys[i], i), new Charge(i + 1, 0, 0));
     }
 
     Cursor cursor = table.cursor();
     long lastHigh = 0;
     for (int i = 0; i < keys.length; i++) {
-      assertThat(table.get(keys[i], i)).isEqualTo(new Charge(i + 1, 0, 0));
+      assertThat(table.get(new Key(keys[i], i))).isEqualTo(new Charge(i + 1, 0, 0));
       assertThat(cursor.advance()).isTrue();
-      assertThat(cursor.high).isEqualTo(keys[(int) cursor.low]);
+      assertThat(cursor.high).isEqualTo(keys[cursor.low]);
       assertThat(Long.compareUnsigned(cursor.high, lastHigh)).isPositive();
       lastHigh = cursor.high;
     }

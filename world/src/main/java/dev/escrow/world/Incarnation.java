@@ -87,6 +87,11 @@ final class Incarnation implements Loop, Network {
   }
 
   @Override
+  public void offloadReads(Runnable work, Runnable then) {
+    schedule(machine.disk().readDelayNanos(), () -> offload(work, then));
+  }
+
+  @Override
   public void send(NodeId to, Channel channel, byte[] message) {
     if (!ended)
       processor.send(to, channel, message, () -> world.wires().send(machine, to, channel, message));

@@ -33,6 +33,7 @@ public final class MemoryDisk implements Disk {
   private long usedBytes;
   private long syncNanos = 500_000;
   private long slowdownNanos;
+  private long readDelayNanos;
   private long lastSyncEndsNanos;
   private int powerCycle;
 
@@ -70,6 +71,15 @@ public final class MemoryDisk implements Disk {
   /** Adds to the time of each later sync. A negative amount takes it away again. */
   public void slowDown(long nanos) {
     slowdownNanos += nanos;
+  }
+
+  /** Holds up each later batch of {@linkplain Loop#offloadReads reads that callers wait for}. */
+  public void delayReads(long nanos) {
+    readDelayNanos = nanos;
+  }
+
+  long readDelayNanos() {
+    return readDelayNanos;
   }
 
   public void setCapacity(long bytes) {

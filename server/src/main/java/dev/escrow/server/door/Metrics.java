@@ -7,6 +7,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.core.Reach;
 import dev.escrow.log.ReplicatedLog.Obstacle;
+import dev.escrow.store.Store;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -45,6 +46,7 @@ public final class Metrics {
   private static final int OK = RESULTS.indexOf("ok");
   private static final int REPLAYED = RESULTS.indexOf("replayed");
 
+  private static final double YEAR_SECONDS = 365 * 24 * 60 * 60;
   private static final int FRESH_SCRAPES_PER_SECOND = 20;
 
   private final Counter requests =
@@ -133,6 +135,7 @@ public final class Metrics {
     watched.forEach(gauge -> all.add(gauge.get()));
     view.counters().forEach((name, value) -> all.add(counter(name, value.doubleValue())));
     all.addAll(describe(view));
+    all.addAll(describe(view.status().store()));
     var text = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(all));
@@ -207,6 +210,31 @@ public final class Metrics {
             "The same for the best majority of the site's disks; leader only. From 1 on, new request IDs are turned away.",
             status.progress().majoritySpace().ordinal()),
         gauge("escrow_alarms", "How many alarms /v1/status lists.", view.alarms().size()));
+  }
+
+  private static List<MetricSnapshot> describe(Store.Usage store) {
+    return List.of(
+        gauge("escrow_ids", "Request IDs that this node stores.", (double) store.ids()),
+        gauge("escrow_id_disk_bytes", "Their files, filters included.", (double) store.diskBytes()),
+        gauge("escrow_id_filter_bytes", "Their filters in memory.", (double) store.filterBytes()),
+        gauge(
+            "escrow_id_filter_limit_bytes",
+            "The most that those may take.",
+            (double) store.filterBudgetBytes()),
+        gauge(
+            "escrow_id_filters_loading",
+            "1 while filters are being read, as after a start.",
+            store.loadingFilters() ? 1 : 0),
+        gauge(
+            "escrow_id_expected_reads",
+            "Disk reads that each new ID costs this node when it leads.",
+            store.readsPerNewId()),
+        gauge(
+            "escrow_disk_full_in_seconds",
+            "When IDs will fill the disk at their recent rate; a year if they expire first.",
+            Math.min(YEAR_SECONDS, store.secondsUntilDiskFull())),
+        counter("escrow_id_reads_total", (double) store.reads()),
+        counter("escrow_id_blocking_reads_total", (double) store.readsOnLoop()));
   }
 
   private static MetricSnapshot counter(String name, double value) {

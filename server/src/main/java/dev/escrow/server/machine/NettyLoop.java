@@ -41,11 +41,18 @@ public final class NettyLoop implements Loop, AutoCloseable {
    */
   private static final int REST_PER_WORK = PROCESSORS > 1 ? 0 : 3;
 
+  /** An SSD needs this many reads in flight to reach its rate. */
+  private static final int READERS = 32;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final EventLoop thread = Sockets.threads("loop", 1).next();
   private final ExecutorService workers =
       Executors.newFixedThreadPool(2, Thread.ofPlatform().name("work-", 0).daemon().factory());
+
+  /** This pool starts threads only as it needs them, and wakes the one that worked last. */
+  private final ExecutorService readers = Executors.newWorkStealingPool(READERS);
+
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean turnComing = new AtomicBoolean();
@@ -107,6 +114,19 @@ public final class NettyLoop implements Loop, AutoCloseable {
         });
   }
 
+  @Override
+  public void offloadReads(Runnable work, Runnable then) {
+    readers.execute(
+        () -> {
+          try {
+            work.run();
+            execute(then);
+          } catch (Throwable failure) {
+            execute(() -> fail(failure));
+          }
+        });
+  }
+
   /** Runs the task on the loop and waits for its result. For other threads, while starting up. */
   public <T> T call(Supplier<T> task) {
     return CompletableFuture.supplyAsync(task, this::execute).join();
@@ -159,5 +179,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     stopped = true;
     thread.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly();
     workers.shutdown();
+    readers.shutdown();
   }
 }

@@ -1,14 +1,17 @@
 package dev.escrow.server.machine;
 
 import static dev.escrow.core.Invariants.check;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.escrow.core.Charge;
+import dev.escrow.core.IdKind;
 import dev.escrow.core.Key;
 import dev.escrow.core.Shelf;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
 import dev.escrow.host.Network;
 import dev.escrow.host.NodeId;
+import dev.escrow.store.Findings;
 import dev.escrow.store.Store;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,20 +20,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * Times what every request does to the store, a miss and then a put, on a real loop and disk.
- * Arguments: an empty folder, and how many millions of IDs to reach. Each line of output covers the
+ * Times what every request does to a leader's store, on a real loop and disk: a lookup in the
+ * background, priming, a miss and a put. Arguments: an empty folder, how many millions of IDs to
+ * reach, the retention in seconds, and the filters' memory in MiB. Each line of output covers the
  * 20 million before it; CPU is the whole process's, so it includes merges and garbage collection.
- * With {@code -Dhints=true} lookups are announced to the shelf. Last come a spool's backlog, a
- * checkpoint and a restore.
+ * Last come a spool's backlog, a checkpoint and a restore.
  */
 final class StoreBenchmark {
   private static final int BATCH = 500;
-  private static final int WINDOW = 25;
-  private static final boolean HINTS = Boolean.getBoolean("hints");
   private static final int IDS_PER_LINE = 20_000_000;
-  private static final int IDS_PER_SECOND = 33_000;
   private static final int RECORD_BYTES = 200;
   private static final int BACKLOG_RECORDS = 10_000_000;
   private static final long SEED = 1;
@@ -38,11 +39,14 @@ final class StoreBenchmark {
   private final Loop loop;
   private final Store store;
   private final Shelf shelf;
+  private final Shelf.Charges charges;
   private final long goal;
+  private final long startNanos = System.nanoTime();
   private final CompletableFuture<Void> finished;
   private final SplittableRandom random = new SplittableRandom(SEED);
   private final long[] batchNanos = new long[IDS_PER_LINE / BATCH];
   private long ids;
+  private long lineStartReads;
   private long lineStartNanos = System.nanoTime();
   private long lineStartCpuNanos = cpuNanos();
 
@@ -50,6 +54,7 @@ final class StoreBenchmark {
     this.loop = loop;
     this.store = store;
     this.shelf = store.shelf();
+    this.charges = shelf.charges(IdKind.REDEMPTION);
     this.goal = goal;
     this.finished = finished;
   }
@@ -58,7 +63,15 @@ final class StoreBenchmark {
     var finished = new CompletableFuture<Void>();
     try (var loop = new NettyLoop(finished::completeExceptionally)) {
       var disk = new FileDisk(Path.of(args[0]), loop);
-      var store = new Store(new Host(new NodeId(0, 0), loop, disk, new NoNetwork()));
+      Store.Settings usual = Store.Settings.DEFAULTS;
+      var settings =
+          new Store.Settings(
+              usual.tableCharges(),
+              Long.parseLong(args[3]) << 20,
+              usual.spoolBytes(),
+              usual.scrubBytes());
+      var store = new Store(new Host(new NodeId(0, 0), loop, disk, new NoNetwork()), settings);
+      store.shelf().charges(IdKind.REDEMPTION).keepFor(Long.parseLong(args[2]));
       long goal = Long.parseLong(args[1]) * 1_000_000;
       loop.execute(new StoreBenchmark(loop, store, goal, finished)::runBatch);
       finished.join();
@@ -67,19 +80,18 @@ final class StoreBenchmark {
   }
 
   private void runBatch() {
+    List<Key> keys =
+        Stream.generate(() -> new Key(random.nextLong(), random.nextLong())).limit(BATCH).toList();
+    store.find(IdKind.REDEMPTION, keys, findings -> apply(keys, findings));
+  }
+
+  private void apply(List<Key> keys, Findings findings) {
     long start = System.nanoTime();
-    Key[] keys = new Key[WINDOW];
-    for (int done = 0; done < BATCH; done += WINDOW) {
-      Arrays.setAll(keys, i -> new Key(random.nextLong(), random.nextLong()));
-      if (HINTS) {
-        for (Key key : keys) {
-          shelf.expect(key);
-        }
-      }
-      for (int i = 0; i < WINDOW; i++) {
-        check(shelf.charge(keys[i]) == null, "a new ID is not found");
-        shelf.put(keys[i], new Charge(1 + i % 5, i % 12, ids / IDS_PER_SECOND));
-      }
+    long second = NANOSECONDS.toSeconds(start - startNanos);
+    store.prime(IdKind.REDEMPTION, keys, findings);
+    for (int i = 0; i < BATCH; i++) {
+      check(charges.get(keys.get(i)) == null, "a new ID is not found");
+      charges.put(keys.get(i), new Charge(1 + i % 5, i % 12, second));
     }
     batchNanos[(int) (ids % IDS_PER_LINE / BATCH)] = System.nanoTime() - start;
     ids += BATCH;
@@ -95,16 +107,21 @@ final class StoreBenchmark {
   }
 
   private void printLine() {
+    Store.Usage usage = store.usage(0, 0);
     Arrays.sort(batchNanos);
     System.out.printf(
-        "%4d million: loop %4d ns, wall %4d ns, CPU %4d ns; batch of %d p99.9 %.2f ms, worst %.1f ms%n",
+        "%4d million: loop %4d ns, wall %4d ns, CPU %4d ns; batch of %d p99.9 %.2f ms, worst %.1f ms; %.3f reads, %.1f bytes of disk, %.1f bits of filter%n",
         ids / 1_000_000,
         Arrays.stream(batchNanos).sum() / IDS_PER_LINE,
         (System.nanoTime() - lineStartNanos) / IDS_PER_LINE,
         (cpuNanos() - lineStartCpuNanos) / IDS_PER_LINE,
         BATCH,
         batchNanos[batchNanos.length * 999 / 1000] / 1e6,
-        batchNanos[batchNanos.length - 1] / 1e6);
+        batchNanos[batchNanos.length - 1] / 1e6,
+        (double) (usage.reads() - lineStartReads) / IDS_PER_LINE,
+        (double) usage.diskBytes() / ids,
+        8.0 * usage.filterBytes() / ids);
+    lineStartReads = usage.reads();
     lineStartNanos = System.nanoTime();
     lineStartCpuNanos = cpuNanos();
   }
@@ -144,7 +161,7 @@ final class StoreBenchmark {
     var again = new SplittableRandom(SEED);
     long start = System.nanoTime();
     for (int i = 0; i < retries; i++) {
-      check(shelf.charge(new Key(again.nextLong(), again.nextLong())) != null, "an ID is kept");
+      check(charges.get(new Key(again.nextLong(), again.nextLong())) != null, "an ID is kept");
     }
     System.out.printf("finding an old ID: %d ns%n", (System.nanoTime() - start) / retries);
   }

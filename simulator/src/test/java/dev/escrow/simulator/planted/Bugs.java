@@ -128,9 +128,16 @@ final class Bugs {
               "past-deadline",
               "An attempt enters the log after its deadline",
               "node/Leader",
-              "nowNanos - attempt.deadlineNanos >= 0",
+              "now - attempt.deadlineNanos >= 0",
               "false",
               "past its deadline"),
+          new Bug(
+              "findings-ignored",
+              "A replica takes an ID for new although the leader found its charge",
+              "store/Charges",
+              "findings.charges().isEmpty() ? null : findings.charges().get(key)",
+              "null",
+              DIVERGED + "|charged_twice|lost"),
           new Bug(
               "half-is-enough",
               "An entry commits on exactly half of an even site",

@@ -1,0 +1,54 @@
+package dev.escrow.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The keys that the ledger will look up on its {@link Shelf} when it applies some frames and
+ * requests. A node uses this to read the disk beforehand. A key that is missing here costs a read
+ * on the loop, and never an answer.
+ */
+public final class EntryIds {
+  private final List<Key> redemptions;
+  private final List<Key> purchases = new ArrayList<>();
+
+  public EntryIds(List<Frame> frames, List<Request> requests) {
+    redemptions = new ArrayList<>(requests.size());
+    for (Frame frame : frames) {
+      frame.records().forEach(record -> MessageCodec.skim(record, this::add));
+    }
+    for (Request request : requests) {
+      RequestId id = request.id();
+      if (id != null) {
+        of(IdKind.of(request)).add(id.key());
+      }
+    }
+  }
+
+  private void add(Message message) {
+    if (message instanceof Message.Payment payment) {
+      redemptions.add(payment.id());
+    } else if (message instanceof Message.Ask ask && !ask.minted()) {
+      redemptions.add(ask.id());
+    }
+  }
+
+  public List<Key> of(IdKind kind) {
+    return kind == IdKind.REDEMPTION ? redemptions : purchases;
+  }
+
+  /** The further keys that the ledger will look up once it has found these charges. */
+  public List<Key> following(IdKind kind, Map<Key, Charge> found) {
+    List<Key> further = new ArrayList<>();
+    if (kind == IdKind.REDEMPTION && !found.isEmpty()) {
+      for (Key id : redemptions) {
+        Charge first = found.get(id);
+        if (first != null) {
+          further.addAll(RequestIds.keysFollowing(id, first));
+        }
+      }
+    }
+    return further;
+  }
+}

@@ -1,0 +1,105 @@
+package dev.escrow.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Catching up when the state is far larger than the log between two checkpoints. */
+class LargeStateTest {
+  private static final int FILE_BYTES = 1 << 20;
+  private static final int FILES = 8;
+  private static final long STATE_BYTES = (long) FILES * FILE_BYTES;
+  private static final int ENTRIES_PER_FILE = 1000;
+
+  private final Site site = new Site(1, 3);
+  private int away;
+  private long fetchedBytes;
+
+  private void foundAndStopAFollower(Tally.Bulk bulk) {
+    site.settings = new RaftLog.Settings(32 << 10, 4 << 10, 64 << 10, FILE_BYTES);
+    site.bulk = bulk;
+    site.entryBytes = 1000;
+    site.found().awaitEntries(300);
+    away = site.followers().getFirst();
+    site.machine(away).kill();
+    site.world
+        .wires()
+        .filter(
+            (from, to, _, message) -> {
+              boolean byCatchUp = to.number() == away && from.number() != site.leader();
+              fetchedBytes += byCatchUp ? message.length : 0;
+              return false;
+            });
+  }
+
+  private void missEntriesAndRecover(int entries) {
+    for (int left = entries; left > 0; left -= 100) {
+      site.awaitEntries(100);
+    }
+    site.machine(away).start();
+    site.awaitRecovery();
+  }
+
+  @Test
+  void aNodeThatMissedManyCheckpointsFetchesOnlyEntries() {
+    foundAndStopAFollower(new Tally.Bulk(FILE_BYTES, ENTRIES_PER_FILE, FILES));
+
+    missEntriesAndRecover(800);
+
+    assertThat(site.tally(away).restores).as("its own checkpoint, and no copy").isEqualTo(1);
+    assertThat(fetchedBytes).isBetween(700_000L, 1_200_000L);
+  }
+
+  @Test
+  void aRestartDeletesTheArchivedLog() {
+    foundAndStopAFollower(new Tally.Bulk(FILE_BYTES, ENTRIES_PER_FILE, FILES));
+    assertThat(site.disk(away).list(Segment.ARCHIVE)).isNotEmpty();
+    String oldest = site.disk(away).list(Segment.ARCHIVE).getFirst();
+
+    missEntriesAndRecover(0);
+
+    assertThat(site.disk(away).list(Segment.ARCHIVE)).doesNotContain(oldest);
+  }
+
+  @Test
+  void aCopySkipsTheFilesThatTheNodeHasAndVerifiesOnlyTheOthers() {
+    foundAndStopAFollower(new Tally.Bulk(FILE_BYTES, ENTRIES_PER_FILE, FILES));
+
+    missEntriesAndRecover(2 * ENTRIES_PER_FILE);
+
+    assertThat(site.tally(away).restores).isEqualTo(2);
+    assertThat(fetchedBytes).isBetween(2L * FILE_BYTES, 3L * FILE_BYTES);
+    assertThat(site.tally(away).verifiedBytes).isBetween(2L * FILE_BYTES, 3L * FILE_BYTES);
+    assertThat(site.disk(away).list("incoming/")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 10})
+  void aCopyNeedsNoRoomForTwoStates(int missedFiles) {
+    foundAndStopAFollower(new Tally.Bulk(FILE_BYTES, ENTRIES_PER_FILE, FILES));
+    site.disk(away).setCapacity(STATE_BYTES + 3 * FILE_BYTES);
+
+    missEntriesAndRecover(missedFiles * ENTRIES_PER_FILE);
+
+    assertThat(site.ready(away)).isTrue();
+  }
+
+  @Test
+  void aCopyResumesAfterEachLossOfPower() {
+    int fileBytes = 48 << 20;
+    foundAndStopAFollower(new Tally.Bulk(fileBytes, Integer.MAX_VALUE, 1));
+    site.awaitEntries(1000);
+    site.wipeAndRestart(away);
+    for (int crash = 1; crash <= 3; crash++) {
+      long goalBytes = crash * (14L << 20);
+      site.awaitMillis("the copy gets on", () -> fetchedBytes > goalBytes);
+      site.machine(away).losePower();
+      site.machine(away).start();
+    }
+    site.awaitRecovery();
+
+    assertThat(fetchedBytes).isLessThan(fileBytes + 3 * (5L << 20));
+  }
+}

@@ -1,0 +1,65 @@
+package dev.escrow.node;
+
+import dev.escrow.core.EntryIds;
+import dev.escrow.core.IdKind;
+import dev.escrow.core.Key;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.store.Findings;
+import dev.escrow.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * What the store holds for the request IDs of one log entry. The leader looks them up in the
+ * background before it proposes the entry, and writes what it found after the entry's own bytes.
+ * Every replica caches that before it applies the entry. So only the leader reads its disk for IDs,
+ * and no node's loop waits for the disk.
+ *
+ * @param findings one for each {@link IdKind}
+ */
+record IdPrefetch(EntryIds ids, List<Findings> findings) {
+  /** Calls {@code done} at once if the store needs no file for this. */
+  static void lookUp(Store store, EntryIds ids, Consumer<IdPrefetch> done) {
+    new IdPrefetch(ids, new ArrayList<>()).lookUpNextKind(store, done);
+  }
+
+  private void lookUpNextKind(Store store, Consumer<IdPrefetch> done) {
+    if (findings.size() == IdKind.ALL.size()) {
+      done.accept(this);
+      return;
+    }
+    IdKind kind = IdKind.ALL.get(findings.size());
+    store.find(
+        kind,
+        ids.of(kind),
+        first ->
+            store.find(
+                kind,
+                ids.following(kind, first.charges()),
+                further -> {
+                  findings.add(first.and(further));
+                  lookUpNextKind(store, done);
+                }));
+  }
+
+  /** The IDs must be those that were looked up, or some of them. */
+  static IdPrefetch decode(EntryIds ids, Decoder in) {
+    return new IdPrefetch(ids, IdKind.ALL.stream().map(_ -> Findings.decode(in)).toList());
+  }
+
+  Encoder encode(Encoder out) {
+    findings.forEach(found -> found.encode(out));
+    return out;
+  }
+
+  void prime(Store store) {
+    for (IdKind kind : IdKind.ALL) {
+      Findings found = findings.get(kind.ordinal());
+      List<Key> further = ids.following(kind, found.charges());
+      store.prime(kind, ids.of(kind), found);
+      store.prime(kind, further, found);
+    }
+  }
+}

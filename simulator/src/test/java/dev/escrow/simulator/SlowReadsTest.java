@@ -1,0 +1,79 @@
+package dev.escrow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.store.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The leader looks IDs up before they enter the log, and its disk may be slow to answer. */
+class SlowReadsTest {
+  private static final int JOBS = 2_000;
+  private static final Store.Settings LITTLE_MEMORY = new Store.Settings(64, 1 << 10, 4 << 10, 0);
+
+  private static LoneSite withJobs(int nodes) {
+    var site = new LoneSite(1, nodes, LITTLE_MEMORY);
+    site.buy(2 * JOBS);
+    assertThat(site.redeem(JOBS)).containsOnly(yes(false));
+    return site;
+  }
+
+  private static Reply yes(boolean replayed) {
+    return new Reply.Yes(1, LoneSite.NAME, replayed);
+  }
+
+  private static void delayReads(LoneSite site, int node, long millis) {
+    site.disk(node).delayReads(Duration.ofMillis(millis).toNanos());
+  }
+
+  @Test
+  void followersAnswerNoSlowerForTheirOwnSlowReads() {
+    LoneSite site = withJobs(3);
+    site.members().stream().filter(n -> n != site.leader()).forEach(n -> delayReads(site, n, 60_000));
+
+    assertThat(site.redeem(JOBS)).containsOnly(yes(true));
+  }
+
+  @Test
+  void anIdThatIsChargedWhileItsRetryIsLookedUpCountsOnce() {
+    LoneSite site = withJobs(3);
+    delayReads(site, site.leader(), 100);
+
+    CompletableFuture<Reply> first = site.send(site.leader(), LoneSite.job(JOBS));
+    site.pass(50);
+    CompletableFuture<Reply> retry = site.send(site.leader(), LoneSite.job(JOBS));
+    site.pass(1000);
+
+    assertThat(List.of(first.join(), retry.join())).containsExactly(yes(false), yes(true));
+  }
+
+  @Test
+  void aLeaderWhoseReadsHangHandsOver() {
+    LoneSite site = withJobs(3);
+    site.pass(5000);
+    int slow = site.leader();
+    delayReads(site, slow, 60_000);
+
+    assertThat(site.ask(slow, LoneSite.job(7))).isEqualTo(yes(true));
+    assertThat(site.leader()).isNotEqualTo(slow);
+  }
+
+  @Test
+  void anAttemptWhoseDeadlinePassesDuringTheLookupDoesNotEnterTheLog() {
+    LoneSite site = withJobs(1);
+    delayReads(site, 0, 3_000);
+    CompletableFuture<Reply> attempt = site.send(0, LoneSite.job(JOBS));
+    site.pass(100);
+    delayReads(site, 0, 0);
+    site.pass(4000);
+
+    assertThat(attempt.join()).isInstanceOf(Reply.Problem.class);
+    assertThat(site.ask(0, Call.lookup(LoneSite.ACCOUNT, "job-" + JOBS)))
+        .isInstanceOfSatisfying(Reply.Problem.class, no -> assertThat(no.code()).isEqualTo(Code.NOT_FOUND));
+  }
+}

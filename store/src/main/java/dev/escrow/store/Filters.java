@@ -1,0 +1,166 @@
+package dev.escrow.store;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/**
+ * Shares one budget of memory among the {@link Filter}s of all runs, and loads their planes in the
+ * background.
+ *
+ * <p>A lookup probes every run, and a plane halves a run's false matches at a cost that grows with
+ * the run. So the fewest reads come from giving a run one plane less for each doubling of its size
+ * (Dayan, Athanassoulis and Idreos, 2017). A smaller budget costs more reads, and never an answer.
+ */
+final class Filters {
+  /**
+   * Planes are loaded only up to this share of the budget, so that none is dropped again at once.
+   */
+  private static final double LOADING_SHARE = 0.95;
+
+  private static final int PARTITIONS_PER_STEP = 16;
+
+  private final Workspace workspace;
+  private final long budgetBytes;
+  private final List<Run> runs = new ArrayList<>();
+
+  /** The runs that merges are writing, whose filters take up memory beside those of the inputs. */
+  private final List<Shape> reserved = new ArrayList<>();
+
+  private boolean loading;
+
+  Filters(Workspace workspace, long budgetBytes) {
+    this.workspace = workspace;
+    this.budgetBytes = budgetBytes;
+  }
+
+  /** How many planes of each shape fit in so many bytes, with the fewest false matches in all. */
+  static int[] share(List<Shape> shapes, long bytes) {
+    int[] planes = shapes.stream().mapToInt(Shape::planes).toArray();
+    long excess = shapes.stream().mapToLong(s -> s.planes() * s.planeBytes()).sum() - bytes;
+    while (excess > 0) {
+      int cheapest = 0;
+      long greatest = 0;
+      for (int i = 0; i < planes.length; i++) {
+        long bytesPerMatch = planes[i] == 0 ? 0 : shapes.get(i).planeBytes() << planes[i];
+        if (bytesPerMatch > greatest) {
+          greatest = bytesPerMatch;
+          cheapest = i;
+        }
+      }
+      planes[cheapest]--;
+      excess -= shapes.get(cheapest).planeBytes();
+    }
+    return planes;
+  }
+
+  long bytes() {
+    return runs.stream().mapToLong(run -> run.filter().bytes()).sum();
+  }
+
+  /** Whether planes that there is room for are still being read, as they are after a restart. */
+  boolean isLoading() {
+    return loading;
+  }
+
+  void add(List<Run> added) {
+    runs.addAll(added);
+    rebalance();
+  }
+
+  /** The memory is shared out again when the next run is added. */
+  void remove(List<Run> removed) {
+    runs.removeAll(removed);
+  }
+
+  /** Makes room for a run that is about to be written, and returns how many planes it may keep. */
+  int reserve(Shape shape) {
+    reserved.add(shape);
+    rebalance();
+    return share(shapes(), budgetBytes)[runs.size() + reserved.size() - 1];
+  }
+
+  void addReserved(Run run) {
+    reserved.remove(run.shape());
+    add(List.of(run));
+  }
+
+  private List<Shape> shapes() {
+    return Stream.concat(runs.stream().map(Run::shape), reserved.stream()).toList();
+  }
+
+  private void rebalance() {
+    int[] most = share(shapes(), budgetBytes);
+    for (int i = 0; i < runs.size(); i++) {
+      Filter filter = runs.get(i).filter();
+      if (filter.planes().length > most[i]) {
+        runs.get(i).keep(filter.firstPlanes(most[i]));
+      }
+    }
+    if (!loading) {
+      loadNext();
+    }
+  }
+
+  /** Loads the plane that saves the most reads for its size, so that lookups speed up soonest. */
+  private void loadNext() {
+    int[] wanted = share(shapes(), (long) (LOADING_SHARE * budgetBytes));
+    List<Run> lacking = new ArrayList<>();
+    for (int i = 0; i < runs.size(); i++) {
+      if (!runs.get(i).hasFences() || runs.get(i).filter().planes().length < wanted[i]) {
+        lacking.add(runs.get(i));
+      }
+    }
+    loading = !lacking.isEmpty();
+    lacking.stream()
+        .min(comparingLong(run -> run.shape().planeBytes() << run.filter().planes().length))
+        .ifPresent(this::loadMoreOf);
+  }
+
+  private void loadMoreOf(Run run) {
+    int partitions = run.shape().partitions();
+    int plane = run.filter().planes().length;
+    run.file().retain();
+    if (!run.hasFences()) {
+      load(run, new int[partitions][], 0, run::readFences, run::keep);
+      return;
+    }
+    load(
+        run,
+        new long[partitions][],
+        0,
+        partition -> run.readPlane(partition, plane),
+        loaded -> {
+          if (run.filter().planes().length == plane) { // Planes may have been dropped meanwhile.
+            run.keep(run.filter().withPlane(loaded));
+          }
+        });
+  }
+
+  private <T> void load(Run run, T[] parts, int first, IntFunction<T> read, Consumer<T[]> done) {
+    int end = Math.min(parts.length, first + PARTITIONS_PER_STEP);
+    workspace.compute(
+        () -> {
+          T[] filled = Arrays.copyOf(parts, parts.length);
+          for (int partition = first; partition < end; partition++) {
+            filled[partition] = read.apply(partition);
+          }
+          return filled;
+        },
+        filled -> {
+          if (end < filled.length) {
+            load(run, filled, end, read, done);
+          } else {
+            done.accept(filled);
+            run.file().release();
+            loading = false;
+            rebalance();
+          }
+        });
+  }
+}

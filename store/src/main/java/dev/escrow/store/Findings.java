@@ -1,0 +1,48 @@
+package dev.escrow.store;
+
+import dev.escrow.core.Charge;
+import dev.escrow.core.Key;
+import dev.escrow.core.Topology;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * What the leader found when it looked up an entry's request IDs, before it proposed the entry. The
+ * entry carries this to every replica, so that none has to read its disk in order to apply it.
+ *
+ * <p>Findings describe committed history, which never changes. Old findings are therefore still
+ * true, and a replica only has to add the charges that were put since.
+ *
+ * @param puts how many charges had ever been put when the lookup began
+ * @param charges the IDs that had a charge. Every other ID that was looked up had none
+ */
+public record Findings(long puts, Map<Key, Charge> charges) {
+  /** These findings together with those of a later lookup of other IDs. */
+  public Findings and(Findings later) {
+    Map<Key, Charge> both = new LinkedHashMap<>(charges);
+    later.charges.forEach(both::putIfAbsent);
+    return new Findings(puts, both);
+  }
+
+  public void encode(Encoder out) {
+    out.count(puts)
+        .all(
+            charges.entrySet(),
+            found -> {
+              found.getKey().encode(out);
+              Charge charge = found.getValue();
+              out.count(charge.units()).count(charge.site()).count(charge.second());
+            });
+  }
+
+  public static Findings decode(Decoder in) {
+    Findings findings = new Findings(in.count(), new LinkedHashMap<>());
+    in.repeat(
+        () ->
+            findings.charges.put(
+                Key.decode(in), new Charge(in.count(), in.below(Topology.MAX_SITES), in.count())));
+    return findings;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.escrow.store;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * What a steady rate of new request IDs needs of each node of a site, at the worst moment of the
+ * merge cycle: every window has all of its runs, and a generation is being merged.
+ *
+ * @param keptSeconds how long an ID is kept, which is a little more than the retention period
+ */
+public record Sizing(double idsPerSecond, long keptSeconds) {
+  /** A charge with its share of fences and filter. It measures between 13 and 14.5. */
+  static final double DISK_BYTES_PER_ID = 14;
+
+  /** What an ordinary SSD sustains with room to spare. Beyond this, callers begin to wait. */
+  public static final double MOST_READS_PER_SECOND = 50_000;
+
+  /** No site commits more. */
+  private static final long HIGHEST_RATE = 1_000_000;
+
+  /** The log, two checkpoints of the accounts, and a backlog for other sites after a long cut. */
+  private static final long OTHER_DISK_BYTES = 12L << 30;
+
+  /** The highest rate of IDs whose needs are met, to within a twentieth. */
+  public static long highestRate(long keptSeconds, Predicate<Sizing> met) {
+    long rate = HIGHEST_RATE;
+    while (rate > 0 && !met.test(new Sizing((double) rate, keptSeconds))) {
+      rate -= Math.ceilDiv(rate, 20);
+    }
+    return rate;
+  }
+
+  /** The oldest generation stays until its last ID has expired. */
+  public long ids() {
+    return (long) (idsPerSecond * keptSeconds) + generationIds();
+  }
+
+  /** A merge needs its output's room, and starts only if twice that is free. */
+  public long diskBytes() {
+    return (long) (DISK_BYTES_PER_ID * (ids() + 2 * generationIds())) + OTHER_DISK_BYTES;
+  }
+
+  /** The pages that the leader reads for each new ID, with this much memory for filters. */
+  public double readsPerId(long filterBytes) {
+    List<Shape> shapes = new ArrayList<>();
+    long keys = generationIds();
+    shapes.addAll(Collections.nCopies(MergePolicy.GENERATIONS, Shape.of(keys)));
+    for (int level = 1; level <= MergePolicy.LEVELS; level++) {
+      keys = Math.ceilDiv(keys, MergePolicy.WINDOWS_PER_LEVEL);
+      shapes.addAll(Collections.nCopies(MergePolicy.WINDOWS_PER_LEVEL, Shape.of(keys)));
+    }
+    int searched = shapes.size();
+    shapes.add(Shape.of(generationIds()));
+    int[] planes = Filters.share(shapes, filterBytes);
+    double reads = 0;
+    for (int run = 0; run < searched; run++) {
+      reads += Filter.falseMatches(planes[run]);
+    }
+    return reads;
+  }
+
+  public boolean fitsMemory(long filterBytes) {
+    return idsPerSecond * readsPerId(filterBytes) <= MOST_READS_PER_SECOND;
+  }
+
+  private long generationIds() {
+    return Math.max(1, (long) (idsPerSecond * keptSeconds / MergePolicy.GENERATIONS));
+  }
+}
