@@ -29,6 +29,7 @@ public final class Main {
           ReopenCommand.class,
           DeclareLostCommand.class,
           SimulateCommand.class,
+          SizeCommand.class,
           InitCommand.class,
           NodeCommand.class,
           TrainCommand.class,

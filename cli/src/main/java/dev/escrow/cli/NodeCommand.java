@@ -1,6 +1,7 @@
 package dev.escrow.cli;
 
 import dev.escrow.core.Digest;
+import dev.escrow.core.IdKind;
 import dev.escrow.core.Rules;
 import dev.escrow.node.Node;
 import dev.escrow.server.NodeBackend;
@@ -9,6 +10,8 @@ import dev.escrow.server.Settings;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.Editions;
 import dev.escrow.simulator.Rehearsal;
+import dev.escrow.store.Sizing;
+import dev.escrow.store.Store;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -68,6 +71,13 @@ final class NodeCommand implements Callable<Void> {
               + " reach this node can spend and forge units.")
   boolean insecure;
 
+  @Option(
+      names = "--id-rate",
+      paramLabel = "N",
+      description =
+          "The new IDs a second that this site must sustain (see escrow size). The node warns at its start if its machine is too small for that.")
+  double idRate = 1;
+
   @Override
   public Void call() throws InterruptedException {
     // A cut may take DNS with it. Peers' last known addresses must do until it is back.
@@ -86,10 +96,27 @@ final class NodeCommand implements Callable<Void> {
             host -> new NodeBackend(new Node(file.cluster(), host, Node.Settings.DEFAULT)),
             NodeCommand::halt);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server)));
+    reportCapacity(file);
     var editions = new Editions(config, file, file.find(name));
     while (true) {
       Thread.sleep(Duration.ofSeconds(1));
       editions.next().ifPresent(server::reconfigure);
+    }
+  }
+
+  private void reportCapacity(ClusterFile file) {
+    long keptSeconds = IdKind.REDEMPTION.keptSeconds(file.topology().retentionSeconds());
+    long filterBytes = Store.Settings.DEFAULTS.filterBytes();
+    long diskBytes = data.toFile().getTotalSpace();
+    long byMemory = Sizing.highestRate(keptSeconds, sizing -> sizing.fitsMemory(filterBytes));
+    long byDisk = Sizing.highestRate(keptSeconds, sizing -> sizing.diskBytes() <= diskBytes);
+    var log = LoggerFactory.getLogger(Server.class);
+    log.info(
+        "This node's memory sustains {} new request IDs a second, and its disk {}",
+        byMemory,
+        byDisk);
+    if (Math.min(byMemory, byDisk) < idRate) {
+      log.warn("This machine is too small for {} IDs a second; see escrow size", (long) idRate);
     }
   }
 

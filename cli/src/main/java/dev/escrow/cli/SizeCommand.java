@@ -1,0 +1,76 @@
+package dev.escrow.cli;
+
+import dev.escrow.core.IdKind;
+import dev.escrow.core.Topology;
+import dev.escrow.store.Sizing;
+import dev.escrow.store.Store;
+import java.util.List;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "size",
+    description = "Work out the memory and disk that each node of a site needs for request IDs.",
+    showDefaultValues = true,
+    footer = {"", "Example: ./escrow size --rate 107000 --average 56000"})
+final class SizeCommand implements Runnable {
+  /** The launcher's share of a machine's memory for the heap. */
+  private static final double HEAP_SHARE = 0.75;
+
+  private record Machine(int memoryGib, double readsPerId, long readsPerSecond, boolean enough) {}
+
+  private record Needs(long ids, long diskBytes, List<Machine> machines) {}
+
+  @Option(
+      names = "--rate",
+      required = true,
+      paramLabel = "N",
+      description =
+          "New IDs a second at the site's peak: its own redemptions, and those with callers' own"
+              + " IDs that other sites make on the accounts that it stewards.")
+  double rate;
+
+  @Option(
+      names = "--average",
+      paramLabel = "N",
+      description = "The same, averaged over the retention period; 0 means the peak's.")
+  double average;
+
+  @Option(names = "--retention", paramLabel = "SECONDS", description = "retention_s.")
+  long retentionSeconds = Topology.DEFAULT_RETENTION_SECONDS;
+
+  @Mixin Output output = new Output();
+
+  @Override
+  public void run() {
+    if (!(rate > 0 && average >= 0 && average <= rate && retentionSeconds > 0)) {
+      throw new IllegalArgumentException(
+          "the rate and retention must be positive, and the average no more than the rate");
+    }
+    var sizing =
+        new Sizing(average > 0 ? average : rate, IdKind.REDEMPTION.keptSeconds(retentionSeconds));
+    List<Machine> machines =
+        IntStream.of(2, 4, 8, 12, 16, 24, 32).mapToObj(gib -> machine(sizing, gib)).toList();
+    var text = new StringBuilder();
+    text.append(
+        "Each node stores up to %,d million IDs, and needs a disk of %,d GB.%n%n"
+            .formatted(sizing.ids() / 1_000_000, Math.ceilDiv(sizing.diskBytes(), 1_000_000_000)));
+    text.append("Memory   Reads for each ID   Reads a second at the leader");
+    for (Machine m : machines) {
+      text.append(
+          "%n%2d GiB %19.3f %,30d   %s"
+              .formatted(
+                  m.memoryGib, m.readsPerId, m.readsPerSecond, m.enough ? "enough" : "too little"));
+    }
+    output.print(new Needs(sizing.ids(), sizing.diskBytes(), machines), text.toString());
+  }
+
+  private Machine machine(Sizing sizing, int memoryGib) {
+    long heapBytes = (long) (HEAP_SHARE * ((long) memoryGib << 30));
+    double readsPerId = sizing.readsPerId(Store.Settings.filterBytesIn(heapBytes));
+    long reads = Math.round(rate * readsPerId);
+    return new Machine(memoryGib, readsPerId, reads, reads <= Sizing.MOST_READS_PER_SECOND);
+  }
+}
