@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.escrow.bench.wan.Injector;
+import dev.escrow.core.Topology;
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.ClusterFile.Member;
@@ -61,13 +62,20 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns once every node is ready. */
   public static LocalCluster start(Path folder, Layout layout, Extra... extras)
       throws IOException, InterruptedException {
+    return start(folder, layout, Topology.DEFAULT_RETENTION_SECONDS, extras);
+  }
+
+  public static LocalCluster start(
+      Path folder, Layout layout, long retentionSeconds, Extra... extras)
+      throws IOException, InterruptedException {
     FileChannel lock = lock(folder);
     // One left by a demo that was killed would tell scripts that this cluster is ready already.
     Files.deleteIfExists(folder.resolve("demo.json"));
     String secret = resumeOrMakeSecret(folder.resolve("cluster.json"), layout);
     List<NodeId> ids = layout.nodes();
     var ports = new Ports(ids.size());
-    var file = new ClusterFile(secret, null, null, layout.rttMillis(), ports.sites(layout));
+    var file =
+        new ClusterFile(secret, retentionSeconds, null, layout.rttMillis(), ports.sites(layout));
     file.write(folder.resolve("cluster.json"));
     Path keys = folder.toAbsolutePath().resolve("token-keys.json");
     List<String> security = new ArrayList<>(List.of("--token-keys=" + keys));

@@ -187,6 +187,11 @@ public final class NodeProcess {
     Files.move(folder.resolve(copyName), data());
   }
 
+  /** Of its present life, or -1. */
+  public synchronized long pid() {
+    return process == null ? -1 : process.pid();
+  }
+
   /** The processor time of all its lives so far. */
   public synchronized Duration cpu() {
     return process == null
