@@ -1,9 +1,9 @@
 package dev.escrow.core;
 
-import dev.escrow.core.bytes.Decoder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayList;
 import java.util.List;

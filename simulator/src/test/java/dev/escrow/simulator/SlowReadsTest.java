@@ -34,7 +34,9 @@ class SlowReadsTest {
   @Test
   void followersAnswerNoSlowerForTheirOwnSlowReads() {
     LoneSite site = withJobs(3);
-    site.members().stream().filter(n -> n != site.leader()).forEach(n -> delayReads(site, n, 60_000));
+    site.members().stream()
+        .filter(n -> n != site.leader())
+        .forEach(n -> delayReads(site, n, 60_000));
 
     assertThat(site.redeem(JOBS)).containsOnly(yes(true));
   }
@@ -74,6 +76,7 @@ class SlowReadsTest {
 
     assertThat(attempt.join()).isInstanceOf(Reply.Problem.class);
     assertThat(site.ask(0, Call.lookup(LoneSite.ACCOUNT, "job-" + JOBS)))
-        .isInstanceOfSatisfying(Reply.Problem.class, no -> assertThat(no.code()).isEqualTo(Code.NOT_FOUND));
+        .isInstanceOfSatisfying(
+            Reply.Problem.class, no -> assertThat(no.code()).isEqualTo(Code.NOT_FOUND));
   }
 }

@@ -19,7 +19,7 @@ final class Frames {
   /** A {@link SiteSizes.Report} that replaces the one in the first frame. */
   static final int SIZES = 14;
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private Frames() {}
 
