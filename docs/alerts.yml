@@ -59,7 +59,10 @@ groups:
           action: If they are overloaded, shed load or give the leader more CPU. If not, look for a cut.
 
       - alert: EscrowDiskFilling
-        expr: predict_linear(escrow_disk_free_bytes[1h], 6 * 3600) < 0
+        # The trend also notices what the forecast leaves out: backlogs, and other programs' files.
+        expr: >-
+          escrow_disk_full_in_seconds < 6 * 3600
+          or predict_linear(escrow_disk_free_bytes[6h], 6 * 3600) < 0
         for: 15m
         labels: {severity: page}
         annotations:
@@ -84,6 +87,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down, cannot catch up, or has no leader"
           action: Read its log. While the rest of its site is well, it can start on an empty disk.
+
+      - alert: EscrowIdsOutgrowMemory
+        # Each new ID costs the leader this many reads. At a steady rate they take hours to double.
+        expr: escrow_id_expected_reads > 0.4 and escrow_id_filters_loading == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The request IDs of {{ $labels.instance }} are outgrowing its memory"
+          action: Run `escrow size`. Add memory, or shorten retention_s.
 
       - alert: EscrowSlowAnswers
         expr: >-

@@ -293,8 +293,8 @@ paths:
       operationId: blockPurchase
       summary: Block a purchase that a lost steward may have credited, unless it is known to be credited.
       description: >-
-        Takes the role `admin`, for all accounts. The account must be suspended. For the retention
-        period, a purchase under a blocked ID is answered `expired`.
+        Takes the role `admin`, for all accounts. The account must be suspended. For 30
+        days, a purchase under a blocked ID is answered `expired`.
       parameters:
         - $ref: "#/components/parameters/Account"
         - $ref: "#/components/parameters/PurchaseId"

@@ -1,5 +1,7 @@
 # The log on disk, and catching up outside Raft
 
+Archived log, and copies that skip files and resume, came later: see [a day of IDs](a-day-of-ids.md#catching-up).
+
 **Problem.** MicroRaft keeps its log and its snapshots on the heap, takes them on its own thread, and cannot help a follower whose disk went back. Our state is
 gigabytes of files, and 9 of 20 nodes may need it at once. The choices below were argued, not raced against each other.
 

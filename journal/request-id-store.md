@@ -1,5 +1,7 @@
 # Where request IDs are kept
 
+**Superseded** by [a day of IDs](a-day-of-ids.md), which replaced the filters, pages and merges described here. The table in memory still stands.
+
 **Problem.** Every node looks up every request's key, nearly always misses, and then puts it. A site
 at 33,000 a second keeps 3 billion keys a day. We wanted a miss and a put in under 300 ns, with 200
 million kept on a 4 GiB node. **That goal is missed:** it is about 250 to 410 ns with hints.

@@ -30,6 +30,7 @@ import org.HdrHistogram.Recorder;
  *   restart         the killed nodes                    cut, heal the first site
  *   uncached        from now on, keep the IDs' files out of the page cache (Linux)
  *
+ * With `uncached`, set the disk's read_ahead_kb to 128 or less, or merges read everything many times.
  * ESCROW_NODE_OPTS sets the nodes' JVM flags, such as -Xmx or -Descrow.filterBytes.
  */
 
