@@ -80,9 +80,11 @@ Numbers 1 to 4 have tests in `LedgerTest` or `ServerTest`, and 5 to 10 in `Found
     It is now added when the second confirms (`5682082`).
 14. **Finding 1 came back** with `1b0b76f`: the steward's own site charged the duplicate after the read had polled it, and no longer told the steward at once. A read now polls that site last.
 15. **After a fence, three accounts of 5,879 were each wrong by one duplicate own ID,** in the write-off or in `purchased`. [Duplicates are now counted by payment](losing-a-site.md), and `FenceTest` has all three.
-16. **During a lost steward's census, a balance says that every reachable site holds 0.** It is marked incomplete, but the contract has unknown figures left out. It lasts about a round trip.
+16. **During a lost steward's census, a balance says that every reachable site holds 0.** It is marked incomplete, but the contract has unknown figures left out. It lasted about a round trip.
+    The figures were capped by the heir's ceiling, which is 0 until the census fills it in. An incomplete balance now states what each site reported, with no cap. `ReadsTest` has this case and two more that reading found:
+    in any cut, the cap took a cut-off site's unreported spending from another site's figure; and during a join's census, a complete balance counted a gift on its way as redeemed.
 17. **While partitioned, a forwarded minted ID never gets its refusal from a far site.** With `fra` cut off, each retry at `iad` of an ID minted for `sin`, 236 ms there and back,
-    is `unavailable` until the heal. The guarantees list this, but the contract owes the verdict to a retry after 500 ms, so it counts as late.
+    is `unavailable` until the heal. The guarantees list this, but the contract owes the verdict to a retry after 500 ms, so it counts as late. **Not mended:** [the reasons](far-refusals.md).
 
 Earlier rounds made some 35 runs of up to 360,000 calls.
 By hand: a site whose disks were all rolled back over three minted redemptions did not stop, and spent them again, as it had sent nothing about them.

@@ -158,7 +158,7 @@ final class Reads {
           ticket,
           read.request instanceof Request.Lookup lookup
               ? lookUp(lookup.id().key(), read.complete && !site.inheritedLately(lookup.account()))
-              : balance(read.request.account(), read.complete, read.heardSites));
+              : balance(read));
     }
   }
 
@@ -170,27 +170,39 @@ final class Reads {
     return complete && !claims.isOpen(id) ? No.NOT_CHARGED : No.UNDECIDED;
   }
 
+  private Answer balance(Read read) {
+    Book book = steward.read(read.request.account());
+    List<Long> held = read.complete ? allotCeiling(book) : heldAsReported(book, read.heardSites);
+    return new Answer.Balance(steward.purchased(book.account), held, read.complete);
+  }
+
   /**
    * The ceiling is what remains, and the columns say only where. They can exceed it, by a duplicate
    * charged after its site was polled, and fall short of it, by a gift on its way between holders.
-   * But until every ID has arrived and every loss is written off, the ceiling may be too high.
    */
-  private Answer balance(Key account, boolean complete, int heardSites) {
-    Book book = steward.read(account);
+  private List<Long> allotCeiling(Book book) {
     long left = Math.max(0, book.ceiling());
     List<Long> held = new ArrayList<>();
     for (int holder = 0; holder < book.sites(); holder++) {
       held.add(Math.min(left, book.out(holder)));
       left -= held.getLast();
     }
-    long unplaced = complete && !site.counting ? left : Math.min(left, book.pool());
-    held.set(site.self, held.get(site.self) + unplaced);
-    for (int holder = 0; !complete && holder < held.size(); holder++) {
-      if ((heardSites >> holder & 1) == 0) {
-        held.set(holder, Answer.Balance.UNKNOWN);
-      }
+    held.set(site.self, held.get(site.self) + left);
+    return held;
+  }
+
+  /**
+   * An incomplete balance ignores the ceiling, which may be wrong either way: it lacks what the
+   * missing sites have spent, and an heir's lacks the lost steward's sums until the census adds
+   * them.
+   */
+  private List<Long> heldAsReported(Book book, int heardSites) {
+    List<Long> held = new ArrayList<>();
+    for (int holder = 0; holder < book.sites(); holder++) {
+      long pool = holder == site.self ? book.pool() : 0;
+      held.add((heardSites >> holder & 1) != 0 ? book.out(holder) + pool : Answer.Balance.UNKNOWN);
     }
-    return new Answer.Balance(steward.purchased(account), held, complete);
+    return held;
   }
 
   void save(Encoder out) {

@@ -1,5 +1,6 @@
 package dev.escrow.core;
 
+import static dev.escrow.core.Answer.Balance.UNKNOWN;
 import static dev.escrow.core.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +34,63 @@ class ReadsTest {
       sites.deliver(STEWARD, holder, Lane.URGENT);
       sites.deliver(holder, STEWARD, Lane.URGENT);
     }
+    assertThat(read.answer)
+        .isInstanceOfSatisfying(
+            Answer.Balance.class,
+            balance -> {
+              assertThat(balance.complete()).isTrue();
+              assertThat(redeemed(balance)).isZero();
+            });
+  }
+
+  @Test
+  void duringALostStewardsCensusAReadStatesWhatEachSiteHolds() {
+    var sites = new Sites(3, 250, new EvenSplit());
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
+    List<Long> held =
+        List.of(UNKNOWN, sites.ledger(EAST).held(ACME), sites.ledger(WEST).held(ACME));
+    assertThat(held).doesNotContain(0L);
+    sites.isolate(STEWARD);
+    sites.send(EAST, new Request.Fence(STEWARD, false));
+
+    Answer read = sites.settle(EAST, new Request.Balance(ACME));
+
+    assertThat(sites.ledger(EAST).isCounting()).isTrue();
+    assertThat(read).extracting("heldBySite", "complete").containsExactly(held, false);
+  }
+
+  @Test
+  void whatACutOffSiteHasSpentIsNotTakenFromAnotherSitesFigure() {
+    var sites = new Sites(3, 250, new EvenSplit());
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
+    sites.settle(EAST, new Request.Redeem(ACME, own("a"), 10)); // Charged, but not yet reported.
+    sites.isolate(EAST);
+
+    Answer read = sites.settle(STEWARD, new Request.Balance(ACME));
+
+    List<Long> held =
+        List.of(sites.ledger(STEWARD).held(ACME), UNKNOWN, sites.ledger(WEST).held(ACME));
+    assertThat(read).extracting("heldBySite", "complete").containsExactly(held, false);
+  }
+
+  @Test
+  void duringAJoinsCensusAGiftOnItsWayIsNotReadAsRedeemed() {
+    var sites = new Sites(3, 250, new EvenSplit());
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 100, STEWARD));
+    sites.isolate(STEWARD);
+    sites.send(WEST, new Request.Redeem(ACME, own("a"), 60));
+    sites.deliver(WEST, EAST, Lane.URGENT);
+    sites.heal();
+    int newcomer = sites.join();
+    sites.deliver(newcomer, STEWARD, Lane.URGENT);
+
+    Pending read = sites.send(STEWARD, new Request.Balance(ACME));
+    for (int holder : List.of(EAST, WEST, newcomer)) {
+      sites.deliver(STEWARD, holder, Lane.URGENT);
+      sites.deliver(holder, STEWARD, Lane.URGENT);
+    }
+
+    assertThat(sites.ledger(STEWARD).isCounting()).isTrue();
     assertThat(read.answer)
         .isInstanceOfSatisfying(
             Answer.Balance.class,
