@@ -257,6 +257,20 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long departed() {
+    long known = bitsOf(founders.nodes()) | bitsOf(lastMemberTick.keySet());
+    return known & ~bitsOf(replica.members().nodes()) & ~bitsOf(replica.committedMembers().nodes());
+  }
+
+  private static long bitsOf(Iterable<Integer> nodes) {
+    long bits = 0;
+    for (int node : nodes) {
+      bits |= 1L << node;
+    }
+    return bits;
+  }
+
+  @Override
   public boolean hasLeft(int node) {
     return !wanted.contains(node)
         && !replica.members().contains(node)

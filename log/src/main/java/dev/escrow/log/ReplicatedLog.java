@@ -104,6 +104,9 @@ public interface ReplicatedLog {
    */
   boolean hasLeft(int node);
 
+  /** The nodes that this log knows of and that cannot lead it, being no members: one bit each. */
+  long departed();
+
   Progress progress();
 
   /**

@@ -57,10 +57,6 @@ final class FarLeader {
     return reign >= 0;
   }
 
-  boolean is(int number) {
-    return isKnown() && node == number;
-  }
-
   /** How many nodes its site has ever been given. */
   int listedNodes() {
     return cluster.listedCounts().get(site);

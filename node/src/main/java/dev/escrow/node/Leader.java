@@ -98,6 +98,7 @@ final class Leader {
   private boolean inTouch;
 
   private DiskSpace space = DiskSpace.AMPLE;
+  private long departed;
   private long behindNanos;
   private long holdUntilNanos;
   private long proposedNanos;
@@ -140,6 +141,7 @@ final class Leader {
             term,
             ledger.streams(),
             ledger::stopped,
+            () -> departed,
             inbox,
             lookout,
             afterAbsence ? allSilent() : ledger.view(),
@@ -280,6 +282,7 @@ final class Leader {
     sightings.saw(view());
     watchSpace();
     replicas.tick(now);
+    departed = log.departed();
     handOverIfLookupIsSlow(now);
     ticketing.forgetExpired();
     while (!queue.isEmpty() && queue.getFirst().done) {

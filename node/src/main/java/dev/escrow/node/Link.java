@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import java.util.function.LongSupplier;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
@@ -33,6 +34,7 @@ final class Link {
    * This end, which all of a leader's links share.
    *
    * @param stopped whether this site has stopped, and so must be silent
+   * @param departed see {@link Packet#departed}
    * @param toLedger takes attempts for the ledger here, the reads that could not be sent included
    */
   record Home(
@@ -40,6 +42,7 @@ final class Link {
       Reign reign,
       Streams streams,
       BooleanSupplier stopped,
+      LongSupplier departed,
       Inbox inbox,
       Reachability reachability,
       Hiccups hiccups,
@@ -57,6 +60,9 @@ final class Link {
   private final List<LaneSender> lanes;
   private final Express express;
   private final RemoteCalls calls;
+
+  /** The other site's latest {@link Packet#departed}. */
+  long departed;
 
   /** Attempts that wait to hear from the other site's leader. */
   private final List<Attempt> early = new ArrayList<>();
@@ -226,6 +232,7 @@ final class Link {
         new Packet(
             home.reign.number(),
             home.host.self().number(),
+            home.departed.getAsLong(),
             nowNanos + home.reign.aheadNanos(),
             leader.echoOn(channelFor(kind)),
             wallMinutes(),
@@ -260,6 +267,7 @@ final class Link {
     long lastReign = leader.reign();
     OptionalLong echoedNanos = echoedNanos(packet, nowNanos);
     if (leader.lagNanos(packet) <= 0) {
+      departed = packet.departed();
       takeStatus(packet, kind != Envelope.Kind.RELAYED, echoedNanos, nowNanos);
     }
     if (packet.reign() > lastReign) {

@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import java.util.function.LongSupplier;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Frame;
 import dev.escrow.core.Reach;
@@ -46,6 +47,7 @@ final class Links {
       long term,
       Streams streams,
       BooleanSupplier stopped,
+      LongSupplier departed,
       Inbox inbox,
       Lookout lookout,
       View inherited,
@@ -68,6 +70,7 @@ final class Links {
             reign,
             streams,
             stopped,
+            departed,
             inbox,
             reachability,
             hiccups,
@@ -221,9 +224,9 @@ final class Links {
     }
   }
 
-  /** Whether that node leads its site, as far as this leader has heard. */
-  boolean isLeader(NodeId node) {
-    return links.get(node.site()).leader.is(node.number());
+  /** Whether that node's site has told this leader that the node is no member. */
+  boolean hasDeparted(NodeId node) {
+    return (links.get(node.site()).departed >>> node.number() & 1) != 0;
   }
 
   /** Sends a packet of {@link Challenges}, which may have to find the site's leader first. */

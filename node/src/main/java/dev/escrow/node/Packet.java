@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param reign the term of its sender, or of the first in a line of leaders that gave each other a
  *     {@link Briefing}
  * @param leader the number of the node that sent it
+ * @param departed the nodes that its log no longer has as members, as a set of bits
  * @param clockNanos its monotonic clock
  * @param echo the clock in the latest packet that it has from the receiver, as by {@link #echoOf}.
  *     One that goes over a connection echoes only those that came over one.
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 record Packet(
     long reign,
     int leader,
+    long departed,
     long clockNanos,
     int echo,
     long wallMinutes,
@@ -157,6 +159,7 @@ record Packet(
         .encode(out)
         .count(reign)
         .count(leader)
+        .signed(departed)
         .word(clockNanos)
         .count(echo)
         .signed(wallMinutes);
@@ -176,6 +179,7 @@ record Packet(
     return new Packet(
         in.count(),
         in.below(Cluster.MAX_NODES_PER_SITE),
+        in.signed(),
         in.word(),
         in.below(ECHO_MILLIS),
         in.signed(),

@@ -77,8 +77,9 @@ final class Switchboard {
   }
 
   /**
-   * Whether the node is retired. A retired leader goes on until its site has a successor for it, so
-   * it is heard until the successor is.
+   * Whether the node is retired. It may still have to lead its site until that site's log has
+   * removed it, so a leader here hears it until its site says so. Leaders talk directly, so the
+   * other nodes here need not hear it at all.
    */
   private boolean refuses(NodeId sender) {
     if (sender.site() == site) {
@@ -86,7 +87,7 @@ final class Switchboard {
     }
     Leader leader = node.leader();
     return node.cluster().hasRetired(sender)
-        && (leader == null || !leader.links().isLeader(sender));
+        && (leader == null || leader.links().hasDeparted(sender));
   }
 
   Optional<String> alarm() {

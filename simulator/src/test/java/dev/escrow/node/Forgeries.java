@@ -78,6 +78,7 @@ public final class Forgeries {
     return new Packet(
             model.reign(),
             model.leader(),
+            model.departed(),
             model.clockNanos() + Millis.toNanos(200),
             model.echo(),
             model.wallMinutes(),
