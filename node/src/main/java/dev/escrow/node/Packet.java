@@ -141,7 +141,9 @@ record Packet(
       EXPRESS,
       /** From a site that has stopped, to one that objects to it: see {@link Challenges}. */
       CHALLENGE,
-      RESPONSE
+      RESPONSE,
+      /** From a follower to its leader: a retired node's packet, and which node sent it. */
+      FROM_RETIRED
     }
 
     Encoder encode(Encoder out) {
