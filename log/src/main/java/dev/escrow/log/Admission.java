@@ -207,9 +207,8 @@ final class Admission {
     }
   }
 
-  void answer(int from, RollCall call) {
-    enter(call.newTerm());
-    peers.send(from, present(call.round()));
+  void answer(int from, long itsRound) {
+    peers.send(from, present(itsRound));
   }
 
   void hear(int from, Present answer) {
@@ -269,7 +268,8 @@ final class Admission {
     nextRound();
   }
 
-  private void enter(int term) {
+  /** Moves to the term that a roll call asks for, if that is later than this node's. */
+  void enter(int term) {
     if (term > replica.term()) {
       listener.enterTerm(term);
     }

@@ -349,7 +349,10 @@ public final class RaftLog implements ReplicatedLog {
       case Message.TakeOver takeOver -> elections.takeOver(from, takeOver);
       case Message.RollCall call -> {
         greet(from);
-        admission.answer(from, call);
+        if (!hasLeft(from)) {
+          admission.enter(call.newTerm());
+        }
+        admission.answer(from, call.round());
       }
       case Message.Present answer -> admission.hear(from, answer);
       case Message.Behind behind -> following.heed(from, behind);

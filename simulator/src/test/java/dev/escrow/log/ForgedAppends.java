@@ -10,4 +10,8 @@ public final class ForgedAppends {
     return Wire.encode(
         new Message.Append(term, 0, Stretch.emptyAfter(Position.ORIGIN)), new Encoder());
   }
+
+  public static byte[] rollCallDemandingTerm(int term) {
+    return Wire.encode(new Message.RollCall(1, term), new Encoder());
+  }
 }

@@ -219,6 +219,19 @@ class StolenNodeTest {
   }
 
   @Test
+  void aRetiredNodesRollCallCannotUseUpItsSitesTerms() {
+    NodeRef retired = story.follower("iad", 1);
+    retire(retired);
+    story.pass(12_000);
+
+    forge(retired, "iad", Channel.LOG, ForgedAppends.rollCallDemandingTerm(Integer.MAX_VALUE - 1));
+    story.pass(10_000);
+
+    assertThat(story.cluster.leader(IAD)).isPresent();
+    assertServesAll("iad", 10_000);
+  }
+
+  @Test
   void beaconsInAnotherSitesNameDoNotHideItsCut() {
     var _ = story.isolate("iad");
     for (long millis = 0; millis < 2000; millis += 50) {
