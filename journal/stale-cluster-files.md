@@ -29,5 +29,7 @@ working leader does not wait, since the leader admits it.
 **Trust.** A report can stop a node, so it is taken only from a current node, or from one whose certificate is from the cluster's authority and names a node of this site
 that the file does not know. A retired node is named in every current file, so it can be neither. A current node that lies can stop a site's nodes until they are restarted.
 
+A report is also sent to a peer whose key is refused, since a restored node may hold a key that has been revoked since. At first only a retired peer was told, and the others never found out.
+
 **Tests.** `OldImagesIT` restores 2 of 5 real nodes, once beside the running three and once while those are down. `PeerNetworkTest` covers the path through another site.
 The simulator has no cluster files and no handshakes, so its seeds do not cover this. [The operating guide](../docs/operating.md#machine-images) lists what cannot be caught.

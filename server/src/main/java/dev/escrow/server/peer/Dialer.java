@@ -126,7 +126,9 @@ final class Dialer {
                 complaints.about(
                     "to " + file.member(to).name(),
                     "another node answered, or its certificate is revoked");
-                socket.close();
+                // It may have been restored from an image, and the greeting tells it so.
+                greet(socket, to, bulk, roundTripMillis);
+                socket.flush().close();
               }
             });
   }

@@ -304,15 +304,14 @@ public final class PeerNetwork implements Network {
         hearSizes(from, claim.sizes());
       }
       require(!unlisted, "it is not in our cluster file");
-      if (isRetired(from) && !claim.bulk()) {
+      boolean proven = proves(socket, from);
+      if ((isRetired(from) || !proven) && !claim.bulk()) {
         // It may have been restored from an image, and must hear this even if it is refused.
         ByteBuf report = socket.alloc().ioBuffer();
         Frames.write(report, Frames.SIZES, sizes.reportFor(from, file).encode());
         socket.writeAndFlush(report);
       }
-      require(
-          proves(socket, from),
-          "its certificate is revoked, or is not that of " + file.member(from).name());
+      require(proven, "its certificate is revoked, or is not that of " + file.member(from).name());
       noteConnected(socket, from);
       hearSizes(from, claim.sizes());
       hello = claim;

@@ -232,6 +232,26 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aRestoredNodeWhoseKeyWasReplacedHearsOfItsSitesSizeFromANewerNode() {
+    Peer restored = new Peer(withIad(2), IAD_0, tls(IAD_0));
+    Authority.revoke(folder, file, IAD_0);
+
+    new Peer(file, IAD_3, tls(IAD_3)).reportJoined(4);
+
+    restored.awaitReport(new SiteSize(4, 4));
+  }
+
+  @Test
+  void aRestoredNodeWhoseKeyWasReplacedHearsOfItsSitesSizeFromASiteThatItDials() {
+    var restored = new NodeId(0, 1);
+    Tls oldKeys = tls(restored);
+    Authority.revoke(folder, file, restored);
+    new Peer(withoutTheAddressOfIad1(), FRA_0, tls(FRA_0));
+
+    new Peer(withIad(2), restored, oldKeys).awaitReport(new SiteSize(4, 0));
+  }
+
+  @Test
   void aRetiredNodeIsNotBelievedAboutTheSizeOfItsSite() {
     Peer receiver = new Peer(withIad(2, "iad-1"), IAD_0, null);
 
