@@ -168,17 +168,20 @@ public final class EscrowClient implements AutoCloseable {
     return connector.status(node, timeout);
   }
 
-  /** Ends the calls that are still open, as {@code unavailable}. */
+  /**
+   * Stops retrying, and waits up to about 2 s for the open calls. Each ends with its attempt's
+   * answer, or as {@code unavailable} once that attempt can no longer enter the log. Called from a
+   * callback, this does not wait, and the calls end in the same way.
+   */
   @Override
   public void close() {
     var closed = new CompletableFuture<Boolean>();
-    Runnable last =
+    Runnable stop =
         () -> {
-          retrier.close();
           thread.stop();
           closed.complete(true);
         };
-    if (inbox.close(last) && !thread.isCurrent()) {
+    if (inbox.close(() -> retrier.close(stop)) && !thread.isCurrent()) {
       closed.join();
     }
   }

@@ -6,8 +6,6 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import java.util.EnumSet;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -40,8 +38,9 @@ public final class Retrier {
   private final Dispatcher dispatcher;
   private final Timers timers;
   private final RandomGenerator random;
-  private final Set<Effort> resting = new LinkedHashSet<>();
+  private int openCalls;
   private boolean closed;
+  private Runnable whenClosed = () -> {};
 
   public Retrier(Dispatcher dispatcher, Timers timers, RandomGenerator random) {
     this.dispatcher = dispatcher;
@@ -54,14 +53,37 @@ public final class Retrier {
    * when every attempt that a node saw was turned away.
    */
   public void call(Call call, long deadlineNanos, Consumer<Reply> done) {
-    new Effort(call, deadlineNanos, done).attempt();
+    openCalls++;
+    new Effort(call, deadlineNanos, done.andThen(reply -> callEnded())).attempt();
   }
 
-  /** Closes the dispatcher too, and ends every call. */
-  public void close() {
+  /**
+   * Starts no more retries. An open call still ends only with its attempt's answer or deadline,
+   * since that attempt could be charged until then. This takes at most about 2 s.
+   *
+   * @param whenClosed runs when every call has ended and the dispatcher is closed
+   */
+  public void close(Runnable whenClosed) {
+    this.whenClosed = whenClosed;
     closed = true;
-    dispatcher.close();
-    List.copyOf(resting).forEach(Effort::wake);
+    finishClosingIfIdle();
+  }
+
+  private void callEnded() {
+    openCalls--;
+    finishClosingIfIdle();
+  }
+
+  private void finishClosingIfIdle() {
+    if (closed && openCalls == 0) {
+      // A task of its own, because the last call may end in the middle of the dispatcher's work.
+      timers.schedule(
+          0,
+          () -> {
+            dispatcher.close();
+            whenClosed.run();
+          });
+    }
   }
 
   /** One call, across its attempts. */
@@ -147,23 +169,15 @@ public final class Retrier {
     private long nextBackoffNanos() {
       long delayNanos = random.nextLong(backoffNanos / 2, backoffNanos);
       backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
-      return delayNanos;
+      return closed ? 0 : delayNanos;
     }
 
     private void rest(long delayNanos) {
-      resting.add(this);
-      if (closed) {
-        wake();
-      } else {
-        long leftNanos = deadlineNanos + OpenAttempts.EXPIRY_SLACK_NANOS - timers.nanos();
-        timers.schedule(Math.max(0, Math.min(delayNanos, leftNanos)), this::wake);
-      }
+      long leftNanos = deadlineNanos + OpenAttempts.EXPIRY_SLACK_NANOS - timers.nanos();
+      timers.schedule(Math.max(0, Math.min(delayNanos, leftNanos)), this::wake);
     }
 
-    void wake() {
-      if (!resting.remove(this)) {
-        return;
-      }
+    private void wake() {
       if (closed) {
         done.accept(new Reply.Problem(Code.UNAVAILABLE, "the client was closed"));
       } else if (deadlineNanos - timers.nanos() <= 0) {

@@ -14,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetrierTest {
   private record Result(Call call, Reply reply, long atNanos, long waitMillis) {}
@@ -126,11 +128,43 @@ class RetrierTest {
   void closingEndsEveryCallOnce() {
     site.decide = call -> new Reply.Problem(Code.UNAVAILABLE, "");
     callEachMilli(100);
-    retrier.close();
-    assertThat(results).hasSize(100);
+    var endedBeforeClosed = new ArrayList<Integer>();
+    retrier.close(() -> endedBeforeClosed.add(results.size()));
+    site.runMillis(255);
+    assertThat(endedBeforeClosed).containsExactly(100);
     site.runMillis(20_000);
     assertThat(results).hasSize(100);
     assertThat(site.openStreams()).isZero();
+  }
+
+  @Test
+  void closingWaitsForTheAnswerToAnAttemptThatANodeHolds() {
+    site.decisionMillis = 480;
+    call(5000);
+    site.runMillis(20);
+    retrier.close(() -> {});
+    assertAllYesWithinMillis(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closingEndsNoCallWhileItsAttemptCanEnterTheLog(boolean connectionBreaks) {
+    site.decisionMillis = 10_000;
+    call(60_000);
+    site.runMillis(20);
+    if (connectionBreaks) {
+      site.node(0).kill();
+      site.elect(1);
+      site.runMillis(20);
+    }
+    retrier.close(() -> {});
+    site.runMillis(2005);
+
+    assertThat(site.admitted).hasSize(1);
+    assertThat(results).hasSize(1);
+    assertThat(((Reply.Problem) results.get(0).reply()).code()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(results.get(0).atNanos())
+        .isGreaterThanOrEqualTo(site.admitted.get(0).deadlineNanos());
   }
 
   @Test
