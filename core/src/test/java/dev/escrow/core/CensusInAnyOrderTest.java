@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,10 +42,11 @@ class CensusInAnyOrderTest {
     private final SplittableRandom random;
     private final Sites sites;
     private final List<Redemption> redemptions = new ArrayList<>();
+    private final Set<RequestId> sentSinceSettling = new HashSet<>();
+    private final Set<RequestId> lapsedUnsettled = new HashSet<>();
     private boolean calm;
     private int lost;
     private int newestId;
-    private boolean idsHaveLapsed;
     private long bought;
     private long heldByLostSites;
 
@@ -129,7 +132,7 @@ class CensusInAnyOrderTest {
     private void passTime() {
       if (random.nextInt(3) == 0) {
         sites.elapse(2_000 * Topology.DEFAULT_RETENTION_SECONDS);
-        idsHaveLapsed = true;
+        lapsedUnsettled.addAll(sentSinceSettling);
         newestId++;
       } else {
         sites.elapse(random.nextInt(6_000));
@@ -149,6 +152,7 @@ class CensusInAnyOrderTest {
       newestId += random.nextInt(3) == 0 ? 1 : 0;
       RequestId id = Sites.own(unique ? "unique" + redemptions.size() : "job" + newestId);
       var request = new Request.Redeem(ACME, id, 1 + newestId % 6);
+      sentSinceSettling.add(id);
       redemptions.add(new Redemption(request, sites.send(site, request)));
     }
 
@@ -157,6 +161,7 @@ class CensusInAnyOrderTest {
       calm = true;
       sites.cutOff(lost);
       sites.runUntilSettled();
+      sentSinceSettling.clear();
       calm = wasCalm;
     }
 
@@ -178,7 +183,7 @@ class CensusInAnyOrderTest {
       assertThat(survivors()).noneMatch(site -> sites.ledger(site).isCounting());
       assertThat(balance.purchased()).as("purchased").isEqualTo(bought);
       assertThat(balance.heldBySite().stream().mapToLong(units -> units).sum()).isEqualTo(held);
-      assertThat(chargedTwice).as("charged twice").isBetween(0L, idsHaveLapsed ? bought : 0);
+      assertThat(chargedTwice).as("charged twice").isBetween(0L, repeatedChargesOfLapsedIds());
       assertThat(writtenOff)
           .as("written off")
           .isBetween(heldByLostSites, heldByLostSites + (lost == 0 ? 0 : chargedTwice));
@@ -196,6 +201,22 @@ class CensusInAnyOrderTest {
           .filter(redemption -> redemption.pending.isYes())
           .forEach(redemption -> costs.put(redemption.request.id(), redemption.request.units()));
       return costs.values().stream().mapToLong(units -> units).sum();
+    }
+
+    /** The units of the second and later charges of IDs that lapsed before the sites settled. */
+    private long repeatedChargesOfLapsedIds() {
+      Set<RequestId> charged = new HashSet<>();
+      long units = 0;
+      for (Redemption redemption : redemptions) {
+        RequestId id = redemption.request.id();
+        if (lapsedUnsettled.contains(id)
+            && redemption.pending.answer instanceof Answer.Yes yes
+            && !yes.replayed()
+            && !charged.add(id)) {
+          units += yes.units();
+        }
+      }
+      return units;
     }
 
     private int steward() {
