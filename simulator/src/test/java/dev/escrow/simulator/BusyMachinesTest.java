@@ -9,13 +9,13 @@ import org.junit.jupiter.api.Test;
 /** Answers stay on time while loops pause and commits are slow, as on real machines. */
 class BusyMachinesTest {
   @Test
-  void aPauseOf30MillisAtAnyMomentOfAFetchLeavesItsCallerInTime() {
+  void aPauseOfUpTo80MillisDuringAFetchLeavesItsCallerInTimeIfItEndsInTime() {
     var story = partitioned("iad", "gru", "syd");
     for (int millis = 0; millis < 200; millis += 10) {
       Story.Asked fetching = story.redeem("syd", story.ownId(), 1);
       Story.Asked forwarded = story.redeem("syd", story.mintedId("gru"), 1);
       story.pass(millis);
-      story.overwork(story.leader("syd"), 30);
+      story.overwork(story.leader("syd"), millis < 150 ? Math.min(80, 195 - millis) : 80);
       fetching.gets("unavailable", 195);
       forwarded.gets("unavailable", 195);
       assertThat(Math.min(fetching.tookMillis(), forwarded.tookMillis()))

@@ -164,7 +164,7 @@ class FullDisksTest {
 
   private static Story storyWithSmallDisks(String site) {
     // A backlog comes in entries of 128 KiB, so the margins must be larger than LoneSite's.
-    var log = new RaftLog.Settings(128 << 10, 16 << 10, 256 << 10, 0);
+    var log = new RaftLog.Settings(128 << 10, 16 << 10, 256 << 10, 1 << 20);
     var settings = new Node.Settings(Node.Settings.DEFAULT.placement(), log, SMALL_STORE);
     var story = new Story(_ -> {}, settings, RETENTION_SECONDS, 3, "iad", "fra");
     story

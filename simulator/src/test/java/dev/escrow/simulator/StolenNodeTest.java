@@ -177,12 +177,23 @@ class StolenNodeTest {
   }
 
   @Test
-  void aRetiredNodeIsNotHeardByItsOwnSiteOrAnother() {
+  void aRetiredNodeIsNotHeardByAnotherSite() {
+    NodeRef retired = story.follower("iad", 1);
+    retire(retired);
+    story.pass(3000);
+
+    forge(retired, "fra", Channel.SITES, Forgeries.fenced(IAD, FRA));
+
+    assertNoSiteStops();
+    assertServesAll("fra", 10_000);
+  }
+
+  @Test
+  void aRetiredNodeIsNotHeardByItsOwnSiteAfterTheGracePeriod() {
     NodeRef retired = story.follower("iad", 1);
     retire(retired);
     story.pass(12_000);
 
-    forge(retired, "fra", Channel.SITES, Forgeries.fenced(IAD, FRA));
     forge(retired, "iad", Channel.SITES, Forgeries.fenced(FRA, IAD));
 
     assertNoSiteStops();
@@ -198,7 +209,7 @@ class StolenNodeTest {
     assertThat(story.ledger("fra").view().of(IAD)).isEqualTo(Reach.UP);
 
     retire(retired);
-    story.pass(12_000);
+    story.pass(3000);
     forge(retired, "fra", Channel.SITES, Forgeries.fenced(IAD, FRA));
 
     assertNoSiteStops();
