@@ -191,12 +191,19 @@ final class Checkpoints {
 
   /** The distance between two levels of {@link DiskSpace}. */
   long marginBytes() {
+    return marginBytes(imageBytes, maxIntervalBytes);
+  }
+
+  static long marginBytes(long imageBytes, long maxIntervalBytes) {
     return imageBytes + INTERVALS_PER_MARGIN * maxIntervalBytes;
   }
 
   void tick(long freeMargins, boolean roomToSave) {
     long now = ++ticks;
-    if (loansByPeer.values().removeIf(loan -> loan.untilTick() < now || isOutgrown(loan))) {
+    boolean loanEnded =
+        loansByPeer.values().removeIf(loan -> loan.untilTick() < now || isOutgrown(loan));
+    // A node without room saves no checkpoint, which is what otherwise trims the archive.
+    if (loanEnded || (!roomToSave && segments.archivedBytes() > 0)) {
       discardUnused();
     }
     boolean reclaims =

@@ -62,6 +62,11 @@ public final class RaftLog implements ReplicatedLog {
           bytes, (int) Math.min(bytes / 8, segmentBytes), reserveBytes, archiveBytes);
     }
 
+    /** The free space with which a node is sure to take entries until it has saved a checkpoint. */
+    public long roomToSaveBytes(long imageBytes) {
+      return reserveBytes + Checkpoints.marginBytes(imageBytes, checkpointBytes);
+    }
+
     /** How much committed log stays in memory, for followers that miss a few messages. */
     long recentBytes() {
       return Math.min(checkpointBytes / 4, 4 << 20);

@@ -2,6 +2,7 @@ package dev.escrow.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +62,23 @@ class LargeStateTest {
     missEntriesAndRecover(0);
 
     assertThat(site.disk(away).list(Segment.ARCHIVE)).doesNotContain(oldest);
+  }
+
+  @Test
+  void aNodeThatIsShortOfDiskGivesUpItsArchivedLog() {
+    foundAndStopAFollower(new Tally.Bulk(FILE_BYTES, ENTRIES_PER_FILE, FILES));
+    missEntriesAndRecover(0);
+    for (int round = 0; round < 6; round++) {
+      site.awaitEntries(100);
+    }
+    int full = site.followers().getFirst();
+    assertThat(site.disk(full).list(Segment.ARCHIVE)).isNotEmpty();
+
+    site.disk(full).setCapacity(site.disk(full).usedBytes() - (64 << 10));
+    site.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(site.disk(full).freeBytes()).isGreaterThan(site.settings.reserveBytes());
+    site.awaitRecovery();
   }
 
   @Test

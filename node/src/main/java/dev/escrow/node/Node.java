@@ -108,7 +108,9 @@ public final class Node {
     loop = host.loop();
     site = host.self().site();
     translator = new Translator(cluster);
-    store = new Store(host, settings.store());
+    store =
+        new Store(
+            host, settings.store(), () -> settings.log().roomToSaveBytes(ledger().imageBytes()));
     log =
         new RaftLog(host, new LinkedHashSet<>(cluster.listed(site)), new Replica(), settings.log());
     recent = new RecentEntries(loop.nanos());

@@ -8,11 +8,20 @@ public final class Corruption {
 
   /** Gives the site's first account rights that nobody bought. */
   public static void addRights(Ledger ledger, long units) {
+    Table table = ((Holdings) part(ledger, "holdings")).table;
+    table.findOrAdd(table.key(0)).add(0, units);
+  }
+
+  /** Stores the ID of a redemption that nobody asked for. */
+  public static void addId(Ledger ledger) {
+    ((RequestIds) part(ledger, "redemptionIds")).remember(RequestId.own(new Key(1, 1)), 1, 0);
+  }
+
+  private static Object part(Ledger ledger, String name) {
     try {
-      Field field = Ledger.class.getDeclaredField("holdings");
+      Field field = Ledger.class.getDeclaredField(name);
       field.setAccessible(true);
-      Table table = ((Holdings) field.get(ledger)).table;
-      table.findOrAdd(table.key(0)).add(0, units);
+      return field.get(ledger);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("the ledger has changed", e);
     }

@@ -40,6 +40,18 @@ class DivergenceTest {
   }
 
   @Test
+  void aLeaderThatHasStoredOneIdTooManyHaltsAlone() {
+    LoneSite site = site(3);
+    int leader = site.leader();
+    int follower = followers(site).getFirst();
+    Corruption.addId(site.ledger(leader));
+    work(site, follower, 3000);
+
+    assertThat(halted).containsExactly(leader);
+    assertTheBooksAreRight(site);
+  }
+
+  @Test
   void twoOfFiveThatAreWrongInTheSameWayAreOutvotedThoughOneLeads() {
     LoneSite site = site(5);
     List<Integer> odd = List.of(site.leader(), followers(site).getFirst());

@@ -145,7 +145,10 @@ final class Charges implements Shelf.Charges {
   /** Caches the latest charge of each key, given what an earlier lookup of all of them found. */
   void prime(List<Key> keys, Findings findings) {
     long since = findings.puts();
-    check(since <= active.endPut(), "findings are of the past");
+    if (since > active.endPut()) {
+      // The leader or this replica has diverged, and the comparison of digests halts the wrong one.
+      return;
+    }
     Table lastWritten = written;
     boolean writtenSuffices = lastWritten != null && lastWritten.firstPut() <= since;
     List<Run> newerRuns = runs.since(since);

@@ -106,10 +106,14 @@ final class Runs {
     return run.extent().lastSecond() < horizonSecond;
   }
 
-  /** A merge can wait, so it leaves at least as much room on the disk as it takes. */
+  /** A merge can wait, so it leaves at least as much spare room as it takes. */
   private boolean canMerge(List<Run> inputs) {
     return inputs.stream().noneMatch(run -> beingMerged.contains(run) || isForgotten(run))
-        && workspace.disk().freeBytes() / 2 > inputs.stream().mapToLong(r -> r.file().size()).sum();
+        && workspace.spareBytes() / 2 > bytesOf(inputs);
+  }
+
+  private static long bytesOf(List<Run> runs) {
+    return runs.stream().mapToLong(run -> run.file().size()).sum();
   }
 
   private void merge(List<Run> inputs, int level) {
@@ -119,6 +123,7 @@ final class Runs {
         "merged runs hold consecutive puts");
     levelIsMerging[level] = true;
     beingMerged.addAll(inputs);
+    workspace.addMergingBytes(bytesOf(inputs));
     Shape shape = Shape.of(extent.puts());
     long durationNanos = SECONDS.toNanos(extent.lastSecond() - extent.firstSecond()) / MERGE_SPEED;
     var order =
@@ -133,6 +138,7 @@ final class Runs {
           oldestFirst.add(first, merged);
           levelIsMerging[level] = false;
           inputs.forEach(beingMerged::remove);
+          workspace.addMergingBytes(-bytesOf(inputs));
           discard(inputs);
           filters.addReserved(merged);
           tidy();

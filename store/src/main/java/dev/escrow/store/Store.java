@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -86,12 +87,16 @@ public final class Store {
   private Filters filters;
 
   public Store(Host host) {
-    this(host, Settings.DEFAULTS);
+    this(host, Settings.DEFAULTS, () -> 0);
   }
 
-  public Store(Host host, Settings settings) {
+  /**
+   * @param keptFreeBytes the room on the disk that merges must leave. A merge's inputs stay until
+   *     the next checkpoint, so this must be enough to save one
+   */
+  public Store(Host host, Settings settings, LongSupplier keptFreeBytes) {
     this.settings = settings;
-    workspace = new Workspace(host.loop(), host.disk());
+    workspace = new Workspace(host.loop(), host.disk(), keptFreeBytes);
     filters = new Filters(workspace, settings.filterBytes());
     chargesByKind =
         IdKind.ALL.stream()

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,20 +33,23 @@ final class Workspace {
 
   private final Loop loop;
   private final Disk disk;
+  private final LongSupplier keptFreeBytes;
   private final int generation;
   private final Set<FrameFile> files = new LinkedHashSet<>();
   private long filesMade;
+  private long mergingBytes;
   private int worksInFlight;
   private boolean abandoned;
   private boolean diskRefuses;
 
-  Workspace(Loop loop, Disk disk) {
-    this(loop, disk, 0);
+  Workspace(Loop loop, Disk disk, LongSupplier keptFreeBytes) {
+    this(loop, disk, keptFreeBytes, 0);
   }
 
-  private Workspace(Loop loop, Disk disk, int generation) {
+  private Workspace(Loop loop, Disk disk, LongSupplier keptFreeBytes, int generation) {
     this.loop = loop;
     this.disk = disk;
+    this.keptFreeBytes = keptFreeBytes;
     this.generation = generation;
   }
 
@@ -57,12 +61,22 @@ final class Workspace {
     return disk;
   }
 
+  /** The free space that neither the log nor a merge that is under way may need. */
+  long spareBytes() {
+    return disk.freeBytes() - keptFreeBytes.getAsLong() - mergingBytes;
+  }
+
+  /** Sets room aside for a merge's output. A negative amount gives it back. */
+  void addMergingBytes(long bytes) {
+    mergingBytes += bytes;
+  }
+
   /** Abandons this workspace, removes all working files, and returns an empty one. */
   Workspace startAfresh() {
     abandoned = true;
     disk.list(ROOT).stream().filter(path -> !path.equals(DAMAGE_MARK)).forEach(disk::delete);
     discardFilesOnceIdle();
-    return new Workspace(loop, disk, generation + 1);
+    return new Workspace(loop, disk, keptFreeBytes, generation + 1);
   }
 
   /** A new file. Its name is random, since checkpoints carry files from node to node. */

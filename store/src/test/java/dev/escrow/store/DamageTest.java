@@ -167,7 +167,7 @@ class DamageTest {
   private void forge(Rig rig, String path) {
     List<Host> hosts = new ArrayList<>();
     rig.world.addMachine(new NodeId(0, 1), hosts::add).start();
-    var workspace = new Workspace(hosts.getFirst().loop(), rig.disk);
+    var workspace = new Workspace(hosts.getFirst().loop(), rig.disk, () -> 0);
     String name = path.substring("saved/".length());
     FrameFile original = workspace.createNamed(name);
     original.linkFrom("saved/");

@@ -25,11 +25,14 @@ final class Rig {
   final World world;
   final Machine machine;
   final MemoryDisk disk;
+  long keptFreeBytes;
   private @Nullable Store store;
 
   Rig(long seed, Store.Settings settings) {
     world = new World(seed);
-    machine = world.addMachine(new NodeId(0, 0), host -> store = new Store(host, settings));
+    machine =
+        world.addMachine(
+            new NodeId(0, 0), host -> store = new Store(host, settings, () -> keptFreeBytes));
     disk = machine.disk();
     machine.start();
     restore(null);
