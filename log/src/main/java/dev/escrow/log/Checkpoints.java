@@ -198,6 +198,12 @@ final class Checkpoints {
     return imageBytes + INTERVALS_PER_MARGIN * maxIntervalBytes;
   }
 
+  /** The part of the log that the next checkpoints will trim, as far as a margin allows for it. */
+  long trimmableBytes() {
+    return Math.clamp(
+        segments.fileBytes() - maxIntervalBytes, 0, INTERVALS_PER_MARGIN * maxIntervalBytes);
+  }
+
   void tick(long freeMargins, boolean roomToSave) {
     long now = ++ticks;
     boolean loanEnded =

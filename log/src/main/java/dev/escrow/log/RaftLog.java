@@ -428,7 +428,7 @@ public final class RaftLog implements ReplicatedLog {
   private void tick() {
     host.loop().schedule(TICK_NANOS, this::tick);
     if (ticks++ % CHECK_ROOM_EVERY_TICKS == 0) {
-      syncer.checkRoom(checkpoints.marginBytes());
+      syncer.checkRoom(checkpoints.marginBytes(), checkpoints.trimmableBytes());
     }
     if (loading) {
       return;

@@ -67,6 +67,7 @@ final class Replay {
   }
 
   private void nextSlice(Segment segment, byte[] bytes) {
+    segment.fileBytes = bytes.length;
     for (int start = segment.endOffset; segment.endOffset - start < Stretch.SLICE_BYTES; ) {
       int offset = segment.endOffset;
       int length = Seal.intactLength(bytes, 0, offset);

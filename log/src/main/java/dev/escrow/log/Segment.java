@@ -17,6 +17,9 @@ final class Segment {
   /** Where the next frame would go. */
   int endOffset;
 
+  /** The size of the file, which may have zeros beyond that. */
+  long fileBytes;
+
   private long firstIndex;
   private int count;
   private int[] frameOffsets = new int[16];

@@ -26,7 +26,6 @@ final class Segments {
   private final ArrayDeque<Segment> archive = new ArrayDeque<>();
   private final Encoder scratch = new Encoder();
   private Disk.@Nullable File file;
-  private long fileBytes;
   private boolean nameSynced;
 
   Segments(Disk disk, int segmentBytes) {
@@ -70,11 +69,12 @@ final class Segments {
     ByteBuffer record = Seal.around(frame::write, scratch, offset);
     int end = offset + record.remaining();
     target.write(offset, record);
-    if (end > fileBytes && end - offset < ZEROS.length / 4) {
+    if (end > segment.fileBytes && end - offset < ZEROS.length / 4) {
       int ahead = Math.min(end, ZEROS.length);
       target.write(end, ByteBuffer.wrap(ZEROS, 0, ahead));
-      fileBytes = (long) end + ahead;
+      segment.fileBytes = (long) end + ahead;
     }
+    segment.fileBytes = Math.max(segment.fileBytes, end);
     segment.endOffset = end;
     Stretch stretch = frame.stretch();
     if (!stretch.isEmpty()) {
@@ -91,6 +91,11 @@ final class Segments {
         .findFirst()
         .map(segment -> segment.reading(fromIndex, throughIndex))
         .orElse(null);
+  }
+
+  /** The size of the files that are not archived. */
+  long fileBytes() {
+    return segments.stream().mapToLong(segment -> segment.fileBytes).sum();
   }
 
   long archivedBytes() {
@@ -144,7 +149,6 @@ final class Segments {
     String path = Files.numbered(Segment.FOLDER, last + 1);
     closeFile();
     file = disk.open(path);
-    fileBytes = 0;
     nameSynced = false;
     add(path);
   }

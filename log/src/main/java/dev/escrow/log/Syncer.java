@@ -110,13 +110,14 @@ final class Syncer {
 
   /**
    * Looks at the free space, and tries a failed write again. A very small disk gets a smaller
-   * margin than is wanted, since it would otherwise count as full while it is empty.
+   * margin than is wanted, since it would otherwise count as full while it is empty. Log that will
+   * be trimmed counts as spare, or a full site would take and refuse new IDs by turns.
    */
-  void checkRoom(long wantedMarginBytes) {
+  void checkRoom(long wantedMarginBytes, long trimmableBytes) {
     long freeBytes = host.disk().freeBytes();
     long levelBytes = (host.disk().totalBytes() - reserveBytes) / DiskSpace.ALL.length;
     marginBytes = Math.clamp(levelBytes, 1, wantedMarginBytes);
-    spareBytes = freeBytes - reserveBytes;
+    spareBytes = freeBytes - reserveBytes + (freeBytes < reserveBytes ? 0 : trimmableBytes);
     belowReserve = freeBytes < reserveBytes;
     if (writeFailed) {
       writeFailed = false;
