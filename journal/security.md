@@ -46,7 +46,10 @@ It pins keys and not certificates, so that a renewal needs no new file. The pric
 ### Retired nodes
 Refusing a node as soon as the cluster file retires it would break retirement itself: the node votes until the log has removed it, and may lead until its successors have caught up.
 So its own site goes by the log's members, 10 s late. We first refused a node at the moment of its removal, and its callers' last calls were lost: 29 late answers in seed 56 with `--operations`.
-Other sites go by the file, but hear the leader that they already know until its successor speaks.
+Other sites go by the file together with the word of the node's own site, which they keep in their ledgers (`Ledger.departedFrom`). Two simpler rules failed first:
+- **The file alone, with an exception for the leader that they already know.** A retired node can still be elected, and its site then looked cut off: 12 of 8,000 seeds with `--operations` had a wrong `cut_off`.
+- **The site's word, kept in the leader's memory.** A review showed that a new leader then heard a long-retired node, whose one packet had a third site fenced.
+
 A retired node's roll call is still answered, since the answer changes nothing and tells an old disk that it is old.
 
 ### Datagrams

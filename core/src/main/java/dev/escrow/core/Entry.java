@@ -3,6 +3,8 @@ package dev.escrow.core;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     their files do not
  * @param disksFull whether the site lacks the space to remember more of its callers' IDs
  * @param agreedDigest what a majority of the replicas has as its {@link Ledger#digest}
+ * @param departures news for {@link Ledger#departedFrom}, by site
  */
 public record Entry(
     long elapsedMillis,
@@ -28,9 +31,10 @@ public record Entry(
     List<Frame> frames,
     List<Request> requests,
     boolean disksFull,
-    @Nullable Digest agreedDigest) {
+    @Nullable Digest agreedDigest,
+    Map<Integer, Long> departures) {
 
-  /** An entry that says nothing of the replicas' disks or digests. */
+  /** An entry that says nothing of the replicas' disks, digests or departures. */
   public Entry(
       long elapsedMillis,
       long wallMillis,
@@ -52,7 +56,8 @@ public record Entry(
         frames,
         requests,
         false,
-        null);
+        null,
+        Map.of());
   }
 
   public Encoder encode(Encoder out) {
@@ -69,7 +74,7 @@ public record Entry(
     if (agreedDigest != null) {
       agreedDigest.encode(out);
     }
-    return out;
+    return out.all(departures.entrySet(), news -> out.count(news.getKey()).signed(news.getValue()));
   }
 
   public static Entry decode(Decoder in) {
@@ -85,6 +90,13 @@ public record Entry(
         in.all(() -> Frame.decode(in)),
         in.all(() -> Request.decode(in)),
         in.flag(),
-        in.flag() ? Digest.decode(in) : null);
+        in.flag() ? Digest.decode(in) : null,
+        decodeDepartures(in));
+  }
+
+  private static Map<Integer, Long> decodeDepartures(Decoder in) {
+    Map<Integer, Long> bySite = new TreeMap<>();
+    in.repeat(() -> bySite.put(in.below(Topology.MAX_SITES), in.signed()));
+    return bySite;
   }
 }

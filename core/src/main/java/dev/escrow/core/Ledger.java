@@ -37,6 +37,7 @@ import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 
@@ -65,6 +66,7 @@ public final class Ledger {
   private final Losses losses;
   private final Suspensions suspensions;
   private final Census census;
+  private final long[] departedBySite = new long[Topology.MAX_SITES];
   private Objections objections = Objections.NONE;
   private long entries;
   private long nextTicket = 1;
@@ -121,6 +123,7 @@ public final class Ledger {
     site.streams.beginEntry();
     boolean wasAway = entry.wasAway() || stopped();
     takeObjections(entry);
+    entry.departures().forEach((other, nodes) -> departedBySite[other] = nodes);
     if (entry.timing() != null) {
       site.topology = site.topology.with(entry.timing());
       if (entries == 1) {
@@ -431,6 +434,11 @@ public final class Ledger {
     return objections.sites() != 0;
   }
 
+  /** The nodes that another site has said are no longer its members, one bit for each. */
+  public long departedFrom(int other) {
+    return departedBySite[other];
+  }
+
   public Objections objections() {
     return objections;
   }
@@ -514,6 +522,7 @@ public final class Ledger {
     site.topology.timing().encode(out);
     site.topology.roster().encode(out);
     objections.encode(out).count(site.fencedMillis).count(site.tracedMillis);
+    Arrays.stream(departedBySite).forEach(out::signed);
     census.save(out);
     estates.save(out);
     suspensions.save(out);
@@ -561,6 +570,7 @@ public final class Ledger {
     objections = Objections.decode(in);
     site.fencedMillis = in.count();
     site.tracedMillis = in.count();
+    Arrays.setAll(departedBySite, _ -> in.signed());
     census.load(in);
     estates.load(in);
     suspensions.load(in);

@@ -7,6 +7,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -102,7 +103,8 @@ class DigestTest {
             List.of(),
             List.of(requests),
             false,
-            agreed);
+            agreed,
+            Map.of());
     return Entry.decode(new Decoder(entry.encode(new Encoder()).take()));
   }
 }

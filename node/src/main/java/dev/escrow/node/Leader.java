@@ -98,7 +98,10 @@ final class Leader {
   private boolean inTouch;
 
   private DiskSpace space = DiskSpace.AMPLE;
+
+  /** See {@link Packet#departed}. It is read at each tick, since every packet needs it. */
   private long departed;
+
   private long behindNanos;
   private long holdUntilNanos;
   private long proposedNanos;
@@ -150,6 +153,7 @@ final class Leader {
     challenges = new Challenges(host, ledger, links);
     runningNanos = loop.nanos();
     electedNanos = runningNanos;
+    departed = log.departed();
     ledgerClockNanos = runningNanos;
     lastPassedOn = new LastPassedOn(runningNanos);
     proposedNanos = runningNanos - entryGap.nanos();
@@ -273,6 +277,7 @@ final class Leader {
     long now = noticeStall();
     boolean backed = log.backed() && !mayBeDeserted;
     long overdueNanos = log.majorityOverdueNanos();
+    departed = log.departed();
     inTouch = backed && overdueNanos == 0;
     if (!backed) {
       sightings.fellSilent();
@@ -282,7 +287,6 @@ final class Leader {
     sightings.saw(view());
     watchSpace();
     replicas.tick(now);
-    departed = log.departed();
     handOverIfLookupIsSlow(now);
     ticketing.forgetExpired();
     while (!queue.isEmpty() && queue.getFirst().done) {
@@ -292,7 +296,8 @@ final class Leader {
     if (pressing()
         || replicas.needsAnEntry()
         || inbox.isDueAtTick()
-        || (idleNanos >= LEISURE_NANOS && !inbox.isEmpty())
+        || (idleNanos >= LEISURE_NANOS
+            && (!inbox.isEmpty() || !links.departuresUnknownTo(ledger).isEmpty()))
         || idleNanos / Millis.toNanos(1) >= ledger.maxIdleMillis()) {
       proposeSoon();
     }
@@ -447,7 +452,8 @@ final class Leader {
             ready.frames,
             requests,
             space != DiskSpace.AMPLE,
-            replicas.takeAgreedDigest());
+            replicas.takeAgreedDigest(),
+            links.departuresUnknownTo(ledger));
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
     inFlight.add(new Proposal(entry, prefetch, batch, now));

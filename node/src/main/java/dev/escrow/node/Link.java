@@ -1,6 +1,5 @@
 package dev.escrow.node;
 
-import java.util.function.LongSupplier;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
@@ -20,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 
 /**
  * The packets between this leader and one other site's: heartbeats, both lanes of the stream each
@@ -61,8 +61,8 @@ final class Link {
   private final Express express;
   private final RemoteCalls calls;
 
-  /** The other site's latest {@link Packet#departed}. */
-  long departed;
+  /** The other site's latest {@link Packet#departed}, if this leader has heard any. */
+  OptionalLong departed = OptionalLong.empty();
 
   /** Attempts that wait to hear from the other site's leader. */
   private final List<Attempt> early = new ArrayList<>();
@@ -267,7 +267,7 @@ final class Link {
     long lastReign = leader.reign();
     OptionalLong echoedNanos = echoedNanos(packet, nowNanos);
     if (leader.lagNanos(packet) <= 0) {
-      departed = packet.departed();
+      departed = OptionalLong.of(packet.departed());
       takeStatus(packet, kind != Envelope.Kind.RELAYED, echoedNanos, nowNanos);
     }
     if (packet.reign() > lastReign) {

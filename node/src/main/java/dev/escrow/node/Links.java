@@ -1,8 +1,8 @@
 package dev.escrow.node;
 
-import java.util.function.LongSupplier;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Frame;
+import dev.escrow.core.Ledger;
 import dev.escrow.core.Reach;
 import dev.escrow.core.Streams;
 import dev.escrow.core.Topology;
@@ -15,9 +15,12 @@ import dev.escrow.host.NodeId;
 import dev.escrow.node.Packet.Envelope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 
 /**
  * A leader's {@link Link} to each other site, and what it knows of them all together.
@@ -224,9 +227,16 @@ final class Links {
     }
   }
 
-  /** Whether that node's site has told this leader that the node is no member. */
-  boolean hasDeparted(NodeId node) {
-    return (links.get(node.site()).departed >>> node.number() & 1) != 0;
+  /** What other sites have said of their departed nodes and the ledger does not know, by site. */
+  Map<Integer, Long> departuresUnknownTo(Ledger ledger) {
+    Map<Integer, Long> news = new TreeMap<>();
+    for (Link link : links) {
+      if (link.departed.isPresent()
+          && link.departed.getAsLong() != ledger.departedFrom(link.site)) {
+        news.put(link.site, link.departed.getAsLong());
+      }
+    }
+    return news;
   }
 
   /** Sends a packet of {@link Challenges}, which may have to find the site's leader first. */

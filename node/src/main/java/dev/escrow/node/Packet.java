@@ -141,9 +141,7 @@ record Packet(
       EXPRESS,
       /** From a site that has stopped, to one that objects to it: see {@link Challenges}. */
       CHALLENGE,
-      RESPONSE,
-      /** From a follower to its leader: a retired node's packet, and which node sent it. */
-      FROM_RETIRED
+      RESPONSE
     }
 
     Encoder encode(Encoder out) {

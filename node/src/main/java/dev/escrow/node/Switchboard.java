@@ -1,6 +1,5 @@
 package dev.escrow.node;
 
-import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.Reach;
 import dev.escrow.core.Rules;
 import dev.escrow.core.bytes.Decoder;
@@ -73,38 +72,20 @@ final class Switchboard {
             (from, message) -> {
               if (!refuses(from)) {
                 guarded(from, () -> receiver.receive(from, message));
-              } else if (channel == Channel.SITES && from.site() != site && !node.leads()) {
-                letLeaderJudge(from, message);
               }
             });
   }
 
   /**
    * Whether the node is retired. It may still have to lead its site until that site's log has
-   * removed it, so the leader here hears it until its site says so. Only the leader knows that.
+   * removed it, so it is heard until its site has said so.
    */
   private boolean refuses(NodeId sender) {
     if (sender.site() == site) {
       return log.hasLeft(sender.number());
     }
-    Leader leader = node.leader();
     return node.cluster().hasRetired(sender)
-        && (leader == null || leader.links().hasDeparted(sender));
-  }
-
-  private void letLeaderJudge(NodeId retired, byte[] packet) {
-    var out = new Envelope(Envelope.Kind.FROM_RETIRED, site, site).encode(new Encoder());
-    byte[] wrapped = out.count(retired.site()).count(retired.number()).blob(packet).take();
-    if (log.leader() != ReplicatedLog.NOBODY) {
-      host.network().send(new NodeId(site, log.leader()), Channel.SITES, wrapped);
-    }
-  }
-
-  private void receiveFromRetired(Decoder in) {
-    var sender = new NodeId(in.below(node.cluster().topology().size()), in.below(Cluster.MAX_NODES_PER_SITE));
-    if (sender.site() != site && !refuses(sender)) {
-      receivePacket(sender, in.blob());
-    }
+        && (node.ledger().departedFrom(sender.site()) >>> sender.number() & 1) != 0;
   }
 
   Optional<String> alarm() {
@@ -178,7 +159,6 @@ final class Switchboard {
         }
       }
       case ALIVE -> spokesman.heardAnswer(from, in.word());
-      case FROM_RETIRED -> receiveFromRetired(in);
       case BRIEFING -> interregnum.keep(in.count(), in);
       default -> throw new MalformedException("a packet from this site to itself");
     }

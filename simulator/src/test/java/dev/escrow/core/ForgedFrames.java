@@ -8,6 +8,10 @@ public final class ForgedFrames {
 
   /** The next record that the receiver expects, with a roster in which it is itself fenced. */
   public static Frame fencingItsReceiver(int from, int to, Ledger receiver) {
+    return fencing(to, from, receiver);
+  }
+
+  public static Frame fencing(int to, int from, Ledger receiver) {
     Roster roster = receiver.topology().roster().fencing(to);
     byte[] record = MessageCodec.recordOf(new Message.Step(roster, 0, Census.Stage.BEGUN, 0));
     Streams streams = receiver.streams();

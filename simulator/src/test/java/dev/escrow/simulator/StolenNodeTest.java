@@ -243,6 +243,22 @@ class StolenNodeTest {
   }
 
   @Test
+  void aLongRetiredNodeCannotFenceAThirdSiteAfterAFailover() {
+    NodeRef retired = story.follower("iad", 1);
+    retire(retired);
+    story.pass(30_000);
+    Forgeries model = overhear();
+    story.cutPower(story.leader("iad"));
+    story.pass(1000);
+    story.cutPower(story.leader("fra"));
+    story.pass(3000);
+    var frame = ForgedFrames.fencing(SIN, IAD, story.ledger("fra"));
+    forge(retired, "fra", Channel.SITES, model.carrying(frame));
+    story.pass(3000);
+    assertThat(story.ledger("fra").topology().roster().fenced()).isZero();
+  }
+
+  @Test
   void beaconsInAnotherSitesNameDoNotHideItsCut() {
     var _ = story.isolate("iad");
     for (long millis = 0; millis < 2000; millis += 50) {
