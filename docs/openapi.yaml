@@ -491,7 +491,8 @@ components:
         `wait=N` (RFC 7240) asks for a decision instead of speed. The node keeps trying for up to N
         seconds, at most 60, where during a partition it would otherwise answer `unavailable` after
         150 ms. Give your own timeout more than N. A yes can say `replayed` if one of the node's own
-        retries fetched it. A node that has 4,096 such calls open ignores the preference.
+        retries fetched it. A node ignores the preference if it has 10,000 such calls open, or the
+        account's share of them, which is at most 4,096.
       schema: {type: string, examples: [wait=5]}
     IdempotencyKey:
       name: Idempotency-Key

@@ -18,5 +18,5 @@ The cost is slack. A node could pause for 80 ms at any moment and still answer w
 | **Do not time the attempt out, and retry it every 200 ms if it is undecided** | Chosen |
 
 Three things keep the retries harmless. They stop when the caller hangs up or the node stops, or a call could be charged a minute after its caller had left.
-A retry that is turned away is reported as `unavailable`, not `overloaded`, since an earlier one may have counted. And a node keeps at most 4,096 such calls, so that in a
+A retry that is turned away is reported as `unavailable`, not `overloaded`, since an earlier one may have counted. And a node keeps at most 10,000 such calls, and 4,096 for one account, so that in a
 long cut they cannot crowd out calls that local rights cover.

@@ -53,7 +53,7 @@ final class ReopenCommand implements Callable<Integer> {
       required = true,
       paramLabel = "FILE",
       description =
-          "A line ACCOUNT ID UNITS for every purchase, acknowledged or not, that may have reached the lost site within the retention period.")
+          "A line ACCOUNT ID UNITS for every purchase, acknowledged or not, that may have reached the lost site in the 30 days before the fence, or within retention_s if that is longer.")
   Path file;
 
   @Option(names = "--dry-run", description = "Only list the payments that do not match.")

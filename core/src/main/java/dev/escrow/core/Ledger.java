@@ -152,13 +152,7 @@ public final class Ledger {
     Lookahead.over(
         entry.requests(),
         this::expect,
-        request -> {
-          if (entry.disksFull() && wouldAddAnId(request)) {
-            site.answer(nextTicket++, Answer.No.DISKS_FULL);
-          } else {
-            decide(nextTicket++, request);
-          }
-        });
+        request -> decide(nextTicket++, request, entry.disksFull()));
     do {
       redemptions.flush();
       asks.flush();
@@ -168,16 +162,6 @@ public final class Ledger {
     redemptions.endEntry();
     site.streams.sealAll();
     site.congestion.endEntry();
-  }
-
-  /** A replay, or an ID that is refused for its own sake, needs no space on the disks. */
-  private boolean wouldAddAnId(Request request) {
-    return switch (request) {
-      case Request.Redeem redeem -> redemptionIds.settled(redeem.id(), redeem.units()) == null;
-      case Request.Purchase purchase ->
-          purchaseIds.settled(purchase.id(), purchase.units()) == null;
-      default -> false;
-    };
   }
 
   private void takeObjections(Entry entry) {
@@ -286,7 +270,7 @@ public final class Ledger {
   }
 
   /** A read that another site should decide gets the best that this site can do without it. */
-  private void decide(long ticket, Request request) {
+  private void decide(long ticket, Request request, boolean disksFull) {
     RequestId id = request.id();
     if (id != null && id.minted() && site.topology.roster().isFenced(id.mintedFor())) {
       site.answer(ticket, Answer.No.MINTED_FOR_FENCED);
@@ -294,8 +278,8 @@ public final class Ledger {
     }
     boolean ours = request.decidedBy(site.topology, site.self) == site.self;
     switch (request) {
-      case Request.Redeem redeem when ours -> redemptions.redeem(ticket, redeem);
-      case Request.Purchase purchase when ours -> purchases.purchase(ticket, purchase);
+      case Request.Redeem redeem when ours -> redemptions.redeem(ticket, redeem, disksFull);
+      case Request.Purchase purchase when ours -> purchases.purchase(ticket, purchase, disksFull);
       case Request.Credit credit when ours -> site.answer(ticket, losses.credit(credit));
       case Request.Fence fence -> site.answer(ticket, fence(fence));
       case Request.Reconcile order when ours -> site.answer(ticket, suspensions.reconcile(order));

@@ -58,7 +58,7 @@ final class Purchases {
     this.suspensions = suspensions;
   }
 
-  void purchase(long ticket, Purchase request) {
+  void purchase(long ticket, Purchase request, boolean disksFull) {
     Answer settled = ids.settled(request.id(), request.units());
     boolean waits = settled == null || unheard.containsKey(request.id().key());
     if (request.id().minted() && waits && !quota.hasRoomFor(request.account())) {
@@ -66,7 +66,7 @@ final class Purchases {
       site.answer(ticket, settled == null ? Answer.No.OVERLOADED : Answer.No.UNDECIDED);
       return;
     }
-    Answer answer = settled != null ? settled : credit(request);
+    Answer answer = settled != null ? settled : credit(request, disksFull);
     Unheard waiting = unheard.get(request.id().key());
     if (waiting == null) {
       site.answer(ticket, answer);
@@ -80,10 +80,13 @@ final class Purchases {
     purchase.answers.put(ticket, answer);
   }
 
-  private Answer credit(Purchase request) {
+  private Answer credit(Purchase request, boolean disksFull) {
     Answer objection = suspensions.objectionTo(request);
     if (objection != null) {
       return objection;
+    }
+    if (disksFull) {
+      return Answer.No.DISKS_FULL;
     }
     Key account = request.account();
     long units = request.units();

@@ -30,6 +30,11 @@ public final class Quota {
     return new Quota(2_048);
   }
 
+  /** For the calls at one node whose callers have asked to wait for a decision. */
+  public static Quota forAwaitedDecisions() {
+    return new Quota(8_192);
+  }
+
   public boolean hasRoomFor(Key account) {
     int own = takenByAccount.getOrDefault(account, 0);
     return own < RESERVED_PER_ACCOUNT || own < shared - taken;

@@ -104,9 +104,9 @@ final class Redemptions {
     lateRefusals = new LateRefusals(reads::heldHere);
   }
 
-  void redeem(long ticket, Redeem request) {
+  void redeem(long ticket, Redeem request, boolean disksFull) {
     Attempt attempt = new Attempt(ticket, request, site.nowMillis, isStale(request));
-    Answer answer = answerAtOnce(attempt);
+    Answer answer = disksFull ? answerWithoutSpace(request) : answerAtOnce(attempt);
     if (answer != null) {
       answer(attempt, answer);
       return;
@@ -179,8 +179,18 @@ final class Redemptions {
         && quota.hasRoomFor(request.account())) {
       return null;
     }
-    // An ID with a parked attempt may yet be charged, so it cannot be called turned away.
-    return sameId == 0 ? No.OVERLOADED : No.UNDECIDED;
+    return turnAway(id, No.OVERLOADED);
+  }
+
+  /** A replay, or an ID that is refused for its own sake, needs no space on the disks. */
+  private Answer answerWithoutSpace(Redeem request) {
+    Answer settled = ids.settled(request.id(), request.units());
+    return settled != null ? settled : turnAway(request.id().key(), No.DISKS_FULL);
+  }
+
+  /** An ID with a parked attempt may yet be charged, so it cannot be called turned away. */
+  private No turnAway(Key id, No reason) {
+    return parkedById.containsKey(id) ? No.UNDECIDED : reason;
   }
 
   /** A bound ask promises only that the ID is charged, and local rights can see to that too. */

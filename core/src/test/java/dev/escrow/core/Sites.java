@@ -28,6 +28,7 @@ final class Sites {
 
   Topology topology;
   long wallMillis = EPOCH_MILLIS;
+  boolean disksFull;
 
   private final Placement placement;
   private final List<Ledger> ledgers = new ArrayList<>();
@@ -292,7 +293,10 @@ final class Sites {
             null,
             receipts,
             frames,
-            requests);
+            requests,
+            disksFull,
+            null,
+            Map.of());
     ledger(site).apply(Entry.decode(new Decoder(entry.encode(new Encoder()).take())));
   }
 }

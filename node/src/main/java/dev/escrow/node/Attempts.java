@@ -38,7 +38,7 @@ final class Attempts {
   private static final int MAX_WAITING = 200_000;
 
   /** More are treated as ordinary attempts, or in a long cut they could fill the node. */
-  private static final int MAX_AWAITING_DECISION = 4_096;
+  private static final int MAX_AWAITING_DECISION = 10_000;
 
   /** The pause before the node tries again for a caller who awaits a decision. */
   private static final long RETRY_NANOS = Millis.toNanos(200);
@@ -51,6 +51,8 @@ final class Attempts {
 
   /** One account's reads must not fill the windows to the leader and to the steward. */
   private final Quota reads = Quota.forReads();
+
+  private final Quota awaitedDecisions = Quota.forAwaitedDecisions();
 
   private Attempt.@Nullable Origin lastAnswered;
   private int waiting;
@@ -83,8 +85,12 @@ final class Attempts {
   boolean admit(Attempt attempt) {
     oldestFirst.add(attempt);
     noteDue(attempt);
-    attempt.awaitsDecision &= awaitingDecision < MAX_AWAITING_DECISION;
-    awaitingDecision += attempt.awaitsDecision ? 1 : 0;
+    if (attempt.awaitsDecision) {
+      attempt.awaitsDecision =
+          awaitingDecision < MAX_AWAITING_DECISION
+              && awaitedDecisions.hasRoomFor(attempt.request.account());
+      beginAwaiting(attempt);
+    }
     boolean overQuota = attempt.isRead() && !reads.hasRoomFor(attempt.request.account());
     if (attempt.isRead()) {
       reads.take(attempt.request.account());
@@ -122,12 +128,26 @@ final class Attempts {
     if (outcome == Answer.No.STALE && attempt.source == Attempt.Source.CALLER) {
       start.accept(attempt.successor(nextNumber(), loop.nanos(), false));
     } else if (outcome == Answer.No.UNDECIDED && mayRetry(attempt, RETRY_NANOS)) {
-      awaitingDecision++;
+      beginAwaiting(attempt);
       loop.schedule(RETRY_NANOS, () -> retry(attempt));
     } else if (outcome == Answer.No.UNDECIDED && attempt.promisedNanos(loop.nanos()) > 0) {
       loop.schedule(attempt.promisedNanos(loop.nanos()), () -> tell(attempt, outcome));
     } else {
       tell(attempt, outcome);
+    }
+  }
+
+  private void beginAwaiting(Attempt attempt) {
+    if (attempt.awaitsDecision) {
+      awaitingDecision++;
+      awaitedDecisions.take(attempt.request.account());
+    }
+  }
+
+  private void endAwaiting(Attempt attempt) {
+    if (attempt.awaitsDecision) {
+      awaitingDecision--;
+      awaitedDecisions.release(attempt.request.account());
     }
   }
 
@@ -139,7 +159,7 @@ final class Attempts {
   }
 
   private void retry(Attempt undecided) {
-    awaitingDecision--;
+    endAwaiting(undecided);
     if (mayRetry(undecided, 0)) {
       start.accept(undecided.successor(nextNumber(), loop.nanos(), true));
     } else {
@@ -174,7 +194,7 @@ final class Attempts {
   void drop(Attempt attempt) {
     attempt.done = true;
     waiting--;
-    awaitingDecision -= attempt.awaitsDecision ? 1 : 0;
+    endAwaiting(attempt);
     if (attempt.isRead()) {
       reads.release(attempt.request.account());
     }

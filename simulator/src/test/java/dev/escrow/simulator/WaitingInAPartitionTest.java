@@ -84,6 +84,18 @@ class WaitingInAPartitionTest {
   }
 
   @Test
+  void oneAccountsCallersCannotKeepAnothersFromAwaitingADecision() {
+    Wires.Fault cut = cutOff("iad");
+    NodeRef node = story.leader("gru");
+    var _ = story.everyMilli(5000, _ -> await(node, purchase(), 60));
+    Asked other = await(node, Call.purchase("other", story.ownId(), 10), 10);
+    story.pass(1000);
+    cut.heal();
+
+    other.gets("yes", 3000);
+  }
+
+  @Test
   void theDetailNamesTheSiteThatIsNeededAndWhatToDo() {
     cutOff("jnb");
     for (NodeRef node : leaderAndFollower("sin")) {
