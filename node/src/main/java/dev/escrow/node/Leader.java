@@ -306,7 +306,9 @@ final class Leader {
   /** Frames that are not taken stay in their senders' outboxes, so nothing is lost. */
   private void watchSpace() {
     space = log.majoritySpace();
-    inbox.setPaused(Lane.BULK, !space.isBetterThan(DiskSpace.VERY_LOW));
+    // A census cannot end without the bulk lane, and only its end drops a fenced site's outboxes.
+    DiskSpace bulkLimit = ledger.isCounting() ? DiskSpace.CRITICAL : DiskSpace.VERY_LOW;
+    inbox.setPaused(Lane.BULK, !space.isBetterThan(bulkLimit));
     inbox.setPaused(Lane.URGENT, space == DiskSpace.CRITICAL);
     if (space == DiskSpace.CRITICAL) {
       List<Attempt> turnedAway = queue.stream().filter(this::lacksSpaceFor).toList();

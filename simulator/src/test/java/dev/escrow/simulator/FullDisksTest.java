@@ -1,10 +1,12 @@
 package dev.escrow.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.log.DiskSpace;
 import dev.escrow.log.RaftLog;
 import dev.escrow.node.Node;
 import dev.escrow.store.Store;
@@ -162,16 +164,49 @@ class FullDisksTest {
     assertThat(spendAtFra(story)).containsOnly("yes");
   }
 
+  @Test
+  void aFenceFreesTheDisksThatTheLostSitesOutboxHasFilled() {
+    Story story = storyOf("iad", "ord", "fra");
+    story.buy("fra", story.mintedId("fra"), 10_000_000).gets("yes", 500);
+    story.pass(3000);
+    var _ = story.isolate("iad");
+    story.pass(2000);
+    for (int second = 0; second < 12; second++) {
+      assertThat(spendAtFra(story)).containsOnly("yes");
+    }
+    story.pass(3 * FORGOTTEN_MILLIS);
+    var fra = story.cluster.site(story.leader("fra").site());
+    // The disks shrink in steps, so that checkpoints free all that they can.
+    for (long capacity = 4 * CAPACITY; capacity >= 2 * CAPACITY; capacity -= CAPACITY) {
+      for (var node : fra) {
+        node.machine().disk().setCapacity(capacity);
+      }
+      story.pass(5000);
+    }
+    var leader = requireNonNull(fra.get(story.leader("fra").node()).running());
+    assertThat(leader.node().status().progress().majoritySpace()).isEqualTo(DiskSpace.VERY_LOW);
+
+    leader.loop().execute(() -> leader.node().orders().fence("iad", false, _ -> {}));
+    story.pass(30_000);
+
+    story.redeem("ord", story.ownId(), 99_000_000).gets("insufficient", 500);
+    story.redeem("fra", story.ownId(), 1).gets("yes", 500);
+  }
+
   private static Story storyWithSmallDisks(String site) {
-    // A backlog comes in entries of 128 KiB, so the margins must be larger than LoneSite's.
-    var log = new RaftLog.Settings(128 << 10, 16 << 10, 256 << 10, 1 << 20);
-    var settings = new Node.Settings(Node.Settings.DEFAULT.placement(), log, SMALL_STORE);
-    var story = new Story(_ -> {}, settings, RETENTION_SECONDS, 3, "iad", "fra");
+    Story story = storyOf("iad", "fra");
     story
         .cluster
         .site(story.leader(site).site())
         .forEach(node -> node.machine().disk().setCapacity(2 * CAPACITY));
     return story;
+  }
+
+  private static Story storyOf(String... sites) {
+    // A backlog comes in entries of 128 KiB, so the margins must be larger than LoneSite's.
+    var log = new RaftLog.Settings(128 << 10, 16 << 10, 256 << 10, 1 << 20);
+    var settings = new Node.Settings(Node.Settings.DEFAULT.placement(), log, SMALL_STORE);
+    return new Story(_ -> {}, settings, RETENTION_SECONDS, 3, sites);
   }
 
   private static List<String> spendAtFra(Story story) {
