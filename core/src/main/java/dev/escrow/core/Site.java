@@ -64,6 +64,13 @@ final class Site {
     return topology.isInherited(account) && isRetained(IdKind.REDEMPTION, fencedMillis);
   }
 
+  /** Whether a site that this one has yet to hear from may hold rights that a lost site gave it. */
+  boolean mayMissANewSitesRights() {
+    return topology.awaitsANewSite()
+        && topology.roster().fenced() != 0
+        && isRetained(IdKind.REDEMPTION, fencedMillis);
+  }
+
   /** Whether an ID of that moment must still be remembered. */
   boolean isRetained(IdKind kind, long millis) {
     return (nowMillis - millis) / 1000 <= kind.retentionSeconds(topology.retentionSeconds());

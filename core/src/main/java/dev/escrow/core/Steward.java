@@ -379,7 +379,7 @@ final class Steward {
           notCut -= claim.units;
           continue;
         }
-        if (heardFromEverySite()) {
+        if (heardFromEverySite() && !site.mayMissANewSitesRights()) {
           claims.refuseTheBeaten(claim, book.ceiling());
           if (claim.closed) {
             continue;

@@ -468,6 +468,25 @@ class FenceTest {
   }
 
   @Test
+  void unitsThatANewSiteHadFromALostStewardAreNotCalledInsufficient() {
+    Sites pair = new Sites(2, 50, new EvenSplit());
+    pair.settle(STEWARD, ORDER);
+    long kept = pair.ledger(HEIR).held(ACME);
+    pair.isolate(HEIR);
+    int newcomer = pair.join();
+    pair.isolate(HEIR);
+    assertThat(pair.settle(newcomer, redeem("job", 10))).isInstanceOf(Yes.class);
+    pair.send(HEIR, new Request.Fence(STEWARD, true));
+    pair.runUntilSettled();
+
+    Pending more = pair.send(HEIR, redeem("more", kept + 1));
+    pair.runUntilSettled();
+    pair.elapse(10_000);
+
+    assertThat(more.answer).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
   void whatANewSiteHadFromALostStewardLeavesTheWriteOffAndIsNoPurchase() {
     Sites pair = new Sites(2, 50, new EvenSplit());
     pair.settle(STEWARD, ORDER);
