@@ -67,6 +67,9 @@ final class DemoIT {
     run(0, "buy acme 1000 --site iad --timeout 60");
     run(0, "fault kill fra all");
     SharedDemo.await("fra is fenced", () -> escrow("fence fra --for-ever").waitFor() == 0);
+    assertThat(run(3, "status --timeout 2")).contains("take no new own-ID purchase");
+    Path payments = Files.createFile(dir.resolve("payments.txt"));
+    run(0, "reopen --timeout 60 --payments " + payments);
     assertThat(run(0, "status --timeout 2")).contains("fenced").doesNotContain("down");
     demo.destroy();
     demo.waitFor();

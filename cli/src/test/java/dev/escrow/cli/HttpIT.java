@@ -110,11 +110,15 @@ class HttpIT {
   @Test
   void aMintedIdFromBeforeTheRetentionPeriodHasExpired() throws Exception {
     String account = demo.accountWith(10);
-    long longAgo = Instant.now().minus(Duration.ofDays(3)).toEpochMilli();
-    String id = MintedId.mint("iad", longAgo, new SplittableRandom(1));
-    assertThat(iad.redeem(account, id, 1).outcome()).isEqualTo("410 expired");
-    assertThat(fra.buy(account, id, 1).outcome()).isEqualTo("410 expired");
+    assertThat(iad.redeem(account, mintedDaysAgo(3), 1).outcome()).isEqualTo("410 expired");
+    assertThat(fra.buy(account, mintedDaysAgo(31), 1).outcome()).isEqualTo("410 expired");
     assertUntouched(account, 10);
+    assertThat(fra.buy(account, mintedDaysAgo(29), 1).outcome()).isEqualTo("200");
+  }
+
+  private static String mintedDaysAgo(int days) {
+    long millis = Instant.now().minus(Duration.ofDays(days)).toEpochMilli();
+    return MintedId.mint("iad", millis, new SplittableRandom(1));
   }
 
   @Test
