@@ -228,6 +228,7 @@ final class Census {
     site.strict = false;
     writtenOff = site.topology.roster().fenced();
     losses.endCensus();
+    steward.reviewAll(); // Refusals may have waited for the census.
     site.streams.dropWhatWaitsForFencedSites();
   }
 

@@ -64,9 +64,12 @@ final class Site {
     return topology.isInherited(account) && isRetained(IdKind.REDEMPTION, fencedMillis);
   }
 
-  /** Whether a site that this one has yet to hear from may hold rights that a lost site gave it. */
+  /**
+   * Whether a site that has yet to join, or to be counted, may hold rights that a lost site gave
+   * it.
+   */
   boolean mayMissANewSitesRights() {
-    return topology.awaitsANewSite()
+    return (topology.awaitsANewSite() || counting)
         && topology.roster().fenced() != 0
         && isRetained(IdKind.REDEMPTION, fencedMillis);
   }

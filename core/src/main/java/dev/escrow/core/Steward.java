@@ -302,7 +302,7 @@ final class Steward {
   }
 
   /** Has every line examined in full, since a claim behind a line's front may be decidable. */
-  private void reviewAll() {
+  void reviewAll() {
     reviewingAll = true;
     lastReviewMillis = site.nowMillis;
     changed.addAll(claims.lines.keySet());

@@ -117,8 +117,9 @@ final class Syncer {
     long freeBytes = host.disk().freeBytes();
     long levelBytes = (host.disk().totalBytes() - reserveBytes) / DiskSpace.ALL.length;
     marginBytes = Math.clamp(levelBytes, 1, wantedMarginBytes);
-    spareBytes = freeBytes - reserveBytes + (freeBytes < reserveBytes ? 0 : trimmableBytes);
     belowReserve = freeBytes < reserveBytes;
+    long creditBytes = belowReserve ? 0 : Math.min(trimmableBytes, marginBytes - marginBytes / 4);
+    spareBytes = freeBytes - reserveBytes + creditBytes;
     if (writeFailed) {
       writeFailed = false;
       flush();
