@@ -28,6 +28,7 @@ import org.HdrHistogram.Recorder;
  *   ids=MILLIONS    wait until so many are stored       times=N   do the remaining steps N times
  *   kill=leader|follower|minority                       wipe      empty the killed nodes' disks
  *   restart         the killed nodes                    cut, heal the first site
+ *   measure=SECONDS wait, and then note each node's rates over that time (Linux, with ss)
  *   uncached        from now on, keep the IDs' files out of the page cache (Linux)
  *
  * ESCROW_NODE_OPTS sets the nodes' JVM flags, such as -Xmx or -Descrow.filterBytes.
@@ -79,6 +80,7 @@ void run(List<String> steps) throws Exception {
       case "rate" -> senders.forEach(s -> s.setRate(Double.parseDouble(step[1].split(",")[s.site])));
       case "wait" -> Thread.sleep(Duration.ofSeconds(Long.parseLong(step[1])));
       case "ids" -> await(() -> metric(watched.getFirst(), "escrow_ids") >= 1e6 * Long.parseLong(step[1]));
+      case "measure" -> measure(Long.parseLong(step[1]));
       case "kill" -> kill(step[1]);
       case "wipe" -> {
         for (NodeProcess node : killed) {
@@ -101,6 +103,40 @@ void run(List<String> steps) throws Exception {
       default -> fail("unknown step " + step[0]);
     }
   }
+}
+
+void measure(long seconds) throws Exception {
+  List<NodeProcess> running = watched.stream().filter(NodeProcess::isRunning).toList();
+  List<Map<String, Double>> before = totalsOf(running);
+  Thread.sleep(Duration.ofSeconds(seconds));
+  List<Map<String, Double>> after = totalsOf(running);
+  for (int i = 0; i < running.size(); i++) {
+    Map<String, Double> now = after.get(i);
+    var line = new StringBuilder("node %d leads=%.0f ids=%.0f filter_bytes=%.0f; a second:".formatted(
+        running.get(i).id().number(), now.get("escrow_leads"), now.get("escrow_ids"), now.get("escrow_id_filter_bytes")));
+    for (String name : new TreeSet<>(now.keySet())) {
+      if (name.matches("escrow_id_.*_total|process_cpu_seconds_total|escrow_applied_index|escrow_term|segs_.*")) {
+        double rate = (now.get(name) - before.get(i).get(name)) / seconds;
+        line.append(" %s=%.2f".formatted(name.replaceAll("escrow_(id_)?|process_|_total", ""), rate));
+      }
+    }
+    note(line.toString());
+  }
+}
+
+/** Each node's metrics, and the TCP segments of its open connections. */
+List<Map<String, Double>> totalsOf(List<NodeProcess> nodes) throws IOException {
+  List<String> sockets = new ProcessBuilder("ss", "-tinpOH").start().inputReader().lines().toList();
+  List<Map<String, Double>> all = new ArrayList<>();
+  for (NodeProcess node : nodes) {
+    Map<String, Double> totals = new HashMap<>(node.endpoint().metrics());
+    sockets.stream()
+        .filter(socket -> socket.contains("pid=" + node.pid() + ","))
+        .flatMap(socket -> Pattern.compile(" (segs_in|segs_out):(\\d+)").matcher(socket).results())
+        .forEach(count -> totals.merge(count.group(1), Double.valueOf(count.group(2)), Double::sum));
+    all.add(totals);
+  }
+  return all;
 }
 
 void kill(String whom) {

@@ -53,7 +53,9 @@ public interface Network {
     /** Datagrams with copies of packets that a stalled connection is holding up. */
     EXPRESS,
     /** See {@link Network#pulseWhileBusy}. */
-    PULSE;
+    PULSE,
+    /** Request IDs that a leader asks a follower to look up, and the findings. */
+    LOOKUPS;
 
     /** Such a message is never resent, so one that is lost holds up no other. */
     public boolean isDatagram() {

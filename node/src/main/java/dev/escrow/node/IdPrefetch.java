@@ -21,26 +21,26 @@ import java.util.function.Consumer;
  */
 record IdPrefetch(EntryIds ids, List<Findings> findings) {
   /** Calls {@code done} at once if the store needs no file for this. */
-  static void lookUp(Store store, EntryIds ids, Consumer<IdPrefetch> done) {
-    new IdPrefetch(ids, new ArrayList<>()).lookUpNextKind(store, done);
+  static void lookUp(IdRouter router, EntryIds ids, Consumer<IdPrefetch> done) {
+    new IdPrefetch(ids, new ArrayList<>()).lookUpNextKind(router, done);
   }
 
-  private void lookUpNextKind(Store store, Consumer<IdPrefetch> done) {
+  private void lookUpNextKind(IdRouter router, Consumer<IdPrefetch> done) {
     if (findings.size() == IdKind.ALL.size()) {
       done.accept(this);
       return;
     }
     IdKind kind = IdKind.ALL.get(findings.size());
-    store.find(
+    router.find(
         kind,
         ids.of(kind),
         first ->
-            store.find(
+            router.find(
                 kind,
                 ids.following(kind, first.charges()),
                 further -> {
                   findings.add(first.and(further));
-                  lookUpNextKind(store, done);
+                  lookUpNextKind(router, done);
                 }));
   }
 

@@ -75,6 +75,7 @@ final class Leader {
   private final ReplicatedLog log;
   private final Ledger ledger;
   private final Store store;
+  private final IdRouter idRouter;
   private final Attempts attempts;
   private final Inbox inbox;
   private final Links links;
@@ -115,6 +116,7 @@ final class Leader {
       ReplicatedLog log,
       Ledger ledger,
       Store store,
+      IdRouter idRouter,
       Attempts attempts,
       Lookout lookout,
       boolean afterAbsence) {
@@ -122,6 +124,7 @@ final class Leader {
     this.log = log;
     this.ledger = ledger;
     this.store = store;
+    this.idRouter = idRouter;
     this.attempts = attempts;
     loop = host.loop();
     replicas = new ReplicaComparison(log, ledger, cluster.topology().rttMillis(), loop.nanos());
@@ -407,7 +410,7 @@ final class Leader {
     var begun = new Draft(batch, frames, now);
     draft = begun;
     IdPrefetch.lookUp(
-        store,
+        idRouter,
         new EntryIds(frames, batch.stream().map(attempt -> attempt.request).toList()),
         prefetch -> {
           begun.prefetch = prefetch;

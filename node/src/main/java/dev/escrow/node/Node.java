@@ -68,6 +68,7 @@ public final class Node {
   private final Observer observer;
   private final Translator translator;
   private final Store store;
+  private final IdRouter idRouter;
   private final RaftLog log;
   private final RecentEntries recent;
   private final Attempts attempts;
@@ -108,7 +109,9 @@ public final class Node {
     loop = host.loop();
     site = host.self().site();
     translator = new Translator(cluster);
-    store = new Store(host, settings.store());
+    int nodes = cluster.listedCounts().get(site);
+    store = new Store(host, settings.store(), IdRouter.sliceOf(host.self().number(), nodes));
+    idRouter = new IdRouter(host, store, nodes, this::serving, counters);
     log =
         new RaftLog(host, new LinkedHashSet<>(cluster.listed(site)), new Replica(), settings.log());
     recent = new RecentEntries(loop.nanos());
@@ -129,6 +132,7 @@ public final class Node {
 
   public void start() {
     switchboard.listen(Channel.CALLS, forwarding::receive);
+    switchboard.listen(Channel.LOOKUPS, idRouter::receive);
     switchboard.start();
     reconfigure(cluster);
     log.start();
@@ -628,7 +632,8 @@ public final class Node {
 
     private Leader takeLead(@Nullable Briefing briefing) {
       boolean afterAbsence = loop.nanos() - ledNanos >= Reachability.AWAY_NANOS;
-      var next = new Leader(host, cluster, log, ledger, store, attempts, lookout, afterAbsence);
+      var next =
+          new Leader(host, cluster, log, ledger, store, idRouter, attempts, lookout, afterAbsence);
       try {
         if (briefing != null) {
           next.takeBriefing(briefing);

@@ -273,7 +273,8 @@ final class Charges implements Shelf.Charges {
     Extent extent = table.extent();
     RunWriter.write(
         workspace,
-        new RunWriter.Order(extent, table::cursor, Shape.of(extent.puts()).planes(), 0),
+        new RunWriter.Order(
+            extent, table::cursor, runs.slice(), Shape.of(extent.puts()).planes(), 0),
         run -> {
           runs.add(run);
           retireOldestSealed();

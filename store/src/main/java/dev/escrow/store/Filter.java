@@ -12,15 +12,16 @@ import java.util.Arrays;
  * false matches, at 1.1 bits a key. The planes are independent, and a node keeps in memory as many
  * as it has room for.
  *
+ * @param slice the keys that the planes cover. Every other key matches
  * @param planes by plane and then by partition
  */
-record Filter(Shape shape, long[][][] planes) {
+record Filter(Shape shape, Slice slice, long[][][] planes) {
   /** In a crowded stretch of slots every key matches, whatever the planes. This is measured. */
   private static final double CROWDED_SHARE = 1.5e-4;
 
   /** A filter that matches every key. */
   static Filter empty(Shape shape) {
-    return new Filter(shape, new long[0][][]);
+    return new Filter(shape, Slice.WHOLE, new long[0][][]);
   }
 
   /** Which of the 64 slots from its first a key selects. It always selects the first. */
@@ -39,17 +40,21 @@ record Filter(Shape shape, long[][][] planes) {
   }
 
   long bytes() {
-    return planes.length * shape.planeBytes();
+    return planes.length == 0
+        ? 0
+        : Arrays.stream(planes[0]).mapToLong(words -> words.length).sum()
+            * Long.BYTES
+            * planes.length;
   }
 
   Filter firstPlanes(int count) {
-    return new Filter(shape, Arrays.copyOf(planes, count));
+    return new Filter(shape, slice, Arrays.copyOf(planes, count));
   }
 
-  Filter withPlane(long[][] next) {
+  Filter withPlane(Slice covered, long[][] next) {
     long[][][] more = Arrays.copyOf(planes, planes.length + 1);
     more[planes.length] = next;
-    return new Filter(shape, more);
+    return new Filter(shape, covered, more);
   }
 
   /**
@@ -57,20 +62,33 @@ record Filter(Shape shape, long[][][] planes) {
    * The keys are tested a plane at a time and without branches, so that their cache misses overlap.
    */
   int match(long[] highs, long[] selections, int[] matching) {
-    int count = highs.length;
-    Arrays.setAll(matching, position -> position);
+    int count = 0;
+    for (int key = 0; key < highs.length; key++) {
+      if (slice.contains(highs[key])) {
+        matching[count++] = key;
+      }
+    }
+    boolean allCovered = count == highs.length;
+    int firstPartition = slice.firstPartition(shape);
+    int skippedSlots = slice.skippedWords(shape) * Long.SIZE;
     for (int plane = 0; plane < planes.length && count > 0; plane++) {
       long[][] partitions = planes[plane];
       int kept = 0;
       for (int i = 0; i < count; i++) {
         int key = matching[i];
-        long[] words = partitions[shape.partitionOf(highs[key])];
-        int slot = shape.slotOf(highs[key]);
+        int partition = shape.partitionOf(highs[key]);
+        long[] words = partitions[partition];
+        int slot = shape.slotOf(highs[key]) - (partition == firstPartition ? skippedSlots : 0);
         long bits = words[slot >>> 6] >>> slot | words[(slot >>> 6) + 1] << 1 << ~slot;
         matching[kept] = key;
         kept += ~Long.bitCount(bits & selections[key]) & 1;
       }
       count = kept;
+    }
+    for (int key = 0; !allCovered && key < highs.length; key++) {
+      if (!slice.contains(highs[key])) {
+        matching[count++] = key;
+      }
     }
     return count;
   }

@@ -26,7 +26,11 @@ final class Filters {
   private static final int PARTITIONS_PER_STEP = 16;
 
   private final Workspace workspace;
+  private final Slice slice;
+
+  /** In bytes of whole planes, of which only the slice is kept. */
   private final long budgetBytes;
+
   private final List<Run> runs = new ArrayList<>();
 
   /** The runs that merges are writing, whose filters take up memory beside those of the inputs. */
@@ -34,9 +38,14 @@ final class Filters {
 
   private boolean loading;
 
-  Filters(Workspace workspace, long budgetBytes) {
+  Filters(Workspace workspace, long budgetBytes, Slice slice) {
     this.workspace = workspace;
-    this.budgetBytes = budgetBytes;
+    this.slice = slice;
+    this.budgetBytes = budgetBytes * slice.count();
+  }
+
+  Slice slice() {
+    return slice;
   }
 
   /** How many planes of each shape fit in so many bytes, with the fewest false matches in all. */
@@ -134,10 +143,13 @@ final class Filters {
         run,
         new long[partitions][],
         0,
-        partition -> run.readPlane(partition, plane),
+        partition ->
+            slice.overlaps(run.shape(), partition)
+                ? slice.trim(run.shape(), partition, run.readPlane(partition, plane))
+                : new long[0],
         loaded -> {
           if (run.filter().planes().length == plane) { // Planes may have been dropped meanwhile.
-            run.keep(run.filter().withPlane(loaded));
+            run.keep(run.filter().withPlane(slice, loaded));
           }
         });
   }

@@ -19,11 +19,11 @@ import java.util.Map;
  * @param charges the IDs that had a charge. Every other ID that was looked up had none
  */
 public record Findings(long puts, Map<Key, Charge> charges) {
-  /** These findings together with those of a later lookup of other IDs. */
+  /** These findings together with those of a lookup of other IDs, on any replica. */
   public Findings and(Findings later) {
     Map<Key, Charge> both = new LinkedHashMap<>(charges);
     later.charges.forEach(both::putIfAbsent);
-    return new Findings(puts, both);
+    return new Findings(Math.min(puts, later.puts), both);
   }
 
   public void encode(Encoder out) {

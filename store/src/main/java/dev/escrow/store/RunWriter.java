@@ -19,7 +19,12 @@ final class RunWriter {
    * @param residentPlanes how many planes of its filter the run starts with in memory
    * @param durationNanos the time over which to spread the work
    */
-  record Order(Extent extent, Supplier<Cursor> source, int residentPlanes, long durationNanos) {}
+  record Order(
+      Extent extent,
+      Supplier<Cursor> source,
+      Slice slice,
+      int residentPlanes,
+      long durationNanos) {}
 
   private final Workspace workspace;
   private final FrameFile file;
@@ -120,7 +125,7 @@ final class RunWriter {
     for (long[] plane : filter.solve(planesWritten)) {
       file.add(Run.payloadOf(plane));
       if (planesWritten < planes.length) {
-        planes[planesWritten][partition] = plane;
+        planes[planesWritten][partition] = order.slice.trim(shape, partition, plane);
       }
       planesWritten++;
     }
@@ -141,7 +146,7 @@ final class RunWriter {
     check(!chargesLeft, "a run's charges are in the order of their keys");
     var run = new Run(file, order.extent, partitions);
     run.keep(fences);
-    run.keep(new Filter(shape, planes));
+    run.keep(new Filter(shape, order.slice, planes));
     return run;
   }
 }

@@ -46,6 +46,10 @@ final class Runs {
         : oldestFirst.stream().filter(run -> run.extent().endPut() > put).toList();
   }
 
+  Slice slice() {
+    return filters.slice();
+  }
+
   MergePolicy policy() {
     return policy;
   }
@@ -123,7 +127,7 @@ final class Runs {
     long durationNanos = SECONDS.toNanos(extent.lastSecond() - extent.firstSecond()) / MERGE_SPEED;
     var order =
         new RunWriter.Order(
-            extent, () -> new MergeCursor(inputs), filters.reserve(shape), durationNanos);
+            extent, () -> new MergeCursor(inputs), slice(), filters.reserve(shape), durationNanos);
     RunWriter.write(
         workspace,
         order,

@@ -78,6 +78,7 @@ public final class Store {
   }
 
   private final Settings settings;
+  private final Slice slice;
   private final ReadCounts reads = new ReadCounts();
   private final List<Charges> chargesByKind;
   private final Shelf shelf = new CurrentShelf();
@@ -90,9 +91,14 @@ public final class Store {
   }
 
   public Store(Host host, Settings settings) {
+    this(host, settings, Slice.WHOLE);
+  }
+
+  public Store(Host host, Settings settings, Slice slice) {
     this.settings = settings;
+    this.slice = slice;
     workspace = new Workspace(host.loop(), host.disk());
-    filters = new Filters(workspace, settings.filterBytes());
+    filters = new Filters(workspace, settings.filterBytes(), slice);
     chargesByKind =
         IdKind.ALL.stream()
             .map(_ -> new Charges(settings.tableCharges(), reads, workspace, filters))
@@ -170,7 +176,7 @@ public final class Store {
    */
   public Iterator<byte[]> restore(@Nullable String folder) {
     workspace = workspace.startAfresh();
-    filters = new Filters(workspace, settings.filterBytes());
+    filters = new Filters(workspace, settings.filterBytes(), slice);
     chargesByKind.forEach(charges -> charges.reset(workspace, filters));
     spools.values().forEach(spool -> spool.reset(workspace));
     try {
