@@ -5,6 +5,7 @@ import dev.escrow.core.Entry;
 import dev.escrow.core.Key;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -30,5 +31,14 @@ record Chapter(
 
   List<Request> requests() {
     return entry.requests();
+  }
+
+  /** One entry may refuse a purchase, reopen its account, and then credit a copy of it. */
+  boolean refusesEveryCopyOf(Request request) {
+    long refusals =
+        verdicts.stream()
+            .filter(v -> v.request().equals(request) && v.answer() instanceof Answer.No)
+            .count();
+    return refusals >= Collections.frequency(requests(), request);
   }
 }

@@ -81,9 +81,7 @@ final class LossesBounded implements Histories.Reader {
 
   /** A purchase counts in the entry that brings it, though its yes may be held back. */
   private void noteSale(Request.Purchase purchase, Chapter chapter) {
-    for (Chapter.Verdict verdict : chapter.verdicts()) {
-      if (verdict.request().equals(purchase) && verdict.answer() instanceof Answer.No) return;
-    }
+    if (chapter.refusesEveryCopyOf(purchase)) return;
     Key account = purchase.account();
     var sale = new Sale(chapter.site(), purchase.units(), isAfterFence(chapter));
     boolean isNew = account(account).sales.putIfAbsent(purchase.id().key(), sale) == null;

@@ -107,9 +107,7 @@ final class RightsConserved implements Histories.Reader {
   private void count(Request.Purchase purchase, Chapter chapter) {
     Account account = watched.get(purchase.account());
     if (account == null || account.purchases.contains(purchase.id().key())) return;
-    for (Chapter.Verdict verdict : chapter.verdicts()) {
-      if (verdict.request().equals(purchase) && verdict.answer() instanceof Answer.No) return;
-    }
+    if (chapter.refusesEveryCopyOf(purchase)) return;
     account.purchases.add(purchase.id().key());
     account.bought += purchase.units();
     account.lastStirredTide = tide;
