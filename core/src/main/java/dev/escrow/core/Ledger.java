@@ -249,6 +249,7 @@ public final class Ledger {
     int lost = roster.fenced() & ~before.fenced();
     changeView(site.view.among(~0, lost), 0);
     redemptions.giveUpOn(lost);
+    purchases.giveUpOn(lost);
     holdings.forgetPledgesTo(lost);
     setRoster(roster);
     suspensions.suspendInherited(site.topology.with(before));

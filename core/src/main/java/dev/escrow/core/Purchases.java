@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Decides this site's purchases. A double credit could be spent, so each ID has one deciding site:
@@ -17,7 +18,8 @@ import java.util.Map;
  *
  * <p>A minted purchase is acknowledged only once the steward has heard of it, so that no site is
  * then refused for want of it. If the steward is cut off there is no need to wait, since a steward
- * calls no balance insufficient until it has caught up with every site.
+ * calls no balance insufficient until it has caught up with every site. That holds only for the
+ * sites that it knows of, so a site that may be new to the steward waits in a cut too.
  */
 final class Purchases {
   /** The room for answers that wait until the steward has heard of their purchase. */
@@ -102,7 +104,7 @@ final class Purchases {
       if (asks.isWanted(account)) {
         holdings.offerBought(account, units);
       }
-      if (site.stewardReach(account) != Reach.CUT) {
+      if (!stewardWillCatchUp(account)) {
         await(request.id().key(), new Unheard(account, units));
       }
     } else {
@@ -111,6 +113,12 @@ final class Purchases {
     }
     estates.onSale(request, soFar == 0);
     return new Answer.Yes(units, site.self, false);
+  }
+
+  /** Whether the account's steward is cut off, and knows that it must catch up with this site. */
+  private boolean stewardWillCatchUp(Key account) {
+    return site.stewardReach(account) == Reach.CUT
+        && !site.mayBeUnknownTo(site.topology.stewardOf(account));
   }
 
   private void await(Key id, Unheard purchase) {
@@ -142,8 +150,17 @@ final class Purchases {
   }
 
   void viewChanged() {
+    acknowledgeAll(this::stewardWillCatchUp);
+  }
+
+  /** These stewards are being fenced, so they will never say that they have heard. */
+  void giveUpOn(int lost) {
+    acknowledgeAll(account -> (lost >> site.topology.stewardOf(account) & 1) != 0);
+  }
+
+  private void acknowledgeAll(Predicate<Key> ofAccount) {
     for (Key id : List.copyOf(unheard.keySet())) {
-      if (site.stewardReach(requireNonNull(unheard.get(id)).account) == Reach.CUT) {
+      if (ofAccount.test(requireNonNull(unheard.get(id)).account)) {
         acknowledge(id);
       }
     }

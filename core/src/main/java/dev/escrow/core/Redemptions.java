@@ -437,7 +437,8 @@ final class Redemptions {
       borrowings.remove(account);
     } else if (wanted > 0) {
       boolean first = !borrowing.hasOpenRound();
-      long lacking = wanted - (first ? holdings.held(account) : 0);
+      // More may be held than is wanted, if the steward has yet to hear of its purchase.
+      long lacking = Math.max(0, wanted - (first ? holdings.held(account) : 0));
       site.sendToAll(peers, new Borrow(account, round, lacking, first));
       borrowing.open(round, peers);
     }

@@ -59,6 +59,14 @@ final class Site {
     return view.of(topology.stewardOf(account));
   }
 
+  /**
+   * Whether this site may have joined without the other knowing. A new site's census cannot end
+   * before every member has sent it something, and a site sends only to members.
+   */
+  boolean mayBeUnknownTo(int other) {
+    return counting && streams.cursor(other, Lane.URGENT) == 0;
+  }
+
   /** Whether charges to the account may be known only to a steward that is lost. */
   boolean inheritedLately(Key account) {
     return topology.isInherited(account) && isRetained(IdKind.REDEMPTION, fencedMillis);

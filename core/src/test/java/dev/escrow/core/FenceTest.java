@@ -487,6 +487,40 @@ class FenceTest {
   }
 
   @Test
+  void aNewSiteAcknowledgesNoPurchaseInACutFromAStewardThatDoesNotKnowIt() {
+    int newcomer = sites.join();
+    sites.see(newcomer, 0, 1 << STEWARD);
+    sites.deliver(newcomer, WEST, Lane.URGENT);
+    sites.deliver(WEST, newcomer, Lane.URGENT);
+    sites.isolate(newcomer);
+    var topUp = new Request.Purchase(ACME, "acme", sites.minted("top-up", newcomer), 5, newcomer);
+
+    Pending purchase = sites.send(newcomer, topUp);
+    sites.runUntilSettled();
+    assertThat(purchase.answer).isNull();
+
+    sites.heal();
+    sites.runUntilSettled();
+    assertThat(purchase.isYes()).isTrue();
+    assertExactlyLeft(105, HEIR);
+  }
+
+  @Test
+  void aPurchaseAtANewSiteWaitsNoLongerForAStewardThatIsFenced() {
+    int newcomer = sites.join();
+    sites.isolate(STEWARD);
+    sites.runUntilSettled();
+    var topUp = new Request.Purchase(ACME, "acme", sites.minted("top-up", newcomer), 5, newcomer);
+    Pending purchase = sites.send(newcomer, topUp);
+    assertThat(sites.settle(newcomer, redeem("job", 1))).isNotNull();
+    assertThat(purchase.answer).isNull();
+
+    fence(STEWARD, HEIR);
+
+    assertThat(purchase.isYes()).isTrue();
+  }
+
+  @Test
   void whatANewSiteHadFromALostStewardLeavesTheWriteOffAndIsNoPurchase() {
     Sites pair = new Sites(2, 50, new EvenSplit());
     pair.settle(STEWARD, ORDER);
