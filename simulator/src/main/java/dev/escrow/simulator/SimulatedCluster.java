@@ -19,8 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Every node of every site, and the means to harm them. */
@@ -29,9 +31,12 @@ final class SimulatedCluster implements Injector {
 
   private record Direction(int fromSite, int toSite) {}
 
+  private record Membership(long appliedIndex, Set<Integer> nodes) {}
+
   private final Wires wires;
   private final List<List<SimulatedNode>> sites = new ArrayList<>();
   private final List<SimulatedNode> founders = new ArrayList<>();
+  private final List<Membership> memberships = new ArrayList<>();
   private final Map<DiskCopy, MemoryDisk.Snapshot> diskCopies = new HashMap<>();
   private final Map<Direction, Wires.Fault> linkFaults = new HashMap<>();
   private List<Wires.Fault> unplugged = List.of();
@@ -57,9 +62,13 @@ final class SimulatedCluster implements Injector {
         nodes.add(new SimulatedNode(world, new NodeId(site, number), cluster, settings, histories));
       }
       sites.add(nodes);
+      int firstMembers = nodes.size();
       if (site < cluster.topology().size()) {
-        founders.addAll(nodes.subList(0, cluster.nodeCounts().get(site)));
+        firstMembers = cluster.nodeCounts().get(site);
+        founders.addAll(nodes.subList(0, firstMembers));
       }
+      memberships.add(
+          new Membership(0, Set.copyOf(IntStream.range(0, firstMembers).boxed().toList())));
     }
   }
 
@@ -96,6 +105,27 @@ final class SimulatedCluster implements Injector {
         .max(Comparator.comparingLong(number -> nodes.get(number).termLed()))
         .map(OptionalInt::of)
         .orElse(OptionalInt.empty());
+  }
+
+  @Override
+  public IntPredicate members(int site) {
+    return committedMembers(site)::contains;
+  }
+
+  /**
+   * The members that the site's log last committed. A leader learns of them first, but a new leader
+   * is believed only once it has applied as much as the last, since it may know of older ones.
+   */
+  Set<Integer> committedMembers(int site) {
+    OptionalInt leader = leader(site);
+    if (leader.isPresent()) {
+      Node node = Objects.requireNonNull(site(site).get(leader.getAsInt()).running()).node();
+      var progress = node.status().progress();
+      if (progress.appliedIndex() >= memberships.get(site).appliedIndex()) {
+        memberships.set(site, new Membership(progress.appliedIndex(), progress.members()));
+      }
+    }
+    return memberships.get(site).nodes();
   }
 
   @Override

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final Duration SWEEP_EVERY = Duration.ofMillis(20);
   private static final long PROGRESS_EVERY_NANOS = 5_000_000_000L;
+  private static final long MEMBERS_POLL_NANOS = 5_000_000;
   private static final int MAX_PROGRESS_LINES = 100;
 
   /** No stage of a run that works takes this much longer than its load. */
@@ -195,6 +196,27 @@ public final class Simulation {
     var operator = new Operator(scenario, world, cluster, histories, clients, hold);
     operator.start(loadStartNanos);
     isOperatorDone = operator::isDone;
+    Runnable noteChange =
+        () -> {
+          faults.noteMembersChanged(world.nanos());
+          faultAlarm.set();
+        };
+    for (Operation operation : scenario.operations()) {
+      if (operation instanceof Operation.ChangeMembers change) {
+        watchMembers(change.site(), cluster.committedMembers(change.site()), noteChange);
+      }
+    }
+  }
+
+  /** The fault schedule reads the members whenever it acts. This reports changes in between. */
+  private void watchMembers(int site, Set<Integer> known, Runnable noteChange) {
+    world.schedule(
+        MEMBERS_POLL_NANOS,
+        () -> {
+          Set<Integer> members = cluster.committedMembers(site);
+          if (!members.equals(known)) noteChange.run();
+          watchMembers(site, members, noteChange);
+        });
   }
 
   private void runUntil(BooleanSupplier done, String task) {

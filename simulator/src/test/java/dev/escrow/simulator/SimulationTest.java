@@ -55,6 +55,13 @@ class SimulationTest {
             });
   }
 
+  /** Three of the site's five nodes run, but one of them has just been retired: two of four. */
+  @Test
+  void aSiteIsDownWithoutAMajorityOfItsMembersWhateverItsOtherNodesDo() {
+    Outcome outcome = new Simulation(seeds.withOperations().scenario(40_005_032)).run();
+    assertThat(Seeds.judge(outcome)).as(outcome.reason()).isNotEqualTo(Seeds.Verdict.FAILED);
+  }
+
   /** Seed 7003178 found this. No beacon crosses in the 6 ms between the heal and the delay. */
   @Test
   void aHealThatAStepInDelayHidesCountsOnceItsNewsCanHaveCrossed() {

@@ -3,6 +3,7 @@ package dev.escrow.workload.faults;
 import dev.escrow.workload.model.Wan;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * The cluster from one change in its faults to the next, and what follows from that: who is down,
@@ -31,9 +32,7 @@ public final class Era {
     this.health = health;
     this.leadersFailed = leadersFailed;
     int sites = wan.size();
-    down =
-        where(
-            site -> !isMajority(site, Arrays.stream(health[site]).filter(Health::serves).count()));
+    down = where(site -> !isMajority(site, members(site).filter(Health::serves).count()));
     travelNanos = new long[sites][sites];
     for (int site = 0; site < sites; site++) {
       int from = site;
@@ -69,7 +68,7 @@ public final class Era {
     return leadersFailed;
   }
 
-  /** The sites without a ready majority. */
+  /** The sites without a ready majority of their members. */
   public long down() {
     return down;
   }
@@ -85,16 +84,16 @@ public final class Era {
 
   /** Whether the nodes that are not faulty are too few to decide anything. */
   public boolean lacksMajority(int site) {
-    return !isMajority(site, Arrays.stream(health[site]).filter(h -> !h.excused()).count());
+    return !isMajority(site, members(site).filter(h -> !h.excused()).count());
   }
 
   /** What slow disks add to a sync by the fastest majority of a site that is not down. */
   public long syncDelayNanos(int site) {
-    return Arrays.stream(health[site])
+    return members(site)
         .filter(Health::serves)
         .mapToLong(Health::syncDelayNanos)
         .sorted()
-        .skip(health[site].length / 2)
+        .skip(members(site).count() / 2)
         .findFirst()
         .orElse(0);
   }
@@ -227,7 +226,11 @@ public final class Era {
   }
 
   private boolean isMajority(int site, long nodes) {
-    return nodes * 2 > health[site].length;
+    return nodes * 2 > members(site).count();
+  }
+
+  private Stream<Health> members(int site) {
+    return Arrays.stream(health[site]).filter(Health::member);
   }
 
   private long where(IntPredicate test) {

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -103,6 +104,11 @@ public final class FaultSchedule {
     return endNanos -> steps.add(new Step(endNanos - loadStartNanos, Stage.END, occurrence));
   }
 
+  /** Makes the schedule due now, so that the timeline records a site's new members. */
+  public void noteMembersChanged(long nowNanos) {
+    nextPollNanos = Math.min(nextPollNanos, nowNanos - loadStartNanos);
+  }
+
   public void advance(long nowNanos) {
     long now = nowNanos - loadStartNanos;
     if (nowNanos < nextDueNanos()) {
@@ -123,9 +129,10 @@ public final class FaultSchedule {
     Health[][] health = new Health[nodes.length][];
     for (int site = 0; site < nodes.length; site++) {
       health[site] = new Health[nodes[site].length];
+      IntPredicate members = injector.members(site);
       for (int node = 0; node < nodes[site].length; node++) {
         starting |= nodes[site][node].isStarting();
-        health[site][node] = nodes[site][node].health(now);
+        health[site][node] = nodes[site][node].health(now).withMembership(members.test(node));
       }
     }
     nextPollNanos = starting ? now + READY_POLL_NANOS : Long.MAX_VALUE;

@@ -3,6 +3,7 @@ package dev.escrow.workload.faults;
 import dev.escrow.workload.model.Fault;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.IntPredicate;
 
 /**
  * What a runner does to its cluster. The {@link FaultSchedule} has already merged faults that
@@ -17,6 +18,11 @@ public interface Injector {
 
   /** The node that now decides the site's requests, if any. */
   OptionalInt leader(int site);
+
+  /** Which of the site's nodes are its members now: all, unless the runner changes members. */
+  default IntPredicate members(int site) {
+    return _ -> true;
+  }
 
   /** Whether a restarted node says that it is ready. Asked every few milliseconds until it is. */
   boolean isReady(NodeRef node);
