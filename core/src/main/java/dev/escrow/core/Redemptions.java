@@ -420,7 +420,9 @@ final class Redemptions {
             unpark(ticket);
             site.answer(ticket, answer);
           } else if (noMoreWillCome.test(ticket)) {
-            refuse(attempt, No.CUT_OFF);
+            // The rights may be here, from a purchase that the steward has yet to hear of.
+            boolean heldHere = holdings.held(account) >= attempt.request.units();
+            refuse(attempt, heldHere ? No.UNDECIDED : No.CUT_OFF);
           }
         });
     long wanted = 0;

@@ -498,6 +498,7 @@ class FenceTest {
     Pending purchase = sites.send(newcomer, topUp);
     sites.runUntilSettled();
     assertThat(purchase.answer).isNull();
+    assertThat(sites.settle(newcomer, redeem("job", 5))).isEqualTo(No.UNDECIDED);
 
     sites.heal();
     sites.runUntilSettled();
