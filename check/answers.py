@@ -233,8 +233,8 @@ class Account:
         spent = self.spent.at(sent), self.booked_sent.at(got) - self.taken_back.at(sent)
         bounds = dict(purchased=bought, redeemed=spent, remaining=(max(0, bought[0] - spent[1]), bought[1] - spent[0]))
         held, has_totals = view.get("held", {}), bounds.keys() <= view.keys()
-        out_of_reach = set(self.timeline.sites).difference(
-            [call["site"]], *(m.reach[call["site"]] for m in self.timeline.surely.during(sent, got)))
+        out_of_reach = {site for site in self.timeline.sites
+                        if site != call["site"] and not self.timeline.may_have_reached(call["site"], site, sent, got)}
         if view["complete"] and not (has_totals and "held" in view):
             yield "malformed", call, "complete, though a figure is left out"
         if not view["complete"] and not self.may_seem_partitioned(call):

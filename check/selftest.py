@@ -416,6 +416,29 @@ class PartialBalances(unittest.TestCase):
                         dict(held={"b": 0}), dict(held={"c": 0})):
             self.assertEqual(self.stating(**figures), {"wrong_partial_read"}, figures)
 
+    def relayed(self, sent, *faults, held={"c": 4}):
+        """Read at a, which hears c only through b. Site c says that it holds 4, before and after."""
+        one_way = dict(do="cut", a=["c"], b=["a"], one_way=True, **span(10, 20))
+        return broken_by(call(9, "local", "c", held=4), call(sent, "read", "a", complete=False, held=held),
+                         call(21, "local", "c", held=4), faults=[one_way, *faults])
+
+    def test_a_leader_may_relay_for_a_second_after_losing_its_majority(self):
+        followers = down("b", 1, 2, start=12, end=20)
+        self.assertEqual(self.relayed(12.99, *followers), set())
+        self.assertEqual(self.relayed(13.01, *followers), {"wrong_partial_read"})
+
+    def test_that_second_excuses_nothing_else(self):
+        followers = down("b", 1, 2, start=12, end=20)
+        for name, faults, held in (
+                ("a false figure", [], {"c": 5}),
+                ("the relay's own figure", [], {"b": 4}),
+                ("the relay's leader is down", [down("b", 0, start=12, end=20)[0] | dict(leader=True)], {"c": 4}),
+                ("the first leg is cut", [dict(do="cut", a=["c"], b=["b"], one_way=True, **span(10, 20))], {"c": 4}),
+                ("the last leg is cut", [dict(do="cut", a=["b"], b=["a"], one_way=True, **span(10, 20))], {"c": 4}),
+                ("no way there", [dict(do="cut", a=["a"], b=["b", "c"], one_way=True, **span(10, 20))], {"c": 4}),
+                ("the far site has no majority", down("c", 1, 2, start=12, end=20), {"c": 4})):
+            self.assertEqual(self.relayed(12.1, *followers, *faults, held=held), {"wrong_partial_read"}, name)
+
     def test_a_complete_balance_leaves_nothing_out(self):
         self.assertEqual(broken_by(call(3, "read", "a", complete=True, purchased=10, held={})), {"malformed"})
 

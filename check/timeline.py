@@ -18,6 +18,7 @@ import math
 
 HEAL_NOTICED_S = 0.2
 MAJORITY_NOTICED_S = 1
+STEP_DOWN_S = 1  # A leader may go on relaying for this long after it has lost its majority.
 
 
 class Moment:
@@ -27,6 +28,7 @@ class Moment:
         self.start = start
         self.down = {(f["site"], f["node"]) for f in faults if f["do"] == "down"}
         self.dead = {s for s, size in sizes.items() if 2 * sum(d == s for d, _ in self.down) >= size}
+        self.leader_down = {f["site"] for f in faults if f["do"] == "down" and f.get("leader", True)}
         self.lossy = any(f["do"] == "lossy" for f in faults)
         self.cut = set()
         for f in (f for f in faults if f["do"] == "cut"):
@@ -92,6 +94,20 @@ class Timeline:
 
     def maybe_partitioned(self, site, start, end):
         return any(site in moment.partitioned for moment in self.maybe.during(start, end))
+
+    def may_have_reached(self, site, other, start, end):
+        """Relaying needs no majority, so a third site's leader may relay until it steps down. Both ends need one."""
+        def reaches(moment):
+            time = max(start, moment.start)
+            long_dead = set.intersection(*(m.dead for m in self.surely.during(time - STEP_DOWN_S, time)))
+            relays = set(self.sites) - long_dead - (moment.dead & moment.leader_down)
+
+            def path(a, b):
+                return any(not {(a, via), (via, b)} & moment.cut for via in relays)
+
+            return not {site, other} & moment.dead and path(site, other) and path(other, site)
+
+        return any(other in moment.reach[site] or reaches(moment) for moment in self.surely.during(start, end))
 
     def census_is_ending(self, site, start, end):
         """A site is held to the limit of a partition for as long as it was seen to be counting."""
