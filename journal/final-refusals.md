@@ -38,5 +38,6 @@ The first build gave no wrong answer, but needless staleness made answers late w
 ## What it still costs
 An attempt can be stale although its caller never gave up. That needs a round trip of over 186 ms, another call for the same ID that enters the deciding log
 shortly before it and is refused, and enough units to arrive just then. It is then sent again, and can be late. Of seeds 1 to 1,200, one fails for that: seed 1151 has one yes after 1,054 ms, where 798 are allowed.
+Of seeds 70000000 to 70019999, 12 fail with the same pattern, and 4 more with operations: one minted ID is sent to its own site and to a far one within 200 ms, and the far attempt takes about a second. We matched them by that pattern, and did not instrument them.
 Confirming the attempt with its sender while the steward is being asked would hide most of that wait. We have not built it.
 A broken connection is not an `unavailable`: an attempt whose node dies within its promise may still be charged after a refusal. The Java library waits out the deadline in that case.

@@ -29,6 +29,24 @@ Two kinds of late answer in these runs may be the check's error. They are still 
 - A site is held to 200 ms until a returning majority passes `/readyz`, although that site may be reachable slightly sooner.
 - In the second after a link is routed round, `unavailable` must come within 500 ms. The service gives a forwarded call its round trip as well, about 635 ms in all, and the contract can be read either way.
 
+### After the round's last fixes
+Five runs at `ca04852`, each on its own eight-core machine, made 1.4 million calls under 245 faults. **None had a wrong answer, and all had late ones.**
+
+| `check/run --seed` | Calls | Late | Of those, undecided in a partition |
+|---|--:|--:|--:|
+| `501 --duration 300` | 393,405 | 220 | 105 |
+| `502 --nodes 4 --duration 180` | 244,883 | 42 | 41 |
+| `503 --faults short_cuts,long_cut,failover_in_a_cut,no_leader,flap --duration 150` | 201,915 | 28 | 16 |
+| `504 --sites iad,fra,sin,gru --lose steward --cut-first --duration 120` | 325,175 | 319, and 6,363 purchases that waited for the reopening | 85 |
+| `505 --sites iad,fra,sin,gru --lose gru --cut-first --duration 100` | 243,575 | 155 | 133 |
+
+The undecided calls that we read were all finding 17. The same five commands ran on four earlier commits, with other seeds; one of those twenty runs was lost with its machine. Seed 104 showed finding 16, which was mended afterwards.
+Seed 301 reported two balances that named a site out of reach. The figures were that site's own: a third site's leader had relayed them just after losing its majority. The check now allows that for 1 s (`0cbda72`).
+
+**Second readings.** Every change to an existing test since `30e40c5` was read by someone who had not written it, except two added lines in `FenceTest` and a corrected option in `DemoIT`. Five were looser than they needed to be, or hid a case.
+Four were tightened: the census game's oracle, the pauses in `BusyMachinesTest`, the waits in `StolenNodeTest`, and the archive in the tests of full disks. The fifth is that new random loads changed what every seed means, so the planted bugs were run again.
+One loss of slack stays. A partitioned site now waits the contract's 150 ms, so a pause of over about 50 ms at the wrong moment makes its caller late; it was 80 ms.
+
 ## The round before
 Every run is here, on real processes, and none was repeated without a change. **None that was judged had a wrong answer.** The last three are of the last change to the service.
 The others shared their few cores with other work, so their late answers say little.

@@ -52,7 +52,16 @@ Now a surplus first reverses a write-off that was made for the same fenced sites
 so it polled only the others and said 404. After the heal it granted the request. Now a steward whose cluster file names a site that has not joined says `unavailable` instead (`Reads`, and a case in `FenceTest`).
 Having the new site drop its waiting requests as it joins would have missed those that it had already charged.
 
+**Four later faults** came from about 100,000 runs of these scenarios, on successive commits.
+- Other sites ignored a retired node that had been elected, and said `cut_off` (12 of 8,000 seeds; see [security](security.md#retired-nodes)).
+- An heir said `insufficient` for units that a new site had borrowed from the lost steward: before it had heard of that site (seed 30016153), and during that site's census (40015256). It now waits for both (`Site.mayMissANewSitesRights`).
+- A new site acknowledged purchases that a steward with the old cluster file could never catch up with (40017412). It now withholds that answer until the steward has heard of it.
+- **Not cured: seed 50013703 still fails.** The new site is started before the heir has the new cluster file, against the operating guide, and the steward is then lost. Nothing tells the heir that the new site exists,
+  so it says `insufficient`. The guarantees list this, and the check still counts it.
+
 ## Mistakes in the checks themselves
+- An entry that refused a purchase, reopened its account and credited a copy was read as rights being made (seeds 40013497 and 40018526). A second reader found the correction as strict.
+- The fault timeline counted a site's listed nodes, not its members, and so called a site connected that had no majority (40005032 and three more). A second reader agreed, but noted that the timeline now trusts the leader's list of members.
 - An account can be listed twice among the losses, and a read of a balance can set rights moving. The audit now takes the first listing, and counts rights before it reads.
 - A loan that has arrived is not yet safe: the holder may have pledged it back, in a record that is then lost.
 - An entry commits on a majority of the leader's latest members, not of the committed ones. `SyncedByMajority` first used the wrong set.
