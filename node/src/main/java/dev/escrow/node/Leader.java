@@ -2,9 +2,6 @@ package dev.escrow.node;
 
 import dev.escrow.core.Answer;
 import dev.escrow.core.Entry;
-import dev.escrow.core.EntryIds;
-import dev.escrow.core.Frame;
-import dev.escrow.core.Lane;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
 import dev.escrow.core.Topology;
@@ -15,14 +12,12 @@ import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
-import dev.escrow.log.DiskSpace;
 import dev.escrow.log.ReplicatedLog;
 import dev.escrow.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a node does for one term as its site's leader: it gathers requests and frames into entries.
@@ -36,9 +31,6 @@ final class Leader {
   /** How long receipts and IDs wait for an entry that is needed anyway. */
   private static final long LEISURE_NANOS = Millis.toNanos(50);
 
-  /** A queue that is this old, and longer than any entry, will not be cleared in time. */
-  private static final long MAX_QUEUE_NANOS = Millis.toNanos(150);
-
   private static final long STALL_NANOS = Millis.toNanos(40);
 
   /**
@@ -49,20 +41,6 @@ final class Leader {
 
   /** All of a site's nodes may be as slow, so each leads for this long before it hands over. */
   private static final long LEAST_TERM_NANOS = Millis.toNanos(5_000);
-
-  /** The contents of the next entry, which wait while the store looks their IDs up. */
-  private static final class Draft {
-    final List<Attempt> attempts;
-    final List<Frame> frames;
-    final long begunNanos;
-    @Nullable IdPrefetch prefetch;
-
-    Draft(List<Attempt> attempts, List<Frame> frames, long begunNanos) {
-      this.begunNanos = begunNanos;
-      this.attempts = attempts;
-      this.frames = frames;
-    }
-  }
 
   private record Proposal(Entry entry, IdPrefetch prefetch, List<Attempt> attempts, long nanos) {}
 
@@ -77,6 +55,7 @@ final class Leader {
   private final Store store;
   private final Attempts attempts;
   private final Inbox inbox;
+  private final Drafts drafts;
   private final Links links;
   private final Challenges challenges;
   private final Ticketing ticketing;
@@ -87,9 +66,7 @@ final class Leader {
   private final EntrySize entrySize = new EntrySize();
   private final Encoder out = new Encoder();
 
-  private final ArrayDeque<Attempt> queue = new ArrayDeque<>();
   private final ArrayDeque<Proposal> inFlight = new ArrayDeque<>();
-  private @Nullable Draft draft;
 
   /** After a long stall, only a commit shows that its majority is still there. */
   private boolean mayBeDeserted;
@@ -97,12 +74,9 @@ final class Leader {
   /** Whether its majority had answered promptly at the last tick. */
   private boolean inTouch;
 
-  private DiskSpace space = DiskSpace.AMPLE;
-
   /** See {@link Packet#departed}. It is read at each tick, since every packet needs it. */
   private long departed;
 
-  private long behindNanos;
   private long holdUntilNanos;
   private long proposedNanos;
   private long ledgerClockNanos;
@@ -135,6 +109,7 @@ final class Leader {
     entryGap =
         new EntryGap(cluster.members().get(self).size(), sites - 1, loop.hasSpareProcessors());
     inbox = new Inbox(self, sites, ledger.streams());
+    drafts = new Drafts(loop, store, attempts, inbox, this::propose);
     ticketing = new Ticketing(ledger, attempts, this::enqueue);
     sightings = new Sightings(ledger.view());
     links =
@@ -178,12 +153,9 @@ final class Leader {
     return ledger.viewOf(links.reachability().view());
   }
 
-  /**
-   * The age of the oldest request that the last entry had no room for. Waiting for the next entry
-   * does not count, or slow disks would pass for too many callers.
-   */
+  /** See {@link Drafts#behindNanos}. */
   long behindNanos() {
-    return queue.isEmpty() ? 0 : behindNanos;
+    return drafts.behindNanos();
   }
 
   long entryGapNanos() {
@@ -198,9 +170,7 @@ final class Leader {
   void depose() {
     deposed = true;
     links.close();
-    if (draft != null) {
-      inbox.putBack(draft.frames);
-    }
+    drafts.abandon();
     int successor = log.successor();
     if (successor != ReplicatedLog.NOBODY && isInGoodOrder()) {
       new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
@@ -243,20 +213,11 @@ final class Leader {
   }
 
   private void enqueue(Attempt attempt) {
-    if (attempt.ticket != Attempt.NO_TICKET && ticketing.adopt(attempt)) {
-      return;
-    }
-    if (lacksSpaceFor(attempt)) {
-      attempts.answer(attempt, Answer.No.DISKS_FULL);
-    } else if (queue.size() >= EntrySize.MOST_PER_SPELL
-        && attempt.arrivedNanos - queue.getFirst().arrivedNanos > MAX_QUEUE_NANOS) {
-      attempts.answer(attempt, Answer.No.OVERLOADED);
-    } else {
-      if (attempt.isResent()) {
-        attempt.queuedNanos = loop.nanos();
+    if (attempt.ticket == Attempt.NO_TICKET || !ticketing.adopt(attempt)) {
+      drafts.add(attempt);
+      if (!attempt.done) {
+        proposeSoon();
       }
-      queue.add(attempt);
-      proposeSoon();
     }
   }
 
@@ -285,13 +246,11 @@ final class Leader {
     links.tick(now, backed && !ledger.stopped(), overdueNanos);
     challenges.tick(now);
     sightings.saw(view());
-    watchSpace();
+    drafts.watchSpace(log.majoritySpace(), ledger.isCounting());
     replicas.tick(now);
     handOverIfLookupIsSlow(now);
     ticketing.forgetExpired();
-    while (!queue.isEmpty() && queue.getFirst().done) {
-      queue.removeFirst();
-    }
+    drafts.forgetExpired();
     long idleNanos = now - proposedNanos;
     if (pressing()
         || replicas.needsAnEntry()
@@ -301,25 +260,6 @@ final class Leader {
         || idleNanos / Millis.toNanos(1) >= ledger.maxIdleMillis()) {
       proposeSoon();
     }
-  }
-
-  /** Frames that are not taken stay in their senders' outboxes, so nothing is lost. */
-  private void watchSpace() {
-    space = log.majoritySpace();
-    // A census cannot end without the bulk lane, and only its end drops a fenced site's outboxes.
-    DiskSpace bulkLimit = ledger.isCounting() ? DiskSpace.CRITICAL : DiskSpace.VERY_LOW;
-    inbox.setPaused(Lane.BULK, !space.isBetterThan(bulkLimit));
-    inbox.setPaused(Lane.URGENT, space == DiskSpace.CRITICAL);
-    if (space == DiskSpace.CRITICAL) {
-      List<Attempt> turnedAway = queue.stream().filter(this::lacksSpaceFor).toList();
-      queue.removeIf(this::lacksSpaceFor);
-      turnedAway.forEach(attempt -> attempts.answer(attempt, Answer.No.DISKS_FULL));
-    }
-  }
-
-  /** A fence is taken, since it drops the lost site's outboxes, which may have filled the disks. */
-  private boolean lacksSpaceFor(Attempt attempt) {
-    return space == DiskSpace.CRITICAL && !(attempt.request instanceof Request.Fence);
   }
 
   /**
@@ -344,8 +284,7 @@ final class Leader {
   }
 
   private void handOverIfLookupIsSlow(long nowNanos) {
-    if (draft != null
-        && nowNanos - draft.begunNanos >= SLOW_LOOKUP_NANOS
+    if (drafts.lookupNanos(nowNanos) >= SLOW_LOOKUP_NANOS
         && nowNanos - electedNanos >= LEAST_TERM_NANOS
         && !log.paused()
         && log.progress().members().size() > 1) {
@@ -368,19 +307,14 @@ final class Leader {
   }
 
   private boolean pressing() {
-    return challenges.needAnEntry()
-        || draft != null
-        || !queue.isEmpty()
-        || inbox.pressing()
-        || sightings.needAnEntry(view());
+    return challenges.needAnEntry() || drafts.pressing() || sightings.needAnEntry(view());
   }
 
   private void proposeSoon() {
-    boolean full = queue.size() >= entrySize.requests();
-    int unhurried = entryGap.overlaps(queue.size()) ? 2 : 1;
-    boolean lookingUp = draft != null && draft.prefetch == null;
+    boolean full = drafts.queued() >= entrySize.requests();
+    int unhurried = entryGap.overlaps(drafts.queued()) ? 2 : 1;
     if (proposalScheduled
-        || lookingUp
+        || drafts.isLookingUp()
         || inFlight.size() >= (full ? entrySize.mostInFlight() : unhurried)) {
       return;
     }
@@ -398,40 +332,21 @@ final class Leader {
     if (deposed || log.paused()) {
       return;
     }
-    if (draft == null) {
-      beginDraft();
-    } else if (draft.prefetch != null) {
-      append(draft, draft.prefetch);
+    long now = noticeStall();
+    Drafts.Draft draft = drafts.takeReady();
+    if (draft != null) {
+      append(draft, now);
+    } else {
+      boolean holding = holdUntilNanos - now > 0 && !links.heardFromAll();
+      drafts.begin(holding ? 0 : entrySize.requests(), now);
     }
   }
 
-  private void beginDraft() {
-    long now = noticeStall();
-    watchSpace();
-    boolean holding = holdUntilNanos - now > 0 && !links.heardFromAll();
-    List<Attempt> batch = holding ? List.of() : nextBatch(now);
-    List<Frame> frames =
-        batch.isEmpty() || queue.isEmpty()
-            ? inbox.takeFrames()
-            : inbox.takeFramesBeside(batch.size());
-    var begun = new Draft(batch, frames, now);
-    draft = begun;
-    IdPrefetch.lookUp(
-        store,
-        new EntryIds(frames, batch.stream().map(attempt -> attempt.request).toList()),
-        prefetch -> {
-          begun.prefetch = prefetch;
-          propose();
-        });
-  }
-
   /** The lookup may have been slow, so everything that depends on the time is decided only now. */
-  private void append(Draft ready, IdPrefetch prefetch) {
-    draft = null;
-    long now = noticeStall();
-    List<Attempt> batch = new ArrayList<>(ready.attempts.size());
-    List<Request> requests = new ArrayList<>(ready.attempts.size());
-    for (Attempt attempt : ready.attempts) {
+  private void append(Drafts.Draft ready, long now) {
+    List<Attempt> batch = new ArrayList<>(ready.attempts().size());
+    List<Request> requests = new ArrayList<>(ready.attempts().size());
+    for (Attempt attempt : ready.attempts()) {
       if (now - attempt.deadlineNanos >= 0) {
         attempts.answer(attempt, Answer.No.UNDECIDED);
       } else if (!attempt.done) {
@@ -451,31 +366,19 @@ final class Leader {
             challenges.propose(),
             replicas.takeTiming(),
             inbox.takeReceipts(),
-            ready.frames,
+            ready.frames(),
             requests,
-            space != DiskSpace.AMPLE,
+            drafts.disksAreFull(),
             replicas.takeAgreedDigest(),
             links.departuresUnknownTo(ledger));
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
-    inFlight.add(new Proposal(entry, prefetch, batch, now));
+    inFlight.add(new Proposal(entry, ready.prefetch(), batch, now));
     lastPassedOn.add(batch, now);
-    log.append(prefetch.encode(entry.encode(out)).take());
-    if (!batch.isEmpty() && !queue.isEmpty()) {
+    log.append(ready.prefetch().encode(entry.encode(out)).take());
+    if (!batch.isEmpty() && drafts.queued() > 0) {
       proposeSoon();
     }
-  }
-
-  private List<Attempt> nextBatch(long nowNanos) {
-    List<Attempt> batch = new ArrayList<>(Math.min(queue.size(), entrySize.requests()));
-    while (!queue.isEmpty() && batch.size() < entrySize.requests()) {
-      Attempt attempt = queue.remove();
-      if (!attempt.done) {
-        batch.add(attempt);
-      }
-    }
-    behindNanos = queue.isEmpty() ? 0 : nowNanos - queue.getFirst().arrivedNanos;
-    return batch;
   }
 
   /** Applies the oldest entry in flight, which has just been committed. */
