@@ -1,5 +1,7 @@
 package dev.escrow.log;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.escrow.log.Followers.Follower;
 import dev.escrow.log.Message.Append;
 import java.util.ArrayDeque;
@@ -12,8 +14,8 @@ import java.util.TreeMap;
 
 /**
  * How a leader's new entries reach its followers. In a large site its own link and core could not
- * serve them all, so they form groups, and one of each group is its {@link Relay} (after PigPaxos,
- * Charapko et al., 2021). A relay has less else to do, so it sends twice as many copies.
+ * serve them all, so they form groups, each served by one follower as its {@link Relay} (after
+ * PigPaxos, Charapko et al., 2021). A relay has less else to do, so it sends twice as many copies.
  *
  * <p>A relay that fails only delays its group. Whoever has not been heard from gets heartbeats
  * directly, which show the leader what it lacks.
@@ -67,12 +69,11 @@ final class FanOut {
    */
   void send(Append append, long staleIndex) {
     List<Integer> streaming = followers.members(followers::streaming);
+    sendThroughRelays(streaming, append, staleIndex);
     if (!relayed()) {
-      peers.sendAll(streaming, append);
       passages.clear();
       return;
     }
-    sendThroughRelays(streaming, append, staleIndex);
     long copies = Math.ceilDiv(streaming.size(), groups());
     delayTicks =
         Math.min(MAX_DELAY_TICKS, copies * append.stretch().bytes() / RELAYED_BYTES_PER_TICK);
@@ -80,33 +81,48 @@ final class FanOut {
   }
 
   private void sendThroughRelays(List<Integer> streaming, Append append, long staleIndex) {
+    if (streaming.size() <= MAX_DIRECT) {
+      relayByGroup.clear();
+      peers.sendAll(streaming, append);
+      return;
+    }
     int groups = groups();
-    Map<Integer, List<Integer>> nodesByGroup = new TreeMap<>();
-    streaming.forEach(
-        node -> nodesByGroup.computeIfAbsent(node % groups, _ -> new ArrayList<>()).add(node));
-    nodesByGroup.forEach(
-        (group, nodes) -> {
-          int relay = relayByGroup.getOrDefault(group, ReplicatedLog.NOBODY);
-          if (!nodes.contains(relay) || !fit(relay, staleIndex)) {
-            // If none seems fit the leader is probably overworked, and must not serve them all
-            // itself.
-            List<Integer> candidates = middleFirst(nodes);
-            int otherwise = nodes.contains(relay) ? relay : candidates.getFirst();
-            relay =
-                candidates.stream()
-                    .filter(node -> fit(node, staleIndex))
-                    .findFirst()
-                    .orElse(otherwise);
-            relayByGroup.put(group, relay);
-          }
-          peers.send(relay, new Message.Relayed(peers.self(), Members.of(nodes), append));
-        });
+    relayByGroup.keySet().removeIf(group -> group >= groups);
+    Map<Integer, List<Integer>> nodesByRelay = new TreeMap<>();
+    for (int group = 0; group < groups; group++) {
+      relayByGroup.put(group, relayFor(group, streaming, staleIndex));
+      nodesByRelay.put(relayByGroup.get(group), new ArrayList<>());
+    }
+    for (int node : streaming) {
+      int relay = relays(node) ? node : requireNonNull(relayByGroup.get(node % groups));
+      requireNonNull(nodesByRelay.get(relay)).add(node);
+    }
+    nodesByRelay.forEach(
+        (relay, nodes) ->
+            peers.send(relay, new Message.Relayed(peers.self(), Members.of(nodes), append)));
   }
 
-  /** A site's first nodes deal with other sites, and its last with callers. */
-  private static List<Integer> middleFirst(List<Integer> nodes) {
-    int middle = nodes.get(nodes.size() / 2);
-    return nodes.stream().sorted(Comparator.comparingInt(node -> Math.abs(node - middle))).toList();
+  /**
+   * Relays come from the first half of the working followers, because clients call the last ones.
+   * The middle of that half is best, since the very first nodes hear from other sites. A relay that
+   * seems unfit stays if no node is fit: the leader itself is then probably overworked.
+   */
+  private int relayFor(int group, List<Integer> streaming, long staleIndex) {
+    List<Integer> firstHalf = streaming.subList(0, streaming.size() / 2);
+    int current = relayByGroup.getOrDefault(group, ReplicatedLog.NOBODY);
+    if (firstHalf.contains(current) && fit(current, staleIndex)) {
+      return current;
+    }
+    int middle = firstHalf.get(firstHalf.size() / 2);
+    return streaming.stream()
+        .filter(node -> node == current || !relays(node))
+        .min(
+            Comparator.comparing((Integer node) -> !fit(node, staleIndex))
+                .thenComparing(node -> !firstHalf.contains(node))
+                .thenComparing(node -> node != current)
+                .thenComparing(node -> node % groups() != group)
+                .thenComparingInt(node -> Math.abs(node - middle)))
+        .orElseThrow();
   }
 
   /**

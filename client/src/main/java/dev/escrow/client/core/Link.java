@@ -60,6 +60,7 @@ final class Link {
   private long failedNanos;
   private long reopenAtNanos;
   private long reopenDelayNanos = MIN_REOPEN_NANOS;
+  private boolean failed;
   private boolean everLost;
   private long lostNanos;
 
@@ -82,6 +83,11 @@ final class Link {
 
   long heardNanos() {
     return heardNanos;
+  }
+
+  /** Whether a stream has stalled or broken since the node last spoke. */
+  boolean hasFailed() {
+    return failed;
   }
 
   boolean isOpen() {
@@ -170,6 +176,7 @@ final class Link {
   }
 
   private void noteLoss() {
+    failed = true;
     if (hint() != null) {
       everLost = true;
       lostNanos = timers.nanos();
@@ -205,6 +212,7 @@ final class Link {
       number = next.number();
       awaited = false;
       stalled = false;
+      failed = false;
       reopenDelayNanos = MIN_REOPEN_NANOS;
       if (changed) {
         events.changed();

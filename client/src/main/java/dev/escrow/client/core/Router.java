@@ -3,6 +3,7 @@ package dev.escrow.client.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.escrow.api.NodeHint;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class Router {
   private static final long UNUSED_NANOS = MILLISECONDS.toNanos(30_000);
 
   private static final int LARGE_SITE_NODES = 8;
-  private static final int FRONTS = 4;
+  private static final int MIN_FRONTS = 4;
 
   /** How good a node is to send to, from worst to best. */
   private enum Fitness {
@@ -40,9 +41,12 @@ final class Router {
   private final List<Link> links;
   private final Timers timers;
 
-  /** The last of the list, since a leader takes its relays from the first. None in a small site. */
-  private final List<Link> fronts;
+  /** The square root of the site's size, since each front costs the leader messages. */
+  private final int frontCount;
 
+  private final List<Link> fronts = new ArrayList<>();
+
+  private int firstFront = Integer.MAX_VALUE;
   private Link best;
   private Fitness bestFitness = Fitness.SILENT;
   private long lastServedNanos;
@@ -53,12 +57,29 @@ final class Router {
     this.links = links;
     this.timers = timers;
     int nodes = links.size();
-    this.fronts = nodes < LARGE_SITE_NODES ? List.of() : links.subList(nodes - FRONTS, nodes);
+    this.frontCount = nodes < LARGE_SITE_NODES ? 0 : Math.max(MIN_FRONTS, (int) Math.sqrt(nodes));
     this.best = links.get(firstNode);
     this.lastScouted = firstNode;
     this.lastServedNanos = timers.nanos();
     best.maybeOpen();
-    fronts.forEach(Link::maybeOpen);
+    chooseFronts();
+  }
+
+  /**
+   * The fronts are the last working followers of the list, because a leader takes its relays from
+   * the first half. The nodes passed over are still dialled, so that they resume when they can.
+   */
+  private void chooseFronts() {
+    fronts.clear();
+    for (int node = links.size() - 1; node >= 0 && fronts.size() < frontCount; node--) {
+      Link link = links.get(node);
+      NodeHint hint = link.hint();
+      if (hint == null ? !link.hasFailed() : hint.ready() && hint.leader() != hint.number()) {
+        fronts.add(link);
+      }
+      link.maybeOpen();
+      firstFront = node;
+    }
   }
 
   /** Where attempts go now, or null if they should wait. */
@@ -96,6 +117,7 @@ final class Router {
     if (bestFitness.compareTo(Fitness.SERVES) >= 0) {
       lastServedNanos = timers.nanos();
     }
+    chooseFronts();
     bestFitness = fitness(best);
     for (Link link : links) {
       Fitness fitness = fitness(link);
@@ -118,13 +140,12 @@ final class Router {
       link.watch(urgent ? 0 : link.attempts > 0 ? BUSY_QUIET_NANOS : IDLE_QUIET_NANOS);
       open += link.isOpen() ? 1 : 0;
     }
-    fronts.forEach(Link::maybeOpen);
     // One link besides the leader's stays open, to hear at once who follows it.
     if (searching || open < 2) {
       scout();
     } else if (open > 2) {
       links.stream()
-          .filter(link -> link != best && !fronts.contains(link))
+          .filter(link -> link != best && link.node < firstFront)
           .filter(link -> link.isOpen() && link.unusedFor(UNUSED_NANOS))
           .findFirst()
           .ifPresent(Link::close);
@@ -158,7 +179,7 @@ final class Router {
       return Fitness.NOT_READY;
     }
     if (hint.leader() == hint.number()) {
-      return fronts.isEmpty() ? Fitness.PREFERRED : Fitness.SERVES;
+      return frontCount == 0 ? Fitness.PREFERRED : Fitness.SERVES;
     }
     if (hint.leader() < 0 || justLost(hint.leader())) {
       return Fitness.LEADERLESS;

@@ -27,7 +27,7 @@ class LargeSiteTest {
     site.elect(18);
     site.runMillis(1100);
     callEachMilli(100);
-    assertThat(answeredBy).hasSize(100).containsOnly(16, 17, 19);
+    assertThat(answeredBy).hasSize(100).containsOnly(15, 16, 17, 19);
   }
 
   @Test
@@ -38,17 +38,17 @@ class LargeSiteTest {
   }
 
   @Test
-  void anyNodeServesWhileTheFrontsAreDown() {
+  void theNextFollowersStandInWhileTheFrontsAreDown() {
     site.nodes.subList(16, 20).forEach(FakeSite.FakeNode::kill);
     site.runMillis(5);
     callEachMilli(100);
-    assertThat(answeredBy).hasSize(100);
+    assertThat(answeredBy).hasSize(100).contains(12, 13, 14, 15);
 
     site.node(19).restart();
     site.runMillis(500);
     answeredBy.clear();
     callEachMilli(100);
-    assertThat(answeredBy).containsOnly(19);
+    assertThat(answeredBy).containsOnly(13, 14, 15, 19);
   }
 
   private void callEachMilli(int millis) {
