@@ -1,5 +1,6 @@
 package dev.escrow.cli;
 
+import dev.escrow.simulator.MachineKind;
 import dev.escrow.simulator.Outcome;
 import dev.escrow.simulator.Policies;
 import dev.escrow.simulator.Scenario;
@@ -73,10 +74,10 @@ final class SimulateCommand implements Callable<Integer> {
   boolean blockUdp;
 
   @Option(
-      names = "--packet-micros",
-      paramLabel = "N",
-      description = "What sending or receiving a packet costs a node, outside of --seeds.")
-  int packetMicros;
+      names = "--machine",
+      paramLabel = "KIND",
+      description = "What packets and work cost each node: instant, one-core or two-core.")
+  String machine = MachineKind.INSTANT.toString();
 
   @Option(names = "--report", paramLabel = "FILE", description = "Write a run's report as JSON.")
   @Nullable Path reportFile;
@@ -94,7 +95,9 @@ final class SimulateCommand implements Callable<Integer> {
       workload = (nodes == null ? workload : workload.withNodes(nodes)).scaled(scale);
       passed =
           run(
-              Scenario.of(workload, Policies.named(policy)).withUdpBlocked(blockUdp),
+              Scenario.of(workload, Policies.named(policy))
+                  .withUdpBlocked(blockUdp)
+                  .withMachine(MachineKind.named(machine)),
               System.err::println);
     } else if (seed != null) {
       Scenario scenario =
@@ -110,7 +113,7 @@ final class SimulateCommand implements Callable<Integer> {
   }
 
   private boolean run(Scenario scenario, Consumer<String> progress) throws IOException {
-    Outcome outcome = new Simulation(scenario.withPacketCost(packetMicros * 1_000L)).run(progress);
+    Outcome outcome = new Simulation(scenario).run(progress);
     switch (outcome) {
       case Outcome.Finished finished -> {
         if (seed != null) {
@@ -137,6 +140,7 @@ final class SimulateCommand implements Callable<Integer> {
     List<Seeds.Result> results =
         randomScenarios().run(firstSeed, count, threads, System.out::println);
     printCauses(results);
+    printElections(results);
     long failed = count(Seeds.Verdict.FAILED, results);
     long beyondLimits = results.stream().filter(Seeds.Result::wasLateBeyondLimits).count();
     System.out.printf(
@@ -177,12 +181,22 @@ final class SimulateCommand implements Callable<Integer> {
     }
   }
 
+  private static void printElections(List<Seeds.Result> results) {
+    List<Seeds.Result> some = results.stream().filter(r -> r.electionsWithoutFault() > 0).toList();
+    System.out.printf(
+        "%d elections without a fault in %d seeds, such as %s%n",
+        some.stream().mapToInt(Seeds.Result::electionsWithoutFault).sum(),
+        some.size(),
+        some.stream().map(Seeds.Result::seed).limit(LATE_SEEDS_SHOWN).toList());
+  }
+
   private static long count(Seeds.Verdict verdict, List<Seeds.Result> results) {
     return results.stream().filter(result -> result.verdict() == verdict).count();
   }
 
   private Seeds randomScenarios() throws IOException {
     Path home = Path.of(System.getenv().getOrDefault("ESCROW_HOME", "."));
-    return new Seeds(WorkloadFile.readWan(home.resolve("workloads/wan-12.json")), policy, blockUdp);
+    return new Seeds(WorkloadFile.readWan(home.resolve("workloads/wan-12.json")), policy, blockUdp)
+        .withMachine(MachineKind.named(machine));
   }
 }

@@ -6,6 +6,7 @@ import dev.escrow.api.NodeHint;
 import dev.escrow.api.Reply;
 import dev.escrow.client.core.Connector;
 import dev.escrow.client.core.Connector.TimedCall;
+import dev.escrow.host.Loop;
 import dev.escrow.node.Caller;
 import dev.escrow.node.Intake;
 import dev.escrow.world.World;
@@ -47,8 +48,15 @@ final class ClientStream implements Connector.Connection {
   @Override
   public void send(long sentNodeNanos, List<TimedCall> calls) {
     Door opened = door;
-    if (opened != null) {
-      opened.running.loop().schedule(oneWayNanos, () -> opened.admit(sentNodeNanos, calls));
+    if (opened == null) return;
+    Work work = opened.running.work();
+    Loop loop = opened.running.loop();
+    Runnable admit = () -> opened.admit(sentNodeNanos, calls);
+    if (work.isCharged()) {
+      world.schedule(
+          oneWayNanos, () -> work.readCalls(this, calls.size(), () -> loop.execute(admit)));
+    } else {
+      loop.schedule(oneWayNanos, admit);
     }
   }
 
@@ -80,6 +88,8 @@ final class ClientStream implements Connector.Connection {
       for (TimedCall timed : calls) {
         touched += timed.call().account().length() + timed.call().id().length();
       }
+      target.countCalls(calls.size());
+      running.work().admitCalls(calls.size());
       Intake intake = running.node().intake(this);
       calls.forEach(
           timed -> intake.add(timed.call(), sentNanos + timed.timeoutNanos(), timed.tag()));
@@ -104,12 +114,14 @@ final class ClientStream implements Connector.Connection {
               CallBatches.DEFAULT_GAP_NANOS);
       List<Tagged> batch = replies;
       replies = new ArrayList<>();
-      world.schedule(
-          oneWayNanos,
+      Runnable arrive =
           () -> {
             listener.hint(hint);
             batch.forEach(tagged -> listener.reply(tagged.tag(), tagged.reply()));
-          });
+          };
+      running
+          .work()
+          .writeReplies(ClientStream.this, batch.size(), () -> world.schedule(oneWayNanos, arrive));
     }
   }
 }

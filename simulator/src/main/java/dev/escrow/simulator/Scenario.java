@@ -10,7 +10,6 @@ import dev.escrow.workload.model.Client;
 import dev.escrow.workload.model.Target;
 import dev.escrow.workload.model.Wan;
 import dev.escrow.workload.model.Workload;
-import dev.escrow.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,8 +25,7 @@ import java.util.stream.IntStream;
  * @param handOvers whether leaders hand over now and then: see {@link HandOvers}
  * @param spareProcessors whether the machines have some, so that entries follow at once
  * @param udpBlocked whether the network drops every datagram, as a firewall may
- * @param packetNanos what a message costs the machines at each end: see {@link
- *     World#chargeForPackets}
+ * @param machine what packets and work cost every node
  */
 public record Scenario(
     Workload workload,
@@ -38,7 +36,7 @@ public record Scenario(
     boolean handOvers,
     boolean spareProcessors,
     boolean udpBlocked,
-    long packetNanos) {
+    MachineKind machine) {
   /** A node's default depends on its heap, and a run must not. */
   private static final long FILTER_BYTES = 256 << 20;
 
@@ -52,7 +50,8 @@ public record Scenario(
         new Store.Settings(
             usual.tableCharges(), FILTER_BYTES, usual.spoolBytes(), usual.scrubBytes());
     var settings = new Node.Settings(placement, RaftLog.Settings.DEFAULT, store);
-    return new Scenario(workload, settings, List.of(), List.of(), false, false, false, false, 0);
+    return new Scenario(
+        workload, settings, List.of(), List.of(), false, false, false, false, MachineKind.INSTANT);
   }
 
   /** A random cluster on some of the network's sites, with a random load and random faults. */
@@ -125,7 +124,7 @@ public record Scenario(
         dice.chance(0.2),
         dice.chance(0.1),
         false,
-        0);
+        MachineKind.INSTANT);
   }
 
   public Scenario withUdpBlocked(boolean blocked) {
@@ -138,10 +137,10 @@ public record Scenario(
         handOvers,
         spareProcessors,
         blocked,
-        packetNanos);
+        machine);
   }
 
-  public Scenario withPacketCost(long nanos) {
+  public Scenario withMachine(MachineKind kind) {
     return new Scenario(
         workload,
         settings,
@@ -151,7 +150,7 @@ public record Scenario(
         handOvers,
         spareProcessors,
         udpBlocked,
-        nanos);
+        kind);
   }
 
   /** A few lines for people. */

@@ -20,7 +20,8 @@ import java.util.stream.LongStream;
  * @param operations whether the scenarios are those with {@link Operation}s; each seed has one
  *     scenario with them and one without
  */
-public record Seeds(Wan network, String policy, boolean udpBlocked, boolean operations) {
+public record Seeds(
+    Wan network, String policy, boolean udpBlocked, MachineKind machine, boolean operations) {
   /** In a range, one seed in so many is run twice to see that it does the same. */
   private static final int REPEAT_ONE_IN = 16;
 
@@ -36,6 +37,7 @@ public record Seeds(Wan network, String policy, boolean udpBlocked, boolean oper
       Verdict verdict,
       String reason,
       Map<Cause, Findings.Cases> late,
+      int electionsWithoutFault,
       String replayCommand) {
     public boolean wasLateBeyondLimits() {
       return !late.keySet().stream().allMatch(Cause::isLimit);
@@ -48,11 +50,15 @@ public record Seeds(Wan network, String policy, boolean udpBlocked, boolean oper
   }
 
   public Seeds(Wan network, String policy, boolean udpBlocked) {
-    this(network, policy, udpBlocked, false);
+    this(network, policy, udpBlocked, MachineKind.INSTANT, false);
+  }
+
+  public Seeds withMachine(MachineKind kind) {
+    return new Seeds(network, policy, udpBlocked, kind, operations);
   }
 
   public Seeds withOperations() {
-    return new Seeds(network, policy, udpBlocked, true);
+    return new Seeds(network, policy, udpBlocked, machine, true);
   }
 
   public Scenario scenario(long seed) {
@@ -61,7 +67,7 @@ public record Seeds(Wan network, String policy, boolean udpBlocked, boolean oper
         operations
             ? Scenario.randomWithOperations(seed, network, placement)
             : Scenario.random(seed, network, placement);
-    return scenario.withUdpBlocked(udpBlocked);
+    return scenario.withUdpBlocked(udpBlocked).withMachine(machine);
   }
 
   /** Returns the results in order of seed. It also tells each failure at once, on any thread. */
@@ -96,7 +102,11 @@ public record Seeds(Wan network, String policy, boolean udpBlocked, boolean oper
     }
     Map<Cause, Findings.Cases> late =
         outcome instanceof Outcome.Finished finished ? finished.report().lateByCause() : Map.of();
-    var result = new Result(seed, verdict, reason, late, replayCommand(seed));
+    int elections =
+        outcome instanceof Outcome.Finished finished
+            ? finished.report().tree().path("elections_without_fault").size()
+            : 0;
+    var result = new Result(seed, verdict, reason, late, elections, replayCommand(seed));
     if (verdict == Verdict.FAILED) onFailure.accept(result);
     return result;
   }
@@ -113,7 +123,8 @@ public record Seeds(Wan network, String policy, boolean udpBlocked, boolean oper
         "./escrow simulate --seed "
             + seed
             + (operations ? " --operations" : "")
-            + (udpBlocked ? " --block-udp" : "");
+            + (udpBlocked ? " --block-udp" : "")
+            + (machine == MachineKind.INSTANT ? "" : " --machine " + machine);
     return policy.equals(Policies.SHIPPED) ? command : command + " --policy " + policy;
   }
 }

@@ -80,6 +80,10 @@ final class SimulatedCluster implements Injector {
     return founders.stream().allMatch(SimulatedNode::isReady);
   }
 
+  List<SimulatedNode> nodes() {
+    return sites.stream().flatMap(List::stream).toList();
+  }
+
   List<SimulatedNode> site(int site) {
     return sites.get(site);
   }

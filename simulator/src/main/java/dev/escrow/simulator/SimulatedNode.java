@@ -12,12 +12,13 @@ import dev.escrow.world.World;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The shipped {@link Node} on a simulated machine, with its clients' connections. */
 final class SimulatedNode {
   /** One life of the node. */
-  record Running(Node node, Loop loop) {}
+  record Running(Node node, Loop loop, Work work) {}
 
   private final Machine machine;
   private final Node.Settings settings;
@@ -25,6 +26,8 @@ final class SimulatedNode {
   private final Set<ClientStream> streams = new LinkedHashSet<>();
   private Cluster cluster;
   private @Nullable Running running;
+  private LongConsumer onLead = _ -> {};
+  private long calls;
   private int sitesAtStart;
   private boolean powered = true;
   private boolean lostADisk;
@@ -58,6 +61,22 @@ final class SimulatedNode {
   /** The term in which it believes that it leads, or -1. */
   long termLed() {
     return running != null && running.node().leads() ? running.node().status().term() : -1;
+  }
+
+  /** Has the listener told the term soon after the node takes the lead, perhaps more than once. */
+  void onLead(LongConsumer listener) {
+    onLead = listener;
+  }
+
+  void countCalls(int count) {
+    calls += count;
+  }
+
+  /** How many calls its door has taken since this was last asked. */
+  long takeCallCount() {
+    long count = calls;
+    calls = 0;
+    return count;
   }
 
   /** A machine with power resets the connections of a dead process. One without says nothing. */
@@ -117,8 +136,14 @@ final class SimulatedNode {
     sitesAtStart = cluster.topology().size();
     resetStreams();
     var observer = histories.observe(host.self(), () -> requireNonNull(running).node().ledger());
-    var node = new Node(cluster, host, settings, observer);
-    running = new Running(node, host.loop());
+    var work =
+        new Work(machine.processor(), () -> requireNonNull(running).node().leads(), observer);
+    var node = new Node(cluster, host, settings, work);
+    node.onNewLeader(
+        () -> {
+          if (node.leads()) onLead.accept(termLed());
+        });
+    running = new Running(node, host.loop(), work);
     host.loop().execute(node::start);
   }
 

@@ -48,6 +48,8 @@ public final class Simulation {
   private final Insights insights;
   private final SimulatedCluster cluster;
   private final Timeline timeline;
+  private final Utilization utilization;
+  private final LeaderChanges leaderChanges;
   private final Clients clients;
   private final @Nullable AuditAfterFence fenceAudit;
   private final Driver driver;
@@ -62,7 +64,7 @@ public final class Simulation {
     world = new World(workload.seed());
     if (scenario.spareProcessors()) world.giveSpareProcessors();
     if (scenario.udpBlocked()) world.wires().blockUdp();
-    world.chargeForPackets(scenario.packetNanos());
+    world.setHardware(scenario.machine().hardware());
     Cluster founding = scenario.foundingFile();
     var layout = Cluster.of(scenario.topology(), founding.secret(), workload.nodes());
     translator = new Translator(layout);
@@ -78,6 +80,11 @@ public final class Simulation {
     cluster =
         new SimulatedCluster(
             world, workload.wan(), founding, workload.nodes(), scenario.settings(), histories);
+    utilization = new Utilization(world, cluster, workload);
+    leaderChanges = new LeaderChanges(scenario, timeline);
+    for (SimulatedNode node : cluster.nodes()) {
+      node.onLead(term -> leaderChanges.noteLeader(node.machine().id(), term, world.nanos()));
+    }
     histories.addReader(new SyncedByMajority(cluster, scenario.operations()));
     var deadlines = new DeadlinesKept(translator);
     if (workload.faults().stream().noneMatch(fault -> fault.action() instanceof Fault.Clock)) {
@@ -117,7 +124,13 @@ public final class Simulation {
       return new Outcome.BrokeDown(e, (world.nanos() - loadStartNanos) / 1e9, timeline.events());
     }
     var report = new Report(workload, driver.results(), timeline, insights);
+    leaderChanges.describe(report.tree(), loadStartNanos);
+    if (isCharged()) utilization.describe(report.tree().putObject("utilization"));
     return new Outcome.Finished(report, world.trace());
+  }
+
+  private boolean isCharged() {
+    return scenario.machine() != MachineKind.INSTANT;
   }
 
   private Outcome finishAfterFence(AuditAfterFence audit) {
@@ -178,6 +191,7 @@ public final class Simulation {
 
     world.schedule(waitNanos + Workload.nanos(workload.durationS()), ambushes::disarmAll);
 
+    if (isCharged()) utilization.startAt(startNanos);
     world.schedule(waitNanos, insights::open);
     world.schedule(
         waitNanos + Workload.nanos(workload.durationS()) + Driver.QUIET_NANOS, insights::close);

@@ -6,6 +6,7 @@ import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.world.Hardware;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +23,8 @@ class SmallMachinesTest {
 
   private static final List<String> SITES = Story.NETWORK.sites();
 
-  private final Story story = new Story(PACKET_COST, 20, SITES.toArray(String[]::new));
+  private final Story story =
+      new Story(Hardware.withPacketCost(PACKET_COST), 20, SITES.toArray(String[]::new));
   private final Map<NodeId, Integer> packets = new HashMap<>();
   private final Map<NodeId, Set<NodeId>> dialled = new HashMap<>();
 

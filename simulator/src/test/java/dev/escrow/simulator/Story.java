@@ -16,6 +16,7 @@ import dev.escrow.node.Node;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.workload.model.Wan;
 import dev.escrow.workload.model.WorkloadFile;
+import dev.escrow.world.Hardware;
 import dev.escrow.world.Wires;
 import dev.escrow.world.World;
 import java.io.IOException;
@@ -110,8 +111,9 @@ final class Story {
     this(_ -> {}, nodesPerSite, sites);
   }
 
-  Story(Duration packetCost, int nodesPerSite, String... sites) {
-    this(world -> world.chargeForPackets(packetCost.toNanos()), nodesPerSite, sites);
+  /** Its calls skip the doors, so only the nodes' own packets and work are charged for. */
+  Story(Hardware hardware, int nodesPerSite, String... sites) {
+    this(world -> world.setHardware(hardware), nodesPerSite, sites);
   }
 
   Story(Consumer<World> setUp, int nodesPerSite, String... sites) {

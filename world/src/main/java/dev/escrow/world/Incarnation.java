@@ -36,12 +36,12 @@ final class Incarnation implements Loop, Network {
     this.random = random;
     this.programRandom = random.split();
     this.originNanos = random.nextLong(MAX_ORIGIN_NANOS);
-    this.processor = new Processor(world);
+    this.processor = new Processor(world, world.speedRank(machine.id()));
   }
 
   @Override
   public long nanos() {
-    return originNanos + world.nanos();
+    return originNanos + world.nanos() + processor.taskNanos();
   }
 
   @Override
@@ -67,7 +67,7 @@ final class Incarnation implements Loop, Network {
   @Override
   public void schedule(long delayNanos, Runnable task) {
     world.add(
-        delayNanos,
+        delayNanos > 0 ? Math.max(delayNanos, delayNanos + processor.taskNanos()) : 0,
         new Task() {
           @Override
           void run() {
@@ -93,8 +93,16 @@ final class Incarnation implements Loop, Network {
 
   @Override
   public void send(NodeId to, Channel channel, byte[] message) {
-    if (!ended)
-      processor.send(to, channel, message, () -> world.wires().send(machine, to, channel, message));
+    if (ended) return;
+    if (processor.charges()) {
+      int packets =
+          channel.isDatagram()
+              ? processor.sendDatagram(message.length)
+              : processor.sendSegments(to, message.length);
+      processor.onceSent(() -> world.wires().send(machine, to, channel, message, packets));
+    } else {
+      world.wires().send(machine, to, channel, message, 0);
+    }
   }
 
   @Override
@@ -105,7 +113,7 @@ final class Incarnation implements Loop, Network {
   @Override
   public void pulseWhileBusy(List<NodeId> nodes) {
     pulsed = nodes;
-    if (processor.canBeBusy()) pulseUnlessRenewed(++pulseOrders);
+    if (processor.charges()) pulseUnlessRenewed(++pulseOrders);
   }
 
   @Override
@@ -123,7 +131,7 @@ final class Incarnation implements Loop, Network {
         PULSE_NANOS,
         () -> {
           if (order == pulseOrders && !ended && !pulsed.isEmpty()) {
-            if (!paused) pulse();
+            if (!paused && !processor.isStalled()) pulse();
             pulseUnlessRenewed(order);
           }
         });
@@ -131,7 +139,10 @@ final class Incarnation implements Loop, Network {
 
   /** Another thread sends it, so it waits for no task. */
   private void pulse() {
-    if (!ended) pulsed.forEach(to -> world.wires().send(machine, to, Channel.PULSE, new byte[0]));
+    if (ended) return;
+    for (NodeId to : pulsed) {
+      world.wires().send(machine, to, Channel.PULSE, new byte[0], processor.sendDatagram(0));
+    }
   }
 
   void overwork(long nanos) {
@@ -144,16 +155,23 @@ final class Incarnation implements Loop, Network {
 
   void deliver(
       long delayNanos, NodeId from, Channel channel, byte[] message, BooleanSupplier lost) {
-    world.add(
-        delayNanos,
+    Task task =
         new Task() {
           @Override
           void run() {
             Receiver receiver = receivers[channel.ordinal()];
-            processor.receive(from, channel, message);
             if (receiver != null && !lost.getAsBoolean()) receiver.receive(from, message);
           }
-        });
+        };
+    if (processor.charges()) {
+      world.schedule(delayNanos, () -> processor.onceReceived(task::happen));
+    } else {
+      world.add(delayNanos, task);
+    }
+  }
+
+  Processor processor() {
+    return processor;
   }
 
   boolean isPaused() {
@@ -173,6 +191,7 @@ final class Incarnation implements Loop, Network {
 
   void end() {
     ended = true;
+    processor.end();
     frozen.clear();
     Arrays.fill(receivers, null);
   }
@@ -182,10 +201,10 @@ final class Incarnation implements Loop, Network {
 
     @Override
     final void happen() {
-      if (processor.isFree()) {
-        runIfAwake();
-      } else {
+      if (processor.charges()) {
         processor.runInTurn(this::runIfAwake);
+      } else {
+        runIfAwake();
       }
     }
 

@@ -26,7 +26,7 @@ final class Link {
 
   private final World world;
   private final SplittableRandom random;
-  private final NodeId from;
+  private final Machine from;
   private final Machine to;
   private final long oneWayNanos;
   private final long[] lastArrivalNanos = new long[Channel.values().length];
@@ -43,7 +43,7 @@ final class Link {
 
   private record Held(Incarnation receiver, Channel channel, byte[] message) {}
 
-  Link(World world, SplittableRandom random, NodeId from, Machine to, long oneWayNanos) {
+  Link(World world, SplittableRandom random, Machine from, Machine to, long oneWayNanos) {
     this.world = world;
     this.random = random;
     this.from = from;
@@ -52,7 +52,7 @@ final class Link {
   }
 
   boolean runs(BiPredicate<NodeId, NodeId> directions) {
-    return directions.test(from, to.id());
+    return directions.test(from.id(), to.id());
   }
 
   long bytesSent() {
@@ -89,6 +89,26 @@ final class Link {
     Arrays.setAll(givenUpNanos, channel -> Math.min(givenUpNanos[channel], latestNanos));
   }
 
+  /** Has the receiver pay for packets as they arrive, and the sender for their acknowledgement. */
+  void charge(Channel channel, int packets, int bytes) {
+    Incarnation receiver = to.process();
+    if (cut || receiver == null || !receiver.processor().charges()) return;
+    world.schedule(
+        oneWayNanos + addedNanos,
+        () -> {
+          if (channel.isDatagram()) {
+            receiver.processor().pay(packets, bytes);
+          } else {
+            receiver.processor().receiveSegments(from.id(), packets, bytes, this::acknowledge);
+          }
+        });
+  }
+
+  private void acknowledge() {
+    Incarnation sender = from.process();
+    if (sender != null) world.schedule(oneWayNanos, () -> sender.processor().pay(1, 0));
+  }
+
   void send(Channel channel, byte[] message) {
     Incarnation receiver = to.process();
     if (receiver == null) return;
@@ -108,7 +128,7 @@ final class Link {
     bytesSent += bytes;
     if (cut || (loss > 0 && random.nextDouble() < loss) || isFull()) return;
     receiver.deliver(
-        oneWayNanos + addedNanos + queueNanos(bytes), from, channel, message, () -> false);
+        oneWayNanos + addedNanos + queueNanos(bytes), from.id(), channel, message, () -> false);
   }
 
   private boolean isFull() {
@@ -174,7 +194,7 @@ final class Link {
     }
     long lastSentNanos = resentNanos[channel.ordinal()];
     receiver.deliver(
-        arrivalNanos - now, from, channel, message, () -> cut && cutNanos < lastSentNanos);
+        arrivalNanos - now, from.id(), channel, message, () -> cut && cutNanos < lastSentNanos);
   }
 
   private long jitterNanos() {

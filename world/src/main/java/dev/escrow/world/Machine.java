@@ -35,6 +35,11 @@ public final class Machine {
     return disk;
   }
 
+  /** The present process's. */
+  public Processor processor() {
+    return running().processor();
+  }
+
   /** Starts a new process, which has booted by the time this returns. */
   public void start() {
     if (process != null) throw new IllegalStateException(id + " is running already");
@@ -44,7 +49,7 @@ public final class Machine {
 
   /** Sends a message that the process did not, as someone who had stolen the machine could. */
   public void send(NodeId to, Channel channel, byte[] message) {
-    world.wires().send(this, to, channel, message);
+    world.wires().send(this, to, channel, message, 1);
   }
 
   /** Ends the process, if any. Its unsynced writes stay, but are still unsynced. */

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 public final class MemoryDisk implements Disk {
   private final World world;
   private final SplittableRandom random;
-  private final Supplier<Loop> loop;
+  private final Supplier<Incarnation> process;
 
   private final NavigableMap<String, Inode> names = new TreeMap<>();
   private final NavigableMap<String, Inode> syncedNames = new TreeMap<>();
@@ -37,10 +37,10 @@ public final class MemoryDisk implements Disk {
   private long lastSyncEndsNanos;
   private int powerCycle;
 
-  MemoryDisk(World world, SplittableRandom random, Supplier<Loop> loop) {
+  MemoryDisk(World world, SplittableRandom random, Supplier<Incarnation> process) {
     this.world = world;
     this.random = random;
-    this.loop = loop;
+    this.process = process;
   }
 
   /** A disk's synced state at some moment. It shares its pages with the disk. */
@@ -221,9 +221,14 @@ public final class MemoryDisk implements Disk {
 
   /** Syncs overlap but end in order. One outlives its process, though not the power. */
   private void sync(Runnable makeDurable, Runnable done) {
-    Loop caller = loop.get();
+    Incarnation caller = process.get();
+    caller.processor().sync();
     int cycle = powerCycle;
-    long takesNanos = slowdownNanos + syncNanos / 2 + random.nextLong(syncNanos + 1);
+    long takesNanos =
+        caller.processor().backlogNanos()
+            + slowdownNanos
+            + syncNanos / 2
+            + random.nextLong(syncNanos + 1);
     lastSyncEndsNanos = Math.max(lastSyncEndsNanos, world.nanos() + takesNanos);
     world.schedule(
         lastSyncEndsNanos - world.nanos(),

@@ -1,79 +1,260 @@
 package dev.escrow.world;
 
-import dev.escrow.host.Network.Channel;
-import dev.escrow.host.NodeId;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
 
 /**
- * The core of a small machine, on which each message that is sent or received takes time. Tasks
- * wait their turn while it is busy. Where packets cost nothing, it never is.
+ * The cores of one process, which spend time as its {@link Hardware} says. The loop runs its tasks
+ * in order on one core. Packets, doors and syncs use the second core, or else go ahead of the
+ * loop's next task on the only one. On {@link Hardware#INSTANT} it is never busy.
  */
-final class Processor {
-  /** So many bytes cost as much as a packet does. */
-  private static final int BYTES_PER_PACKET_COST = 6_500;
+public final class Processor {
+  /** The network of the measured machines carries packets of up to this size. */
+  private static final int PACKET_BYTES = 60_000;
+
+  /** How long Linux waits for an answer that could carry an acknowledgement. */
+  private static final long DELAYED_ACK_NANOS = 40_000_000;
+
+  /** Stalls follow a Pareto distribution of shape 2 from the shortest, cut off at the longest. */
+  private static final long SHORTEST_STALL_NANOS = 5_000_000;
+
+  private static final long LONGEST_STALL_NANOS = 200_000_000;
+
+  /**
+   * What the cores have done over some time.
+   *
+   * @param packets sent and received, TCP's acknowledgements included
+   * @param busyNanos the mean over the cores
+   * @param loopNanos what the loop itself took
+   */
+  public record Usage(long packets, long busyNanos, long loopNanos) {}
 
   private final World world;
-  private final long packetNanos;
+  private final Hardware hardware;
+  private final boolean charges;
+  private final double slowness;
+  private final Core loopCore = new Core();
+  private final Core networkCore;
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
-  private final Direction in = new Direction();
-  private final Direction out = new Direction();
-  private long freeNanos;
+  private final Map<Object, Connection> connections = new HashMap<>();
+  private long tasksBegun;
+  private long taskNanos;
+  private long stalledUntilNanos;
+  private long packets;
+  private long busyNanos;
+  private long loopNanos;
+  private boolean ended;
 
-  Processor(World world) {
+  /**
+   * @param rank the machine's place from the fastest, 0, to the slowest, 1
+   */
+  Processor(World world, double rank) {
     this.world = world;
-    packetNanos = world.packetNanos();
+    hardware = world.hardware();
+    charges = !hardware.isInstant();
+    slowness = StrictMath.pow(hardware.speedRatio(), rank - 0.5);
+    networkCore = hardware.hasSecondCore() ? new Core() : loopCore;
+    if (hardware.stallsPerSecond() > 0) scheduleStall(world.splitRandom());
   }
 
-  boolean canBeBusy() {
-    return packetNanos > 0;
+  /** Whether anything takes time. */
+  public boolean charges() {
+    return charges;
   }
 
-  boolean isFree() {
-    return waiting.isEmpty() && freeNanos <= world.nanos();
+  /** Makes the loop's present task take longer. The loop's clock shows it at once. */
+  public void work(long nanos) {
+    spendOnLoop((long) (nanos * hardware.workFactor()));
   }
 
-  void receive(NodeId from, Channel channel, byte[] message) {
-    if (canBeBusy()) in.charge(from, channel, message);
+  /** Charges for what another thread does, such as a door's. */
+  public void workOffLoop(long nanos) {
+    networkCore.spend((long) (nanos * hardware.workFactor()));
   }
 
-  /** The message leaves once it, and all before it, have been paid for. */
-  void send(NodeId to, Channel channel, byte[] message, Runnable leave) {
-    if (canBeBusy()) {
-      out.charge(to, channel, message);
-      world.schedule(freeNanos - world.nanos(), leave);
+  /** Charges for a message on a connection from outside the cluster, such as a client's. */
+  public void receiveFrom(Object connection, int bytes) {
+    receiveSegments(connection, packetsOf(bytes), bytes, () -> {});
+  }
+
+  /** Charges for a message on such a connection, and runs {@code leave} once it is paid for. */
+  public void sendTo(Object connection, int bytes, Runnable leave) {
+    if (charges) {
+      sendSegments(connection, bytes);
+      onceSent(leave);
     } else {
       leave.run();
     }
   }
 
+  /** Runs the task once all that has arrived so far has been paid for. */
+  public void onceReceived(Runnable task) {
+    world.schedule(networkCore.freeNanos - world.nanos(), task);
+  }
+
+  /** The usage since this was last called. */
+  public Usage takeUsage() {
+    var usage = new Usage(packets, busyNanos / (hardware.hasSecondCore() ? 2 : 1), loopNanos);
+    packets = 0;
+    busyNanos = 0;
+    loopNanos = 0;
+    return usage;
+  }
+
+  /**
+   * Charges for a message on a TCP connection, and returns how many packets it adds. The server
+   * flushes a connection after the tasks that are already queued, so their messages share packets.
+   */
+  int sendSegments(Object peer, int bytes) {
+    Connection connection = connection(peer);
+    if (tasksBegun > connection.flushedAfterTask) {
+      connection.flushedAfterTask = tasksBegun + waiting.size();
+      connection.unflushedBytes = 0;
+    }
+    int earlier = connection.unflushedBytes == 0 ? 0 : packetsOf(connection.unflushedBytes);
+    connection.unflushedBytes += Math.max(1, bytes);
+    int added = packetsOf(connection.unflushedBytes) - earlier;
+    connection.sentNanos = world.nanos();
+    connection.unacknowledged = 0;
+    pay(added, bytes);
+    return added;
+  }
+
+  /**
+   * Charges for packets of a TCP connection. Like Linux, it sends a bare acknowledgement for every
+   * second one that no answer follows, and for each one if it has not been answering.
+   */
+  void receiveSegments(Object peer, int count, int bytes, Runnable acknowledge) {
+    pay(count, bytes);
+    if (count == 0) return;
+    Connection connection = connection(peer);
+    connection.unacknowledged += count;
+    boolean answering = connection.sentNanos >= connection.receivedNanos - DELAYED_ACK_NANOS;
+    connection.receivedNanos = world.nanos();
+    if (connection.unacknowledged > 1 || !answering) {
+      connection.unacknowledged = 0;
+      pay(1, 0);
+      acknowledge.run();
+    }
+  }
+
+  /** Charges for a datagram, and returns how many packets that is. */
+  int sendDatagram(int bytes) {
+    pay(1, bytes);
+    return 1;
+  }
+
+  /** Charges for packets in either direction. */
+  void pay(int count, int bytes) {
+    packets += count;
+    networkCore.spend(count * hardware.packetNanos() + bytes * hardware.kilobyteNanos() / 1_000);
+  }
+
+  /** Runs {@code leave} once the task's work so far and all its packets have been paid for. */
+  void onceSent(Runnable leave) {
+    world.schedule(backlogNanos(), leave);
+  }
+
+  /** How long it will take to pay for all that has been charged so far. */
+  long backlogNanos() {
+    return Math.max(0, Math.max(loopCore.freeNanos, networkCore.freeNanos) - world.nanos());
+  }
+
+  void sync() {
+    if (charges) networkCore.spend(hardware.syncNanos());
+  }
+
+  /** How long the present task has taken so far. It is zero between tasks. */
+  long taskNanos() {
+    return taskNanos;
+  }
+
+  boolean isStalled() {
+    return stalledUntilNanos > world.nanos();
+  }
+
   void runInTurn(Runnable task) {
-    if (waiting.isEmpty()) world.schedule(freeNanos - world.nanos(), this::workOff);
-    waiting.add(task);
+    if (!waiting.isEmpty()) {
+      waiting.add(task);
+    } else if (loopCore.freeNanos > world.nanos()) {
+      waiting.add(task);
+      world.schedule(loopCore.freeNanos - world.nanos(), this::workOff);
+    } else {
+      if (loopCore.freeNanos < world.nanos()) spendOnLoop(hardware.wakeNanos());
+      run(task);
+    }
+  }
+
+  void end() {
+    ended = true;
   }
 
   private void workOff() {
-    while (!waiting.isEmpty() && freeNanos <= world.nanos()) waiting.remove().run();
-    if (!waiting.isEmpty()) world.schedule(freeNanos - world.nanos(), this::workOff);
+    while (!waiting.isEmpty() && loopCore.freeNanos <= world.nanos()) run(waiting.remove());
+    if (!waiting.isEmpty()) world.schedule(loopCore.freeNanos - world.nanos(), this::workOff);
   }
 
-  /** Messages that follow each other at once on one connection share a packet. */
-  private final class Direction {
-    private @Nullable NodeId lastPeer;
-    private long lastNanos;
-
-    void charge(NodeId peer, Channel channel, byte[] message) {
-      long startNanos = Math.max(freeNanos, world.nanos());
-      boolean shares =
-          !channel.isDatagram()
-              && peer.equals(lastPeer)
-              && startNanos - lastNanos < 3 * packetNanos;
-      lastPeer = channel.isDatagram() ? null : peer;
-      lastNanos = startNanos;
-      freeNanos =
-          startNanos
-              + (shares ? 0 : packetNanos)
-              + packetNanos * message.length / BYTES_PER_PACKET_COST;
+  private void run(Runnable task) {
+    tasksBegun++;
+    try {
+      task.run();
+    } finally {
+      taskNanos = 0;
     }
+  }
+
+  private void spendOnLoop(long nanos) {
+    long spentNanos = loopCore.spend(nanos);
+    taskNanos += spentNanos;
+    loopNanos += spentNanos;
+  }
+
+  private void scheduleStall(SplittableRandom random) {
+    world.schedule(
+        (long) (random.nextExponential() * 1e9 / hardware.stallsPerSecond()),
+        () -> {
+          if (ended) return;
+          double drawnNanos = SHORTEST_STALL_NANOS / Math.sqrt(1 - random.nextDouble());
+          long nanos = Math.min((long) drawnNanos, LONGEST_STALL_NANOS);
+          stalledUntilNanos = world.nanos() + nanos;
+          loopCore.hold(nanos);
+          if (hardware.hasSecondCore()) networkCore.hold(nanos);
+          scheduleStall(random);
+        });
+  }
+
+  private Connection connection(Object peer) {
+    return connections.computeIfAbsent(peer, _ -> new Connection());
+  }
+
+  private static int packetsOf(int bytes) {
+    return Math.max(1, Math.ceilDiv(bytes, PACKET_BYTES));
+  }
+
+  private final class Core {
+    long freeNanos;
+
+    /** Returns what this machine takes for so much. */
+    long spend(long usualNanos) {
+      long nanos = (long) (usualNanos * slowness);
+      hold(nanos);
+      busyNanos += nanos;
+      return nanos;
+    }
+
+    void hold(long nanos) {
+      freeNanos = Math.max(freeNanos, world.nanos()) + nanos;
+    }
+  }
+
+  /** This end of a TCP connection. */
+  private static final class Connection {
+    long flushedAfterTask = -1;
+    int unflushedBytes;
+    int unacknowledged;
+    long sentNanos;
+    long receivedNanos;
   }
 }

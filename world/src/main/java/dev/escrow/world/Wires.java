@@ -92,7 +92,10 @@ public final class Wires {
     return machine;
   }
 
-  void send(Machine sender, NodeId to, Channel channel, byte[] message) {
+  /**
+   * @param packets how many packets the message costs its receiver: none if it shares another's
+   */
+  void send(Machine sender, NodeId to, Channel channel, byte[] message, int packets) {
     NodeId from = sender.id();
     if (message.length > Network.MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException("a message of " + message.length + " bytes is too large");
@@ -108,10 +111,11 @@ public final class Wires {
     if (link == null) {
       Machine receiver = machines.get(to);
       if (receiver == null) return;
-      link = new Link(world, random, from, receiver, oneWayNanos.applyAsLong(from, to));
+      link = new Link(world, random, sender, receiver, oneWayNanos.applyAsLong(from, to));
       link.suffer(impairments);
       links.put(to, link);
     }
+    link.charge(channel, packets, message.length);
     link.send(channel, message);
   }
 

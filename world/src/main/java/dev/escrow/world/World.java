@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 
 /**
  * Machines, their disks and the wires between them, in one thread and in virtual time. The same
- * seed and the same calls give the same run. Code takes no time; only waiting does, and packets if
- * they are {@linkplain #chargeForPackets charged for}.
+ * seed and the same calls give the same run. Only waiting takes time, unless the machines are given
+ * {@link Hardware} that charges for packets and work.
  *
  * <pre>{@code
  * var world = new World(7);
@@ -26,15 +26,17 @@ public final class World {
   public static final long EPOCH_MILLIS = 1_800_000_000_000L;
 
   private final EventQueue queue = new EventQueue();
+  private final long seed;
   private final SplittableRandom random;
   private final Wires wires;
   private long nowNanos;
   private long events;
   private long trace;
   private boolean spareProcessors;
-  private long packetNanos;
+  private Hardware hardware = Hardware.INSTANT;
 
   public World(long seed) {
+    this.seed = seed;
     random = new SplittableRandom(seed);
     wires = new Wires(this, random.split());
   }
@@ -53,13 +55,18 @@ public final class World {
     return spareProcessors;
   }
 
-  /** Machines that start from now on spend this long on each message that they send or receive. */
-  public void chargeForPackets(long nanos) {
-    packetNanos = nanos;
+  /** Machines that start from now on are of this kind. */
+  public void setHardware(Hardware hardware) {
+    this.hardware = hardware;
   }
 
-  long packetNanos() {
-    return packetNanos;
+  Hardware hardware() {
+    return hardware;
+  }
+
+  /** A machine's place from the fastest, 0, to the slowest, 1. It is the same in all its lives. */
+  double speedRank(NodeId id) {
+    return new SplittableRandom(seed << 16 ^ id.site() << Byte.SIZE ^ id.number()).nextDouble();
   }
 
   public Wires wires() {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.escrow.host.Host;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,16 +52,53 @@ class WorldTest {
 
   @Test
   void messagesWaitWhileTheirMachinePaysForEarlierPackets() {
-    world.chargeForPackets(1_000_000);
-    west.kill();
-    west.start();
+    world.setHardware(Hardware.withPacketCost(ofMillis(1)));
+    restartBoth();
     Host sender = Objects.requireNonNull(hosts.get(EAST));
     IntStream.range(0, 50).forEach(_ -> sender.network().send(WEST, Channel.BEACON, new byte[0]));
     IntStream.range(0, 100).forEach(this::sendWest);
-    world.runFor(ofMillis(69));
+    world.runFor(ofMillis(70));
     assertThat(received).isEmpty();
-    world.runFor(ofMillis(3));
+    world.runFor(ofMillis(4));
     assertThat(received).as("messages that share a packet").hasSize(100).isSorted();
+  }
+
+  @Test
+  void aReceiverThatDoesNotAnswerCostsBothEndsAcknowledgements() {
+    world.setHardware(Hardware.withPacketCost(Duration.ofNanos(1_000)));
+    restartBoth();
+    world.runFor(ofSeconds(1));
+    for (int message = 0; message < 100; message++) {
+      east.execute(() -> sendWest(0));
+      world.runFor(ofMillis(50));
+    }
+    assertThat(east.processor().takeUsage().packets()).isBetween(199L, 200L);
+    assertThat(west.processor().takeUsage().packets()).isBetween(199L, 200L);
+  }
+
+  @Test
+  void workShowsOnTheLoopsClockAndHoldsUpItsNextTask() {
+    world.setHardware(new Hardware(true, 0, 0, 0, 0, 2, 1, 0));
+    restartBoth();
+    var loop = Objects.requireNonNull(hosts.get(EAST)).loop();
+    long startNanos = loop.nanos();
+    List<Long> times = new ArrayList<>();
+    loop.execute(
+        () -> {
+          east.processor().workOffLoop(50);
+          east.processor().work(5);
+          times.add(loop.nanos() - startNanos);
+        });
+    loop.execute(() -> times.add(loop.nanos() - startNanos));
+    world.runFor(ofMillis(1));
+    assertThat(times).containsExactly(10L, 10L);
+  }
+
+  private void restartBoth() {
+    for (Machine machine : List.of(east, west)) {
+      machine.kill();
+      machine.start();
+    }
   }
 
   @Test

@@ -25,6 +25,7 @@ final class Meter {
   private final long[][] counts;
   private final Waits[] yesWaits;
   private final Waits[] noWaits;
+  private final Waits[] localWaits;
 
   /** Only a workload that cuts links is compared with the ideal. */
   private final @Nullable CentralCounter ideal;
@@ -42,6 +43,8 @@ final class Meter {
     noWaits = new Waits[groups];
     Arrays.setAll(yesWaits, group -> new Waits());
     Arrays.setAll(noWaits, group -> new Waits());
+    localWaits = new Waits[groups];
+    Arrays.setAll(localWaits, group -> new Waits());
     boolean cuts = workload.faults().stream().anyMatch(f -> f.action() instanceof Fault.Cut);
     ideal = cuts ? new CentralCounter(accounts, shard.count()) : null;
   }
@@ -95,6 +98,9 @@ final class Meter {
     if (job.dueNanos >= warmupNanos) {
       (yes ? yesWaits : noWaits)[job.group()].record(waitNanos);
       add(job, yes ? Count.WAN_YESES : Count.WAN_REFUSALS, job.waitedOnWan);
+      if (!job.waitedOnWan) {
+        localWaits[job.group()].record(waitNanos);
+      }
     }
   }
 
@@ -118,7 +124,7 @@ final class Meter {
     for (Count count : Count.values()) {
       named.put(count, counts[group][count.ordinal()]);
     }
-    return new Tally(named, yesWaits[group], noWaits[group], findings);
+    return new Tally(named, yesWaits[group], noWaits[group], localWaits[group], findings);
   }
 
   private void add(Job job, Count count, boolean happened) {

@@ -108,6 +108,9 @@ public final class Report {
     percentiles(waits.putObject("no"), tally.noWaits());
 
     boolean marked = figures.marksWanWaits();
+    if (marked) {
+      percentiles(waits.putObject("local"), tally.localWaits());
+    }
     long wanYeses = tally.count(Count.WAN_YESES);
     long wanWaits = wanYeses + tally.count(Count.WAN_REFUSALS);
     json.put("wan_wait_share", ratio(marked ? wanWaits : null, tally.waits().count()));

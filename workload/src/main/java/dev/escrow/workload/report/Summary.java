@@ -1,6 +1,8 @@
 package dev.escrow.workload.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.util.Comparator;
 import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
@@ -36,6 +38,14 @@ final class Summary {
     out.format(ROW, "", "requests", "per s", "p50 ms", "p99 ms", "p99.9 ms", "max ms");
     report.path("groups").forEachEntry((name, group) -> row(out, name, group));
     row(out, "all", report);
+    JsonNode local = report.path("wait_ms").path("local");
+    if (!local.isMissingNode()) {
+      row(out, "no WAN wait", MissingNode.getInstance(), local);
+    }
+    utilization(out, report.path("utilization"));
+    report
+        .path("elections_without_fault")
+        .forEach(election -> out.format("election without a fault: %s%n", election.asText()));
     for (String ratio : RATIOS) {
       if (report.path(ratio).isNumber()) {
         out.format("%s %.4g%n", ratio, report.path(ratio).asDouble());
@@ -72,8 +82,35 @@ final class Summary {
     return out.toString();
   }
 
+  /** Shows the site that has the busiest node. */
+  private static void utilization(Formatter out, JsonNode sites) {
+    sites
+        .propertyStream()
+        .max(Comparator.comparingDouble(site -> busiestShare(site.getValue())))
+        .ifPresent(
+            site ->
+                site.getValue()
+                    .forEachEntry(
+                        (role, usage) ->
+                            out.format(
+                                "%s's busiest %s: %,d packets a second, %.0f%% busy (loop %.0f%% of a core), %.0f%% in its worst second%n",
+                                site.getKey(),
+                                role,
+                                usage.path("packets_per_s").asLong(),
+                                100 * usage.path("busy_share").asDouble(),
+                                100 * usage.path("loop_share").asDouble(),
+                                100 * usage.path("busy_share_max").asDouble())));
+  }
+
+  private static double busiestShare(JsonNode roles) {
+    return roles.valueStream().mapToDouble(u -> u.path("busy_share").asDouble()).max().orElse(0);
+  }
+
   private static void row(Formatter out, String name, JsonNode figures) {
-    JsonNode waits = figures.path("wait_ms");
+    row(out, name, figures, figures.path("wait_ms"));
+  }
+
+  private static void row(Formatter out, String name, JsonNode figures, JsonNode waits) {
     out.format(
         ROW,
         name,

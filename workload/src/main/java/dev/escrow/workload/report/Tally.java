@@ -5,8 +5,13 @@ import dev.escrow.workload.check.Waits;
 import java.util.EnumMap;
 import java.util.Map;
 
-/** What was measured and found for some accounts. Waits run from the due time. */
-public record Tally(Map<Count, Long> counts, Waits yesWaits, Waits noWaits, Findings findings) {
+/**
+ * What was measured and found for some accounts. Waits run from the due time.
+ *
+ * @param localWaits those of the yeses and refusals that were not marked as waiting on the WAN
+ */
+public record Tally(
+    Map<Count, Long> counts, Waits yesWaits, Waits noWaits, Waits localWaits, Findings findings) {
   public long count(Count count) {
     return counts.getOrDefault(count, 0L);
   }
@@ -24,6 +29,7 @@ public record Tally(Map<Count, Long> counts, Waits yesWaits, Waits noWaits, Find
         sums,
         yesWaits.plus(other.yesWaits),
         noWaits.plus(other.noWaits),
+        localWaits.plus(other.localWaits),
         findings.plus(other.findings));
   }
 }

@@ -1,0 +1,38 @@
+package dev.escrow.simulator;
+
+import dev.escrow.world.Hardware;
+import java.util.Arrays;
+import java.util.Locale;
+
+/** The machines that a run may be asked for by name. */
+public enum MachineKind {
+  INSTANT(Hardware.INSTANT),
+  ONE_CORE(Hardware.ONE_CORE),
+  TWO_CORE(Hardware.TWO_CORE);
+
+  @SuppressWarnings("ImmutableEnumChecker") // A record of numbers.
+  private final Hardware hardware;
+
+  MachineKind(Hardware hardware) {
+    this.hardware = hardware;
+  }
+
+  public static MachineKind named(String name) {
+    return Arrays.stream(values())
+        .filter(kind -> kind.toString().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "the kinds of machine are " + Arrays.toString(values())));
+  }
+
+  public Hardware hardware() {
+    return hardware;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
