@@ -3,7 +3,7 @@
 **The problem.** `faults` on 436 one-core machines, at a quarter of its rate, kept up until the cut between the Americas and the rest healed, at 142 s. Ten sites then changed
 leader every second or two, and the run never settled. The simulator had passed the same file on the same nodes, because its packets cost nothing.
 
-**Now they can** (`./escrow simulate --packet-micros N`; `Processor`). A packet costs these machines 65 µs at best, and about 150 on a full one, acknowledgements and tunnels included.
+**Now they can** ([`./escrow simulate --machine one-core`](charging-for-work.md); the figures here are from its forerunner, which charged for packets alone). A packet costs these machines 65 µs at best, and about 150 on a full one, acknowledgements and tunnels included.
 At `5424f84`, which has the cost and no cure, stall the leaders of twelve sites of 20 for 600 ms, with no load at all. The busiest node goes from 1,900 packets a second to 9,000,
 and is still there ten seconds later, after seven elections. At 65 µs, sites of 9 get over it in four seconds.
 

@@ -27,7 +27,7 @@ final class Work implements Observer {
   /** Every replica pays these. An ID is one that another site reports. */
   private static final long ENTRY_NANOS = 200_000;
 
-  private static final long REDEMPTION_NANOS = 2_000;
+  private static final long REDEMPTION_NANOS = 1_500;
   private static final long OTHER_REQUEST_NANOS = 10_000;
   private static final long ID_NANOS = 1_000;
   private static final int BYTES_PER_ID = 16;
