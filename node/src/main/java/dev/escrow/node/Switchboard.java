@@ -164,11 +164,15 @@ final class Switchboard {
     }
   }
 
+  /**
+   * What another node of this site has passed on goes no further, unless this node has since handed
+   * over. Far sites send to a leader for a round trip after its term, which may span two handovers.
+   */
   private void passToLeader(NodeId from, Channel channel, byte[] message) {
     int to = log.leader();
     if (to == ReplicatedLog.NOBODY || (to == host.self().number() && !node.leads())) {
       interregnum.hold(() -> passToLeader(from, channel, message));
-    } else if (!node.leads() && from.site() != site) {
+    } else if (!node.leads() && (from.site() != site || to == log.successor())) {
       host.network().send(new NodeId(site, to), channel, message);
     } else if (node.leads() && channel == Channel.SITES) {
       guarded(from, () -> receivePacket(from, message));

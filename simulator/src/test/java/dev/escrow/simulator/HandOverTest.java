@@ -40,6 +40,21 @@ class HandOverTest {
     }
   }
 
+  /** A far site still sends to the first leader when the third has taken over: seed 70002562. */
+  @Test
+  void twoHandOversWithinARoundTripCostAPurchaseFromAfarNoTrip() {
+    var story = new Story(5, "gru", "sin");
+    NodeRef asker = story.follower("sin", 1);
+    NodeRef first = story.leader("gru");
+    story.world.schedule(400_000_000, () -> story.handOver("gru"));
+    // The first leader falls behind, so that the second chooses a third.
+    story.world.schedule(420_000_000, () -> story.cluster.setSyncDelay(first, 100_000_000));
+    story.world.schedule(500_000_000, () -> story.handOver("gru"));
+    List<Story.Asked> asked =
+        story.everyMilli(800, _ -> story.ask(asker, Call.purchase(ACCOUNT, story.ownId(), 1)));
+    asked.forEach(call -> call.gets("yes", 400));
+  }
+
   @Test
   void aBriefingThatCannotBeReadIsDoneWithout() {
     var story = new Story(3, "iad", "syd");
