@@ -27,13 +27,16 @@ final class Work implements Observer {
   /** Every replica pays these. An ID is one that another site reports. */
   private static final long ENTRY_NANOS = 200_000;
 
-  private static final long REDEMPTION_NANOS = 1_500;
+  private static final long REDEMPTION_NANOS = 1_700;
   private static final long OTHER_REQUEST_NANOS = 10_000;
-  private static final long ID_NANOS = 1_000;
+  private static final long ID_NANOS = 1_700;
   private static final int BYTES_PER_ID = 16;
 
+  /** Writing and merging the files of IDs take this share of the time for applying. */
+  private static final double BACKGROUND_SHARE = 0.45;
+
   /** A leader also looks IDs up, encodes the entry and answers. */
-  private static final double LEADER_FACTOR = 2;
+  private static final double LEADER_FACTOR = 1.5;
 
   private final Processor processor;
   private final BooleanSupplier leads;
@@ -71,13 +74,15 @@ final class Work implements Observer {
   @Override
   public void applying(long number, Entry entry) {
     if (processor.charges()) {
-      processor.work((long) (nanosToApply(entry) * (leads.getAsBoolean() ? LEADER_FACTOR : 1)));
+      long nanos = nanosToApply(entry);
+      processor.work((long) ((ENTRY_NANOS + nanos) * (leads.getAsBoolean() ? LEADER_FACTOR : 1)));
+      processor.workInBackground((long) (nanos * BACKGROUND_SHARE));
     }
     next.applying(number, entry);
   }
 
   private static long nanosToApply(Entry entry) {
-    long nanos = ENTRY_NANOS;
+    long nanos = 0;
     for (Request request : entry.requests()) {
       nanos += request instanceof Request.Redeem ? REDEMPTION_NANOS : OTHER_REQUEST_NANOS;
     }

@@ -30,10 +30,10 @@ public record Hardware(
 
   /** Small virtual machines, whose packets go through a tunnel that runs on their own cores. */
   public static final Hardware ONE_CORE =
-      new Hardware(false, 140_000, 6_000, 100_000, 400_000, 1, 1.5, 0.3);
+      new Hardware(false, 100_000, 4_000, 100_000, 400_000, 1, 2, 0.3);
 
   public static final Hardware TWO_CORE =
-      new Hardware(true, 140_000, 6_000, 100_000, 400_000, 1, 1.5, 0.3);
+      new Hardware(true, 100_000, 4_000, 100_000, 400_000, 1, 2, 0.3);
 
   /** So many bytes cost as much as a packet does. */
   private static final int BYTES_PER_PACKET_COST = 6_500;

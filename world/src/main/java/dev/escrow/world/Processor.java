@@ -74,6 +74,11 @@ public final class Processor {
     networkCore.spend((long) (nanos * hardware.workFactor()));
   }
 
+  /** Charges for work that waits until all that has been charged so far is done. */
+  public void workInBackground(long nanos) {
+    world.schedule(backlogNanos(), () -> workOffLoop(nanos));
+  }
+
   /** Charges for a message on a connection from outside the cluster, such as a client's. */
   public void receiveFrom(Object connection, int bytes) {
     receiveSegments(connection, packetsOf(bytes), bytes, () -> {});
