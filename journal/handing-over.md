@@ -26,7 +26,7 @@ as after a crash, and [attempts are sent twice](sending-twice.md).
 | A new steward pinged every site before it refused anyone, in case it had missed a cut | The briefing says whether one was missed |
 | A caller's 150 ms began again at the new leader | They run from the first copy |
 | A retry that was parked beside its twin was told `unavailable` | An attempt that is taken over by its ticket is no second copy |
-| A call that had only waited was told `unavailable` if a twin was charged meanwhile | The briefing lists the calls that were just passed on (`LastPassedOn`); this came after the table above |
+| A call that had only waited was told `unavailable` if a twin was charged meanwhile | Entries [list their attempts' numbers](sending-twice.md); this came after the table above |
 | MicroRaft ignores entries that start below a follower's commit, which cost 25 ms; two successors were called at once | Both mended |
 | The old leader stopped after 100 ms, while far sites still sent to it | It stays for 400 |
 

@@ -6,7 +6,7 @@ sites were never sent again, so they hung when lost and failed at each handover.
 
 | Option | Outcome |
 |---|---|
-| Record the attempt with its charge | Exact, but every request pays for it in the log and on disk |
+| Record the attempt with its charge | Exact, but every request pays for it on disk. Runs of numbers in the log alone proved cheap: see below |
 | A stopping leader holds new calls until the old ones finish | Adds a round trip to each, and does nothing for a crash |
 | Answer `unavailable` when a second copy replays | True and free, but alone it fails every parked or forwarded call at a handover |
 | **That, and let the second copy find the first one's answer** | Chosen |
@@ -18,8 +18,10 @@ ticket, by which the next leader takes it over. That covers a new leader at the 
 After a [handover](handing-over.md) the next leader is given those numbers too, and nothing crosses the network twice.
 
 **True retries.** A second copy that replays may be replaying some earlier attempt, and then the yes is true. At first those too got `unavailable`, in every rolling restart.
-The old leader could tell its followers which calls it never logged, but not another site in time, and not after a crash. So a second copy says when the first was sent,
-and the deciding leader looks for it in the entries of the last second, which it keeps as bytes (`RecentEntries`). A follower also takes a yes from a leader
+The old leader could tell its followers which calls it never logged, but not another site in time, and not after a crash. So each entry lists its attempts' numbers, as runs of about 10 bytes each,
+and every replica remembers for a second which of them got a first yes (`RecentCharges`). A second copy that replays its own first copy is told that first yes; any other replay is true.
+Earlier the leader searched the last second's entries for the same *request*. That could not tell an attempt from its twin, so it said `unavailable`, and a handover needed a list of the calls just passed on.
+Of seeds 1 to 2,400, 4 failed on `late` with that and 2 fail now; 69 and 63 have a late answer that is no proven limit. A follower also takes a yes from a leader
 that has just gone, since the news of a handover can overtake the last answers.
 
-**What is left.** An attempt that was committing as its leader died gets `unavailable`, and so does one whose twin was charged in that same moment. The next retry replays.
+**What is left.** A second copy that replays over a second after the first was sent gets `unavailable`, and so does one that was [stale](final-refusals.md) and took a new number. The next retry replays.

@@ -59,10 +59,7 @@ final class Attempt {
   /** From when on, if such a copy was for an earlier leader. */
   OptionalLong firstSentNanos = OptionalLong.empty();
 
-  /** When the deciding leader took a resent copy, by which time it had applied any earlier one. */
-  long queuedNanos;
-
-  /** Under which the deciding site's ledger has parked its first copy. */
+  /** Under which the deciding site's ledger has parked its latest copy. */
   long ticket = NO_TICKET;
 
   /** Whether another site must decide it. */
@@ -76,6 +73,9 @@ final class Attempt {
 
   /** Whether an attempt that this one took the place of may have been charged. */
   private boolean followsUndecided;
+
+  /** Whether it stands for a resent one, whose first copy may be charged under another number. */
+  boolean followsResent;
 
   boolean done;
 
@@ -120,6 +120,7 @@ final class Attempt {
     next.awaitedNanos = awaitedNanos;
     next.awaitsDecision = awaitsDecision;
     next.followsUndecided = followsUndecided || undecided;
+    next.followsResent = !undecided && isResent();
     next.firstSentNanos = undecided ? OptionalLong.empty() : firstSentNanos;
     return next;
   }

@@ -44,7 +44,6 @@ final class Attempts {
   private static final long RETRY_NANOS = Millis.toNanos(200);
 
   private final Loop loop;
-  private final RecentEntries recent;
   private final Consumer<Attempt> start;
   private final ArrayDeque<Attempt> oldestFirst = new ArrayDeque<>();
   private final Set<Attempt.Origin> unflushed = new LinkedHashSet<>();
@@ -67,10 +66,9 @@ final class Attempts {
   /**
    * @param start admits and routes an attempt that takes the place of another
    */
-  Attempts(Loop loop, RecentEntries recent, Consumer<Attempt> start) {
+  Attempts(Loop loop, Consumer<Attempt> start) {
     this.start = start;
     this.loop = loop;
-    this.recent = recent;
     backlogEndNanos = loop.nanos();
     soonestDueNanos = backlogEndNanos;
     nextNumber = loop.random().nextLong(1L << 55);
@@ -101,21 +99,6 @@ final class Attempts {
     return !attempt.done;
   }
 
-  /**
-   * Gives this site's ledger's answer. A replay of what the attempt's own earlier copy may have
-   * been charged cannot truly be called either a replay or a first yes.
-   */
-  void decided(Attempt attempt, Answer answer) {
-    boolean doubtful =
-        attempt.isResent()
-            && !attempt.isRead()
-            && answer instanceof Answer.Yes yes
-            && yes.replayed()
-            && recent.mayHold(
-                attempt.request, attempt.firstSentNanos.getAsLong(), attempt.queuedNanos);
-    answer(attempt, doubtful ? Answer.No.UNDECIDED : answer);
-  }
-
   void answer(Attempt attempt, Answer answer) {
     if (attempt.done) {
       return;
@@ -123,7 +106,8 @@ final class Attempts {
     drop(attempt);
     // An earlier copy may have been charged, so it is not known to be turned away.
     boolean turnedAway = answer == Answer.No.OVERLOADED || answer == Answer.No.DISKS_FULL;
-    boolean doubtful = turnedAway && attempt.mayHaveCounted();
+    boolean replay = answer instanceof Answer.Yes yes && yes.replayed();
+    boolean doubtful = turnedAway ? attempt.mayHaveCounted() : replay && attempt.followsResent;
     Answer outcome = doubtful ? Answer.No.UNDECIDED : answer;
     if (outcome == Answer.No.STALE && attempt.source == Attempt.Source.CALLER) {
       start.accept(attempt.successor(nextNumber(), loop.nanos(), false));
@@ -173,7 +157,7 @@ final class Attempts {
   }
 
   void parked(Attempt attempt, long ticket) {
-    if (!attempt.isRead() && !attempt.isResent()) {
+    if (!attempt.isRead()) {
       attempt.ticket = ticket;
       attempt.origin.parked(attempt.tag, ticket);
       flushSoon(attempt.origin);

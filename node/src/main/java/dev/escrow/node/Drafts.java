@@ -5,7 +5,6 @@ import dev.escrow.core.EntryIds;
 import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Request;
-import dev.escrow.host.Loop;
 import dev.escrow.log.DiskSpace;
 import dev.escrow.store.Store;
 import java.util.ArrayDeque;
@@ -24,7 +23,6 @@ final class Drafts {
   /** The contents of the next entry, with what the store holds for their IDs. */
   record Draft(List<Attempt> attempts, List<Frame> frames, IdPrefetch prefetch) {}
 
-  private final Loop loop;
   private final Store store;
   private final Attempts attempts;
   private final Inbox inbox;
@@ -41,8 +39,7 @@ final class Drafts {
   /**
    * @param onReady called when the IDs of a draft have been looked up
    */
-  Drafts(Loop loop, Store store, Attempts attempts, Inbox inbox, Runnable onReady) {
-    this.loop = loop;
+  Drafts(Store store, Attempts attempts, Inbox inbox, Runnable onReady) {
     this.store = store;
     this.attempts = attempts;
     this.inbox = inbox;
@@ -57,9 +54,6 @@ final class Drafts {
         && attempt.arrivedNanos - queue.getFirst().arrivedNanos > MAX_QUEUE_NANOS) {
       attempts.answer(attempt, Answer.No.OVERLOADED);
     } else {
-      if (attempt.isResent()) {
-        attempt.queuedNanos = loop.nanos();
-      }
       queue.add(attempt);
     }
   }

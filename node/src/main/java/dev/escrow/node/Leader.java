@@ -17,7 +17,6 @@ import dev.escrow.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 
 /**
  * What a node does for one term as its site's leader: it gathers requests and frames into entries.
@@ -62,7 +61,6 @@ final class Leader {
   private final Sightings sightings;
   private final ReplicaComparison replicas;
   private final EntryGap entryGap;
-  private final LastPassedOn lastPassedOn;
   private final EntrySize entrySize = new EntrySize();
   private final Encoder out = new Encoder();
 
@@ -94,6 +92,7 @@ final class Leader {
       Ledger ledger,
       Store store,
       Attempts attempts,
+      RecentCharges recent,
       Lookout lookout,
       boolean afterAbsence) {
     this.host = host;
@@ -109,8 +108,8 @@ final class Leader {
     entryGap =
         new EntryGap(cluster.members().get(self).size(), sites - 1, loop.hasSpareProcessors());
     inbox = new Inbox(self, sites, ledger.streams());
-    drafts = new Drafts(loop, store, attempts, inbox, this::propose);
-    ticketing = new Ticketing(ledger, attempts, this::enqueue);
+    drafts = new Drafts(store, attempts, inbox, this::propose);
+    ticketing = new Ticketing(ledger, attempts, recent, this::enqueue);
     sightings = new Sightings(ledger.view());
     links =
         new Links(
@@ -130,7 +129,6 @@ final class Leader {
     electedNanos = runningNanos;
     departed = log.departed();
     ledgerClockNanos = runningNanos;
-    lastPassedOn = new LastPassedOn(runningNanos);
     proposedNanos = runningNanos - entryGap.nanos();
     // If the whole site has gone back in time, let the others say so before it spends anything.
     holdUntilNanos = runningNanos + (afterAbsence ? Reachability.AWAY_NANOS : 0);
@@ -176,7 +174,6 @@ final class Leader {
       new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
       out.count(term + 1).count(Briefing.FORMAT).count(sites);
       sightings.brief(out, view());
-      lastPassedOn.brief(out, loop.nanos());
       links.brief(out);
       host.network().send(new NodeId(self, successor), Channel.SITES, out.take());
     }
@@ -194,20 +191,15 @@ final class Leader {
     // The other node may run another release, or its cluster file name more or fewer sites.
     if (briefing.in().count() == Briefing.FORMAT && briefing.in().count() == sites) {
       sightings.takeBriefing(briefing);
-      lastPassedOn.takeBriefing(briefing);
       links.takeBriefing(briefing);
     }
   }
 
   void accept(Attempt attempt) {
-    if (attempt.isResent() && lastPassedOn.wentNowhere(attempt)) {
-      attempt.firstSentNanos = OptionalLong.empty();
-    }
     int decider = attempt.request.decidedBy(ledger.topology(), self);
     if (decider == self) {
       enqueue(attempt);
     } else {
-      lastPassedOn.add(List.of(attempt), loop.nanos());
       links.forward(decider, attempt);
     }
   }
@@ -374,8 +366,8 @@ final class Leader {
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
     inFlight.add(new Proposal(entry, ready.prefetch(), batch, now));
-    lastPassedOn.add(batch, now);
-    log.append(ready.prefetch().encode(entry.encode(out)).take());
+    ready.prefetch().encode(entry.encode(out));
+    log.append(out.all(RecentCharges.Run.allOf(batch), run -> run.encode(out)).take());
     if (!batch.isEmpty() && drafts.queued() > 0) {
       proposeSoon();
     }
@@ -389,7 +381,7 @@ final class Leader {
     entryGap.committed(proposal.attempts.size(), startNanos - proposal.nanos);
     boolean wasStopped = ledger.stopped();
     proposal.prefetch.prime(store);
-    ticketing.apply(proposal.entry, proposal.attempts);
+    ticketing.apply(proposal.entry, proposal.attempts, startNanos);
     if (wasStopped && !ledger.stopped()) {
       inbox.forgetFrames();
     }

@@ -69,7 +69,7 @@ public final class Node {
   private final Translator translator;
   private final Store store;
   private final RaftLog log;
-  private final RecentEntries recent;
+  private final RecentCharges recent;
   private final Attempts attempts;
   private final Forwarding forwarding;
   private final Lookout lookout;
@@ -113,8 +113,8 @@ public final class Node {
             host, settings.store(), () -> settings.log().roomToSaveBytes(ledger().imageBytes()));
     log =
         new RaftLog(host, new LinkedHashSet<>(cluster.listed(site)), new Replica(), settings.log());
-    recent = new RecentEntries(loop.nanos());
-    attempts = new Attempts(loop, recent, this::admit);
+    recent = new RecentCharges(loop.nanos());
+    attempts = new Attempts(loop, this::admit);
     forwarding =
         new Forwarding(host, log, attempts, this::admit, this::behindNanos, this::entryGapNanos);
     lookout = new Lookout(cluster.topology(), site, loop.random(), loop.nanos());
@@ -525,6 +525,7 @@ public final class Node {
     @Override
     public void answered(long ticket, Answer answer) {
       observer.answered(ticket, answer);
+      recent.answered(ticket, answer);
       if (leader != null) {
         leader.answered(ticket, answer);
       }
@@ -556,7 +557,6 @@ public final class Node {
       } else {
         follow(new Decoder(entry));
       }
-      recent.add(entry, loop.nanos());
     }
 
     private void follow(Decoder in) {
@@ -567,6 +567,8 @@ public final class Node {
         clockAlarm.raise(
             "this node's clock and its leader's differ by over an hour; set them right");
       }
+      recent.applying(
+          in.all(() -> RecentCharges.Run.decode(in)), ledger.nextTicket(), loop.nanos());
       ledger.apply(entry);
     }
 
@@ -630,7 +632,8 @@ public final class Node {
 
     private Leader takeLead(@Nullable Briefing briefing) {
       boolean afterAbsence = loop.nanos() - ledNanos >= Reachability.AWAY_NANOS;
-      var next = new Leader(host, cluster, log, ledger, store, attempts, lookout, afterAbsence);
+      var next =
+          new Leader(host, cluster, log, ledger, store, attempts, recent, lookout, afterAbsence);
       try {
         if (briefing != null) {
           next.takeBriefing(briefing);

@@ -7,7 +7,6 @@ import dev.escrow.core.Request;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -17,6 +16,7 @@ import java.util.function.Consumer;
 final class Ticketing {
   private final Ledger ledger;
   private final Attempts attempts;
+  private final RecentCharges recent;
   private final Consumer<Attempt> retry;
   private final long firstOwnTicket;
   private final Map<Long, Attempt> parked = new HashMap<>();
@@ -29,17 +29,19 @@ final class Ticketing {
   private long firstTicket;
   private boolean declaringCut;
 
-  Ticketing(Ledger ledger, Attempts attempts, Consumer<Attempt> retry) {
+  Ticketing(Ledger ledger, Attempts attempts, RecentCharges recent, Consumer<Attempt> retry) {
     this.ledger = ledger;
     this.attempts = attempts;
+    this.recent = recent;
     this.retry = retry;
     firstOwnTicket = ledger.nextTicket();
   }
 
   /** Applies an entry whose requests are those of the batch. */
-  void apply(Entry entry, List<Attempt> batch) {
+  void apply(Entry entry, List<Attempt> batch, long nowNanos) {
     applying = batch;
     firstTicket = ledger.nextTicket();
+    recent.applying(RecentCharges.Run.allOf(batch), firstTicket, nowNanos);
     declaringCut = (entry.view().cut() & ~ledger.view().cut()) != 0;
     ledger.apply(entry);
     for (int i = 0; i < batch.size(); i++) {
@@ -58,7 +60,7 @@ final class Ticketing {
       attempt.ticket = Attempt.NO_TICKET;
       retry.accept(attempt);
     } else if (attempt != null) {
-      attempts.decided(attempt, answer);
+      attempts.answer(attempt, recent.correct(attempt, answer));
     } else if (ticket < firstOwnTicket) {
       unclaimed.put(ticket, answer);
     }
@@ -81,9 +83,8 @@ final class Ticketing {
     if (answer == null && !ledger.isParked(attempt.ticket, attempt.request)) {
       return false;
     }
-    attempt.firstSentNanos = OptionalLong.empty();
     if (answer != null) {
-      attempts.decided(attempt, answer);
+      attempts.answer(attempt, recent.correct(attempt, answer));
     } else {
       attempt.passedOn = true;
       parked.put(attempt.ticket, attempt);

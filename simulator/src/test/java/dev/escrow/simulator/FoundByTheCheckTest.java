@@ -26,6 +26,18 @@ class FoundByTheCheckTest {
   }
 
   @Test
+  void anAttemptThatWasCommittingWhenItsLeaderDiedGetsItsOwnYes() {
+    var story = new Story(3, "iad");
+    story.buy("iad", story.ownId(), 1000).answer();
+    NodeRef follower = story.follower("iad", 1);
+    List<Asked> asked = story.everyMilli(50, _ -> redeemOne(story, follower, story.ownId()));
+    story.cutPower(story.leader("iad"));
+
+    asked.forEach(call -> call.gets("yes", 1000));
+    assertThat(asked).noneMatch(Asked::replayed);
+  }
+
+  @Test
   void aRequestThatIsParkedWhenItsLeaderDiesGetsItsOwnYes() {
     var story = new Story(3, "iad", "ord");
     story.buy("iad", story.ownId(), 1).answer();
