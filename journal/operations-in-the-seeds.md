@@ -56,8 +56,10 @@ Having the new site drop its waiting requests as it joins would have missed thos
 - Other sites ignored a retired node that had been elected, and said `cut_off` (12 of 8,000 seeds; see [security](security.md#retired-nodes)).
 - An heir said `insufficient` for units that a new site had borrowed from the lost steward: before it had heard of that site (seed 30016153), and during that site's census (40015256). It now waits for both (`Site.mayMissANewSitesRights`).
 - A new site acknowledged purchases that a steward with the old cluster file could never catch up with (40017412). It now withholds that answer until the steward has heard of it.
-- **Not cured: seed 50013703 still fails.** The new site is started before the heir has the new cluster file, against the operating guide, and the steward is then lost. Nothing tells the heir that the new site exists,
-  so it says `insufficient`. The guarantees list this, and the check still counts it.
+- A new site was started before the heir had the new cluster file, against the operating guide, and the steward was then lost (50013703). Nothing told the heir that the new site existed, so it said `insufficient`.
+  Each site now announces how many sites its file names, and takes no frame from a newcomer until all members have announced it (`Listings`). Treating the newcomer as cut off meanwhile was argued away: its neighbours would say `cut_off`.
+  The first version made two tests fail, and both were real. A newcomer that is kept waiting did not know that it was new, and acknowledged purchases; so any site now withholds those until it has heard from the steward,
+  and founders announce their files too. And a newcomer that was lost before it had joined could not be fenced, which withheld `insufficient` for a day; it now can.
 
 ## Mistakes in the checks themselves
 - An entry that refused a purchase, reopened its account and credited a copy was read as rights being made (seeds 40013497 and 40018526). A second reader found the correction as strict.

@@ -15,6 +15,7 @@ import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Lend;
+import dev.escrow.core.Message.Listed;
 import dev.escrow.core.Message.Offer;
 import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Poll;
@@ -142,6 +143,7 @@ public final class Ledger {
     if (wasAway || !view.equals(site.view)) {
       changeView(view, wasAway ? ~(1 << site.self) : site.view.notUp());
     }
+    site.listings.announce();
     site.congestion.measure();
     estates.bequests.beginEntry();
     census.advance();
@@ -227,7 +229,8 @@ public final class Ledger {
     if (roster.isFenced(other)) {
       return new Answer.Yes(0, site.self, true);
     }
-    if (site.view.of(other) != Reach.CUT) {
+    // A site that was expected and has not joined is out of reach too, though no view says so.
+    if (other < roster.size() && site.view.of(other) != Reach.CUT) {
       return Answer.No.NOT_CUT_OFF;
     }
     if (!order.asMinority() && !roster.isMajority(site.upSites())) {
@@ -313,8 +316,14 @@ public final class Ledger {
     return any;
   }
 
+  /** Whether the site is a member, or is new and may join. Frames from any other are dropped. */
+  public boolean takesFramesFrom(int other) {
+    Roster roster = site.topology.roster();
+    return other < roster.size() ? roster.has(other) : site.listings.allExpect(other);
+  }
+
   private void receive(Frame frame) {
-    if (site.topology.roster().isFenced(frame.from())) {
+    if (!takesFramesFrom(frame.from())) {
       return;
     }
     if (frame.from() >= site.topology.size()) {
@@ -353,6 +362,7 @@ public final class Ledger {
       case Polled m -> reads.onPolled(from, m);
       case Ping _ -> site.send(from, new Pong());
       case Trace _ -> {}
+      case Listed m -> site.listings.record(from, m.sites());
       case Tally m -> estates.onTally(from, m);
       case Holding m -> steward.onHolding(from, m);
       case Bequest m -> estates.onBequest(from, m);
@@ -508,6 +518,7 @@ public final class Ledger {
     site.topology.roster().encode(out);
     objections.encode(out).count(site.fencedMillis).count(site.tracedMillis);
     Arrays.stream(departedBySite).forEach(out::signed);
+    site.listings.save(out);
     census.save(out);
     estates.save(out);
     suspensions.save(out);
@@ -556,6 +567,7 @@ public final class Ledger {
     site.fencedMillis = in.count();
     site.tracedMillis = in.count();
     Arrays.setAll(departedBySite, _ -> in.signed());
+    site.listings.load(in);
     census.load(in);
     estates.load(in);
     suspensions.load(in);

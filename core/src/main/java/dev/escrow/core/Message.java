@@ -196,6 +196,9 @@ sealed interface Message {
   /** Says nothing, but is remembered: see {@link Site#leaveTrace}. */
   record Trace() implements Leisurely {}
 
+  /** The sender's cluster file names this many sites: see {@link Listings}. */
+  record Listed(int sites) implements Message {}
+
   /** A marker of a {@link Census}, with how long the sender's bulk lane then was. */
   record Step(Roster roster, long round, Census.Stage stage, long bulkEnd) implements Message {
     void encode(Encoder out) {

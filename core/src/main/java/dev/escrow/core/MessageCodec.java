@@ -16,6 +16,7 @@ import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Lend;
+import dev.escrow.core.Message.Listed;
 import dev.escrow.core.Message.Offer;
 import dev.escrow.core.Message.Payment;
 import dev.escrow.core.Message.Ping;
@@ -164,6 +165,7 @@ final class MessageCodec {
               .count(m.holder())
               .count(m.bulk())
               .count(m.urgent());
+      case Listed m -> out.tag(CENSUS).tag(6).count(m.sites());
       case Trace _ -> out.tag(29);
     }
   }
@@ -369,6 +371,7 @@ final class MessageCodec {
       case 5 ->
           new Settled(
               in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
+      case 6 -> new Listed(in.below(Topology.MAX_SITES + 1));
       default -> throw new MalformedException("unknown kind of message in a census");
     };
   }

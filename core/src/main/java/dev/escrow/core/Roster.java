@@ -30,7 +30,7 @@ public record Roster(int size, int fenced) {
   }
 
   public Roster fencing(int site) {
-    return new Roster(size, fenced | 1 << site);
+    return new Roster(Math.max(size, site + 1), fenced | 1 << site);
   }
 
   Roster merge(Roster other) {

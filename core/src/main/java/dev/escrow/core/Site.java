@@ -8,6 +8,7 @@ final class Site {
   final Streams streams;
   final Observer observer;
   final Congestion congestion;
+  final Listings listings;
   final RunningDigest digest;
 
   /** The sum of the entries' elapsed times. It may run slow, but never fast or backwards. */
@@ -35,6 +36,7 @@ final class Site {
     this.streams = streams;
     this.observer = observer;
     congestion = new Congestion(this);
+    listings = new Listings(this);
   }
 
   long nowSecond() {
@@ -60,11 +62,12 @@ final class Site {
   }
 
   /**
-   * Whether this site may have joined without the other knowing. A new site's census cannot end
-   * before every member has sent it something, and a site sends only to members.
+   * Whether the other site may not count this one as a member. A site sends only to members, and
+   * sends each something at once: its {@link Listings listing} at the founding, or a census's
+   * marker.
    */
   boolean mayBeUnknownTo(int other) {
-    return counting && streams.cursor(other, Lane.URGENT) == 0;
+    return streams.cursor(other, Lane.URGENT) == 0;
   }
 
   /** Whether charges to the account may be known only to a steward that is lost. */
@@ -77,7 +80,7 @@ final class Site {
    * it.
    */
   boolean mayMissANewSitesRights() {
-    return (topology.awaitsANewSite() || counting)
+    return (listings.hasAnnouncedANewSite() || counting)
         && topology.roster().fenced() != 0
         && isRetained(IdKind.REDEMPTION, fencedMillis);
   }

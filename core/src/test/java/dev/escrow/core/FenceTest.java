@@ -472,9 +472,58 @@ class FenceTest {
     Sites pair = new Sites(2, 50, new EvenSplit());
     pair.settle(STEWARD, ORDER);
     long kept = pair.ledger(HEIR).held(ACME);
-    pair.isolate(HEIR);
     int newcomer = pair.join();
+    pair.deliver(HEIR, STEWARD, Lane.URGENT); // The heir expects it, and never hears from it.
     pair.isolate(HEIR);
+    assertThat(pair.settle(newcomer, redeem("job", 10))).isInstanceOf(Yes.class);
+    pair.send(HEIR, new Request.Fence(STEWARD, true));
+    pair.runUntilSettled();
+
+    Pending more = pair.send(HEIR, redeem("more", kept + 1));
+    pair.runUntilSettled();
+    pair.elapse(10_000);
+
+    assertThat(more.answer).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
+  void aNewSiteGetsNoRightsUntilEveryMemberExpectsIt() {
+    int newcomer = sites.joinUnlistedAt(1 << HEIR);
+    Pending early = sites.send(newcomer, redeem("job", 10));
+    sites.runUntilSettled();
+    assertThat(early.answer).isNull();
+    assertThat(sites.ledger(newcomer).held(ACME)).isZero();
+
+    sites.reload(STEWARD);
+    sites.elect(HEIR, sites.topology);
+    sites.runUntilSettled();
+
+    assertThat(early.isYes()).isTrue();
+    assertExactlyLeft(90, newcomer);
+  }
+
+  @Test
+  void aNewSiteThatNeverArrivesCanBeFenced() {
+    int newcomer = sites.join();
+    sites.isolate(newcomer);
+    assertThat(sites.ledger(STEWARD).lastHeldAt(newcomer, 0).losses()).isEmpty();
+
+    fence(newcomer, WEST);
+
+    assertThat(lossesAt(STEWARD)).isEmpty();
+    assertExactlyLeft(100, HEIR);
+  }
+
+  @Test
+  void anHeirWhoseNextLeaderHasTheOldFileStillExpectsTheNewSite() {
+    Sites pair = new Sites(2, 50, new EvenSplit());
+    pair.settle(STEWARD, ORDER);
+    long kept = pair.ledger(HEIR).held(ACME);
+    Topology oldFile = pair.topology;
+    int newcomer = pair.join();
+    pair.deliver(HEIR, STEWARD, Lane.URGENT);
+    pair.isolate(HEIR);
+    pair.elect(HEIR, oldFile);
     assertThat(pair.settle(newcomer, redeem("job", 10))).isInstanceOf(Yes.class);
     pair.send(HEIR, new Request.Fence(STEWARD, true));
     pair.runUntilSettled();
@@ -509,6 +558,7 @@ class FenceTest {
   @Test
   void aPurchaseAtANewSiteWaitsNoLongerForAStewardThatIsFenced() {
     int newcomer = sites.join();
+    List.of(HEIR, WEST).forEach(member -> sites.deliver(STEWARD, member, Lane.URGENT));
     sites.isolate(STEWARD);
     sites.runUntilSettled();
     var topUp = new Request.Purchase(ACME, "acme", sites.minted("top-up", newcomer), 5, newcomer);
@@ -526,8 +576,8 @@ class FenceTest {
     Sites pair = new Sites(2, 50, new EvenSplit());
     pair.settle(STEWARD, ORDER);
     long kept = pair.ledger(HEIR).held(ACME);
-    pair.isolate(HEIR);
     int newcomer = pair.join();
+    pair.deliver(HEIR, STEWARD, Lane.URGENT); // The heir expects it, and never hears from it.
     pair.isolate(HEIR);
     assertThat(pair.settle(newcomer, redeem("job", 10))).isInstanceOf(Yes.class);
     pair.send(HEIR, new Request.Fence(STEWARD, true));

@@ -65,25 +65,35 @@ final class Sites {
 
   /** Gives every site a new leader whose cluster file names one more, and starts that one. */
   int join() {
+    return joinUnlistedAt(0);
+  }
+
+  /** The same, except that the leaders of these sites keep the old file. */
+  int joinUnlistedAt(int outdated) {
     elapse(0);
     int newcomer = count();
     topology = topologyOf(newcomer + 1, topology.stewards());
     start(newcomer);
-    for (int site = 0; site < count(); site++) {
-      ledger(site)
-          .apply(
-              new Entry(
-                  0,
-                  wallMillis,
-                  views.get(site),
-                  true,
-                  Objections.News.NONE,
-                  topology.timing(),
-                  List.of(),
-                  List.of(),
-                  List.of()));
-    }
+    IntStream.range(0, count())
+        .filter(site -> (outdated >> site & 1) == 0)
+        .forEach(site -> elect(site, topology));
     return newcomer;
+  }
+
+  /** Gives the site a new leader with that cluster file. */
+  void elect(int site, Topology file) {
+    ledger(site)
+        .apply(
+            new Entry(
+                0,
+                wallMillis,
+                views.get(site),
+                true,
+                Objections.News.NONE,
+                file.timing(),
+                List.of(),
+                List.of(),
+                List.of()));
   }
 
   int count() {

@@ -2,6 +2,7 @@ package dev.escrow.node;
 
 import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
+import dev.escrow.core.Ledger;
 import dev.escrow.core.Receipt;
 import dev.escrow.core.Streams;
 import java.util.ArrayDeque;
@@ -24,6 +25,7 @@ final class Inbox {
   private static final int BULK_BYTES_PER_REQUEST = 8;
 
   private final int self;
+  private final Ledger ledger;
   private final Streams streams;
   private final long[][] queuedEnds;
   private final int[][] queuedChecksums;
@@ -33,9 +35,10 @@ final class Inbox {
   private boolean hurried;
   private int bulkOverdraftBytes;
 
-  Inbox(int self, int sites, Streams streams) {
+  Inbox(int self, int sites, Ledger ledger) {
     this.self = self;
-    this.streams = streams;
+    this.ledger = ledger;
+    streams = ledger.streams();
     queuedEnds = new long[sites][Lane.ALL.size()];
     queuedChecksums = new int[sites][Lane.ALL.size()];
     receipts = new Receipt[sites * Lane.ALL.size()];
@@ -55,7 +58,8 @@ final class Inbox {
       queuedEnds[from][lane] = streams.cursor(from, frame.lane());
       queuedChecksums[from][lane] = streams.checksum(from, frame.lane());
     }
-    if (frame.continues(queuedEnds[from][lane], queuedChecksums[from][lane])) {
+    if (ledger.takesFramesFrom(from)
+        && frame.continues(queuedEnds[from][lane], queuedChecksums[from][lane])) {
       hurried |= frame.isHurried(self) && !paused.contains(frame.lane());
       lanes.get(lane).add(frame);
       queuedEnds[from][lane] = frame.end();

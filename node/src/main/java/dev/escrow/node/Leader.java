@@ -107,7 +107,7 @@ final class Leader {
     term = log.term();
     entryGap =
         new EntryGap(cluster.members().get(self).size(), sites - 1, loop.hasSpareProcessors());
-    inbox = new Inbox(self, sites, ledger.streams());
+    inbox = new Inbox(self, sites, ledger);
     drafts = new Drafts(store, attempts, inbox, this::propose);
     ticketing = new Ticketing(ledger, attempts, recent, this::enqueue);
     sightings = new Sightings(ledger.view());

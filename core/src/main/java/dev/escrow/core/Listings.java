@@ -1,0 +1,71 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Message.Listed;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * The most sites that each member's cluster file has ever named.
+ *
+ * <p>A new site may join only when every member has said that it expects it. Otherwise the one site
+ * that knew of it could give it rights and then be lost, and the others would call those units
+ * insufficient.
+ */
+final class Listings {
+  private final Site site;
+  private final int[] listedBy = new int[Topology.MAX_SITES];
+
+  /** Sites below this position may join. It never falls, since nodes queue frames by it. */
+  private int admitted;
+
+  Listings(Site site) {
+    this.site = site;
+  }
+
+  /** Tells the other members at the founding and whenever the cluster file names more. */
+  void announce() {
+    int listed = site.topology.rttMillis().length;
+    if (listed > listedBy[site.self]) {
+      listedBy[site.self] = listed;
+      site.sendToAll(site.topology.roster().members() & ~(1 << site.self), new Listed(listed));
+    }
+    admitMore();
+  }
+
+  void record(int member, int sites) {
+    listedBy[member] = sites;
+    admitMore();
+  }
+
+  private void admitMore() {
+    if (listedBy[site.self] > admitted) {
+      IntStream members =
+          IntStream.range(0, site.topology.size()).filter(site.topology.roster()::has);
+      admitted = Math.max(admitted, members.map(member -> listedBy[member]).min().orElseThrow());
+    }
+  }
+
+  boolean allExpect(int newcomer) {
+    return newcomer < admitted;
+  }
+
+  /**
+   * Whether another member may have admitted a site that this one has not heard from. A leader with
+   * an older cluster file does not change that, since an announcement cannot be taken back.
+   */
+  boolean hasAnnouncedANewSite() {
+    return listedBy[site.self] > site.topology.size();
+  }
+
+  void save(Encoder out) {
+    Arrays.stream(listedBy).forEach(out::count);
+    out.count(admitted);
+  }
+
+  void load(Decoder in) {
+    Arrays.setAll(listedBy, _ -> in.below(Topology.MAX_SITES + 1));
+    admitted = in.below(Topology.MAX_SITES + 1);
+  }
+}
