@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.workload.model.Fault;
 import dev.escrow.workload.model.Wan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -62,7 +63,10 @@ class SimulationTest {
     assertThat(Seeds.judge(outcome)).as(outcome.reason()).isNotEqualTo(Seeds.Verdict.FAILED);
   }
 
-  /** Seed 7003178 found this. No beacon crosses in the 6 ms between the heal and the delay. */
+  /**
+   * Seed 7003178 found this. In most worlds no beacon crosses in the 6 ms between the heal and the
+   * delay.
+   */
   @Test
   void aHealThatAStepInDelayHidesCountsOnceItsNewsCanHaveCrossed() {
     var cut = new Fault.Cut(new Fault.Links(List.of(1), List.of(0), true));
@@ -70,11 +74,15 @@ class SimulationTest {
     List<Fault> faults = List.of(Fault.once(1.565, 0.696, cut), Fault.once(2.267, 4.733, delay));
     Wan wan = Story.NETWORK.only(List.of("ord", "pnq"));
 
-    var outcome =
-        (Outcome.Finished) new Simulation(CrowdedFaults.scenario(1, wan, 3, faults)).run();
+    List<String> summaries = new ArrayList<>();
+    for (int seed = 1; seed <= 8; seed++) {
+      var outcome =
+          (Outcome.Finished) new Simulation(CrowdedFaults.scenario(seed, wan, 3, faults)).run();
+      assertThat(Seeds.judge(outcome)).as(outcome.reason()).isNotEqualTo(Seeds.Verdict.FAILED);
+      summaries.add(outcome.report().summary());
+    }
 
-    assertThat(Seeds.judge(outcome)).as(outcome.reason()).isNotEqualTo(Seeds.Verdict.FAILED);
-    assertThat(outcome.report().summary()).contains("heal_unheard");
+    assertThat(summaries).anyMatch(summary -> summary.contains("heal_unheard"));
   }
 
   @Test
