@@ -38,6 +38,11 @@ final class Leader {
    */
   private static final long SLOW_LOOKUP_NANOS = Millis.toNanos(500);
 
+  /**
+   * A lookup that only waited for a stalled loop gets this long to end before it counts as slow.
+   */
+  private static final long AFTER_STALL_NANOS = Millis.toNanos(250);
+
   /** All of a site's nodes may be as slow, so each leads for this long before it hands over. */
   private static final long LEAST_TERM_NANOS = Millis.toNanos(5_000);
 
@@ -79,6 +84,7 @@ final class Leader {
   private long proposedNanos;
   private long ledgerClockNanos;
   private long runningNanos;
+  private long resumedNanos;
   private boolean proposalScheduled;
   private boolean deposed;
 
@@ -127,6 +133,7 @@ final class Leader {
     challenges = new Challenges(host, ledger, links);
     runningNanos = loop.nanos();
     electedNanos = runningNanos;
+    resumedNanos = runningNanos;
     departed = log.departed();
     ledgerClockNanos = runningNanos;
     proposedNanos = runningNanos - entryGap.nanos();
@@ -278,6 +285,7 @@ final class Leader {
   private void handOverIfLookupIsSlow(long nowNanos) {
     if (drafts.lookupNanos(nowNanos) >= SLOW_LOOKUP_NANOS
         && nowNanos - electedNanos >= LEAST_TERM_NANOS
+        && nowNanos - resumedNanos >= AFTER_STALL_NANOS
         && !log.paused()
         && log.progress().members().size() > 1) {
       log.handOver(() -> {});
@@ -288,6 +296,7 @@ final class Leader {
     long now = loop.nanos();
     long stalledNanos = now - runningNanos;
     runningNanos = now;
+    resumedNanos = stalledNanos >= STALL_NANOS ? now : resumedNanos;
     if (stalledNanos >= Reachability.AWAY_NANOS) {
       links.startOver(allSilent(), now);
       sightings.fellSilent();

@@ -66,6 +66,21 @@ class SlowReadsTest {
   }
 
   @Test
+  void aLeaderWhoseLoopStallsDuringALookupDoesNotBlameItsDisk() {
+    LoneSite site = withJobs(3);
+    site.pass(5000);
+    int leader = site.leader();
+    delayReads(site, leader, 20);
+    CompletableFuture<Reply> retry = site.send(leader, LoneSite.job(7));
+    site.pass(5);
+    site.machine(leader).overwork(Duration.ofMillis(600).toNanos());
+    site.pass(2000);
+
+    assertThat(retry.join()).isEqualTo(yes(true));
+    assertThat(site.leader()).isEqualTo(leader);
+  }
+
+  @Test
   void anAttemptWhoseDeadlinePassesDuringTheLookupDoesNotEnterTheLog() {
     LoneSite site = withJobs(1);
     delayReads(site, 0, 3_000);
