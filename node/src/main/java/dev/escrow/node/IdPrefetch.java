@@ -2,7 +2,6 @@ package dev.escrow.node;
 
 import dev.escrow.core.EntryIds;
 import dev.escrow.core.IdKind;
-import dev.escrow.core.Key;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.store.Findings;
@@ -57,9 +56,8 @@ record IdPrefetch(EntryIds ids, List<Findings> findings) {
   void prime(Store store) {
     for (IdKind kind : IdKind.ALL) {
       Findings found = findings.get(kind.ordinal());
-      List<Key> further = ids.following(kind, found.charges());
+      store.prime(kind, ids.following(kind, found.charges()), found);
       store.prime(kind, ids.of(kind), found);
-      store.prime(kind, further, found);
     }
   }
 }

@@ -14,10 +14,12 @@ import org.junit.jupiter.api.Test;
 /** The leader looks IDs up before they enter the log, and its disk may be slow to answer. */
 class SlowReadsTest {
   private static final int JOBS = 2_000;
-  private static final Store.Settings LITTLE_MEMORY = new Store.Settings(64, 1 << 10, 4 << 10, 0);
+
+  /** Without filters, even the lookup of a new ID reads the disk. */
+  private static final Store.Settings NO_FILTERS = new Store.Settings(64, 0, 4 << 10, 0);
 
   private static LoneSite withJobs(int nodes) {
-    var site = new LoneSite(1, nodes, LITTLE_MEMORY);
+    var site = new LoneSite(1, nodes, NO_FILTERS);
     site.buy(2 * JOBS);
     assertThat(site.redeem(JOBS)).containsOnly(yes(false));
     return site;

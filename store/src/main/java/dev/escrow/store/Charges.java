@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The loop should not wait for the disk. So the leader {@linkplain #find finds} an entry's keys
  * in the background, and every replica {@linkplain #prime caches} the answers in its active table
- * before it applies the entry. A lookup of any other key searches the runs on the loop.
+ * as it applies the entry. A lookup of any other key searches the runs on the loop.
  *
  * <p>Forgetting only moves the horizon, which every answer is held against. So it is exact, however
  * late the space is given back.
@@ -50,6 +50,9 @@ final class Charges implements Shelf.Charges {
   /** A snapshot that lacks the tables up to and including {@code lastTable}. */
   private record AwaitedSnapshot(Table lastTable, Consumer<List<Run>> taker) {}
 
+  /** The keys from {@code next} on have been {@linkplain #prime announced} but not yet cached. */
+  private record Unprimed(List<Key> keys, int next, Findings findings) {}
+
   private final int maxTableCharges;
   private final ReadCounts reads;
   private Workspace workspace;
@@ -62,6 +65,7 @@ final class Charges implements Shelf.Charges {
 
   private @Nullable Table spare;
   private @Nullable AwaitedSnapshot awaited;
+  private @Nullable Unprimed unprimed;
   private long horizonSecond;
   private long latestSecond;
 
@@ -80,6 +84,7 @@ final class Charges implements Shelf.Charges {
     written = null;
     spare = null;
     awaited = null;
+    unprimed = null;
     horizonSecond = 0;
     latestSecond = 0;
   }
@@ -87,6 +92,10 @@ final class Charges implements Shelf.Charges {
   @Override
   public @Nullable Charge get(Key key) {
     Charge latest = inUnwrittenTables(key, 0);
+    while (latest == null && unprimed != null) {
+      primeNext(unprimed);
+      latest = inUnwrittenTables(key, 0);
+    }
     if (latest == null && written != null) {
       latest = written.get(key);
     }
@@ -110,12 +119,14 @@ final class Charges implements Shelf.Charges {
     return charge != null && charge.second() >= horizonSecond ? charge : null;
   }
 
-  /** Looks the keys up without making the loop wait. It answers at once if it needs no run. */
+  /** Looks the keys up without making the loop wait. It may answer at once. */
   void find(List<Key> keys, Consumer<Findings> done) {
     var findings = new Findings(active.endPut(), new LinkedHashMap<>());
     List<Key> older = new ArrayList<>(keys.size());
     for (int i = 0; i < keys.size(); i++) {
-      loadAhead(keys, i);
+      if (i % KEYS_AHEAD == 0) {
+        loadAhead(keys, i, 0);
+      }
       Charge latest = inUnwrittenTables(keys.get(i), 0);
       if (latest == null) {
         older.add(keys.get(i));
@@ -142,18 +153,33 @@ final class Charges implements Shelf.Charges {
     }
   }
 
-  /** Caches the latest charge of each key, given what an earlier lookup of all of them found. */
+  /**
+   * Caches the latest charge of each key, given what an earlier lookup of all of them found. The
+   * keys are cached a few at a time as {@link #get} comes to them, since those of a large entry
+   * would have left the processor's caches again before their turn.
+   */
   void prime(List<Key> keys, Findings findings) {
-    long since = findings.puts();
-    if (since > active.endPut()) {
-      // The leader or this replica has diverged, and the comparison of digests halts the wrong one.
+    // With more puts, the leader or this replica has diverged, and the digests halt the wrong one.
+    if (keys.isEmpty() || findings.puts() > active.endPut()) {
       return;
     }
+    while (unprimed != null) {
+      primeNext(unprimed);
+    }
+    unprimed = new Unprimed(keys, 0, findings);
+  }
+
+  private void primeNext(Unprimed rest) {
+    List<Key> keys = rest.keys;
+    int end = Math.min(keys.size(), rest.next + KEYS_AHEAD);
+    Findings findings = rest.findings;
+    unprimed = end < keys.size() ? new Unprimed(keys, end, findings) : null;
+    long since = findings.puts();
     Table lastWritten = written;
     boolean writtenSuffices = lastWritten != null && lastWritten.firstPut() <= since;
     List<Run> newerRuns = runs.since(since);
-    for (int i = 0; i < keys.size(); i++) {
-      loadAhead(keys, i);
+    loadAhead(keys, rest.next, since);
+    for (int i = rest.next; i < end; i++) {
       Key key = keys.get(i);
       Charge latest = inUnwrittenTables(key, since);
       if (latest == null && !newerRuns.isEmpty()) {
@@ -168,9 +194,12 @@ final class Charges implements Shelf.Charges {
     }
   }
 
-  private void loadAhead(List<Key> keys, int next) {
-    if (next % KEYS_AHEAD == 0) {
-      active.touch(keys, next, Math.min(keys.size(), next + KEYS_AHEAD));
+  /** Loads the cache lines that {@link #inUnwrittenTables} will need for the next few keys. */
+  private void loadAhead(List<Key> keys, int next, long sincePut) {
+    int end = Math.min(keys.size(), next + KEYS_AHEAD);
+    active.touch(keys, next, end);
+    for (int i = sealed.size() - 1; i >= 0 && sealed.get(i).endPut() > sincePut; i--) {
+      sealed.get(i).touch(keys, next, end);
     }
   }
 

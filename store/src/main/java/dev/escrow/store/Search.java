@@ -12,13 +12,17 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lookup of many keys in a set of runs, off the loop. The keys are divided among tasks that
- * each make a few reads, so that the disk serves the reads side by side.
+ * One lookup of many keys in a set of runs, which never reads the disk on the loop. The keys are
+ * divided among tasks that each make a few reads, so that the disk serves the reads side by side. A
+ * small lookup is tested against the filters on the loop, and mostly needs no task at all.
  */
 final class Search {
   private static final int READS_PER_TASK = 4;
   private static final int MIN_KEYS_PER_TASK = 4;
   private static final int MAX_KEYS_PER_TASK = 256;
+
+  /** This many tests of a key against a filter take about as long as a hand-off and its return. */
+  private static final int MAX_TESTS_ON_LOOP = 2_048;
 
   /** A run whose filter matches the key. */
   private record Match(Key key, Run run) {}
@@ -47,7 +51,7 @@ final class Search {
     this.done = done;
   }
 
-  /** Hands over the newest charge of each key that has one. There must be at least one key. */
+  /** Hands over the newest charge of each key that has one, perhaps before it returns. */
   static void start(
       Workspace workspace,
       ReadCounts counts,
@@ -56,6 +60,10 @@ final class Search {
       Consumer<Map<Key, Charge>> done) {
     runs.forEach(run -> run.file().retain());
     var search = new Search(workspace, counts, runs, done);
+    if (keys.size() * runs.size() <= MAX_TESTS_ON_LOOP) {
+      search.take(new Outcome(0, List.of(), match(runs, keys)));
+      return;
+    }
     long fitting = (long) (READS_PER_TASK / falseMatches(runs));
     for (List<Key> some : split(keys, Math.clamp(fitting, MIN_KEYS_PER_TASK, MAX_KEYS_PER_TASK))) {
       search.submit(() -> readUnlessMany(match(runs, some)));
@@ -84,14 +92,19 @@ final class Search {
 
   private void submit(Supplier<Outcome> task) {
     tasksLeft++;
-    workspace.read(task, this::finish);
+    workspace.read(
+        task,
+        outcome -> {
+          tasksLeft--;
+          take(outcome);
+        });
   }
 
-  private void finish(Outcome outcome) {
+  private void take(Outcome outcome) {
     counts.offLoop += outcome.reads;
     outcome.hits.forEach(hit -> newestHits.merge(hit.key, hit, Hit::orNewer));
     split(outcome.unread, READS_PER_TASK).forEach(some -> submit(() -> read(some)));
-    if (--tasksLeft == 0) {
+    if (tasksLeft == 0) {
       runs.forEach(run -> run.file().release());
       Map<Key, Charge> charges = new LinkedHashMap<>();
       newestHits.forEach((key, hit) -> charges.put(key, hit.charge));

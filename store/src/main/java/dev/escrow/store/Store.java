@@ -110,8 +110,8 @@ public final class Store {
   }
 
   /**
-   * Looks the IDs up without making the loop wait for the disk. It calls {@code done} at once if it
-   * needs no file, and never if the shelf is restored meanwhile.
+   * Looks the IDs up without making the loop wait for the disk. It may call {@code done} at once,
+   * and never calls it if the shelf is restored meanwhile.
    */
   public void find(IdKind kind, List<Key> ids, Consumer<Findings> done) {
     chargesByKind.get(kind.ordinal()).find(ids, done);

@@ -8,6 +8,7 @@ import dev.escrow.core.Charge;
 import dev.escrow.core.IdKind;
 import dev.escrow.core.Key;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,38 @@ class ManyIdsTest {
     assertThat(follower.usage().reads()).isZero();
     assertThat(follower.usage().readsOnLoop()).isZero();
     assertThat(leader.usage().readsOnLoop()).isZero();
+  }
+
+  @Test
+  void findingsThatAreUsedLateNeverHideANewerCharge() {
+    Rig rig = filled(64, 8);
+    List<Key> keys = keys(-200, 200);
+    rig.store().prime(IdKind.REDEMPTION, keys, rig.find(keys));
+    assertThat(rig.charges().get(keys.getFirst())).isNull();
+
+    var newer = new Charge(9, 0, RETENTION_SECONDS);
+    keys(-100, 100).forEach(key -> rig.charges().put(key, newer));
+    rig.settle();
+
+    for (long id = 199; id >= -200; id--) {
+      Charge expected = id >= 100 ? chargeOf(id) : id >= -100 ? newer : null;
+      assertThat(rig.charges().get(key(id))).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aSmallLookupLeavesTheLoopOnlyToReadTheDisk() {
+    Rig rig = filled(4096, 20);
+    List<Findings> found = new ArrayList<>();
+
+    rig.store().find(IdKind.REDEMPTION, STRANGERS.subList(0, 4), found::add);
+    assertThat(found).hasSize(1);
+
+    rig.store().find(IdKind.REDEMPTION, List.of(key(7)), found::add);
+    assertThat(found).hasSize(1);
+    rig.settle();
+    assertThat(found.getLast().charges()).containsEntry(key(7), chargeOf(7));
+    assertThat(rig.usage().readsOnLoop()).isZero();
   }
 
   @Test
