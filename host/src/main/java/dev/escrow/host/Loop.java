@@ -19,6 +19,11 @@ public interface Loop {
   /** Whether the machine has more processors than a node can keep busy at an ordinary load. */
   boolean hasSpareProcessors();
 
+  /**
+   * How many of the node's processors were idle, on average, in the last few tenths of a second.
+   */
+  double idleProcessors();
+
   /** Runs the task after those already queued. */
   void execute(Runnable task);
 

@@ -19,7 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries attempts from a follower to its leader in batches, and their answers back.
@@ -27,17 +28,22 @@ import java.util.function.LongSupplier;
  * <p>A batch names the term that it is for. So it either enters the log before any later leader's
  * entries or never does, and it is safe to send its attempts again when the leader changes.
  *
- * <p>The leader's answers set the pace, both of calls (see {@link Window}) and of batches. So it
- * pays for no call that it will not serve, and for no more messages when more followers forward.
+ * <p>The leader's answers set the pace. Calls keep to a {@link Window}, so it pays for none that it
+ * will not serve. And a busy follower sends one batch for each entry, timed to arrive just before
+ * that entry begins, so that a call waits for one of them and not for both.
  */
 final class Forwarding {
   private static final int ATTEMPTS = 1;
   private static final int ANSWERS = 2;
   private static final int MAX_BATCH = 8192;
 
-  /** A message costs the leader as much as dozens of calls. All followers share this many. */
-  private static final int MESSAGES_PER_ENTRY = 6;
+  /** A message costs the leader as much as dozens of calls, so more followers take turns. */
+  private static final int SENDERS_PER_ENTRY = 8;
 
+  /** A batch aims to be early for its entry by the gap divided by this, since trips vary. */
+  private static final int GAP_PER_MARGIN = 5;
+
+  private static final int SMOOTHED_BATCHES = 8;
   private static final long MAX_EXTRA_GAP_NANOS = Millis.toNanos(40);
 
   /** Clocks drift, so an old reading of the leader's is taken again. */
@@ -47,8 +53,7 @@ final class Forwarding {
   private final ReplicatedLog log;
   private final Attempts attempts;
   private final Consumer<Attempt> toLeader;
-  private final LongSupplier leaderBehindNanos;
-  private final LongSupplier entryGapNanos;
+  private final Supplier<@Nullable Leader> currentLeader;
   private final Encoder out = new Encoder();
 
   // As a follower.
@@ -61,6 +66,7 @@ final class Forwarding {
   private Window window;
   private boolean flushScheduled;
   private long gapNanos;
+  private long slotNanos;
   private long flushedNanos;
   private long clockTerm = -1;
   private long clockReadNanos;
@@ -76,14 +82,12 @@ final class Forwarding {
       ReplicatedLog log,
       Attempts attempts,
       Consumer<Attempt> toLeader,
-      LongSupplier leaderBehindNanos,
-      LongSupplier entryGapNanos) {
+      Supplier<@Nullable Leader> currentLeader) {
     this.host = host;
     this.log = log;
     this.attempts = attempts;
     this.toLeader = toLeader;
-    this.leaderBehindNanos = leaderBehindNanos;
-    this.entryGapNanos = entryGapNanos;
+    this.currentLeader = currentLeader;
     flushedNanos = host.loop().nanos();
     window = new Window(flushedNanos);
   }
@@ -125,12 +129,19 @@ final class Forwarding {
       return;
     }
     flushScheduled = true;
-    long waitNanos = flushedNanos + gapNanos - host.loop().nanos();
+    long waitNanos = nextFlushNanos() - host.loop().nanos();
     if (waitNanos > 0) {
       host.loop().schedule(waitNanos, this::flush);
     } else {
       host.loop().execute(this::flush);
     }
+  }
+
+  /** The next slot that is not right after the last batch, but a whole gap after it at most. */
+  private long nextFlushNanos() {
+    long leastNanos = gapNanos / 3;
+    long moreNanos = Math.floorMod(slotNanos - flushedNanos - leastNanos, Math.max(1, gapNanos));
+    return flushedNanos + Math.min(leastNanos + moreNanos, gapNanos);
   }
 
   private void flush() {
@@ -155,8 +166,8 @@ final class Forwarding {
   }
 
   private void sendBatch(int leader, List<Forwarded> batch) {
-    send(
-        leader, out.tag(ATTEMPTS).count(log.term()).all(batch, forwarded -> forwarded.encode(out)));
+    out.tag(ATTEMPTS).count(log.term()).word(host.loop().nanos());
+    send(leader, out.all(batch, forwarded -> forwarded.encode(out)));
   }
 
   private List<Forwarded> nextBatch(long nowNanos) {
@@ -179,16 +190,19 @@ final class Forwarding {
     switch (kind) {
       case ATTEMPTS -> {
         if (current) {
-          receiveAttempts(from.number(), in.all(() -> Forwarded.decode(in)));
+          receiveAttempts(from.number(), in.word(), in.all(() -> Forwarded.decode(in)));
         }
       }
       case ANSWERS -> {
         long leaderNanos = in.word();
         long behindNanos = in.count();
         long nextGapNanos = in.count();
+        long nextSlotNanos = in.word();
         List<News> answers = in.all(() -> News.decode(in));
         if (current) {
-          receiveAnswers(leaderNanos, behindNanos, nextGapNanos, answers);
+          gapNanos = nextGapNanos;
+          slotNanos = nextSlotNanos;
+          receiveAnswers(leaderNanos, behindNanos, answers);
         } else {
           receiveLastAnswers(answers);
         }
@@ -197,28 +211,27 @@ final class Forwarding {
     }
   }
 
-  private void receiveAttempts(int from, List<Forwarded> batch) {
+  private void receiveAttempts(int from, long sentNanos, List<Forwarded> batch) {
     if (!log.leads()) {
       return;
     }
-    Follower follower = followers.computeIfAbsent(from, number -> new Follower(number, log.term()));
+    long now = host.loop().nanos();
+    Follower follower = followers.computeIfAbsent(from, _ -> new Follower(from, now - sentNanos));
+    follower.transitNanos += (now - sentNanos - follower.transitNanos) / SMOOTHED_BATCHES;
     sendersThisTick.set(from);
     if (batch.isEmpty()) {
       follower.flush();
     }
-    long now = host.loop().nanos();
     for (Forwarded f : batch) {
       toLeader.accept(Attempt.of(f, f.request(), now, Attempt.Source.FOLLOWER, follower));
     }
   }
 
-  private void receiveAnswers(
-      long leaderNanos, long behindNanos, long nextGapNanos, List<News> answers) {
+  private void receiveAnswers(long leaderNanos, long behindNanos, List<News> answers) {
     long now = host.loop().nanos();
     readClock(leaderNanos, now);
     window.steer(behindNanos, sent.size(), now);
     attempts.noteQueue(behindNanos);
-    gapNanos = nextGapNanos;
     for (News news : answers) {
       Attempt attempt =
           news instanceof Parked ? sent.get(news.number()) : sent.remove(news.number());
@@ -264,12 +277,15 @@ final class Forwarding {
 
   private final class Follower implements Attempt.Origin {
     private final int number;
-    private final long term;
+    private final long term = log.term();
     private final List<News> answers = new ArrayList<>();
 
-    Follower(int number, long term) {
+    /** This node's clock as a batch arrives, less the follower's as it left. */
+    private long transitNanos;
+
+    Follower(int number, long transitNanos) {
       this.number = number;
-      this.term = term;
+      this.transitNanos = transitNanos;
     }
 
     @Override
@@ -285,10 +301,15 @@ final class Forwarding {
     @Override
     public void flush() {
       out.tag(ANSWERS).count(term).word(host.loop().nanos());
-      long behindNanos = leaderBehindNanos.getAsLong();
-      long sharedGapNanos = entryGapNanos.getAsLong() * senders / MESSAGES_PER_ENTRY;
+      Leader leader = currentLeader.get();
+      long behindNanos = leader == null ? 0 : leader.behindNanos();
+      long gapNanos = leader == null ? 0 : leader.entryGap().nanos();
+      long dueNanos = leader == null ? 0 : leader.entryGap().dueNanos();
       // Calls that would only join a queue may as well come in fewer messages.
-      out.count(behindNanos).count(sharedGapNanos + Math.min(behindNanos / 2, MAX_EXTRA_GAP_NANOS));
+      long extraNanos = Math.min(behindNanos / 2, MAX_EXTRA_GAP_NANOS);
+      out.count(behindNanos)
+          .count(gapNanos * Math.max(1, senders / SENDERS_PER_ENTRY) + extraNanos);
+      out.word(dueNanos - transitNanos - gapNanos / GAP_PER_MARGIN);
       send(number, out.all(answers, answered -> answered.encode(out)));
       answers.clear();
     }

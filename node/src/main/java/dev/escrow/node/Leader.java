@@ -23,13 +23,16 @@ import java.util.List;
  *
  * <p>One entry is in flight at a time, and whatever arrives meanwhile shares the next. So batches
  * grow with the load, and a light load waits for nothing. A full entry goes at once, so that the
- * nodes work on a backlog side by side instead of in turn, and a large site {@linkplain
- * EntryGap#overlaps overlaps} two.
+ * nodes work on a backlog side by side instead of in turn, and a large site overlaps its entries.
  */
 final class Leader {
   /** How long receipts and IDs wait for an entry that is needed anyway. */
   private static final long LEISURE_NANOS = Millis.toNanos(50);
 
+  /** A large site's commit is mostly travel through its relays, which calls need not sit out. */
+  private static final int LARGE_SITE_IN_FLIGHT = 3;
+
+  private static final int LARGE_SITE_NODES = 8;
   private static final long STALL_NANOS = Millis.toNanos(40);
 
   /**
@@ -46,7 +49,7 @@ final class Leader {
   /** All of a site's nodes may be as slow, so each leads for this long before it hands over. */
   private static final long LEAST_TERM_NANOS = Millis.toNanos(5_000);
 
-  private record Proposal(Entry entry, IdPrefetch prefetch, List<Attempt> attempts, long nanos) {}
+  private record Proposal(Entry entry, IdPrefetch prefetch, List<Attempt> attempts) {}
 
   private final Host host;
   private final Loop loop;
@@ -66,6 +69,7 @@ final class Leader {
   private final Sightings sightings;
   private final ReplicaComparison replicas;
   private final EntryGap entryGap;
+  private final int usualInFlight;
   private final EntrySize entrySize = new EntrySize();
   private final Encoder out = new Encoder();
 
@@ -111,8 +115,9 @@ final class Leader {
     self = host.self().site();
     sites = cluster.topology().size();
     term = log.term();
-    entryGap =
-        new EntryGap(cluster.members().get(self).size(), sites - 1, loop.hasSpareProcessors());
+    int nodes = cluster.members().get(self).size();
+    entryGap = new EntryGap(loop, nodes);
+    usualInFlight = nodes < LARGE_SITE_NODES ? 1 : LARGE_SITE_IN_FLIGHT;
     inbox = new Inbox(self, sites, ledger);
     drafts = new Drafts(store, attempts, inbox, this::propose);
     ticketing = new Ticketing(ledger, attempts, recent, this::enqueue);
@@ -136,7 +141,7 @@ final class Leader {
     resumedNanos = runningNanos;
     departed = log.departed();
     ledgerClockNanos = runningNanos;
-    proposedNanos = runningNanos - entryGap.nanos();
+    proposedNanos = runningNanos;
     // If the whole site has gone back in time, let the others say so before it spends anything.
     holdUntilNanos = runningNanos + (afterAbsence ? Reachability.AWAY_NANOS : 0);
   }
@@ -163,8 +168,8 @@ final class Leader {
     return drafts.behindNanos();
   }
 
-  long entryGapNanos() {
-    return entryGap.nanos();
+  EntryGap entryGap() {
+    return entryGap;
   }
 
   boolean mayBePartitioned() {
@@ -313,14 +318,13 @@ final class Leader {
 
   private void proposeSoon() {
     boolean full = drafts.queued() >= entrySize.requests();
-    int unhurried = entryGap.overlaps(drafts.queued()) ? 2 : 1;
     if (proposalScheduled
         || drafts.isLookingUp()
-        || inFlight.size() >= (full ? entrySize.mostInFlight() : unhurried)) {
+        || inFlight.size() >= (full ? entrySize.mostInFlight() : usualInFlight)) {
       return;
     }
     proposalScheduled = true;
-    long waitNanos = proposedNanos + entryGap.nanos() - loop.nanos();
+    long waitNanos = entryGap.dueNanos() - loop.nanos();
     if (waitNanos > 0 && !full) {
       loop.schedule(waitNanos, this::propose);
     } else {
@@ -339,6 +343,7 @@ final class Leader {
       append(draft, now);
     } else {
       boolean holding = holdUntilNanos - now > 0 && !links.heardFromAll();
+      entryGap.entryBegan(now);
       drafts.begin(holding ? 0 : entrySize.requests(), now);
     }
   }
@@ -374,7 +379,7 @@ final class Leader {
             links.departuresUnknownTo(ledger));
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
-    inFlight.add(new Proposal(entry, ready.prefetch(), batch, now));
+    inFlight.add(new Proposal(entry, ready.prefetch(), batch));
     ready.prefetch().encode(entry.encode(out));
     log.append(out.all(RecentCharges.Run.allOf(batch), run -> run.encode(out)).take());
     if (!batch.isEmpty() && drafts.queued() > 0) {
@@ -387,7 +392,6 @@ final class Leader {
     Proposal proposal = inFlight.remove();
     mayBeDeserted = false;
     long startNanos = loop.nanos();
-    entryGap.committed(proposal.attempts.size(), startNanos - proposal.nanos);
     boolean wasStopped = ledger.stopped();
     proposal.prefetch.prime(store);
     ticketing.apply(proposal.entry, proposal.attempts, startNanos);

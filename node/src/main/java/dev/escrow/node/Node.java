@@ -115,8 +115,7 @@ public final class Node {
         new RaftLog(host, new LinkedHashSet<>(cluster.listed(site)), new Replica(), settings.log());
     recent = new RecentCharges(loop.nanos());
     attempts = new Attempts(loop, this::admit);
-    forwarding =
-        new Forwarding(host, log, attempts, this::admit, this::behindNanos, this::entryGapNanos);
+    forwarding = new Forwarding(host, log, attempts, this::admit, this::leader);
     lookout = new Lookout(cluster.topology(), site, loop.random(), loop.nanos());
     spokesman = new Spokesman(host, lookout);
     interregnum = new Interregnum(loop);
@@ -211,10 +210,6 @@ public final class Node {
   /** How long calls now wait here for their turn, which tells their senders to hold back. */
   public long behindNanos() {
     return leader != null ? leader.behindNanos() : forwarding.behindNanos();
-  }
-
-  private long entryGapNanos() {
-    return leader != null ? leader.entryGapNanos() : 0;
   }
 
   public void handOver(Runnable done) {

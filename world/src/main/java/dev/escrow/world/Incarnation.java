@@ -60,6 +60,11 @@ final class Incarnation implements Loop, Network {
   }
 
   @Override
+  public double idleProcessors() {
+    return processor.idleCores();
+  }
+
+  @Override
   public void execute(Runnable task) {
     schedule(0, task);
   }

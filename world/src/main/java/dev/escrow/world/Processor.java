@@ -17,6 +17,8 @@ public final class Processor {
   /** How long Linux waits for an answer that could carry an acknowledgement. */
   private static final long DELAYED_ACK_NANOS = 40_000_000;
 
+  private static final long SAMPLE_NANOS = 100_000_000;
+
   /** Stalls follow a Pareto distribution of shape 2 from the shortest, cut off at the longest. */
   private static final long SHORTEST_STALL_NANOS = 5_000_000;
 
@@ -45,6 +47,9 @@ public final class Processor {
   private long packets;
   private long busyNanos;
   private long loopNanos;
+  private long sampledNanos;
+  private long busySinceSampleNanos;
+  private double busyCores;
   private boolean ended;
 
   /**
@@ -171,6 +176,17 @@ public final class Processor {
     if (charges) networkCore.spend(hardware.syncNanos());
   }
 
+  /** Sampled and smoothed as a real host's figure is. */
+  double idleCores() {
+    long spanNanos = world.nanos() - sampledNanos;
+    if (spanNanos >= SAMPLE_NANOS) {
+      busyCores = (busyCores + (double) busySinceSampleNanos / spanNanos) / 2;
+      sampledNanos = world.nanos();
+      busySinceSampleNanos = 0;
+    }
+    return Math.max(0, (hardware.hasSecondCore() ? 2 : 1) - busyCores);
+  }
+
   /** How long the present task has taken so far. It is zero between tasks. */
   long taskNanos() {
     return taskNanos;
@@ -246,6 +262,7 @@ public final class Processor {
       long nanos = (long) (usualNanos * slowness);
       hold(nanos);
       busyNanos += nanos;
+      busySinceSampleNanos += nanos;
       return nanos;
     }
 

@@ -53,6 +53,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   /** This pool starts threads only as it needs them, and wakes the one that worked last. */
   private final ExecutorService readers = Executors.newWorkStealingPool(READERS);
 
+  private final IdleProcessors idle = new IdleProcessors(PROCESSORS, readers);
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean turnComing = new AtomicBoolean();
@@ -86,6 +87,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public boolean hasSpareProcessors() {
     return PROCESSORS >= AMPLE_PROCESSORS;
+  }
+
+  @Override
+  public double idleProcessors() {
+    return idle.get(nanos());
   }
 
   @Override

@@ -1,0 +1,39 @@
+package dev.escrow.server.machine;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.Executor;
+
+/**
+ * How many of this process's processors have lately been idle. The operating system's figure is
+ * used, since the kernel's networking and other processes take their share too. It is read from
+ * files, so that happens on another thread, and only while somebody asks.
+ */
+final class IdleProcessors {
+  private static final long READ_EVERY_NANOS = 100_000_000;
+
+  private final int processors;
+  private final Executor reader;
+  private long askedNanos = System.nanoTime() - READ_EVERY_NANOS;
+  private volatile double busyShare = 0.5;
+
+  IdleProcessors(int processors, Executor reader) {
+    this.processors = processors;
+    this.reader = reader;
+  }
+
+  double get(long nowNanos) {
+    if (nowNanos - askedNanos >= READ_EVERY_NANOS) {
+      askedNanos = nowNanos;
+      reader.execute(this::read);
+    }
+    return processors * (1 - busyShare);
+  }
+
+  private synchronized void read() {
+    double load = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
+    if (load >= 0) {
+      busyShare = (busyShare + Math.min(load, 1)) / 2;
+    }
+  }
+}

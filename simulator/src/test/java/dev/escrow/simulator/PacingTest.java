@@ -1,0 +1,103 @@
+package dev.escrow.simulator;
+
+import static dev.escrow.simulator.Story.ACCOUNT;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.simulator.Story.Asked;
+import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.world.Hardware;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** How often a site of 20 makes entries, and how its followers' calls fit in between them. */
+class PacingTest {
+  private static final Hardware SLOW = Hardware.withPacketCost(Duration.ofNanos(400_000));
+
+  @Test
+  void theBusierItsLeaderTheFewerEntriesASiteMakes() {
+    assertThat(entriesPerSecond(site(Hardware.INSTANT))).isBetween(320L, 340L);
+    assertThat(entriesPerSecond(site(SLOW))).isBetween(83L, 170L);
+  }
+
+  @Test
+  void aSecondCoreIsSpentOnMoreEntries() {
+    assertThat(entriesPerSecond(site(Hardware.TWO_CORE)))
+        .isGreaterThan(entriesPerSecond(site(Hardware.ONE_CORE)) * 3 / 2);
+  }
+
+  @Test
+  void aBusyFollowerSendsOneMessageForEachEntry() {
+    Story story = site(SLOW);
+    NodeRef front = front(story, 0);
+    var messages = new AtomicInteger();
+    call(story, front);
+    story
+        .world
+        .wires()
+        .filter(
+            (from, _, channel, _) -> {
+              messages.addAndGet(channel == Channel.CALLS && from.number() == front.node() ? 1 : 0);
+              return false;
+            });
+    long before = entries(story);
+
+    call(story, front);
+
+    assertThat(messages.get()).isLessThanOrEqualTo((int) (entries(story) - before) * 11 / 10);
+  }
+
+  /** Untimed batches would wait for anything up to a whole gap, of about 7 ms here. */
+  @Test
+  void aFollowersCallsWaitForItsBatchAndNotForTheEntryToo() {
+    Story story = site(SLOW);
+    double direct = meanWaitMillis(story, story.leader("iad"));
+
+    for (int nth = 0; nth < 4; nth++) {
+      assertThat(meanWaitMillis(story, front(story, nth))).isLessThan(direct + 4.5);
+    }
+  }
+
+  private static Story site(Hardware hardware) {
+    var story = new Story(hardware, 20, "iad");
+    story.buy("iad", story.ownId(), 1_000_000).answer();
+    return story;
+  }
+
+  private static NodeRef front(Story story, int nth) {
+    return new NodeRef(0, 19 - nth == story.leader("iad").node() ? 15 : 19 - nth);
+  }
+
+  /** Two calls in each millisecond of a second: one at the node, and one at the leader. */
+  private static List<Asked> call(Story story, NodeRef at) {
+    return story.everyMilli(
+        1000,
+        _ -> {
+          story.redeem("iad", story.ownId(), 1);
+          return story.ask(at, Call.redeem(ACCOUNT, story.ownId(), 1));
+        });
+  }
+
+  private static double meanWaitMillis(Story story, NodeRef at) {
+    call(story, at);
+    List<Asked> asked = call(story, at);
+    asked.forEach(call -> call.gets("yes", 100));
+    return asked.stream().mapToDouble(Asked::tookMillis).average().orElseThrow();
+  }
+
+  private static long entriesPerSecond(Story story) {
+    call(story, front(story, 0));
+    long before = entries(story);
+    call(story, front(story, 0));
+    return entries(story) - before;
+  }
+
+  private static long entries(Story story) {
+    var leader = story.cluster.site(0).get(story.leader("iad").node());
+    return requireNonNull(leader.running()).node().status().progress().appliedIndex();
+  }
+}
