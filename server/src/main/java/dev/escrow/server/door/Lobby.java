@@ -78,10 +78,6 @@ public final class Lobby {
     return loop.nanos();
   }
 
-  public boolean hasSpareProcessors() {
-    return loop.hasSpareProcessors();
-  }
-
   public Guard guard() {
     return guard;
   }

@@ -38,9 +38,6 @@ import java.util.function.Function;
 final class EscrowService extends EscrowGrpc.EscrowImplBase {
   private static final int MAX_STREAMS = 4_096;
 
-  /** All streams share this pace, which keeps a door's thread about half busy. */
-  private static final long BRISK_GAP_NANOS_PER_STREAM = 100_000;
-
   private final Lobby lobby;
   private final EventLoopGroup threads;
   private final Set<Exchange> streams = ConcurrentHashMap.newKeySet();
@@ -107,9 +104,7 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
   public StreamObserver<CallBatch> exchange(StreamObserver<ReplyBatch> replies) {
     var out = (ServerCallStreamObserver<ReplyBatch>) replies;
     var unread = new Unread(unreadBytes, Credentials.HANG_UP.get());
-    var stream =
-        new Exchange(
-            lobby, currentThread(), Credentials.ACCESS.get(), this::batchGapNanos, unread, out);
+    var stream = new Exchange(lobby, currentThread(), Credentials.ACCESS.get(), unread, out);
     if (streams.size() < MAX_STREAMS) {
       streams.add(stream);
       stream.start(() -> streams.remove(stream));
@@ -117,12 +112,6 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
       stream.end(new Reply.Problem(Code.OVERLOADED, "this node has too many streams"));
     }
     return stream;
-  }
-
-  private long batchGapNanos() {
-    return lobby.hasSpareProcessors()
-        ? Math.min(BRISK_GAP_NANOS_PER_STREAM * streams.size(), CallBatches.DEFAULT_GAP_NANOS)
-        : CallBatches.DEFAULT_GAP_NANOS;
   }
 
   private <T> void answer(

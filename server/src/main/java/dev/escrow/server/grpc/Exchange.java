@@ -15,7 +15,6 @@ import dev.escrow.server.security.Access;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -31,7 +30,6 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private final Lobby lobby;
   private final ScheduledExecutorService thread;
   private final Supplier<Access> access;
-  private final LongSupplier batchGapNanos;
   private final ServerCallStreamObserver<ReplyBatch> out;
   private final Unread unread;
   private final Lobby.Session session;
@@ -46,13 +44,11 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
       Lobby lobby,
       ScheduledExecutorService thread,
       Supplier<Access> access,
-      LongSupplier batchGapNanos,
       Unread unread,
       ServerCallStreamObserver<ReplyBatch> out) {
     this.lobby = lobby;
     this.thread = thread;
     this.access = access;
-    this.batchGapNanos = batchGapNanos;
     this.unread = unread;
     this.out = out;
     this.session = lobby.open(thread, this);
@@ -186,7 +182,6 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
 
   private void send() {
     View view = lobby.view();
-    replies.invite(batchGapNanos.getAsLong());
     ReplyBatch batch =
         replies.take(view.status().leader(), view.ready(), lobby.nanos(), session.behindNanos());
     if (!ended) {
