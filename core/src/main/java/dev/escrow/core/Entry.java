@@ -2,6 +2,8 @@ package dev.escrow.core;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -66,11 +68,9 @@ public record Entry(
     if (timing != null) {
       timing.encode(out);
     }
-    out.all(receipts, receipt -> receipt.encode(out))
-        .all(frames, frame -> frame.encode(out))
-        .all(requests, request -> request.encode(out))
-        .flag(disksFull)
-        .flag(agreedDigest != null);
+    out.all(receipts, receipt -> receipt.encode(out)).all(frames, frame -> frame.encode(out));
+    encodeRequests(out);
+    out.flag(disksFull).flag(agreedDigest != null);
     if (agreedDigest != null) {
       agreedDigest.encode(out);
     }
@@ -88,10 +88,39 @@ public record Entry(
         in.flag() ? Topology.Timing.decode(in) : null,
         in.all(() -> Receipt.decode(in)),
         in.all(() -> Frame.decode(in)),
-        in.all(() -> Request.decode(in)),
+        decodeRequests(in),
         in.flag(),
         in.flag() ? Digest.decode(in) : null,
         decodeDepartures(in));
+  }
+
+  /** Consecutive requests for one account, such as a job array's, name it only once. */
+  private void encodeRequests(Encoder out) {
+    out.count(requests.size());
+    Key account = null;
+    for (Request request : requests) {
+      boolean repeated = request.account().equals(account);
+      out.flag(repeated);
+      if (!repeated) {
+        account = request.account();
+        account.encode(out);
+      }
+      request.encodeWithoutAccount(out);
+    }
+  }
+
+  private static List<Request> decodeRequests(Decoder in) {
+    List<Request> requests = new ArrayList<>();
+    in.repeat(
+        () -> {
+          boolean repeated = in.flag();
+          if (repeated && requests.isEmpty()) {
+            throw new MalformedException("the first request names no account");
+          }
+          Key account = repeated ? requests.getLast().account() : Key.decode(in);
+          requests.add(Request.decodeFor(account, in));
+        });
+    return requests;
   }
 
   private static Map<Integer, Long> decodeDepartures(Decoder in) {

@@ -113,6 +113,10 @@ public sealed interface Request {
 
   default void encode(Encoder out) {
     account().encode(out);
+    encodeWithoutAccount(out);
+  }
+
+  default void encodeWithoutAccount(Encoder out) {
     switch (this) {
       case Redeem r when r.ageMillis == 0 ->
           r.id.encode(out.tag(r.forwarded ? 5 : 0).count(r.units));
@@ -131,7 +135,11 @@ public sealed interface Request {
   }
 
   static Request decode(Decoder in) {
-    Key account = Key.decode(in);
+    return decodeFor(Key.decode(in), in);
+  }
+
+  /** Reads what {@link #encodeWithoutAccount} wrote. */
+  static Request decodeFor(Key account, Decoder in) {
     int kind = in.tag();
     return switch (kind) {
       case 0, 5 -> {

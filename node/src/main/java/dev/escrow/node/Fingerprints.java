@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keyed 128-bit fingerprints. Two requests that shared one would be charged once, so a caller must
@@ -27,14 +28,23 @@ final class Fingerprints {
 
   private static final ThreadLocal<Hasher> HASHER = ThreadLocal.withInitial(Hasher::new);
 
+  private record Account(Key secret, String name, Key key) {}
+
   private final Key secret;
 
   Fingerprints(String secret) {
     this.secret = firstHalf(sha256().digest(secret.getBytes(StandardCharsets.UTF_8)));
   }
 
+  /** The calls of a job array come one after another, and share their account's key. */
   Key account(String name) {
-    return HASHER.get().hash(secret, ACCOUNT, name);
+    Hasher hasher = HASHER.get();
+    Account last = hasher.lastAccount;
+    if (last == null || !last.name.equals(name) || !last.secret.equals(secret)) {
+      last = new Account(secret, name, hasher.hash(secret, ACCOUNT, name));
+      hasher.lastAccount = last;
+    }
+    return last.key;
   }
 
   /** No caller ever sees the account's key, so it stands in for the secret. */
@@ -49,6 +59,7 @@ final class Fingerprints {
   private static final class Hasher {
     private final MessageDigest sha256 = sha256();
     private final byte[] bytes = new byte[512];
+    @Nullable Account lastAccount;
 
     @SuppressWarnings("deprecation") // That getBytes is right for ASCII, and makes no array.
     Key hash(Key secret, byte kind, String ascii) {
