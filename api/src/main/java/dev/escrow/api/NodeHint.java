@@ -7,7 +7,7 @@ package dev.escrow.api;
  * @param leader the number of the node believed to lead, or -1
  * @param ready false while it catches up or is about to stop
  * @param nanos its monotonic clock, on which the client states its deadlines
- * @param behindNanos how long this stream's calls now wait in its queues; see {@link Window}
+ * @param behind how long this stream's calls now wait in its queues; see {@link Window}
  * @param batchGapNanos how close together it would have this stream's batches, at the least
  */
 public record NodeHint(
@@ -16,5 +16,5 @@ public record NodeHint(
     int leader,
     boolean ready,
     long nanos,
-    long behindNanos,
+    Behind behind,
     long batchGapNanos) {}

@@ -64,9 +64,10 @@ public final class ReplyBatches {
     }
 
     /** Returns what was added since the last batch, which may be nothing, and starts the next. */
-    public ReplyBatch take(int leader, boolean ready, long nowNanos, long behindNanos) {
+    public ReplyBatch take(int leader, boolean ready, long nowNanos, Behind behind) {
       batch.setSite(site).setNumber(number).setLeader(leader).setReady(ready);
-      ReplyBatch taken = batch.setNodeNanos(nowNanos).setBehindNanos(behindNanos).build();
+      batch.setBehindNanos(behind.freshNanos()).setOverdueBehindNanos(behind.overdueNanos());
+      ReplyBatch taken = batch.setNodeNanos(nowNanos).build();
       batch = ReplyBatch.newBuilder();
       return taken;
     }
@@ -87,7 +88,7 @@ public final class ReplyBatches {
         batch.getLeader(),
         batch.getReady(),
         batch.getNodeNanos(),
-        batch.getBehindNanos(),
+        new Behind(batch.getBehindNanos(), batch.getOverdueBehindNanos()),
         batch.getBatchGapNanos() > 0 ? batch.getBatchGapNanos() : CallBatches.DEFAULT_GAP_NANOS);
   }
 

@@ -10,6 +10,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * <p>With its answers the node says how far behind it is, and the window is steered so as to keep
  * that near a target (after FAST TCP, Wei et al., 2006). The sender's own timings would not do,
  * because a call that waits for another site is slow without being in anybody's way.
+ *
+ * <p>A sender has one window for each {@link Priority}.
  */
 public final class Window {
   /** A third of a second of a site's peak, so that calls that wait on the WAN hold nobody up. */
@@ -34,7 +36,13 @@ public final class Window {
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(120);
   private static final long STANDING_NANOS = MILLISECONDS.toNanos(450);
 
-  private double size = FIRST;
+  /** The many senders of overdue calls share little capacity, so each starts and ends lower. */
+  private static final int OVERDUE_DIVISOR = 4;
+
+  private final Priority priority;
+  private final int narrowest;
+  private double size;
+  private int openCalls;
   private long steeredNanos;
   private boolean behind;
   private long behindSinceNanos;
@@ -42,14 +50,18 @@ public final class Window {
   private long holdingSinceNanos;
   private long standingUntilNanos;
 
-  public Window(long nowNanos) {
+  public Window(Priority priority, long nowNanos) {
+    this.priority = priority;
+    int divisor = priority == Priority.FRESH ? 1 : OVERDUE_DIVISOR;
+    narrowest = NARROWEST / divisor;
+    size = (double) FIRST / divisor;
     steeredNanos = nowNanos;
     standingUntilNanos = nowNanos;
   }
 
   /** Takes the node's word, before the answers that came with it are taken off the open calls. */
-  public void steer(long behindNanos, int openCalls, long nowNanos) {
-    double slack = Math.max(-1, 1 - (double) behindNanos / TARGET_NANOS);
+  public void steer(Behind node, long nowNanos) {
+    double slack = Math.max(-1, 1 - (double) node.nanos(priority) / TARGET_NANOS);
     double steps = (nowNanos - steeredNanos) / AGILITY_NANOS;
     steeredNanos = nowNanos;
     if (!behind) {
@@ -64,10 +76,18 @@ public final class Window {
       steps = Math.min(steps, MAX_STEP);
     }
     double next = (behind ? Math.min(size, openCalls) : size) * Math.exp(slack * steps);
-    size = Math.max(NARROWEST, Math.min(next, WIDEST));
+    size = Math.max(narrowest, Math.min(next, WIDEST));
   }
 
-  public boolean hasRoom(int openCalls) {
+  public void callSent() {
+    openCalls++;
+  }
+
+  public void callEnded() {
+    openCalls--;
+  }
+
+  public boolean hasRoom() {
     return openCalls < size;
   }
 

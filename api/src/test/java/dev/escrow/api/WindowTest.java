@@ -7,18 +7,28 @@ import org.junit.jupiter.api.Test;
 class WindowTest {
   private static final long MS = 1_000_000;
 
-  private final Window window = new Window(0);
+  private final Window window = new Window(Priority.FRESH, 0);
 
   @Test
   void outlastsAHiccupThenNarrowsToWhatIsOpenAndWidensWhenAllIsWell() {
-    window.steer(80 * MS, 1000, MS);
-    assertThat(window.hasRoom(2000)).isTrue();
+    send(1000);
+    window.steer(new Behind(80 * MS, 0), MS);
+    assertThat(window.hasRoom()).isTrue();
 
-    window.steer(80 * MS, 1000, 200 * MS);
-    assertThat(window.hasRoom(1000)).isFalse();
+    window.steer(new Behind(80 * MS, 0), 200 * MS);
+    assertThat(window.hasRoom()).isFalse();
 
-    window.steer(0, 0, 700 * MS);
-    assertThat(window.hasRoom(Window.WIDEST - 1)).isTrue();
+    window.steer(Behind.NONE, 700 * MS);
+    send(Window.WIDEST - 1001);
+    assertThat(window.hasRoom()).isTrue();
+  }
+
+  @Test
+  void aQueueOfOverdueCallsLeavesItWide() {
+    send(1000);
+    window.steer(new Behind(0, 500 * MS), MS);
+    window.steer(new Behind(0, 500 * MS), 200 * MS);
+    assertThat(window.hasRoom()).isTrue();
   }
 
   @Test
@@ -39,5 +49,11 @@ class WindowTest {
     window.noteHolding(false, 710 * MS);
     window.noteHolding(true, 2000 * MS);
     assertThat(window.turnsAway(2000 * MS, 2300 * MS)).isFalse();
+  }
+
+  private void send(int calls) {
+    for (int i = 0; i < calls; i++) {
+      window.callSent();
+    }
   }
 }

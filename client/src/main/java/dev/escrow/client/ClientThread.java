@@ -38,6 +38,11 @@ final class ClientThread implements Timers, Executor {
   }
 
   @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public void schedule(long delayNanos, Runnable task) {
     var unused = executor.schedule(() -> run(task), delayNanos, TimeUnit.NANOSECONDS);
   }

@@ -1,5 +1,6 @@
 package dev.escrow.client;
 
+import dev.escrow.api.Behind;
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
 import dev.escrow.api.Reply;
@@ -29,7 +30,7 @@ final class AgreeableNode extends EscrowGrpc.EscrowImplBase {
     @Override
     public void onNext(CallBatch batch) {
       CallBatches.read(batch, System.nanoTime(), this);
-      out.onNext(replies.take(0, true, System.nanoTime(), 0));
+      out.onNext(replies.take(0, true, System.nanoTime(), Behind.NONE));
     }
 
     @Override

@@ -26,6 +26,11 @@ public final class EntryIds {
     }
   }
 
+  public void addAll(EntryIds more) {
+    redemptions.addAll(more.redemptions);
+    purchases.addAll(more.purchases);
+  }
+
   private void add(Message message) {
     if (message instanceof Message.Payment payment) {
       redemptions.add(payment.id());

@@ -4,6 +4,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -38,6 +39,20 @@ public record Frame(int from, Lane lane, long first, List<byte[]> records, int c
       running = extend(running, record);
     }
     return running == checksum;
+  }
+
+  /** Its records from the cursor on, which it must {@link #continues continue}, in small frames. */
+  public List<Frame> split(long cursor, int checksumSoFar, int pieceBytes) {
+    List<Frame> pieces = new ArrayList<>();
+    int running = checksumSoFar;
+    for (int start = (int) (cursor - first), end = start; start < records.size(); start = end) {
+      for (int bytes = 0; bytes < pieceBytes && end < records.size(); end++) {
+        bytes += records.get(end).length;
+        running = extend(running, records.get(end));
+      }
+      pieces.add(new Frame(from, lane, first + start, records.subList(start, end), running));
+    }
+    return pieces;
   }
 
   static int extend(int checksum, byte[] record) {

@@ -1,8 +1,11 @@
 package dev.escrow.node;
 
+import dev.escrow.api.Priority;
+import dev.escrow.api.Window;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Request;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** One try at a request, waiting at this node for its answer. */
 final class Attempt {
@@ -40,6 +43,12 @@ final class Attempt {
   final Source source;
   final Origin origin;
   final long tag;
+
+  /** Decided by the node that the caller asked, and kept on every hop. */
+  Priority priority = Priority.FRESH;
+
+  /** The window in which this node's latest copy takes a place. */
+  private @Nullable Window window;
 
   /** Since when its caller has waited, as far as this node knows. */
   long askedNanos;
@@ -104,6 +113,7 @@ final class Attempt {
         new Attempt(number, request, nowNanos, copy.deadlineNanos(), source, origin, number);
     attempt.awaitedNanos = copy.awaitedNanos();
     attempt.ticket = copy.ticket();
+    attempt.priority = copy.priority();
     attempt.awaitsDecision = copy.awaitsDecision();
     attempt.firstSentNanos = copy.firstSentNanos();
     attempt.askedNanos = copy.firstSentNanos().orElse(nowNanos);
@@ -116,6 +126,7 @@ final class Attempt {
    */
   Attempt successor(long nextNumber, long nowNanos, boolean undecided) {
     var next = new Attempt(nextNumber, request, nowNanos, deadlineNanos, source, origin, tag);
+    next.priority = priority;
     next.askedNanos = askedNanos;
     next.awaitedNanos = awaitedNanos;
     next.awaitsDecision = awaitsDecision;
@@ -170,7 +181,19 @@ final class Attempt {
             : firstSentNanos,
         ticket,
         awaitsDecision,
+        priority,
         request);
+  }
+
+  /** Gives up its place in any window, and takes one in this if there is one. */
+  void occupy(@Nullable Window next) {
+    if (window != null) {
+      window.callEnded();
+    }
+    window = next;
+    if (next != null) {
+      next.callSent();
+    }
   }
 
   /** The leader that it was passed on to has gone. */

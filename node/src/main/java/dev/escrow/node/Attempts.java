@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import dev.escrow.api.Behind;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Quota;
 import dev.escrow.host.Loop;
@@ -57,7 +58,7 @@ final class Attempts {
   private int waiting;
   private int awaitingDecision;
   private long nextNumber;
-  private long behindNanos;
+  private Behind behind = Behind.NONE;
   private long backlogEndNanos;
 
   /** No attempt can have waited too long before this. */
@@ -177,6 +178,7 @@ final class Attempts {
   /** Forgets an attempt whose sender will find out for itself. */
   void drop(Attempt attempt) {
     attempt.done = true;
+    attempt.occupy(null);
     waiting--;
     endAwaiting(attempt);
     if (attempt.isRead()) {
@@ -202,14 +204,14 @@ final class Attempts {
     return oldestFirst.stream().filter(attempt -> !attempt.done).toList();
   }
 
-  long behindNanos() {
-    return behindNanos;
+  Behind behind() {
+    return behind;
   }
 
   /** Takes word, from this node or its leader, of how long calls are waiting for their turn. */
-  void noteQueue(long behindNanos) {
-    this.behindNanos = behindNanos;
-    if (behindNanos > 0) {
+  void noteQueue(Behind behind) {
+    this.behind = behind;
+    if (behind.longestNanos() > 0) {
       backlogEndNanos = loop.nanos() + BACKLOG_NANOS;
     }
   }

@@ -1,10 +1,13 @@
 package dev.escrow.node;
 
+import dev.escrow.api.Behind;
+import dev.escrow.api.Priority;
 import dev.escrow.core.Answer;
 import dev.escrow.core.EntryIds;
 import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Request;
+import dev.escrow.host.Loop;
 import dev.escrow.log.DiskSpace;
 import dev.escrow.store.Store;
 import java.util.ArrayDeque;
@@ -15,39 +18,58 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses what goes into a leader's next entry, from the attempts that are queued here and the
  * frames in the {@link Inbox}, and has the store look up their IDs.
+ *
+ * <p>Fresh calls and urgent frames go first. Overdue calls and other sites' IDs are the
+ * <i>backlog</i>, and share equally {@linkplain EntrySize#backlogBeside what is left}.
  */
 final class Drafts {
   /** A queue that is this old, and longer than any entry, will not be cleared in time. */
   private static final long MAX_QUEUE_NANOS = Millis.toNanos(150);
 
+  /** A leader whose disk takes this long to look up an entry's IDs should hand over. */
+  private static final long SLOW_LOOKUP_NANOS = Millis.toNanos(500);
+
+  /** IDs for so many entries keep a disk busy. More would only delay the lookups of callers. */
+  private static final int ENTRIES_AHEAD = 4;
+
   /** The contents of the next entry, with what the store holds for their IDs. */
-  record Draft(List<Attempt> attempts, List<Frame> frames, IdPrefetch prefetch) {}
+  record Draft(List<Attempt> attempts, List<Frame> frames, int bulkIds, IdPrefetch prefetch) {}
 
   private final Store store;
   private final Attempts attempts;
   private final Inbox inbox;
-  private final Runnable onReady;
-  private final ArrayDeque<Attempt> queue = new ArrayDeque<>();
+  private final EntrySize size;
+  private final BulkLookups bulk;
+  private final ArrayDeque<Attempt> fresh = new ArrayDeque<>();
+  private final ArrayDeque<Attempt> overdue = new ArrayDeque<>();
 
   private DiskSpace space = DiskSpace.AMPLE;
   private List<Frame> takenFrames = List.of();
   private boolean lookingUp;
   private long begunNanos;
   private @Nullable Draft ready;
-  private long behindNanos;
+  private Behind behind = Behind.NONE;
 
   /**
-   * @param onReady called when the IDs of a draft have been looked up
+   * @param onBulkReady called when IDs of the backlog have been looked up
    */
-  Drafts(Store store, Attempts attempts, Inbox inbox, Runnable onReady) {
+  Drafts(
+      Loop loop,
+      Store store,
+      Attempts attempts,
+      Inbox inbox,
+      EntrySize size,
+      Runnable onBulkReady) {
     this.store = store;
     this.attempts = attempts;
     this.inbox = inbox;
-    this.onReady = onReady;
+    this.size = size;
+    bulk = new BulkLookups(loop, store, inbox, onBulkReady);
   }
 
   /** Queues the attempt, or turns it away. */
   void add(Attempt attempt) {
+    ArrayDeque<Attempt> queue = attempt.priority == Priority.FRESH ? fresh : overdue;
     if (lacksSpaceFor(attempt)) {
       attempts.answer(attempt, Answer.No.DISKS_FULL);
     } else if (queue.size() >= EntrySize.MOST_PER_SPELL
@@ -59,29 +81,42 @@ final class Drafts {
   }
 
   int queued() {
-    return queue.size();
+    return fresh.size() + overdue.size();
+  }
+
+  boolean freshCallsFillAnEntry() {
+    return fresh.size() >= size.requests();
+  }
+
+  boolean backlogFillsItsShare() {
+    return overdue.size() + bulk.readyIds() >= size.backlogBeside(0);
+  }
+
+  /** Starts the lookups for frames that have come, or that there is now room for. */
+  void lookAhead() {
+    bulk.fill(ENTRIES_AHEAD * size.backlogBeside(0));
   }
 
   /**
    * The age of the oldest request that the last entry had no room for. Waiting for the next entry
    * does not count, or slow disks would pass for too many callers.
    */
-  long behindNanos() {
-    return queue.isEmpty() ? 0 : behindNanos;
+  Behind behind() {
+    return new Behind(
+        fresh.isEmpty() ? 0 : behind.freshNanos(), overdue.isEmpty() ? 0 : behind.overdueNanos());
   }
 
   /** Whether something should have an entry now. */
   boolean pressing() {
-    return lookingUp || ready != null || !queue.isEmpty() || inbox.pressing();
+    return lookingUp || ready != null || queued() > 0 || bulk.readyIds() > 0 || inbox.pressing();
   }
 
   boolean isLookingUp() {
     return lookingUp;
   }
 
-  /** How long the store has been looking up IDs that an entry waits for. */
-  long lookupNanos(long nowNanos) {
-    return lookingUp ? nowNanos - begunNanos : 0;
+  boolean lookupsAreSlow(long nowNanos) {
+    return (lookingUp && nowNanos - begunNanos >= SLOW_LOOKUP_NANOS) || bulk.isStuck(nowNanos);
   }
 
   boolean disksAreFull() {
@@ -101,9 +136,11 @@ final class Drafts {
     inbox.setPaused(Lane.BULK, !space.isBetterThan(bulkLimit));
     inbox.setPaused(Lane.URGENT, space == DiskSpace.CRITICAL);
     if (space == DiskSpace.CRITICAL) {
-      List<Attempt> turnedAway = queue.stream().filter(this::lacksSpaceFor).toList();
-      queue.removeIf(this::lacksSpaceFor);
-      turnedAway.forEach(attempt -> attempts.answer(attempt, Answer.No.DISKS_FULL));
+      for (ArrayDeque<Attempt> queue : List.of(fresh, overdue)) {
+        List<Attempt> turnedAway = queue.stream().filter(this::lacksSpaceFor).toList();
+        queue.removeIf(this::lacksSpaceFor);
+        turnedAway.forEach(attempt -> attempts.answer(attempt, Answer.No.DISKS_FULL));
+      }
     }
   }
 
@@ -113,44 +150,60 @@ final class Drafts {
   }
 
   void forgetExpired() {
-    while (!queue.isEmpty() && queue.getFirst().done) {
-      queue.removeFirst();
+    for (ArrayDeque<Attempt> queue : List.of(fresh, overdue)) {
+      while (!queue.isEmpty() && queue.getFirst().done) {
+        queue.removeFirst();
+      }
     }
   }
 
-  /** Begins a draft of at most so many requests, unless one is being looked up. */
-  void begin(int mostRequests, long nowNanos) {
+  /** Begins a draft, unless one is being looked up, and runs the task once it is ready. */
+  void begin(boolean withCalls, long nowNanos, Runnable onReady) {
     if (lookingUp) {
       return;
     }
-    List<Attempt> batch = mostRequests == 0 ? List.of() : nextBatch(mostRequests, nowNanos);
-    List<Frame> frames =
-        batch.isEmpty() || queue.isEmpty()
-            ? inbox.takeFrames()
-            : inbox.takeFramesBeside(batch.size());
+    List<Attempt> batch = new ArrayList<>(Math.min(queued(), size.requests()));
+    int room = size.backlogBeside(0);
+    if (withCalls) {
+      room = size.backlogBeside(move(fresh, size.requests(), batch));
+      room -= move(overdue, room - Math.min(bulk.readyIds(), room / 2), batch);
+      behind = new Behind(oldestNanos(fresh, nowNanos), oldestNanos(overdue, nowNanos));
+    }
+    List<Frame> lookedUp = new ArrayList<>();
+    List<IdPrefetch> prefetches = new ArrayList<>();
+    bulk.take(room, lookedUp, prefetches);
+    lookAhead();
+    List<Frame> frames = bulk.isEmpty() ? inbox.takeFrames() : inbox.take(Lane.URGENT);
+    var ids = new EntryIds(frames, batch.stream().map(attempt -> attempt.request).toList());
+    frames.addAll(0, lookedUp);
     takenFrames = frames;
     lookingUp = true;
     begunNanos = nowNanos;
     IdPrefetch.lookUp(
         store,
-        new EntryIds(frames, batch.stream().map(attempt -> attempt.request).toList()),
+        ids,
         prefetch -> {
+          prefetches.forEach(prefetch::add);
           lookingUp = false;
-          ready = new Draft(batch, frames, prefetch);
+          ready = new Draft(batch, frames, Inbox.idsIn(lookedUp), prefetch);
           onReady.run();
         });
   }
 
-  private List<Attempt> nextBatch(int mostRequests, long nowNanos) {
-    List<Attempt> batch = new ArrayList<>(Math.min(queue.size(), mostRequests));
-    while (!queue.isEmpty() && batch.size() < mostRequests) {
+  /** Returns how many it moved. */
+  private static int move(ArrayDeque<Attempt> queue, int most, List<Attempt> batch) {
+    int before = batch.size();
+    while (!queue.isEmpty() && batch.size() - before < most) {
       Attempt attempt = queue.remove();
       if (!attempt.done) {
         batch.add(attempt);
       }
     }
-    behindNanos = queue.isEmpty() ? 0 : nowNanos - queue.getFirst().arrivedNanos;
-    return batch;
+    return batch.size() - before;
+  }
+
+  private static long oldestNanos(ArrayDeque<Attempt> queue, long nowNanos) {
+    return queue.isEmpty() ? 0 : nowNanos - queue.getFirst().arrivedNanos;
   }
 
   /** Hands over the draft whose IDs have been looked up, if there is one. */
@@ -165,6 +218,7 @@ final class Drafts {
 
   /** Returns the frames of an unfinished draft to the inbox. */
   void abandon() {
+    bulk.abandon();
     inbox.putBack(takenFrames);
   }
 }

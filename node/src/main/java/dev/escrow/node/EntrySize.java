@@ -23,15 +23,25 @@ final class EntrySize {
     return Math.min(perSpell, LARGEST);
   }
 
-  int mostInFlight() {
-    return SPELLS_IN_FLIGHT * perSpell / requests();
+  /**
+   * How many overdue calls and other sites' IDs may join so many fresh calls. They fill the entry,
+   * but take at most a quarter of a spell, since later calls wait for it. Even beside a full entry
+   * they get a quarter of its size, so that they never starve.
+   */
+  int backlogBeside(int freshCalls) {
+    return Math.clamp(requests() - freshCalls, requests() / 4, perSpell / 4);
   }
 
+  int mostInFlight() {
+    return SPELLS_IN_FLIGHT * Math.min(perSpell, MOST_PER_SPELL) / requests();
+  }
+
+  /** An ID from another site counts as a request. */
   void applied(int applied, long tookNanos) {
-    if (2 * applied >= requests()) {
+    if (2 * applied >= requests() || applied >= backlogBeside(0)) {
       long fitting = applied * SPELL_NANOS / Math.max(1, tookNanos);
       long next = (perSpell + Math.min(fitting, 3L * perSpell)) / 2;
-      perSpell = Math.clamp(next, SMALLEST, MOST_PER_SPELL);
+      perSpell = Math.clamp(next, SMALLEST, 4 * LARGEST);
     }
   }
 }

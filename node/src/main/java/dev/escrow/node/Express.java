@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import dev.escrow.api.Behind;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Streams;
 import dev.escrow.host.Network;
@@ -104,10 +105,10 @@ final class Express {
     List<Load> loads = framesOf(Lane.BULK, BULK_FRAMES_PER_PACKET, nowNanos);
     loads.addAll(framesOf(Lane.URGENT, Integer.MAX_VALUE, nowNanos));
     for (List<Forwarded> calls : pieces(sent.calls())) {
-      loads.add(new Load(List.of(), calls, List.of(), 0));
+      loads.add(new Load(List.of(), calls, List.of(), Behind.NONE));
     }
     for (List<News> answers : pieces(sent.answers())) {
-      loads.add(new Load(List.of(), List.of(), answers, sent.behindMillis()));
+      loads.add(new Load(List.of(), List.of(), answers, sent.behind()));
     }
     return packed(loads);
   }
@@ -119,7 +120,7 @@ final class Express {
     }
     List<Load> loads = new ArrayList<>();
     while (lane.hasMore() && loads.size() < most) {
-      loads.add(new Load(List.of(lane.nextFrame(nowNanos)), List.of(), List.of(), 0));
+      loads.add(new Load(List.of(lane.nextFrame(nowNanos)), List.of(), List.of(), Behind.NONE));
     }
     return loads;
   }

@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import dev.escrow.api.Priority;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Request;
 import dev.escrow.core.bytes.Decoder;
@@ -24,6 +25,7 @@ record Forwarded(
     OptionalLong firstSentNanos,
     long ticket,
     boolean awaitsDecision,
+    Priority priority,
     Request request) {
   /** What comes back. */
   sealed interface News {
@@ -63,6 +65,7 @@ record Forwarded(
         sentNanos,
         ticket,
         awaitsDecision,
+        priority,
         request);
   }
 
@@ -71,7 +74,7 @@ record Forwarded(
     out.signed(Math.ceilDiv(deadlineNanos - awaitedNanos, Millis.toNanos(1)));
     out.flag(firstSentNanos.isPresent());
     firstSentNanos.ifPresent(out::word);
-    request.encode(out.count(ticket).flag(awaitsDecision));
+    request.encode(out.count(ticket).flag(awaitsDecision).count(priority.ordinal()));
   }
 
   static Forwarded decode(Decoder in) {
@@ -84,6 +87,7 @@ record Forwarded(
         in.flag() ? OptionalLong.of(in.word()) : OptionalLong.empty(),
         in.count(),
         in.flag(),
+        Priority.ALL.get(in.below(Priority.ALL.size())),
         Request.decode(in));
   }
 }

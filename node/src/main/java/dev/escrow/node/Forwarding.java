@@ -1,6 +1,6 @@
 package dev.escrow.node;
 
-import dev.escrow.api.Window;
+import dev.escrow.api.Behind;
 import dev.escrow.core.Answer;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -12,7 +12,6 @@ import dev.escrow.log.ReplicatedLog;
 import dev.escrow.node.Forwarded.Answered;
 import dev.escrow.node.Forwarded.News;
 import dev.escrow.node.Forwarded.Parked;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -28,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch names the term that it is for. So it either enters the log before any later leader's
  * entries or never does, and it is safe to send its attempts again when the leader changes.
  *
- * <p>The leader's answers set the pace. Calls keep to a {@link Window}, so it pays for none that it
- * will not serve. And a busy follower sends one batch for each entry, timed to arrive just before
- * that entry begins, so that a call waits for one of them and not for both.
+ * <p>The leader's answers set the pace. Calls keep to a {@link Throttle}, so it pays for none that
+ * it will not serve. And a busy follower sends one batch for each entry, timed to arrive just
+ * before that entry begins, so that a call waits for one of them and not for both.
  */
 final class Forwarding {
   private static final int ATTEMPTS = 1;
@@ -57,13 +56,12 @@ final class Forwarding {
   private final Encoder out = new Encoder();
 
   // As a follower.
-  private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
+  private Throttle unsent;
   private final Map<Long, Attempt> sent = new HashMap<>();
 
   /** Those that were with an earlier leader, whose last answers may trail the news of its end. */
   private final Map<Long, Attempt> orphans = new HashMap<>();
 
-  private Window window;
   private boolean flushScheduled;
   private long gapNanos;
   private long slotNanos;
@@ -89,7 +87,7 @@ final class Forwarding {
     this.toLeader = toLeader;
     this.currentLeader = currentLeader;
     flushedNanos = host.loop().nanos();
-    window = new Window(flushedNanos);
+    unsent = new Throttle(attempts, flushedNanos);
   }
 
   void forward(Attempt attempt) {
@@ -97,18 +95,15 @@ final class Forwarding {
     flushSoon();
   }
 
-  long behindNanos() {
-    return unsent.isEmpty()
-        ? 0
-        : window.heldNanos(unsent.getFirst().arrivedNanos, host.loop().nanos());
+  Behind behind() {
+    return unsent.behind(host.loop().nanos());
   }
 
   void forgetAll() {
-    unsent.clear();
     orphans.putAll(sent);
     sent.clear();
     followers.clear();
-    window = new Window(host.loop().nanos());
+    unsent = new Throttle(attempts, host.loop().nanos());
   }
 
   void tick() {
@@ -118,7 +113,7 @@ final class Forwarding {
     if (!orphans.isEmpty()) {
       orphans.values().removeIf(attempt -> attempt.done);
     }
-    unsent.removeIf(attempt -> attempt.done);
+    unsent.forgetAnswered();
     flushSoon();
     senders = sendersThisTick.cardinality();
     sendersThisTick.clear();
@@ -156,31 +151,22 @@ final class Forwarding {
       return;
     }
     flushedNanos = now;
-    for (List<Forwarded> batch = nextBatch(now); !batch.isEmpty(); batch = nextBatch(now)) {
-      sendBatch(leader, batch);
-    }
-    window.noteHolding(!unsent.isEmpty(), now);
-    while (!unsent.isEmpty() && window.turnsAway(unsent.getFirst().arrivedNanos, now)) {
-      attempts.answer(unsent.remove(), Answer.No.OVERLOADED);
+    List<Forwarded> copies = new ArrayList<>();
+    unsent.release(
+        now,
+        attempt -> {
+          attempt.passedOn = true;
+          sent.put(attempt.number, attempt);
+          copies.add(attempt.copy(attempt.deadlineNanos, leaderAheadNanos, now));
+        });
+    for (int first = 0; first < copies.size(); first += MAX_BATCH) {
+      sendBatch(leader, copies.subList(first, Math.min(first + MAX_BATCH, copies.size())));
     }
   }
 
   private void sendBatch(int leader, List<Forwarded> batch) {
     out.tag(ATTEMPTS).count(log.term()).word(host.loop().nanos());
     send(leader, out.all(batch, forwarded -> forwarded.encode(out)));
-  }
-
-  private List<Forwarded> nextBatch(long nowNanos) {
-    List<Forwarded> batch = new ArrayList<>();
-    while (!unsent.isEmpty() && batch.size() < MAX_BATCH && window.hasRoom(sent.size())) {
-      Attempt attempt = unsent.remove();
-      if (!attempt.done) {
-        attempt.passedOn = true;
-        sent.put(attempt.number, attempt);
-        batch.add(attempt.copy(attempt.deadlineNanos, leaderAheadNanos, nowNanos));
-      }
-    }
-    return batch;
   }
 
   void receive(NodeId from, byte[] message) {
@@ -195,14 +181,14 @@ final class Forwarding {
       }
       case ANSWERS -> {
         long leaderNanos = in.word();
-        long behindNanos = in.count();
+        Behind behind = Throttle.decodeBehind(in);
         long nextGapNanos = in.count();
         long nextSlotNanos = in.word();
         List<News> answers = in.all(() -> News.decode(in));
         if (current) {
           gapNanos = nextGapNanos;
           slotNanos = nextSlotNanos;
-          receiveAnswers(leaderNanos, behindNanos, answers);
+          receiveAnswers(leaderNanos, behind, answers);
         } else {
           receiveLastAnswers(answers);
         }
@@ -227,11 +213,11 @@ final class Forwarding {
     }
   }
 
-  private void receiveAnswers(long leaderNanos, long behindNanos, List<News> answers) {
+  private void receiveAnswers(long leaderNanos, Behind behind, List<News> answers) {
     long now = host.loop().nanos();
     readClock(leaderNanos, now);
-    window.steer(behindNanos, sent.size(), now);
-    attempts.noteQueue(behindNanos);
+    unsent.steer(behind, now);
+    attempts.noteQueue(behind);
     for (News news : answers) {
       Attempt attempt =
           news instanceof Parked ? sent.get(news.number()) : sent.remove(news.number());
@@ -302,12 +288,12 @@ final class Forwarding {
     public void flush() {
       out.tag(ANSWERS).count(term).word(host.loop().nanos());
       Leader leader = currentLeader.get();
-      long behindNanos = leader == null ? 0 : leader.behindNanos();
+      Behind behind = leader == null ? Behind.NONE : leader.behind();
       long gapNanos = leader == null ? 0 : leader.entryGap().nanos();
       long dueNanos = leader == null ? 0 : leader.entryGap().dueNanos();
       // Calls that would only join a queue may as well come in fewer messages.
-      long extraNanos = Math.min(behindNanos / 2, MAX_EXTRA_GAP_NANOS);
-      out.count(behindNanos)
+      long extraNanos = Math.min(behind.freshNanos() / 2, MAX_EXTRA_GAP_NANOS);
+      Throttle.encode(behind, out)
           .count(gapNanos * Math.max(1, senders / SENDERS_PER_ENTRY) + extraNanos);
       out.word(dueNanos - transitNanos - gapNanos / GAP_PER_MARGIN);
       send(number, out.all(answers, answered -> answered.encode(out)));

@@ -43,6 +43,14 @@ record IdPrefetch(EntryIds ids, List<Findings> findings) {
                 }));
   }
 
+  /** Takes in another lookup, whose IDs go into the same entry. */
+  void add(IdPrefetch other) {
+    ids.addAll(other.ids);
+    for (int kind = 0; kind < findings.size(); kind++) {
+      findings.set(kind, findings.get(kind).and(other.findings.get(kind)));
+    }
+  }
+
   /** The IDs must be those that were looked up, or some of them. */
   static IdPrefetch decode(EntryIds ids, Decoder in) {
     return new IdPrefetch(ids, IdKind.ALL.stream().map(_ -> Findings.decode(in)).toList());

@@ -15,14 +15,13 @@ import java.util.Set;
 
 /** Frames that have come from other sites in order, on their way into the log. */
 final class Inbox {
-  /** A backlog is taken a little at a time, so that local requests do not wait behind it. */
-  private static final int BYTES_PER_LANE_PER_ENTRY = 128 << 10;
+  private static final int URGENT_BYTES_PER_ENTRY = 128 << 10;
 
-  /**
-   * An ID costs as much to apply as a request, and nobody is waiting for it. While callers queue,
-   * IDs get about half as much of each entry as they do.
-   */
-  private static final int BULK_BYTES_PER_REQUEST = 8;
+  /** The bulk lane is taken in pieces of this size, so that an entry can hold little of it. */
+  private static final int PIECE_BYTES = 4 << 10;
+
+  /** So many of the bulk lane's bytes cost about as much to apply as one request. */
+  private static final int BYTES_PER_ID = 16;
 
   private final int self;
   private final Ledger ledger;
@@ -33,7 +32,6 @@ final class Inbox {
   private final Receipt[] receipts;
   private final Set<Lane> paused = EnumSet.noneOf(Lane.class);
   private boolean hurried;
-  private int bulkOverdraftBytes;
 
   Inbox(int self, int sites, Ledger ledger) {
     this.self = self;
@@ -61,7 +59,9 @@ final class Inbox {
     if (ledger.takesFramesFrom(from)
         && frame.continues(queuedEnds[from][lane], queuedChecksums[from][lane])) {
       hurried |= frame.isHurried(self) && !paused.contains(frame.lane());
-      lanes.get(lane).add(frame);
+      lanes
+          .get(lane)
+          .addAll(frame.split(queuedEnds[from][lane], queuedChecksums[from][lane], PIECE_BYTES));
       queuedEnds[from][lane] = frame.end();
       queuedChecksums[from][lane] = frame.checksum();
     }
@@ -94,7 +94,7 @@ final class Inbox {
 
   /** Whether something here should have an entry of its own, and not wait for the next. */
   boolean pressing() {
-    return hurried || takeable(Lane.BULK) > queuedEnds.length;
+    return hurried;
   }
 
   /** Loans and reports wait for the next tick, since a caller's request usually comes sooner. */
@@ -107,37 +107,44 @@ final class Inbox {
         && Arrays.stream(receipts).allMatch(Objects::isNull);
   }
 
-  List<Frame> takeFrames() {
-    return takeFrames(BYTES_PER_LANE_PER_ENTRY);
+  /** Whether the bulk lane holds a whole piece. */
+  boolean hasManyIds() {
+    int bytes = 0;
+    for (Frame frame : lanes.get(Lane.BULK.ordinal())) {
+      bytes += frame.bytes();
+      if (bytes >= PIECE_BYTES) {
+        return !paused.contains(Lane.BULK);
+      }
+    }
+    return false;
   }
 
-  /** For an entry that has room for only so many of the requests that wait. */
-  List<Frame> takeFramesBeside(int requests) {
-    return takeFrames(requests * BULK_BYTES_PER_REQUEST);
+  static int idsIn(List<Frame> frames) {
+    return Math.ceilDiv(frames.stream().mapToInt(Frame::bytes).sum(), BYTES_PER_ID);
   }
 
-  private List<Frame> takeFrames(int bulkBytes) {
+  /** Takes what an entry may hold of the urgent lane, or a piece of the bulk lane. */
+  List<Frame> take(Lane lane) {
     List<Frame> frames = new ArrayList<>();
-    take(Lane.URGENT, BYTES_PER_LANE_PER_ENTRY, frames);
-    bulkOverdraftBytes = take(Lane.BULK, bulkBytes - bulkOverdraftBytes, frames);
-    hurried = isDueAtTick();
+    int leftBytes = lane == Lane.URGENT ? URGENT_BYTES_PER_ENTRY : PIECE_BYTES;
+    while (takeable(lane) > 0 && leftBytes > 0) {
+      frames.add(lanes.get(lane.ordinal()).remove());
+      leftBytes -= frames.getLast().bytes();
+    }
+    hurried = lane == Lane.URGENT ? isDueAtTick() : hurried;
+    return frames;
+  }
+
+  /** Takes the first frames of both lanes. */
+  List<Frame> takeFrames() {
+    List<Frame> frames = take(Lane.URGENT);
+    frames.addAll(take(Lane.BULK));
     return frames;
   }
 
   /** Undoes the taking of the latest frames, which have not entered the log. */
   void putBack(List<Frame> frames) {
     frames.reversed().forEach(frame -> lanes.get(frame.lane().ordinal()).addFirst(frame));
-  }
-
-  /** Frames are taken whole. Returns by how much they exceed the allowance. */
-  private int take(Lane lane, int allowedBytes, List<Frame> into) {
-    ArrayDeque<Frame> queue = lanes.get(lane.ordinal());
-    int leftBytes = allowedBytes;
-    while (takeable(lane) > 0 && leftBytes > 0) {
-      into.add(queue.remove());
-      leftBytes -= into.getLast().bytes();
-    }
-    return Math.max(0, -leftBytes);
   }
 
   List<Receipt> takeReceipts() {

@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import dev.escrow.api.Behind;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Entry;
 import dev.escrow.core.Ledger;
@@ -23,7 +24,8 @@ import java.util.List;
  *
  * <p>One entry is in flight at a time, and whatever arrives meanwhile shares the next. So batches
  * grow with the load, and a light load waits for nothing. A full entry goes at once, so that the
- * nodes work on a backlog side by side instead of in turn, and a large site overlaps its entries.
+ * nodes work side by side instead of in turn. A large site overlaps its entries, and so does a
+ * leader with a {@linkplain Drafts backlog}.
  */
 final class Leader {
   /** How long receipts and IDs wait for an entry that is needed anyway. */
@@ -36,12 +38,6 @@ final class Leader {
   private static final long STALL_NANOS = Millis.toNanos(40);
 
   /**
-   * A leader whose disk takes this long to look up an entry's IDs hands over, since its log would
-   * not notice: no entry is waiting for a sync.
-   */
-  private static final long SLOW_LOOKUP_NANOS = Millis.toNanos(500);
-
-  /**
    * A lookup that only waited for a stalled loop gets this long to end before it counts as slow.
    */
   private static final long AFTER_STALL_NANOS = Millis.toNanos(250);
@@ -49,7 +45,7 @@ final class Leader {
   /** All of a site's nodes may be as slow, so each leads for this long before it hands over. */
   private static final long LEAST_TERM_NANOS = Millis.toNanos(5_000);
 
-  private record Proposal(Entry entry, IdPrefetch prefetch, List<Attempt> attempts) {}
+  private record Proposal(Entry entry, Drafts.Draft draft, List<Attempt> attempts) {}
 
   private final Host host;
   private final Loop loop;
@@ -119,7 +115,7 @@ final class Leader {
     entryGap = new EntryGap(loop, nodes);
     usualInFlight = nodes < LARGE_SITE_NODES ? 1 : LARGE_SITE_IN_FLIGHT;
     inbox = new Inbox(self, sites, ledger);
-    drafts = new Drafts(store, attempts, inbox, this::propose);
+    drafts = new Drafts(loop, store, attempts, inbox, entrySize, this::proposeSoon);
     ticketing = new Ticketing(ledger, attempts, recent, this::enqueue);
     sightings = new Sightings(ledger.view());
     links =
@@ -163,9 +159,9 @@ final class Leader {
     return ledger.viewOf(links.reachability().view());
   }
 
-  /** See {@link Drafts#behindNanos}. */
-  long behindNanos() {
-    return drafts.behindNanos();
+  /** See {@link Drafts#behind}. */
+  Behind behind() {
+    return drafts.behind();
   }
 
   EntryGap entryGap() {
@@ -233,6 +229,7 @@ final class Leader {
       case RESPONSE -> challenges.receiveResponse(envelope.from(), packet);
       default -> links.receive(from, envelope, packet);
     }
+    drafts.lookAhead();
     if (inbox.pressing() || challenges.needAnEntry()) {
       proposeSoon();
     }
@@ -287,8 +284,9 @@ final class Leader {
             && hiccups.suspectedAround(attempt.askedNanos, nowNanos));
   }
 
+  /** The log would not notice a disk that reads slowly, since no entry is waiting for a sync. */
   private void handOverIfLookupIsSlow(long nowNanos) {
-    if (drafts.lookupNanos(nowNanos) >= SLOW_LOOKUP_NANOS
+    if (drafts.lookupsAreSlow(nowNanos)
         && nowNanos - electedNanos >= LEAST_TERM_NANOS
         && nowNanos - resumedNanos >= AFTER_STALL_NANOS
         && !log.paused()
@@ -317,10 +315,11 @@ final class Leader {
   }
 
   private void proposeSoon() {
-    boolean full = drafts.queued() >= entrySize.requests();
+    boolean full = drafts.freshCallsFillAnEntry();
+    int unhurried = Math.max(usualInFlight, drafts.backlogFillsItsShare() ? 2 : 1);
     if (proposalScheduled
         || drafts.isLookingUp()
-        || inFlight.size() >= (full ? entrySize.mostInFlight() : usualInFlight)) {
+        || inFlight.size() >= (full ? entrySize.mostInFlight() : unhurried)) {
       return;
     }
     proposalScheduled = true;
@@ -344,7 +343,7 @@ final class Leader {
     } else {
       boolean holding = holdUntilNanos - now > 0 && !links.heardFromAll();
       entryGap.entryBegan(now);
-      drafts.begin(holding ? 0 : entrySize.requests(), now);
+      drafts.begin(!holding, now, this::propose);
     }
   }
 
@@ -379,10 +378,10 @@ final class Leader {
             links.departuresUnknownTo(ledger));
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
-    inFlight.add(new Proposal(entry, ready.prefetch(), batch));
+    inFlight.add(new Proposal(entry, ready, batch));
     ready.prefetch().encode(entry.encode(out));
     log.append(out.all(RecentCharges.Run.allOf(batch), run -> run.encode(out)).take());
-    if (!batch.isEmpty() && drafts.queued() > 0) {
+    if ((!batch.isEmpty() && drafts.queued() > 0) || drafts.backlogFillsItsShare()) {
       proposeSoon();
     }
   }
@@ -393,13 +392,14 @@ final class Leader {
     mayBeDeserted = false;
     long startNanos = loop.nanos();
     boolean wasStopped = ledger.stopped();
-    proposal.prefetch.prime(store);
+    proposal.draft.prefetch().prime(store);
     ticketing.apply(proposal.entry, proposal.attempts, startNanos);
     if (wasStopped && !ledger.stopped()) {
       inbox.forgetFrames();
     }
     challenges.committed();
-    entrySize.applied(proposal.attempts.size(), loop.nanos() - startNanos);
+    entrySize.applied(
+        proposal.attempts.size() + proposal.draft.bulkIds(), loop.nanos() - startNanos);
     attempts.flush();
     links.hurry(ledger.streams().hurriedSites(), ledger.streams()::spareMillis);
     if (pressing()) {

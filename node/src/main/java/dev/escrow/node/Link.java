@@ -135,7 +135,9 @@ final class Link {
 
   void abandon() {
     reach = Reach.CUT;
-    calls.giveUp().forEach(attempt -> home.attempts.answer(attempt, Answer.No.UNDECIDED));
+    calls
+        .giveUp(home.host.loop().nanos())
+        .forEach(attempt -> home.attempts.answer(attempt, Answer.No.UNDECIDED));
     takeEarly().forEach(attempt -> home.attempts.answer(attempt, Answer.No.UNDECIDED));
   }
 
@@ -166,7 +168,7 @@ final class Link {
     relay = newRelay;
     if (reach == Reach.CUT) {
       lanes.forEach(LaneSender::startOver);
-      early.addAll(calls.giveUp());
+      early.addAll(calls.giveUp(nowNanos));
     }
     if (!early.isEmpty()) {
       takeEarly().forEach(this::forward);
@@ -333,8 +335,8 @@ final class Link {
     if (knewOld) {
       lanes.forEach(LaneSender::rewind);
     }
-    calls.leaderChanged(nowNanos);
-    for (Attempt attempt : calls.giveUp()) {
+    calls.leaderChanged();
+    for (Attempt attempt : calls.giveUp(nowNanos)) {
       attempt.noteResent();
       early.add(attempt);
     }

@@ -4,8 +4,10 @@ import static dev.escrow.core.Invariants.check;
 import static dev.escrow.node.Ticker.TICK_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.escrow.api.Behind;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.Priority;
 import dev.escrow.api.Reply;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Entry;
@@ -17,6 +19,7 @@ import dev.escrow.core.Observer;
 import dev.escrow.core.Placement;
 import dev.escrow.core.Reach;
 import dev.escrow.core.Request;
+import dev.escrow.core.RequestId;
 import dev.escrow.core.Roster;
 import dev.escrow.core.Topology;
 import dev.escrow.core.View;
@@ -178,10 +181,11 @@ public final class Node {
 
   /** An {@link Intake} of one. */
   public void submit(Submission submission, long deadlineNanos, Caller caller, long tag) {
-    submit(new Offer(submission, deadlineNanos, tag), new Replying(caller, this), loop.nanos());
+    var offer = new Offer(submission, deadlineNanos, tag);
+    submit(offer, new Replying(caller, this), loop.nanos(), loop.wallMillis());
   }
 
-  private void submit(Offer offer, Replying origin, long nowNanos) {
+  private void submit(Offer offer, Replying origin, long nowNanos, long wallMillis) {
     switch (offer.submission) {
       case Submission.Invalid(String problem) -> {
         origin.caller.reply(offer.tag, new Reply.Problem(Code.INVALID, problem));
@@ -198,6 +202,10 @@ public final class Node {
                 origin,
                 offer.tag);
         attempt.awaitsDecision = awaitsDecision;
+        RequestId id = request.id();
+        if (id != null && id.minted() && !attempt.isRead()) {
+          attempt.priority = Priority.ofMinted(id.mintedMillis(), wallMillis);
+        }
         admit(attempt);
       }
     }
@@ -208,8 +216,8 @@ public final class Node {
   }
 
   /** How long calls now wait here for their turn, which tells their senders to hold back. */
-  public long behindNanos() {
-    return leader != null ? leader.behindNanos() : forwarding.behindNanos();
+  public Behind behind() {
+    return leader != null ? leader.behind() : forwarding.behind();
   }
 
   public void handOver(Runnable done) {
@@ -428,7 +436,7 @@ public final class Node {
       }
     }
     ticker.set(pauseNanos);
-    attempts.noteQueue(behindNanos());
+    attempts.noteQueue(behind());
     attempts.expire(now, mayBePartitioned(), attempt -> isHeldUp(attempt, now));
   }
 
@@ -482,8 +490,9 @@ public final class Node {
     @Override
     public void submit() {
       long now = loop.nanos();
+      long wallMillis = loop.wallMillis();
       for (Offer offer : offers) {
-        Node.this.submit(offer, origin, now);
+        Node.this.submit(offer, origin, now, wallMillis);
       }
     }
   }

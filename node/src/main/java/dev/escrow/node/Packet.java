@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import dev.escrow.api.Behind;
 import dev.escrow.core.Frame;
 import dev.escrow.core.Rules;
 import dev.escrow.core.Topology;
@@ -40,18 +41,17 @@ record Packet(
     Load load) {
 
   /**
-   * @param behindMillis how long calls wait for their turn at the sender. It goes only with answers
+   * @param behind how long calls wait for their turn at the sender. It goes only with answers
    */
-  record Load(List<Frame> frames, List<Forwarded> calls, List<News> answers, int behindMillis) {
-    static final int MAX_BEHIND_MILLIS = 1_000;
-    static final Load NONE = new Load(List.of(), List.of(), List.of(), 0);
+  record Load(List<Frame> frames, List<Forwarded> calls, List<News> answers, Behind behind) {
+    static final Load NONE = new Load(List.of(), List.of(), List.of(), Behind.NONE);
 
     Load and(Load more) {
       return new Load(
           Stream.concat(frames.stream(), more.frames.stream()).toList(),
           Stream.concat(calls.stream(), more.calls.stream()).toList(),
           Stream.concat(answers.stream(), more.answers.stream()).toList(),
-          Math.max(behindMillis, more.behindMillis));
+          more.answers.isEmpty() ? behind : more.behind);
     }
 
     int bytes() {
@@ -65,7 +65,7 @@ record Packet(
           .all(calls, call -> call.encode(out))
           .all(answers, answer -> answer.encode(out));
       if (!answers.isEmpty()) {
-        out.count(behindMillis);
+        Throttle.encode(behind, out);
       }
     }
 
@@ -74,7 +74,7 @@ record Packet(
       List<Forwarded> calls = in.all(() -> Forwarded.decode(in));
       List<News> answers = in.all(() -> News.decode(in));
       return new Load(
-          frames, calls, answers, answers.isEmpty() ? 0 : in.below(MAX_BEHIND_MILLIS + 1));
+          frames, calls, answers, answers.isEmpty() ? Behind.NONE : Throttle.decodeBehind(in));
     }
   }
 

@@ -2,7 +2,7 @@ package dev.escrow.node;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.escrow.api.Window;
+import dev.escrow.api.Behind;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Frame;
 import dev.escrow.core.Key;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The sender repeats each until it is answered. The receiver decides only the first copy, since
  * a second could be charged after the first's refusal, and gives later ones the same answer.
  *
- * <p>The sender keeps to a {@link Window}, as the receiver's own followers do. Or a site that has
+ * <p>The sender keeps to a {@link Throttle}, as the receiver's own followers do. Or a site that has
  * just come back would spend its time refusing the retries that the others pass on.
  */
 final class RemoteCalls implements Attempt.Origin {
@@ -62,10 +62,8 @@ final class RemoteCalls implements Attempt.Origin {
   // Those that this site sends.
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
   private final ArrayDeque<Attempt> unsent = new ArrayDeque<>();
-  private final ArrayDeque<Attempt> held = new ArrayDeque<>();
-  private Window window;
-  private int open;
-  private long theyAreBehindNanos;
+  private Throttle throttle;
+  private Behind theirs = Behind.NONE;
 
   /**
    * While partitioned, a caller is told to retry before a far site's answer can come. A yes waits
@@ -83,7 +81,7 @@ final class RemoteCalls implements Attempt.Origin {
   private final ArrayDeque<News> news = new ArrayDeque<>();
 
   RemoteCalls(Attempts attempts, Pacer pacer, long nowNanos) {
-    window = new Window(nowNanos);
+    throttle = new Throttle(attempts, nowNanos);
     this.attempts = attempts;
     this.pacer = pacer;
   }
@@ -103,7 +101,7 @@ final class RemoteCalls implements Attempt.Origin {
     if (early != null) {
       dispatch(attempt, nowNanos); // It is over there already, so it cannot be turned away here.
     } else {
-      held.add(attempt);
+      throttle.add(attempt);
       release(nowNanos);
     }
   }
@@ -113,7 +111,6 @@ final class RemoteCalls implements Attempt.Origin {
     attempt.leftSite = true;
     sent.put(attempt.number, new Sent(attempt, nowNanos, 0));
     unsent.add(attempt);
-    open++;
     if (attempt.patient) {
       pacer.rush();
     } else {
@@ -122,26 +119,14 @@ final class RemoteCalls implements Attempt.Origin {
   }
 
   private void release(long nowNanos) {
-    while (!held.isEmpty() && window.hasRoom(open)) {
-      Attempt attempt = held.remove();
-      if (!attempt.done) {
-        dispatch(attempt, nowNanos);
-      }
-    }
-
-    window.noteHolding(!held.isEmpty(), nowNanos);
-    while (!held.isEmpty() && window.turnsAway(held.getFirst().arrivedNanos, nowNanos)) {
-      attempts.answer(held.remove(), Answer.No.OVERLOADED);
-    }
+    throttle.release(nowNanos, attempt -> dispatch(attempt, nowNanos));
   }
 
   /** A call or its answer may be lost with its connection. Each wait is twice the last. */
   void resendOverdue(long nowNanos, long rttNanos) {
-    long patienceNanos = rttNanos + 2 * theyAreBehindNanos + RESEND_SLACK_NANOS;
-    open = 0;
     for (Map.Entry<Long, Sent> entry : sent.entrySet()) {
       Sent last = entry.getValue();
-      open += last.attempt.done ? 0 : 1;
+      long patienceNanos = rttNanos + 2 * theirs.nanos(last.attempt.priority) + RESEND_SLACK_NANOS;
       if (!last.attempt.done && nowNanos - last.atNanos > patienceNanos << last.repeats) {
         entry.setValue(new Sent(last.attempt, nowNanos, last.repeats + 1));
         unsent.add(last.attempt);
@@ -153,8 +138,8 @@ final class RemoteCalls implements Attempt.Origin {
 
   void receiveAnswers(Load load, long nowNanos) {
     if (!load.answers().isEmpty()) {
-      theyAreBehindNanos = Millis.toNanos(load.behindMillis());
-      window.steer(theyAreBehindNanos, open, nowNanos);
+      theirs = load.behind();
+      throttle.steer(theirs, nowNanos);
       load.answers().forEach(news -> receive(news, nowNanos));
       release(nowNanos);
     }
@@ -173,7 +158,6 @@ final class RemoteCalls implements Attempt.Origin {
       case Parked parked -> attempt.ticket = parked.ticket();
       case Answered(long number, Answer answer) -> {
         sent.remove(number);
-        open -= attempt.done ? 0 : 1;
         if (attempt.done && !attempt.isRead() && answer != Answer.No.UNDECIDED) {
           keep(idOf(attempt), new Late(answer, nowNanos));
         }
@@ -190,16 +174,16 @@ final class RemoteCalls implements Attempt.Origin {
   }
 
   /** Returns the attempts whose answers will not come now. */
-  List<Attempt> giveUp() {
+  List<Attempt> giveUp(long nowNanos) {
     List<Attempt> lost = new ArrayList<>();
     sent.values().forEach(call -> lost.add(call.attempt));
-    held.forEach(lost::add);
+    lost.addAll(throttle.held());
     lost.removeIf(attempt -> attempt.done);
     sent.clear();
     inherited.clear();
     unsent.clear();
-    held.clear();
-    open = 0;
+    throttle = new Throttle(attempts, nowNanos);
+    theirs = Behind.NONE;
     return lost;
   }
 
@@ -270,9 +254,7 @@ final class RemoteCalls implements Attempt.Origin {
    * The other site's new leader is told only of yeses. For all that it knows, the old one also sent
    * a refused call to a successor of this node, which charged it.
    */
-  void leaderChanged(long nowNanos) {
-    window = new Window(nowNanos);
-    theyAreBehindNanos = 0;
+  void leaderChanged() {
     news.clear();
     received.values().removeIf(call -> call.answer != null && !(call.answer instanceof Answer.Yes));
     received.values().forEach(call -> call.fromEarlierLeader = true);
@@ -315,8 +297,7 @@ final class RemoteCalls implements Attempt.Origin {
           Math.min(attempt.deadlineNanos - attempt.arrivedNanos, LONGEST_DEADLINE_NANOS);
       calls.add(attempt.copy(attempt.arrivedNanos + lifeNanos, theirClockAheadNanos, nowNanos));
     }
-    long behindMillis = attempts.behindNanos() / Millis.toNanos(1);
-    return new Load(frames, calls, take(news), Math.clamp(behindMillis, 0, Load.MAX_BEHIND_MILLIS));
+    return new Load(frames, calls, take(news), attempts.behind());
   }
 
   private static <T> List<T> take(ArrayDeque<T> queue) {

@@ -1,5 +1,6 @@
 package dev.escrow.server;
 
+import dev.escrow.api.Behind;
 import dev.escrow.log.ReplicatedLog;
 import dev.escrow.node.Caller;
 import dev.escrow.node.Cluster;
@@ -53,8 +54,8 @@ public record NodeBackend(Node node) implements Backend {
   }
 
   @Override
-  public long behindNanos() {
-    return node.behindNanos();
+  public Behind behind() {
+    return node.behind();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.escrow.server;
 
+import dev.escrow.api.Behind;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
@@ -200,8 +201,8 @@ public final class ScriptedNode implements Backend, Orders {
   }
 
   @Override
-  public long behindNanos() {
-    return 0;
+  public Behind behind() {
+    return Behind.NONE;
   }
 
   @Override

@@ -110,7 +110,7 @@ final class ClientStream implements Connector.Connection {
               running.node().leaderNumber(),
               running.node().serving(),
               running.loop().nanos(),
-              running.node().behindNanos(),
+              running.node().behind(),
               CallBatches.DEFAULT_GAP_NANOS);
       List<Tagged> batch = replies;
       replies = new ArrayList<>();

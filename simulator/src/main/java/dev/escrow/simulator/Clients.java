@@ -55,6 +55,11 @@ final class Clients implements Service {
           }
 
           @Override
+          public long wallMillis() {
+            return world.wallMillis();
+          }
+
+          @Override
           public void schedule(long delayNanos, Runnable task) {
             world.schedule(delayNanos, task);
           }

@@ -1,5 +1,7 @@
 package dev.escrow.node;
 
+import dev.escrow.api.Behind;
+import dev.escrow.api.Priority;
 import dev.escrow.core.Frame;
 import dev.escrow.core.Request;
 import dev.escrow.core.bytes.Decoder;
@@ -63,14 +65,19 @@ public final class Forgeries {
             OptionalLong.empty(),
             Attempt.NO_TICKET,
             false,
+            Priority.FRESH,
             order);
     return packet(
-        Envelope.Kind.DIRECT, model.lanes(), new Load(List.of(), List.of(call), List.of(), 0));
+        Envelope.Kind.DIRECT,
+        model.lanes(),
+        new Load(List.of(), List.of(call), List.of(), Behind.NONE));
   }
 
   public byte[] carrying(Frame frame) {
     return packet(
-        Envelope.Kind.DIRECT, model.lanes(), new Load(List.of(frame), List.of(), List.of(), 0));
+        Envelope.Kind.DIRECT,
+        model.lanes(),
+        new Load(List.of(frame), List.of(), List.of(), Behind.NONE));
   }
 
   /** Its clock is a little ahead, so that it is the latest when it arrives. */

@@ -19,11 +19,15 @@ import java.util.Map;
  * @param charges the IDs that had a charge. Every other ID that was looked up had none
  */
 public record Findings(long puts, Map<Key, Charge> charges) {
-  /** These findings together with those of a later lookup of other IDs. */
-  public Findings and(Findings later) {
+  /**
+   * These findings together with those of a lookup that began at another time. They date from the
+   * earlier of the two. A key's findings can differ only if it was put between the two times, and
+   * then a replica finds that charge, or a newer one, among those put since.
+   */
+  public Findings and(Findings other) {
     Map<Key, Charge> both = new LinkedHashMap<>(charges);
-    later.charges.forEach(both::putIfAbsent);
-    return new Findings(puts, both);
+    other.charges.forEach(both::putIfAbsent);
+    return new Findings(Math.min(puts, other.puts), both);
   }
 
   public void encode(Encoder out) {

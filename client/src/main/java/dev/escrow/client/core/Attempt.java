@@ -1,6 +1,7 @@
 package dev.escrow.client.core;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.Window;
 import org.jspecify.annotations.Nullable;
 
 /** One call on its way to one node. */
@@ -17,7 +18,9 @@ final class Attempt {
   /** Until then its answer is awaited even past its deadline, unless the node falls silent. */
   long awaitedUntilNanos;
 
-  boolean sent;
+  /** Null until it is sent. */
+  @Nullable Window window;
+
   boolean ended;
 
   Attempt(long tag, Call call, long startedNanos, long deadlineNanos, AttemptListener listener) {
@@ -26,5 +29,9 @@ final class Attempt {
     this.startedNanos = startedNanos;
     this.deadlineNanos = deadlineNanos;
     this.listener = listener;
+  }
+
+  boolean isSent() {
+    return window != null;
   }
 }

@@ -6,6 +6,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
 import dev.escrow.api.NodeHint;
+import dev.escrow.api.Priority;
 import dev.escrow.api.Reply;
 import dev.escrow.api.Window;
 import dev.escrow.client.core.AttemptListener.Silence;
@@ -42,7 +43,7 @@ public final class Dispatcher {
   private final List<Link> links = new ArrayList<>();
   private final Router router;
   private final OpenAttempts open;
-  private final ArrayDeque<Attempt> unpinned = new ArrayDeque<>();
+  private final Queues unpinned = new Queues();
 
   private boolean flushScheduled;
   private long nextFlushNanos;
@@ -84,12 +85,13 @@ public final class Dispatcher {
     }
     Attempt attempt = open.open(call, deadlineNanos, listener);
     attempt.awaitedUntilNanos = awaitedUntilNanos;
+    Priority priority = Priority.of(call, timers.wallMillis());
     if (node == ANY_NODE) {
-      unpinned.add(attempt);
+      unpinned.of(priority).add(attempt);
     } else {
       Link link = links.get(node);
       assign(attempt, link);
-      link.pinned.add(attempt);
+      link.pinned.of(priority).add(attempt);
       link.openSoon();
     }
     scheduleFlush();
@@ -107,7 +109,7 @@ public final class Dispatcher {
    * of the calls in it. A call that follows a quiet spell does not wait.
    */
   public long batchGapNanos() {
-    Link choice = router.choice();
+    Link choice = router.choice(unpinned);
     NodeHint hint = choice == null ? null : choice.hint();
     return Math.max(paceNanos, hint == null ? CallBatches.DEFAULT_GAP_NANOS : hint.batchGapNanos());
   }
@@ -123,10 +125,10 @@ public final class Dispatcher {
     }
     timers.schedule(TICK_NANOS, this::tick);
     adjustPace();
-    unpinned.removeIf(attempt -> attempt.ended);
+    unpinned.forgetEnded();
     router.maintain(!unpinned.isEmpty());
     for (Link link : links) {
-      link.pinned.removeIf(attempt -> attempt.ended);
+      link.pinned.forgetEnded();
       if (!link.pinned.isEmpty()) {
         link.openSoon();
         scheduleFlush();
@@ -158,17 +160,20 @@ public final class Dispatcher {
     long nowNanos = timers.nanos();
     nextFlushNanos = nowNanos + batchGapNanos();
     sendPinned(nowNanos);
-    Link choice = router.choice();
-    while (!unpinned.isEmpty() && choice != null && choice.takesCalls()) {
+    Link choice = router.choice(unpinned);
+    while (choice != null && choice.takesAnyOf(unpinned)) {
       sendBatch(unpinned, choice, nowNanos);
-      choice = router.choice();
+      choice = router.choice(unpinned);
     }
-    for (Link link : links) {
-      link.window.noteHolding(!link.hasRoom(), nowNanos);
-      turnAway(link.pinned, link, nowNanos);
-    }
-    if (choice != null) {
-      turnAway(unpinned, choice, nowNanos);
+    for (Priority priority : Priority.ALL) {
+      for (Link link : links) {
+        Window window = link.window(priority);
+        window.noteHolding(!window.hasRoom(), nowNanos);
+        turnAway(link.pinned, priority, link, nowNanos);
+      }
+      if (choice != null) {
+        turnAway(unpinned, priority, choice, nowNanos);
+      }
     }
   }
 
@@ -193,22 +198,29 @@ public final class Dispatcher {
     }
   }
 
-  private void turnAway(ArrayDeque<Attempt> queue, Link link, long nowNanos) {
-    while (!queue.isEmpty() && link.window.turnsAway(queue.element().startedNanos, nowNanos)) {
+  private void turnAway(Queues queues, Priority priority, Link link, long nowNanos) {
+    ArrayDeque<Attempt> queue = queues.of(priority);
+    Window window = link.window(priority);
+    while (!queue.isEmpty() && window.turnsAway(queue.element().startedNanos, nowNanos)) {
       answer(queue.remove(), link, NO_ROOM);
     }
   }
 
-  private static void sendBatch(ArrayDeque<Attempt> queue, Link link, long nowNanos) {
-    var batch = new ArrayList<TimedCall>(Math.min(queue.size(), MAX_BATCH_CALLS));
-    while (!queue.isEmpty() && batch.size() < MAX_BATCH_CALLS && link.hasRoom()) {
-      Attempt attempt = queue.remove();
-      long timeoutNanos = attempt.deadlineNanos - nowNanos;
-      if (!attempt.ended && timeoutNanos > 0) {
-        assign(attempt, link);
-        attempt.sent = true;
-        link.sent++;
-        batch.add(new TimedCall(attempt.tag, attempt.call, timeoutNanos));
+  private static void sendBatch(Queues queues, Link link, long nowNanos) {
+    var batch = new ArrayList<TimedCall>(Math.min(queues.size(), MAX_BATCH_CALLS));
+    for (Priority priority : Priority.ALL) {
+      ArrayDeque<Attempt> queue = queues.of(priority);
+      Window window = link.window(priority);
+      while (!queue.isEmpty() && batch.size() < MAX_BATCH_CALLS && window.hasRoom()) {
+        Attempt attempt = queue.remove();
+        long timeoutNanos = attempt.deadlineNanos - nowNanos;
+        if (!attempt.ended && timeoutNanos > 0) {
+          assign(attempt, link);
+          attempt.window = window;
+          window.callSent();
+          link.sent++;
+          batch.add(new TimedCall(attempt.tag, attempt.call, timeoutNanos));
+        }
       }
     }
     if (!batch.isEmpty()) {
@@ -225,7 +237,7 @@ public final class Dispatcher {
 
   private void expire(Attempt attempt) {
     long leftNanos = attempt.awaitedUntilNanos - timers.nanos();
-    boolean inGoodHands = attempt.sent && attempt.link != null && attempt.link.hint() != null;
+    boolean inGoodHands = attempt.isSent() && attempt.link != null && attempt.link.hint() != null;
     if (leftNanos > 0 && inGoodHands && !attempt.ended) {
       timers.schedule(Math.min(leftNanos, TICK_NANOS), () -> expire(attempt));
     } else {
@@ -242,7 +254,7 @@ public final class Dispatcher {
   private void abandon(Attempt attempt, Silence ifSent) {
     if (end(attempt)) {
       int node = attempt.link == null ? router.lastTried() : attempt.link.node;
-      attempt.listener.unanswered(node, attempt.sent ? ifSent : Silence.NOT_SENT);
+      attempt.listener.unanswered(node, attempt.isSent() ? ifSent : Silence.NOT_SENT);
     }
   }
 
@@ -254,7 +266,10 @@ public final class Dispatcher {
     open.end(attempt);
     if (attempt.link != null) {
       attempt.link.attempts--;
-      attempt.link.sent -= attempt.sent ? 1 : 0;
+      attempt.link.sent -= attempt.isSent() ? 1 : 0;
+    }
+    if (attempt.window != null) {
+      attempt.window.callEnded();
     }
     return true;
   }
@@ -274,7 +289,7 @@ public final class Dispatcher {
             Math.min(quickestThisTickNanos, link.heardNanos() - attempt.startedNanos);
         answer(attempt, link, reply);
       }
-      if (link.window.isHolding()) {
+      if (link.window(Priority.FRESH).isHolding() || link.window(Priority.OVERDUE).isHolding()) {
         scheduleFlush();
       }
     }
@@ -293,7 +308,7 @@ public final class Dispatcher {
       var refusal = new Reply.Problem(why.code(), lastFailure);
       for (Attempt attempt : open.all()) {
         boolean hopeless = attempt.link == null ? !router.hearsAnyNode() : attempt.link == link;
-        if (turnedAway && hopeless && !attempt.sent) {
+        if (turnedAway && hopeless && !attempt.isSent()) {
           answer(attempt, link, refusal);
         } else if (attempt.link == link) {
           abandon(attempt, Silence.BROKEN);

@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.escrow.api.Code;
 import dev.escrow.api.NodeHint;
+import dev.escrow.api.Priority;
 import dev.escrow.api.Reply;
 import dev.escrow.api.Window;
 import dev.escrow.client.core.Connector.Connection;
 import dev.escrow.client.core.Connector.TimedCall;
-import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,7 @@ final class Link {
   final int node;
 
   /** Attempts that only this node may have. */
-  final ArrayDeque<Attempt> pinned = new ArrayDeque<>();
+  final Queues pinned = new Queues();
 
   /** How many open attempts are pinned to this node or were sent to it. */
   int attempts;
@@ -45,15 +45,16 @@ final class Link {
   /** How many of those were sent. */
   int sent;
 
-  /** Each stream has its own. */
-  Window window;
-
   private final String site;
   private final Connector connector;
   private final Timers timers;
   private final Events events;
 
   private @Nullable Stream stream;
+
+  /** One for each priority. Each stream has its own. */
+  private List<Window> windows;
+
   private int number;
   private long usedNanos;
   private long heardNanos;
@@ -71,7 +72,7 @@ final class Link {
     this.timers = timers;
     this.events = events;
     this.number = node;
-    this.window = new Window(timers.nanos());
+    this.windows = newWindows();
     this.reopenAtNanos = timers.nanos();
     this.failedNanos = reopenAtNanos - MIN_REOPEN_NANOS;
   }
@@ -99,17 +100,26 @@ final class Link {
     return stream == null || stream.stalled ? null : stream.hint;
   }
 
-  /** Whether a batch can be written, though the node may be stalled. */
-  boolean takesCalls() {
-    return stream != null && stream.hint != null && hasRoom() && !stream.connection.congested();
+  /** Whether some of these can be written, though the node may be stalled. */
+  boolean takesAnyOf(Queues queues) {
+    for (Priority priority : Priority.ALL) {
+      if (!queues.of(priority).isEmpty() && window(priority).hasRoom()) {
+        return stream != null && stream.hint != null && !stream.connection.congested();
+      }
+    }
+    return false;
   }
 
   boolean canSendPinned() {
-    return !pinned.isEmpty() && takesCalls();
+    return takesAnyOf(pinned);
   }
 
-  boolean hasRoom() {
-    return window.hasRoom(sent);
+  Window window(Priority priority) {
+    return windows.get(priority.ordinal());
+  }
+
+  private List<Window> newWindows() {
+    return Priority.ALL.stream().map(priority -> new Window(priority, timers.nanos())).toList();
   }
 
   boolean lostWithin(long nanos) {
@@ -126,7 +136,7 @@ final class Link {
       return false;
     }
     stream = new Stream();
-    window = new Window(timers.nanos());
+    windows = newWindows();
     usedNanos = timers.nanos();
     return true;
   }
@@ -205,7 +215,7 @@ final class Link {
         clock = new NodeClock(next.nanos(), heardNanos);
       }
       clock.read(next.nanos(), heardNanos);
-      window.steer(next.behindNanos(), sent, heardNanos);
+      windows.forEach(window -> window.steer(next.behind(), heardNanos));
       boolean changed =
           hint == null || stalled || hint.leader() != next.leader() || hint.ready() != next.ready();
       hint = next;

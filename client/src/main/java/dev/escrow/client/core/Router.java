@@ -82,10 +82,10 @@ final class Router {
     }
   }
 
-  /** Where attempts go now, or null if they should wait. */
-  @Nullable Link choice() {
+  /** Where the waiting attempts go now, or null if they should wait. */
+  @Nullable Link choice(Queues waiting) {
     return switch (bestFitness) {
-      case PREFERRED -> leastBusy();
+      case PREFERRED -> leastBusy(waiting);
       case SERVES -> best;
       case LEADERLESS, NOT_READY -> timers.nanos() - lastServedNanos > PATIENCE_NANOS ? best : null;
       case SILENT -> null;
@@ -93,11 +93,11 @@ final class Router {
   }
 
   /** A front that stalls thus gets no more calls, long before it is known to have failed. */
-  private Link leastBusy() {
+  private Link leastBusy(Queues waiting) {
     Link choice = best;
     for (Link front : fronts) {
-      if (front.takesCalls()
-          && (front.sent < choice.sent || !choice.takesCalls())
+      if (front.takesAnyOf(waiting)
+          && (front.sent < choice.sent || !choice.takesAnyOf(waiting))
           && fitness(front) == Fitness.PREFERRED) {
         choice = front;
       }

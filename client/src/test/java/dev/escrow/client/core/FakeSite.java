@@ -1,5 +1,6 @@
 package dev.escrow.client.core;
 
+import dev.escrow.api.Behind;
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
@@ -70,6 +71,11 @@ final class FakeSite implements Connector, Timers {
   @Override
   public long nanos() {
     return nowNanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return nowNanos / MS;
   }
 
   @Override
@@ -177,7 +183,8 @@ final class FakeSite implements Connector, Timers {
       long busyNanos = behindNanos + calls.size() * callNanos;
       busyUntilNanos = nowNanos + busyNanos;
       long clockNanos = nowNanos + busyNanos + clockOffsetNanos;
-      var hint = new NodeHint(site, number, leader, ready, clockNanos, behindNanos, batchGapNanos);
+      Behind behind = Behind.NONE.plus(behindNanos);
+      var hint = new NodeHint(site, number, leader, ready, clockNanos, behind, batchGapNanos);
       schedule(busyNanos + MS, () -> stream.hint(hint));
       for (TimedCall timed : calls) {
         long deadlineNanos = sentNodeNanos + timed.timeoutNanos() - clockOffsetNanos;

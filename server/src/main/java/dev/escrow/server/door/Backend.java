@@ -1,5 +1,6 @@
 package dev.escrow.server.door;
 
+import dev.escrow.api.Behind;
 import dev.escrow.log.ReplicatedLog;
 import dev.escrow.node.Caller;
 import dev.escrow.node.Cluster;
@@ -28,7 +29,7 @@ public interface Backend {
   boolean leads();
 
   /** How long calls now wait here for their turn. */
-  long behindNanos();
+  Behind behind();
 
   void handOver(Runnable done);
 }

@@ -1,5 +1,6 @@
 package dev.escrow.server.door;
 
+import dev.escrow.api.Behind;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
@@ -118,7 +119,7 @@ public final class Lobby {
 
     // Written on the loop.
     private volatile long crossingNanos;
-    private volatile long nodeBehindNanos;
+    private volatile Behind nodeBehind = Behind.NONE;
 
     private volatile boolean hungUp;
 
@@ -185,14 +186,14 @@ public final class Lobby {
       loop.execute(
           () -> {
             crossingNanos = loop.nanos() - leftNanos;
-            nodeBehindNanos = backend.behindNanos();
+            nodeBehind = backend.behind();
             task.run();
           });
     }
 
     /** How long calls now wait to be read, then for the loop, and then for their turn. */
-    public long behindNanos() {
-      return waitedNanos + crossingNanos + nodeBehindNanos;
+    public Behind behind() {
+      return nodeBehind.plus(waitedNanos + crossingNanos);
     }
 
     public int openCalls() {
@@ -252,7 +253,7 @@ public final class Lobby {
           List<Reply> batch = replies;
           answered = new IntArrayList(batch.size());
           replies = new ArrayList<>(batch.size());
-          nodeBehindNanos = backend.behindNanos();
+          nodeBehind = backend.behind();
           thread.execute(() -> deliver(theirTickets, batch));
         }
       }

@@ -183,7 +183,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private void send() {
     View view = lobby.view();
     ReplyBatch batch =
-        replies.take(view.status().leader(), view.ready(), lobby.nanos(), session.behindNanos());
+        replies.take(view.status().leader(), view.ready(), lobby.nanos(), session.behind());
     if (!ended) {
       out.onNext(batch);
       if (!out.isReady()) {
