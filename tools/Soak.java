@@ -9,6 +9,7 @@ import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.bench.cluster.NodeProcess;
 import dev.escrow.bench.wan.Impairment;
 import dev.escrow.client.EscrowClient;
+import dev.escrow.server.config.ClusterFile;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -21,12 +22,19 @@ import org.HdrHistogram.Recorder;
  *   java --enable-native-access=ALL-UNNAMED -cp 'cli/target/lib/*' tools/Soak.java \
  *       NEW_DIR SITE[,SITE] NODES[,NODES] RETENTION_S STEP... > figures.csv
  *
+ * For several machines on a private network, start it on all of them at once, each with its own steps:
+ *
+ *   ... tools/Soak.java NEW_DIR CLUSTER.json NAME[,NAME] STEP... > figures.csv
+ *
+ * A NAME is a node that this machine runs, or `load` for the callers. Figures and faults are then
+ * those of this machine's nodes, so a cut must be a step on every machine.
+ *
  * The steps run in order while the load goes on. Faults strike the first site, and the figures are
  * its own: for each, the most that any of its nodes had.
  *
- *   rate=A[,B]      new IDs a second at each site       wait=SECONDS
+ *   rate=A[,B]      new IDs a second at each site       wait=SECONDS, or until=SECOND of the run
  *   ids=MILLIONS    wait until so many are stored       times=N   do the remaining steps N times
- *   kill=leader|follower|minority                       wipe      empty the killed nodes' disks
+ *   kill=leader|follower|minority|all, youngest first   wipe      empty the killed nodes' disks
  *   restart         the killed nodes                    cut, heal the first site
  *   uncached        from now on, keep the IDs' files out of the page cache (Linux)
  *
@@ -43,6 +51,7 @@ static final Duration PATIENCE = Duration.ofMinutes(10);
 
 final List<Sender> senders = new ArrayList<>();
 final List<NodeProcess> killed = new ArrayList<>();
+final Map<NodeProcess, Long> lastRestart = new HashMap<>();
 final Recorder waitMicros = new Recorder(3);
 final long startNanos = System.nanoTime();
 LocalCluster cluster;
@@ -51,14 +60,20 @@ long retentionSeconds;
 volatile boolean finished;
 
 void main(String[] args) throws Exception {
-  List<String> sites = List.of(args[1].split(","));
-  List<Integer> nodeCounts = Stream.of(args[2].split(",")).map(Integer::valueOf).toList();
-  var layout = new Layout(sites, nodeCounts, Layout.of(sites, 1).rttMillis());
-  retentionSeconds = Long.parseLong(args[3]);
-  cluster = LocalCluster.start(Path.of(args[0]), layout, retentionSeconds, LocalCluster.Extra.LOAD);
+  boolean spread = args[1].endsWith(".json");
+  List<String> names = new ArrayList<>(List.of(args[spread ? 2 : 1].split(",")));
+  boolean loads = !spread || names.remove("load");
+  if (spread) {
+    cluster = LocalCluster.startShare(Path.of(args[0]), ClusterFile.read(Path.of(args[1])), names, LocalCluster.Extra.LOAD);
+  } else {
+    List<Integer> nodeCounts = Stream.of(args[2].split(",")).map(Integer::valueOf).toList();
+    var layout = new Layout(names, nodeCounts, Layout.of(names, 1).rttMillis());
+    cluster = LocalCluster.start(Path.of(args[0]), layout, Long.parseLong(args[3]), LocalCluster.Extra.LOAD);
+  }
+  retentionSeconds = cluster.file().topology().retentionSeconds();
   Thread.setDefaultUncaughtExceptionHandler((_, failure) -> fail(failure.toString()));
-  watched = cluster.nodes(layout.sites().getFirst());
-  for (int number = 0; number < SENDERS_PER_SITE * layout.sites().size(); number++) {
+  watched = cluster.nodes(cluster.layout().sites().getFirst());
+  for (int number = 0; loads && number < SENDERS_PER_SITE * cluster.layout().sites().size(); number++) {
     senders.add(new Sender(number));
   }
   for (Sender sender : senders) {
@@ -66,7 +81,7 @@ void main(String[] args) throws Exception {
   }
   senders.forEach(Thread::start);
   Thread.ofPlatform().daemon().start(this::printFigures);
-  run(List.of(args).subList(4, args.length));
+  run(List.of(args).subList(spread ? 3 : 4, args.length));
   audit();
   cluster.close();
   System.exit(0);
@@ -79,6 +94,7 @@ void run(List<String> steps) throws Exception {
     switch (step[0]) {
       case "rate" -> senders.forEach(s -> s.setRate(Double.parseDouble(step[1].split(",")[s.site])));
       case "wait" -> Thread.sleep(Duration.ofSeconds(Long.parseLong(step[1])));
+      case "until" -> await(() -> System.nanoTime() - startNanos >= Long.parseLong(step[1]) * SECOND);
       case "ids" -> await(() -> metric(watched.getFirst(), "escrow_ids") >= 1e6 * Long.parseLong(step[1]));
       case "kill" -> kill(step[1]);
       case "wipe" -> {
@@ -88,8 +104,7 @@ void run(List<String> steps) throws Exception {
       }
       case "restart" -> restart();
       case "cut" -> {
-        Set<Integer> rest = new HashSet<>(senders.stream().map(s -> s.site).toList());
-        rest.remove(0);
+        Set<Integer> rest = IntStream.range(1, cluster.layout().sites().size()).boxed().collect(Collectors.toSet());
         cluster.injector().add(Impairment.cut(Set.of(0), rest, false));
       }
       case "heal" -> cluster.injector().heal();
@@ -106,16 +121,17 @@ void run(List<String> steps) throws Exception {
 
 void kill(String whom) {
   List<NodeProcess> nodes = new ArrayList<>(watched);
-  Collections.shuffle(nodes);
+  nodes.sort(Comparator.comparing((NodeProcess node) -> lastRestart.getOrDefault(node, 0L)).reversed());
   Set<NodeProcess> leaders = new HashSet<>(nodes.stream().filter(n -> n.endpoint().leads()).toList());
   nodes.sort(Comparator.comparing(node -> leaders.contains(node) == whom.equals("follower")));
-  killed.addAll(nodes.subList(0, whom.equals("minority") ? (nodes.size() - 1) / 2 : 1));
+  killed.addAll(whom.equals("all") ? nodes : nodes.subList(0, whom.equals("minority") ? (nodes.size() - 1) / 2 : 1));
   killed.forEach(NodeProcess::kill);
 }
 
 void restart() {
   long since = System.nanoTime();
   killed.forEach(NodeProcess::restart);
+  killed.forEach(node -> lastRestart.put(node, since));
   await(() -> killed.stream().allMatch(node -> node.endpoint().isReady()));
   note("ready after %.1f s".formatted((System.nanoTime() - since) / 1e9));
   await(() -> killed.stream().allMatch(node -> metric(node, "escrow_id_filters_loading") == 0));
