@@ -50,10 +50,10 @@ final class Checkpoints {
   /** The log on disk grows to about this many intervals before a checkpoint trims it. */
   private static final int INTERVALS_PER_MARGIN = 3;
 
-  /** The archived log is at most these shares of the checkpoint, and of the free space. */
+  /** The archived log is at most these shares of the checkpoint, and of the surplus space. */
   private static final int CHECKPOINT_PER_ARCHIVE = 8;
 
-  private static final int FREE_PER_ARCHIVE = 4;
+  private static final int SURPLUS_PER_ARCHIVE = 4;
 
   record Checkpoint(long number, Manifest manifest) {
     long index() {
@@ -70,6 +70,7 @@ final class Checkpoints {
   private final Segments segments;
   private final long maxIntervalBytes;
   private final long maxArchiveBytes;
+  private final long reserveBytes;
   private final Runnable onDamagedState;
   private final Map<Integer, Loan> loansByPeer = new TreeMap<>();
   private @Nullable Checkpoint latest;
@@ -96,6 +97,7 @@ final class Checkpoints {
     this.segments = segments;
     maxIntervalBytes = settings.checkpointBytes();
     maxArchiveBytes = settings.archiveBytes();
+    reserveBytes = settings.reserveBytes();
     this.onDamagedState = onDamagedState;
   }
 
@@ -396,11 +398,16 @@ final class Checkpoints {
   /**
    * How much older log is kept for peers that were away. Without it, a few minutes' absence could
    * cost a copy of the machine's largest file, which is about an eighth of its checkpoint.
+   *
+   * <p>It is gone a margin before the disk is low. Otherwise it would take room from request IDs,
+   * and its changing size would make a full site take and refuse them by turns.
    */
   private long archiveBytes() {
-    long spareBytes = (segments.archivedBytes() + host.disk().freeBytes()) / FREE_PER_ARCHIVE;
+    long neededBytes = reserveBytes + DiskSpace.ALL.length * marginBytes();
+    long surplusBytes = segments.archivedBytes() + host.disk().freeBytes() - neededBytes;
     long wantedBytes = latest == null ? 0 : latest.manifest().bytes() / CHECKPOINT_PER_ARCHIVE;
-    return Math.min(Math.min(wantedBytes, spareBytes), maxArchiveBytes);
+    return Math.clamp(
+        surplusBytes / SURPLUS_PER_ARCHIVE, 0, Math.min(wantedBytes, maxArchiveBytes));
   }
 
   private List<Manifest.Part> partsOf(long number) {

@@ -35,7 +35,7 @@ class FullDisksTest {
   private int nextJob;
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
+  @ValueSource(longs = {1, 2, 3, 6, 76})
   void aFullSiteTurnsNewIdsAwayAnswersTheRestAndRecoversWhileIdle(long seed) {
     LoneSite site = siteWithSmallDisks(seed, LoneSite.range(0, 5));
     int charged = fill(site);
