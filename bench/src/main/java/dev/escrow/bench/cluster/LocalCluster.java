@@ -141,7 +141,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void launch(Path folder, List<NodeId> ids, List<String> security) throws IOException {
-    var launcher = new Launcher(ids.size(), extras.contains(Extra.LOAD), security);
+    var launcher = new Launcher(Math.max(1, ids.size()), extras.contains(Extra.LOAD), security);
     for (NodeId id : ids) {
       Path home = Files.createDirectories(folder.toAbsolutePath().resolve(file.member(id).name()));
       Shim shim = hasDeepFaults() ? new Shim(shimLibrary.get(), home.resolve("dials")) : null;
