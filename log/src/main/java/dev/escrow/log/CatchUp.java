@@ -117,8 +117,14 @@ final class CatchUp {
     } else if (!entries.more()) {
       stop();
       listener.caughtUp();
-    } else if (syncer.congested()) {
-      syncer.onceSynced(this::askForEntries);
+    } else {
+      askForEntriesOnceUncongested();
+    }
+  }
+
+  private void askForEntriesOnceUncongested() {
+    if (syncer.congested() && !syncer.shortOfDisk()) {
+      host.loop().schedule(RaftLog.TICK_NANOS, this::askForEntriesOnceUncongested);
     } else {
       askForEntries();
     }

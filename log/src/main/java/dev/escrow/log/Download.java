@@ -81,9 +81,17 @@ final class Download {
         .sum();
   }
 
-  /** The size of the files in this node's own checkpoint that the new one has no use for. */
+  /**
+   * The room that deleting this node's state would free: the files of its checkpoint that the new
+   * one has no use for, and those that its machine has written or merged since.
+   */
   long obsoleteBytes() {
-    return own == null ? 0 : own.manifest().bytes() - held.stream().mapToLong(Part::bytes).sum();
+    if (own == null) {
+      return 0;
+    }
+    Set<String> savedNames = own.manifest().parts().stream().map(Part::name).collect(toSet());
+    long heldBytes = held.stream().mapToLong(Part::bytes).sum();
+    return own.manifest().bytes() - heldBytes + machine.workingBytesExcept(savedNames);
   }
 
   /** Keeps the files that are of use, for a node that is about to delete its own checkpoint. */

@@ -219,7 +219,7 @@ final class Leadership {
     if (handOverTicksLeft > 0) {
       handOverTicksLeft--;
       urgeSuccessor();
-    } else if (syncer.shortOfDisk() || slowDiskTicks >= SLOW_DISK_TICKS) {
+    } else if (syncer.congested() || slowDiskTicks >= SLOW_DISK_TICKS) {
       tryHandOver("this node's disk is slow or full");
     } else if (established() && !paused() && replica.members().equals(replica.committedMembers())) {
       changeMembers();

@@ -120,7 +120,7 @@ public final class RaftLog implements ReplicatedLog {
     peers = new Peers(host);
     replica = new Replica(this.founders, this::apply);
     segments = new Segments(host.disk(), settings.segmentBytes());
-    syncer = new Syncer(host, replica, segments, settings.reserveBytes(), this::synced);
+    syncer = new Syncer(host, machine, replica, segments, settings.reserveBytes(), this::synced);
     applier = new Applier(host.loop(), replica, this::settle);
     checkpoints =
         new Checkpoints(host, machine, replica, segments, settings, () -> reload(() -> {}));

@@ -1,5 +1,6 @@
 package dev.escrow.log;
 
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,15 @@ public interface StateMachine {
 
   /** About how much a checkpoint would have to write afresh, however little had changed. */
   long imageBytes();
+
+  /** The size of the machine's working files, other than those that have one of these names. */
+  long workingBytesExcept(Set<String> names);
+
+  /**
+   * Whether too much of what has been applied still waits in memory to be written. The node takes
+   * no more entries meanwhile, so that a slow disk cannot exhaust its memory.
+   */
+  boolean congested();
 
   /**
    * Replaces the state with a checkpoint, this node's or a copy of another's, or with the empty

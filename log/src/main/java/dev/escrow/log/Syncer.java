@@ -16,6 +16,7 @@ final class Syncer {
   private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
   private final Host host;
+  private final StateMachine machine;
   private final Replica replica;
   private final Segments segments;
   private final long reserveBytes;
@@ -32,8 +33,15 @@ final class Syncer {
   private boolean belowReserve;
   private boolean reportedFull;
 
-  Syncer(Host host, Replica replica, Segments segments, long reserveBytes, Runnable onSynced) {
+  Syncer(
+      Host host,
+      StateMachine machine,
+      Replica replica,
+      Segments segments,
+      long reserveBytes,
+      Runnable onSynced) {
     this.host = host;
+    this.machine = machine;
     this.replica = replica;
     this.segments = segments;
     this.reserveBytes = reserveBytes;
@@ -88,7 +96,7 @@ final class Syncer {
 
   /** Whether the node should take no more entries for now. */
   boolean congested() {
-    return shortOfDisk() || replica.unwrittenBytes() > MAX_BACKLOG_BYTES;
+    return shortOfDisk() || replica.unwrittenBytes() > MAX_BACKLOG_BYTES || machine.congested();
   }
 
   long reserveBytes() {

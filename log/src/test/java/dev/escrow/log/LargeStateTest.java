@@ -2,7 +2,9 @@ package dev.escrow.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.world.Wires;
 import java.time.Duration;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,6 +104,23 @@ class LargeStateTest {
     missEntriesAndRecover(missedFiles * ENTRIES_PER_FILE);
 
     assertThat(site.ready(away)).isTrue();
+  }
+
+  /** The node's checkpoint has no outdated file, so deleting only that would free nothing. */
+  @Test
+  void aCopyCountsOnTheRoomOfWorkingFilesToo() {
+    foundAndStopAFollower(new Tally.Bulk(FILE_BYTES, ENTRIES_PER_FILE, Tally.Bulk.ALL));
+    missEntriesAndRecover(0);
+    Wires.Fault unplugged = site.unplug(Set.of(away));
+    for (int round = 0; round < 20; round++) {
+      site.awaitEntries(100);
+    }
+    site.tally(away).writeWorkingFile(3 * FILE_BYTES);
+    site.disk(away).setCapacity(site.disk(away).usedBytes() + FILE_BYTES / 2);
+
+    unplugged.heal();
+
+    site.awaitRecovery();
   }
 
   @Test

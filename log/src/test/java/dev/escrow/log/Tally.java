@@ -21,14 +21,18 @@ import org.jspecify.annotations.Nullable;
 /** One run of a node whose state is how many entries it has applied. It checks what it is told. */
 final class Tally implements StateMachine {
   private static final long SAVE_NANOS = 20_000_000;
+  private static final String WORKING_FILE = "working";
 
   /** Files that are the same on every node: one for each period, of which the last few are kept. */
   record Bulk(int fileBytes, int entriesPerFile, int files) {
     static final Bulk NONE = new Bulk(0, 1, 0);
 
+    /** As the number of files: none is ever dropped. */
+    static final int ALL = -1;
+
     IntStream numbersAt(int count) {
       int end = count / entriesPerFile;
-      return IntStream.range(end - files, end);
+      return IntStream.range(files == ALL ? 0 : end - files, end);
     }
 
     byte[] bytesOf(int number) {
@@ -43,12 +47,14 @@ final class Tally implements StateMachine {
   int restores;
   long verifyNanos = SAVE_NANOS;
   long verifiedBytes;
+  boolean congested;
 
   private final Host host;
   private final History history;
   private final int stateBytes;
   private final Bulk bulk;
   private final Queue<Long> inFlight = new ArrayDeque<>();
+  private long workingBytes;
   private boolean leading;
   private boolean saving;
   private @Nullable String lastFolder;
@@ -99,6 +105,24 @@ final class Tally implements StateMachine {
   @Override
   public long imageBytes() {
     return stateBytes;
+  }
+
+  @Override
+  public long workingBytesExcept(Set<String> names) {
+    return workingBytes;
+  }
+
+  @Override
+  public boolean congested() {
+    return congested;
+  }
+
+  /** Writes a file that no checkpoint holds, as a merge does. The next restore deletes it. */
+  void writeWorkingFile(int bytes) {
+    try (Disk.File file = host.disk().open(WORKING_FILE)) {
+      file.write(0, ByteBuffer.allocate(bytes));
+    }
+    workingBytes = bytes;
   }
 
   @Override
@@ -161,6 +185,10 @@ final class Tally implements StateMachine {
   public void restore(@Nullable String folder) {
     expect(!saving && !leading, "nothing is restored while saving or leading");
     restores++;
+    if (workingBytes > 0) {
+      host.disk().delete(WORKING_FILE);
+      workingBytes = 0;
+    }
     lastFolder = folder;
     count = 0;
     if (folder != null) {

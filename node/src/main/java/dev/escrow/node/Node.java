@@ -40,6 +40,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -599,6 +600,16 @@ public final class Node {
     @Override
     public long imageBytes() {
       return ledger.imageBytes();
+    }
+
+    @Override
+    public long workingBytesExcept(Set<String> names) {
+      return store.workingBytesExcept(names);
+    }
+
+    @Override
+    public boolean congested() {
+      return store.congested();
     }
 
     @Override

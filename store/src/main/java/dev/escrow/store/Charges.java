@@ -32,6 +32,12 @@ final class Charges implements Shelf.Charges {
 
   private static final int TABLE_GROWTH = 4;
 
+  /**
+   * The store is congested while its sealed tables have room for this many charges: four of the
+   * largest by default, which take 180 MB and hold 40 s of the busiest site's IDs.
+   */
+  private static final long MAX_SEALED_CAPACITY = 4 << 20;
+
   /** The table's cache lines are loaded for this many keys at once, so that the misses overlap. */
   private static final int KEYS_AHEAD = 32;
 
@@ -59,6 +65,7 @@ final class Charges implements Shelf.Charges {
   private Runs runs;
   private Table active;
   private Ring<Table> sealed;
+  private long sealedCapacity;
 
   /** The last table that was written. Requests that wait for rights look their keys up again. */
   private @Nullable Table written;
@@ -81,6 +88,7 @@ final class Charges implements Shelf.Charges {
     runs = new Runs(fresh, filters);
     active = new Table(Math.min(FIRST_TABLE_CHARGES, maxTableCharges));
     sealed = new Ring<>();
+    sealedCapacity = 0;
     written = null;
     spare = null;
     awaited = null;
@@ -233,6 +241,10 @@ final class Charges implements Shelf.Charges {
     }
   }
 
+  boolean congested() {
+    return sealedCapacity >= MAX_SEALED_CAPACITY;
+  }
+
   Forecast forecast(long nowSecond) {
     return new Forecast(runs.all(), nowSecond, runs.policy().keptSeconds());
   }
@@ -287,6 +299,7 @@ final class Charges implements Shelf.Charges {
   private void seal() {
     Table full = active;
     sealed.add(full);
+    sealedCapacity += full.capacity();
     int capacity = Math.min(maxTableCharges, full.capacity() * (full.isFull() ? TABLE_GROWTH : 1));
     active = spare != null && spare.capacity() >= capacity ? spare : new Table(capacity);
     active.startAt(full.endPut(), full.digest());
@@ -316,6 +329,7 @@ final class Charges implements Shelf.Charges {
   private void retireOldestSealed() {
     Table unused = written;
     written = sealed.removeFirst();
+    sealedCapacity -= written.capacity();
     if (unused != null) {
       // Tables are large and live long: reusing them spares the loop and the garbage collector.
       int capacity = active.capacity();

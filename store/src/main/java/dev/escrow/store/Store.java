@@ -9,6 +9,7 @@ import dev.escrow.host.Host;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -123,6 +124,21 @@ public final class Store {
    */
   public void prime(IdKind kind, List<Key> ids, Findings findings) {
     chargesByKind.get(kind.ordinal()).prime(ids, findings);
+  }
+
+  /** Whether so many charges wait in memory for the disk that the caller should put no more. */
+  public boolean congested() {
+    for (Charges charges : chargesByKind) {
+      if (charges.congested()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The size of the working files, other than those that a checkpoint calls by these names. */
+  public long workingBytesExcept(Set<String> names) {
+    return workspace.bytesExcept(names);
   }
 
   /** The time is the ledger's. */

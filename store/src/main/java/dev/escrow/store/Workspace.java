@@ -66,6 +66,10 @@ final class Workspace {
     return disk.freeBytes() - keptFreeBytes.getAsLong() - mergingBytes;
   }
 
+  long bytesExcept(Set<String> names) {
+    return files.stream().filter(f -> !names.contains(f.name())).mapToLong(FrameFile::size).sum();
+  }
+
   /** Sets room aside for a merge's output. A negative amount gives it back. */
   void addMergingBytes(long bytes) {
     mergingBytes += bytes;

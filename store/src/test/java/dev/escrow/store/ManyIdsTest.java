@@ -49,6 +49,24 @@ class ManyIdsTest {
   }
 
   @Test
+  void theStoreIsCongestedWhileTooManyChargesWaitForTheDisk() {
+    var rig = new Rig(1, new Store.Settings(1 << 20, 1 << 20, 64, 0));
+    rig.disk.setCapacity(0);
+    long puts = 0;
+    while (!rig.store().congested() && puts < 10_000_000) {
+      rig.charges().put(key(puts++), new Charge(1, 0, 0));
+    }
+    assertThat(puts).isBetween(4_000_000L, 5_300_000L);
+    rig.settle();
+    assertThat(rig.store().congested()).isTrue();
+
+    rig.disk.setCapacity(Long.MAX_VALUE);
+    rig.settle();
+
+    assertThat(rig.store().congested()).isFalse();
+  }
+
+  @Test
   void readsGrowGraduallyAsMemoryShrinksAndAreWhatTheStoreReports() {
     double[][] mostReadsByBits = {{12, 0.02}, {8, 0.2}, {6, 0.7}, {4, 2.5}};
     for (double[] row : mostReadsByBits) {
