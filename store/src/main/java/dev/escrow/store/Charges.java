@@ -142,7 +142,7 @@ final class Charges implements Shelf.Charges {
         addUnlessForgotten(findings, keys.get(i), latest);
       }
     }
-    List<Run> all = older.isEmpty() ? List.of() : runs.all();
+    List<Run> all = older.isEmpty() ? List.of() : runs.since(0);
     if (all.isEmpty()) {
       done.accept(findings);
       return;
@@ -249,6 +249,10 @@ final class Charges implements Shelf.Charges {
     return new Forecast(runs.all(), nowSecond, runs.policy().keptSeconds());
   }
 
+  List<Run> searchedRuns() {
+    return runs.since(0);
+  }
+
   List<Run> runs() {
     return runs.all();
   }
@@ -318,7 +322,7 @@ final class Charges implements Shelf.Charges {
     Extent extent = table.extent();
     RunWriter.write(
         workspace,
-        new RunWriter.Order(extent, table::cursor, Shape.of(extent.puts()).planes(), 0),
+        new RunWriter.Order(extent, table::cursor, Shape.of(extent.puts()).planes(), 0, _ -> {}),
         run -> {
           runs.add(run);
           retireOldestSealed();

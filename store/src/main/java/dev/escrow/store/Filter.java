@@ -12,15 +12,18 @@ import java.util.Arrays;
  * false matches, at 1.1 bits a key. The planes are independent, and a node keeps in memory as many
  * as it has room for.
  *
+ * <p>During a merge, each key is looked up either in the inputs or in the part of the output that
+ * is written. So their filters cover only some partitions, and match no key outside those.
+ *
  * @param planes by plane and then by partition
  */
-record Filter(Shape shape, long[][][] planes) {
+record Filter(Shape shape, long[][][] planes, int firstPartition, int endPartition) {
   /** In a crowded stretch of slots every key matches, whatever the planes. This is measured. */
   private static final double CROWDED_SHARE = 1.5e-4;
 
   /** A filter that matches every key. */
   static Filter empty(Shape shape) {
-    return new Filter(shape, new long[0][][]);
+    return new Filter(shape, new long[0][][], 0, shape.partitions());
   }
 
   /** Which of the 64 slots from its first a key selects. It always selects the first. */
@@ -31,7 +34,7 @@ record Filter(Shape shape, long[][][] planes) {
 
   /** The share of absent keys that it matches. */
   double falseMatches() {
-    return falseMatches(planes.length);
+    return falseMatches(planes.length) * (endPartition - firstPartition) / shape.partitions();
   }
 
   static double falseMatches(int planes) {
@@ -39,17 +42,30 @@ record Filter(Shape shape, long[][][] planes) {
   }
 
   long bytes() {
-    return planes.length * shape.planeBytes();
+    return planes.length
+        * shape.planeBytes()
+        / shape.partitions()
+        * (endPartition - firstPartition);
   }
 
   Filter firstPlanes(int count) {
-    return new Filter(shape, Arrays.copyOf(planes, count));
+    return new Filter(shape, Arrays.copyOf(planes, count), firstPartition, endPartition);
   }
 
   Filter withPlane(long[][] next) {
     long[][][] more = Arrays.copyOf(planes, planes.length + 1);
     more[planes.length] = next;
-    return new Filter(shape, more);
+    return new Filter(shape, more, firstPartition, endPartition);
+  }
+
+  /** Gives up the partitions whose keys are all covered by the filter of a merge's output. */
+  Filter beyond(Filter output) {
+    int first = (int) ((long) output.endPartition * shape.partitions() / output.shape.partitions());
+    long[][][] rest = new long[planes.length][shape.partitions()][];
+    for (int plane = 0; plane < planes.length; plane++) {
+      System.arraycopy(planes[plane], first, rest[plane], first, endPartition - first);
+    }
+    return new Filter(shape, rest, first, endPartition);
   }
 
   /**
@@ -57,8 +73,12 @@ record Filter(Shape shape, long[][][] planes) {
    * The keys are tested a plane at a time and without branches, so that their cache misses overlap.
    */
   int match(long[] highs, long[] selections, int[] matching) {
-    int count = highs.length;
-    Arrays.setAll(matching, position -> position);
+    int count = 0;
+    for (int key = 0; key < highs.length; key++) {
+      int partition = shape.partitionOf(highs[key]);
+      matching[count] = key;
+      count += partition >= firstPartition && partition < endPartition ? 1 : 0;
+    }
     for (int plane = 0; plane < planes.length && count > 0; plane++) {
       long[][] partitions = planes[plane];
       int kept = 0;

@@ -28,10 +28,6 @@ final class Filters {
   private final Workspace workspace;
   private final long budgetBytes;
   private final List<Run> runs = new ArrayList<>();
-
-  /** The runs that merges are writing, whose filters take up memory beside those of the inputs. */
-  private final List<Shape> reserved = new ArrayList<>();
-
   private boolean loading;
 
   Filters(Workspace workspace, long budgetBytes) {
@@ -59,10 +55,6 @@ final class Filters {
     return planes;
   }
 
-  long bytes() {
-    return runs.stream().mapToLong(run -> run.filter().bytes()).sum();
-  }
-
   /** Whether planes that there is room for are still being read, as they are after a restart. */
   boolean isLoading() {
     return loading;
@@ -78,20 +70,17 @@ final class Filters {
     runs.removeAll(removed);
   }
 
-  /** Makes room for a run that is about to be written, and returns how many planes it may keep. */
-  int reserve(Shape shape) {
-    reserved.add(shape);
-    rebalance();
-    return share(shapes(), budgetBytes)[runs.size() + reserved.size() - 1];
-  }
-
-  void addReserved(Run run) {
-    reserved.remove(run.shape());
-    add(List.of(run));
+  /**
+   * How many planes the output of a merge may keep. Its filter grows as those of the inputs shrink,
+   * and being larger it gets no more planes than they have, so it needs no memory set aside.
+   */
+  int planesAfterMerge(List<Run> inputs, Shape output) {
+    Stream<Shape> others = runs.stream().filter(run -> !inputs.contains(run)).map(Run::shape);
+    return share(Stream.concat(Stream.of(output), others).toList(), budgetBytes)[0];
   }
 
   private List<Shape> shapes() {
-    return Stream.concat(runs.stream().map(Run::shape), reserved.stream()).toList();
+    return runs.stream().map(Run::shape).toList();
   }
 
   private void rebalance() {

@@ -44,7 +44,7 @@ final class FrameFile {
 
   private Disk.@Nullable File handle;
   private ByteBuffer unflushed = buffer(0);
-  private long size;
+  private volatile long size;
   private long syncedBytes;
   private boolean unsynced;
   private int users = 1;
@@ -81,6 +81,10 @@ final class FrameFile {
     return size + start;
   }
 
+  private long endOfUnflushed() {
+    return size + unflushed.position();
+  }
+
   boolean wantsFlush() {
     return unflushed.position() + HEADER_BYTES >= STEP_BYTES;
   }
@@ -101,7 +105,7 @@ final class FrameFile {
     workspace.write(
         this::writeUnflushed,
         () -> {
-          size += unflushed.position();
+          size = endOfUnflushed();
           unflushed.clear();
           done.run();
         });
@@ -112,7 +116,7 @@ final class FrameFile {
     if (!workspace.writeNow(this::writeUnflushed)) {
       return false;
     }
-    size += unflushed.position();
+    size = endOfUnflushed();
     unflushed = buffer(0);
     unsynced = true;
     return true;

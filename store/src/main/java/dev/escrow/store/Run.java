@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * its first key, so the fences tell which one page to read for a key.
  *
  * <p>The fences and some planes are kept in memory, as {@link Filters} decides. A run gives the
- * same answers without them, at the price of more reads. Any thread may look a key up.
+ * same answers without them, at the price of more reads. Any thread may {@link #read}.
  */
 final class Run {
   private final FrameFile file;
@@ -24,7 +24,7 @@ final class Run {
   private final Shape shape;
   private final List<Page.Range> partitions;
   private volatile int @Nullable [][] fences;
-  private volatile Filter filter;
+  private Filter filter;
 
   Run(FrameFile file, Extent extent, List<Page.Range> partitions) {
     this.file = file;

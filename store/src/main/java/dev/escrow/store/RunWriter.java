@@ -18,8 +18,14 @@ final class RunWriter {
    *
    * @param residentPlanes how many planes of its filter the run starts with in memory
    * @param durationNanos the time over which to spread the work
+   * @param onProgress is given the readable part of the run, each time that it grows by a partition
    */
-  record Order(Extent extent, Supplier<Cursor> source, int residentPlanes, long durationNanos) {}
+  record Order(
+      Extent extent,
+      Supplier<Cursor> source,
+      int residentPlanes,
+      long durationNanos,
+      Consumer<Run> onProgress) {}
 
   private final Workspace workspace;
   private final FrameFile file;
@@ -34,6 +40,7 @@ final class RunWriter {
   private final long[][][] planes;
   private boolean chargesLeft;
   private long chargesWritten;
+  private int readablePartitions;
 
   // Of the partition that is being written.
   private int partition;
@@ -65,11 +72,20 @@ final class RunWriter {
         this::addFrames,
         complete -> {
           if (complete) {
+            check(!chargesLeft, "a run's charges are in the order of their keys");
             file.finish(() -> done.accept(toRun()));
           } else {
-            file.flush(() -> workspace.after(pauseNanos(), () -> step(done)));
+            file.flush(() -> flushed(done));
           }
         });
+  }
+
+  private void flushed(Consumer<Run> done) {
+    if (partition > readablePartitions) {
+      readablePartitions = partition;
+      order.onProgress.accept(toRun());
+    }
+    workspace.after(pauseNanos(), () -> step(done));
   }
 
   private long pauseNanos() {
@@ -137,11 +153,11 @@ final class RunWriter {
     }
   }
 
+  /** The partitions that are complete. Their fences and planes are shared, and never change. */
   private Run toRun() {
-    check(!chargesLeft, "a run's charges are in the order of their keys");
-    var run = new Run(file, order.extent, partitions);
+    var run = new Run(file, order.extent, List.copyOf(partitions));
     run.keep(fences);
-    run.keep(new Filter(shape, planes));
+    run.keep(new Filter(shape, planes, 0, partition));
     return run;
   }
 }

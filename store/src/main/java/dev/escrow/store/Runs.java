@@ -7,7 +7,11 @@ import dev.escrow.core.Topology;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The charges of one kind that are on disk: their runs, the merging of those, and their expiry. */
 final class Runs {
@@ -21,6 +25,12 @@ final class Runs {
   private final Filters filters;
   private final List<Run> oldestFirst = new ArrayList<>();
   private final Set<Run> beingMerged = new HashSet<>();
+
+  /**
+   * By level, what merges have written so far. Lookups use it in place of the same keys of the
+   * inputs, so that a merge needs no memory for a second filter.
+   */
+  private final Map<Integer, Run> partlyMerged = new TreeMap<>();
 
   /**
    * Each level has one merge at a time, and so have the runs of the newest window, which is last.
@@ -39,11 +49,13 @@ final class Runs {
     return List.copyOf(oldestFirst);
   }
 
-  /** The runs that hold any put from this one on. */
+  /** The runs in which to look for any put from this one on. */
   List<Run> since(long put) {
     return oldestFirst.isEmpty() || oldestFirst.getLast().extent().endPut() <= put
         ? List.of()
-        : oldestFirst.stream().filter(run -> run.extent().endPut() > put).toList();
+        : Stream.concat(oldestFirst.stream(), partlyMerged.values().stream())
+            .filter(run -> run.extent().endPut() > put)
+            .toList();
   }
 
   MergePolicy policy() {
@@ -124,11 +136,15 @@ final class Runs {
     levelIsMerging[level] = true;
     beingMerged.addAll(inputs);
     workspace.addMergingBytes(bytesOf(inputs));
-    Shape shape = Shape.of(extent.puts());
+    int planes = filters.planesAfterMerge(inputs, Shape.of(extent.puts()));
     long durationNanos = SECONDS.toNanos(extent.lastSecond() - extent.firstSecond()) / MERGE_SPEED;
+    Consumer<Run> usePart =
+        part -> {
+          partlyMerged.put(level, part);
+          inputs.forEach(input -> input.keep(input.filter().beyond(part.filter())));
+        };
     var order =
-        new RunWriter.Order(
-            extent, () -> new MergeCursor(inputs), filters.reserve(shape), durationNanos);
+        new RunWriter.Order(extent, () -> new MergeCursor(inputs), planes, durationNanos, usePart);
     RunWriter.write(
         workspace,
         order,
@@ -136,11 +152,12 @@ final class Runs {
           int first = oldestFirst.indexOf(inputs.getFirst());
           oldestFirst.subList(first, first + inputs.size()).clear();
           oldestFirst.add(first, merged);
+          partlyMerged.remove(level);
           levelIsMerging[level] = false;
           inputs.forEach(beingMerged::remove);
           workspace.addMergingBytes(-bytesOf(inputs));
           discard(inputs);
-          filters.addReserved(merged);
+          filters.add(List.of(merged));
           tidy();
         });
   }

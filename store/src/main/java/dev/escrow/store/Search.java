@@ -24,6 +24,13 @@ final class Search {
   /** This many tests of a key against a filter take about as long as a hand-off and its return. */
   private static final int MAX_TESTS_ON_LOOP = 2_048;
 
+  /** A run with the filter that it had when the search began, since a merge narrows filters. */
+  private record Probe(Run run, Filter filter) {
+    static List<Probe> of(List<Run> runs) {
+      return runs.stream().map(run -> new Probe(run, run.filter())).toList();
+    }
+  }
+
   /** A run whose filter matches the key. */
   private record Match(Key key, Run run) {}
 
@@ -60,20 +67,21 @@ final class Search {
       Consumer<Map<Key, Charge>> done) {
     runs.forEach(run -> run.file().retain());
     var search = new Search(workspace, counts, runs, done);
+    List<Probe> probes = Probe.of(runs);
     if (keys.size() * runs.size() <= MAX_TESTS_ON_LOOP) {
-      search.take(new Outcome(0, List.of(), match(runs, keys)));
+      search.take(new Outcome(0, List.of(), match(probes, keys)));
       return;
     }
     long fitting = (long) (READS_PER_TASK / falseMatches(runs));
     for (List<Key> some : split(keys, Math.clamp(fitting, MIN_KEYS_PER_TASK, MAX_KEYS_PER_TASK))) {
-      search.submit(() -> readUnlessMany(match(runs, some)));
+      search.submit(() -> readUnlessMany(match(probes, some)));
     }
   }
 
   /** Looks one key up at once, and makes the loop wait for any reads. */
   static @Nullable Charge onLoop(Workspace workspace, ReadCounts counts, List<Run> runs, Key key) {
     try {
-      Outcome outcome = read(match(runs, List.of(key)));
+      Outcome outcome = read(match(Probe.of(runs), List.of(key)));
       counts.onLoop += outcome.reads;
       return outcome.hits.stream().reduce(Hit::orNewer).map(Hit::charge).orElse(null);
     } catch (MalformedException damage) {
@@ -112,7 +120,7 @@ final class Search {
     }
   }
 
-  private static List<Match> match(List<Run> runs, List<Key> keys) {
+  private static List<Match> match(List<Probe> probes, List<Key> keys) {
     long[] highs = new long[keys.size()];
     long[] selections = new long[keys.size()];
     for (int i = 0; i < highs.length; i++) {
@@ -121,10 +129,10 @@ final class Search {
     }
     int[] matching = new int[highs.length];
     List<Match> matches = new ArrayList<>();
-    for (Run run : runs) {
-      int count = run.filter().match(highs, selections, matching);
+    for (Probe probe : probes) {
+      int count = probe.filter.match(highs, selections, matching);
       for (int i = 0; i < count; i++) {
-        matches.add(new Match(keys.get(matching[i]), run));
+        matches.add(new Match(keys.get(matching[i]), probe.run));
       }
     }
     return matches;

@@ -1,6 +1,7 @@
 package dev.escrow.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
@@ -52,14 +53,9 @@ public record Sizing(double idsPerSecond, long keptSeconds) {
       keys = Math.ceilDiv(keys, MergePolicy.WINDOWS_PER_LEVEL);
       shapes.addAll(Collections.nCopies(MergePolicy.WINDOWS_PER_LEVEL, Shape.of(keys)));
     }
-    int searched = shapes.size();
-    shapes.add(Shape.of(generationIds()));
-    int[] planes = Filters.share(shapes, filterBytes);
-    double reads = 0;
-    for (int run = 0; run < searched; run++) {
-      reads += Filter.falseMatches(planes[run]);
-    }
-    return reads;
+    return Arrays.stream(Filters.share(shapes, filterBytes))
+        .mapToDouble(Filter::falseMatches)
+        .sum();
   }
 
   public boolean fitsMemory(long filterBytes) {

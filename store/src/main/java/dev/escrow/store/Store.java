@@ -143,7 +143,8 @@ public final class Store {
 
   /** The time is the ledger's. */
   public Usage usage(long nowSecond, long freeDiskBytes) {
-    Forecast forecast = chargesByKind.get(IdKind.REDEMPTION.ordinal()).forecast(nowSecond);
+    Charges redemptions = chargesByKind.get(IdKind.REDEMPTION.ordinal());
+    Forecast forecast = redemptions.forecast(nowSecond);
     return new Usage(
         chargesByKind.stream().mapToLong(Charges::size).sum(),
         forecast.idsPerSecond(),
@@ -152,9 +153,12 @@ public final class Store {
             .mapToLong(run -> run.file().size())
             .sum(),
         forecast.secondsToGrowBy(freeDiskBytes),
-        filters.bytes(),
+        chargesByKind.stream()
+            .flatMap(charges -> charges.searchedRuns().stream())
+            .mapToLong(run -> run.filter().bytes())
+            .sum(),
         settings.filterBytes(),
-        Search.falseMatches(forecast.oldestFirst()),
+        Search.falseMatches(redemptions.searchedRuns()),
         filters.isLoading(),
         reads.offLoop,
         reads.onLoop);
