@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * Copies what this node lacks from one peer, outside Raft: committed entries, preceded by a
  * checkpoint if the peer no longer has them all. Whatever is committed is the same everywhere, so
  * any peer will do. On any trouble it simply stops, and the leader names a source again.
+ *
+ * <p>Commits may wait for the source, so a checkpoint is fetched at a limited rate while the site
+ * commits. Entries are not limited, since this node must gain on the log at any load.
  */
 final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
@@ -30,6 +33,12 @@ final class CatchUp {
 
   /** An unfinished copy that nothing has resumed for ten minutes is deleted. */
   private static final int ABANDON_TICKS = 1200 * REPEAT_EVERY_TICKS;
+
+  /** 50 MB a second, which is 15 times the log's growth at 107,000 IDs a second. */
+  private static final long NANOS_PER_BYTE = 20;
+
+  /** A site that has committed nothing for this long is idle, or is waiting for this node. */
+  private static final long IDLE_NANOS = 100_000_000;
 
   interface Listener {
     /** Takes committed entries, or returns false if the node has no more use for them. */
@@ -52,6 +61,9 @@ final class CatchUp {
   private long ticket;
   private @Nullable Request unanswered;
   private long waitedTicks;
+  private long askedNanos;
+  private long siteCommitIndex;
+  private long siteCommitNanos;
   private @Nullable Copy copy;
 
   CatchUp(
@@ -80,6 +92,14 @@ final class CatchUp {
     if (!active()) {
       source = peer;
       askForEntries();
+    }
+  }
+
+  /** Notes how far the leader says that the site has committed. */
+  void hearOfCommit(long index) {
+    if (index > siteCommitIndex) {
+      siteCommitIndex = index;
+      siteCommitNanos = host.loop().nanos();
     }
   }
 
@@ -184,6 +204,7 @@ final class CatchUp {
     }
     unanswered = request;
     waitedTicks = 0;
+    askedNanos = host.loop().nanos();
     peers.send(source, request);
   }
 
@@ -245,7 +266,18 @@ final class CatchUp {
     }
 
     void write(byte[] bytes) {
-      download.write(Checkpoints.folder(number), bytes, this::proceed, this::fail);
+      download.write(
+          Checkpoints.folder(number), bytes, () -> proceedAfter(bytes.length), this::fail);
+    }
+
+    private void proceedAfter(int chunkBytes) {
+      long now = host.loop().nanos();
+      long waitNanos = askedNanos + chunkBytes * NANOS_PER_BYTE - now;
+      if (waitNanos > 0 && now - siteCommitNanos < IDLE_NANOS) {
+        host.loop().schedule(waitNanos, this::proceed);
+      } else {
+        proceed();
+      }
     }
 
     private void fail(RuntimeException failure) {

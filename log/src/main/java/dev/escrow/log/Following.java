@@ -86,6 +86,7 @@ final class Following {
     courier = broughtBy;
     leaderTerm = append.term();
     silentTicks = 0;
+    catchUp.hearOfCommit(append.commitIndex());
     // Usually the disk can work while earlier entries are applied. But a frame that changes the
     // members must wait to record its commit, so that a restart finds one change open at most.
     if (stretch.entries().size() == 1 && replica.members().equals(replica.committedMembers())) {

@@ -123,6 +123,23 @@ class LargeStateTest {
     site.awaitRecovery();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyIsLimitedToFiftyMegabytesASecondOnlyWhileTheSiteCommits(boolean loaded) {
+    int fileBytes = 50_000_000;
+    foundAndStopAFollower(new Tally.Bulk(fileBytes, Integer.MAX_VALUE, 1));
+    site.awaitEntries(1500);
+    site.wipeAndRestart(away);
+    site.loaded = loaded;
+
+    site.awaitMillis("the copy begins", () -> fetchedBytes > 100_000);
+    long millis = site.awaitMillis("the copy ends", () -> fetchedBytes > fileBytes);
+
+    assertThat(millis).isBetween(loaded ? 950L : 0, loaded ? 1200L : 600);
+    site.loaded = true;
+    site.awaitRecovery();
+  }
+
   @Test
   void aCopyResumesAfterEachLossOfPower() {
     int fileBytes = 48 << 20;
