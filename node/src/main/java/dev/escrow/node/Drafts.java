@@ -29,6 +29,9 @@ final class Drafts {
   /** A leader whose disk takes this long to look up an entry's IDs should hand over. */
   private static final long SLOW_LOOKUP_NANOS = Millis.toNanos(500);
 
+  /** A lookup that takes this long is a large part of a caller's wait. */
+  private static final long LONG_LOOKUP_NANOS = Millis.toNanos(1);
+
   /** IDs for so many entries keep a disk busy. More would only delay the lookups of callers. */
   private static final int ENTRIES_AHEAD = 4;
 
@@ -47,6 +50,7 @@ final class Drafts {
   private List<Frame> takenFrames = List.of();
   private boolean lookingUp;
   private long begunNanos;
+  private long lastLookupNanos;
   private @Nullable Draft ready;
   private Behind behind = Behind.NONE;
 
@@ -90,6 +94,11 @@ final class Drafts {
 
   boolean backlogFillsItsShare() {
     return overdue.size() + bulk.readyIds() >= size.backlogBeside(0);
+  }
+
+  /** Whether the next draft should begin while the last entry is still being committed. */
+  boolean shouldOverlap() {
+    return lastLookupNanos >= LONG_LOOKUP_NANOS || backlogFillsItsShare();
   }
 
   /** Starts the lookups for frames that have come, or that there is now room for. */
@@ -207,10 +216,11 @@ final class Drafts {
   }
 
   /** Hands over the draft whose IDs have been looked up, if there is one. */
-  @Nullable Draft takeReady() {
+  @Nullable Draft takeReady(long nowNanos) {
     Draft draft = ready;
     if (draft != null) {
       ready = null;
+      lastLookupNanos = nowNanos - begunNanos;
       takenFrames = List.of();
     }
     return draft;

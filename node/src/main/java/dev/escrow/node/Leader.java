@@ -316,7 +316,7 @@ final class Leader {
 
   private void proposeSoon() {
     boolean full = drafts.freshCallsFillAnEntry();
-    int unhurried = Math.max(usualInFlight, drafts.backlogFillsItsShare() ? 2 : 1);
+    int unhurried = Math.max(usualInFlight, drafts.shouldOverlap() ? 2 : 1);
     if (proposalScheduled
         || drafts.isLookingUp()
         || inFlight.size() >= (full ? entrySize.mostInFlight() : unhurried)) {
@@ -337,7 +337,7 @@ final class Leader {
       return;
     }
     long now = noticeStall();
-    Drafts.Draft draft = drafts.takeReady();
+    Drafts.Draft draft = drafts.takeReady(now);
     if (draft != null) {
       append(draft, now);
     } else {

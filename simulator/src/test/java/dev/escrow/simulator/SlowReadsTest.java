@@ -8,6 +8,7 @@ import dev.escrow.api.Reply;
 import dev.escrow.store.Store;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +55,26 @@ class SlowReadsTest {
     site.pass(1000);
 
     assertThat(List.of(first.join(), retry.join())).containsExactly(yes(false), yes(true));
+  }
+
+  /**
+   * A lookup takes two rounds of reads. If it and the commit took turns, calls would wait 49 ms.
+   */
+  @Test
+  void theNextLookupRunsWhileTheLastEntryIsCommitted() {
+    LoneSite site = withJobs(3);
+    delayReads(site, site.leader(), 10);
+    site.members().forEach(node -> site.disk(node).slowDown(9_000_000));
+    var waitsNanos = new LongSummaryStatistics();
+    for (int job = 0; job < 500; job++) {
+      long sentNanos = site.world.nanos();
+      var _ =
+          site.send(site.leader(), LoneSite.job(job))
+              .thenRun(() -> waitsNanos.accept(site.world.nanos() - sentNanos));
+      site.pass(3);
+    }
+
+    assertThat(waitsNanos.getAverage()).isLessThan(45_000_000);
   }
 
   @Test
