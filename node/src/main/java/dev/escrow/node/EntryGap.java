@@ -12,7 +12,15 @@ import dev.escrow.host.Loop;
  */
 final class EntryGap {
   private static final long REST_NANOS = Millis.toNanos(3);
-  private static final long LONGEST_NANOS = Millis.toNanos(12);
+
+  /** A burst finds the gap as it was before, since idleness is known only a moment later. */
+  private static final long SHORTEST_NANOS = Millis.toNanos(2);
+
+  /** A request that needs other sites waits for several entries, so the gap has a limit. */
+  private static final long LONGEST_NANOS = Millis.toNanos(8);
+
+  private static final long LARGE_SITE_LONGEST_NANOS = Millis.toNanos(12);
+  private static final int LARGE_SITE_NODES = 8;
   private static final long BRISK_NANOS_PER_NODE = 80_000;
 
   private final Loop loop;
@@ -34,12 +42,22 @@ final class EntryGap {
     return dueNanos;
   }
 
+  /** A large site's commit is mostly travel through its relays, which calls need not sit out. */
+  int mostInFlight() {
+    return isLarge() ? 3 : 1;
+  }
+
+  private boolean isLarge() {
+    return nodes >= LARGE_SITE_NODES;
+  }
+
   /** An entry that is a little late does not delay the next, since followers time calls by it. */
   void entryBegan(long nowNanos) {
+    long longestNanos = isLarge() ? LARGE_SITE_LONGEST_NANOS : LONGEST_NANOS;
     nanos =
         loop.hasSpareProcessors()
             ? BRISK_NANOS_PER_NODE * nodes
-            : (long) Math.min(REST_NANOS / loop.idleProcessors(), (double) LONGEST_NANOS);
+            : Math.clamp((long) (REST_NANOS / loop.idleProcessors()), SHORTEST_NANOS, longestNanos);
     long lateNanos = nowNanos - dueNanos;
     dueNanos = nanos + (lateNanos >= 0 && lateNanos < nanos / 2 ? dueNanos : nowNanos);
   }

@@ -31,10 +31,6 @@ final class Leader {
   /** How long receipts and IDs wait for an entry that is needed anyway. */
   private static final long LEISURE_NANOS = Millis.toNanos(50);
 
-  /** A large site's commit is mostly travel through its relays, which calls need not sit out. */
-  private static final int LARGE_SITE_IN_FLIGHT = 3;
-
-  private static final int LARGE_SITE_NODES = 8;
   private static final long STALL_NANOS = Millis.toNanos(40);
 
   /**
@@ -65,7 +61,6 @@ final class Leader {
   private final Sightings sightings;
   private final ReplicaComparison replicas;
   private final EntryGap entryGap;
-  private final int usualInFlight;
   private final EntrySize entrySize = new EntrySize();
   private final Encoder out = new Encoder();
 
@@ -111,9 +106,7 @@ final class Leader {
     self = host.self().site();
     sites = cluster.topology().size();
     term = log.term();
-    int nodes = cluster.members().get(self).size();
-    entryGap = new EntryGap(loop, nodes);
-    usualInFlight = nodes < LARGE_SITE_NODES ? 1 : LARGE_SITE_IN_FLIGHT;
+    entryGap = new EntryGap(loop, cluster.members().get(self).size());
     inbox = new Inbox(self, sites, ledger);
     drafts = new Drafts(loop, store, attempts, inbox, entrySize, this::proposeSoon);
     ticketing = new Ticketing(ledger, attempts, recent, this::enqueue);
@@ -316,7 +309,7 @@ final class Leader {
 
   private void proposeSoon() {
     boolean full = drafts.freshCallsFillAnEntry();
-    int unhurried = Math.max(usualInFlight, drafts.shouldOverlap() ? 2 : 1);
+    int unhurried = Math.max(entryGap.mostInFlight(), drafts.shouldOverlap() ? 2 : 1);
     if (proposalScheduled
         || drafts.isLookingUp()
         || inFlight.size() >= (full ? entrySize.mostInFlight() : unhurried)) {

@@ -33,7 +33,7 @@ final class IdleProcessors {
   private synchronized void read() {
     double load = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
     if (load >= 0) {
-      busyShare = (busyShare + Math.min(load, 1)) / 2;
+      busyShare = Math.min(1, Math.max(load, (busyShare + load) / 2)); // A burst counts at once.
     }
   }
 }
