@@ -533,6 +533,8 @@ public final class Node {
       recent.answered(ticket, answer);
       if (leader != null) {
         leader.answered(ticket, answer);
+      } else {
+        forwarding.answered(ticket, answer);
       }
     }
 
@@ -558,10 +560,16 @@ public final class Node {
     @Override
     public void apply(byte[] entry) {
       if (leader != null) {
-        leader.applyCommitted();
+        forwarding.committed();
+        loop.execute(leader::applyCommitted); // Behind the tasks that send the notices.
       } else {
         follow(new Decoder(entry));
       }
+    }
+
+    @Override
+    public boolean callersWait() {
+      return !attempts.isEmpty();
     }
 
     private void follow(Decoder in) {
@@ -572,8 +580,9 @@ public final class Node {
         clockAlarm.raise(
             "this node's clock and its leader's differ by over an hour; set them right");
       }
-      recent.applying(
-          in.all(() -> RecentCharges.Run.decode(in)), ledger.nextTicket(), loop.nanos());
+      List<RecentCharges.Run> runs = in.all(() -> RecentCharges.Run.decode(in));
+      recent.applying(runs, ledger.nextTicket(), loop.nanos());
+      forwarding.applying(runs, ledger.nextTicket());
       ledger.apply(entry);
     }
 
