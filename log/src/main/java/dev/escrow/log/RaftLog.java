@@ -391,26 +391,6 @@ public final class RaftLog implements ReplicatedLog {
     following.answer(append);
   }
 
-  @Override
-  public long commitIndex() {
-    return consensus.commitIndex();
-  }
-
-  @Override
-  public void noticeCommit(long index) {
-    if (!loading
-        && leadership == null
-        && following.leader() != NOBODY
-        && replica.last().term() == replica.term()
-        && index > consensus.commitIndex()) {
-      long known = Math.min(index, replica.lastIndex());
-      consensus.follow(
-          following.leader(),
-          new Append(replica.term(), known, Stretch.emptyAfter(replica.last())));
-      settle();
-    }
-  }
-
   private void heardLeader(int node) {
     heardNanos = host.loop().nanos();
     elections.heardLeader(node);
@@ -523,7 +503,6 @@ public final class RaftLog implements ReplicatedLog {
     return leadership == null
         && isSteady()
         && following.awaitsSync()
-        && !machine.callersWait()
         && consensus.commitIndex() == replica.committed().index() + 1;
   }
 

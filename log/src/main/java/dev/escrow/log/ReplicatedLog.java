@@ -41,11 +41,6 @@ public interface ReplicatedLog {
 
   long term();
 
-  long commitIndex();
-
-  /** The leader of the current term says that the log is committed this far. */
-  void noticeCommit(long index);
-
   /** How long a follower has heard nothing from a leader; a healthy one speaks every 25 ms. */
   long leaderSilenceNanos();
 

@@ -10,11 +10,6 @@ public interface StateMachine {
   /** Applies the next entry, which a true majority of the site's nodes has synced. */
   void apply(byte[] entry);
 
-  /** Whether callers at this node wait for it to apply entries. */
-  default boolean callersWait() {
-    return false;
-  }
-
   /**
    * Saves the state as it is now into files under {@code folder}, which never change afterwards. It
    * works in the background while entries go on being applied, and calls {@code done} once the

@@ -36,12 +36,6 @@ final class Forwarding {
   private static final int ANSWERS = 2;
   private static final int MAX_BATCH = 8192;
 
-  /** Without a notice, a follower learns of a commit only with the next entry. */
-  private static final boolean NOTICES = !Boolean.getBoolean("escrow.noCommitNotice");
-
-  private static final long ACTIVE_NANOS = Millis.toNanos(30);
-  private static final long STEER_EVERY_NANOS = Millis.toNanos(50);
-
   /** A message costs the leader as much as dozens of calls, so more followers take turns. */
   private static final int SENDERS_PER_ENTRY = 8;
 
@@ -67,9 +61,6 @@ final class Forwarding {
 
   /** Those that were with an earlier leader, whose last answers may trail the news of its end. */
   private final Map<Long, Attempt> orphans = new HashMap<>();
-
-  /** Those in the entry that is being applied, by ticket. */
-  private final Map<Long, Attempt> applying = new HashMap<>();
 
   private boolean flushScheduled;
   private long gapNanos;
@@ -193,13 +184,11 @@ final class Forwarding {
         Behind behind = Throttle.decodeBehind(in);
         long nextGapNanos = in.count();
         long nextSlotNanos = in.word();
-        long commitIndex = in.count();
         List<News> answers = in.all(() -> News.decode(in));
         if (current) {
           gapNanos = nextGapNanos;
           slotNanos = nextSlotNanos;
           receiveAnswers(leaderNanos, behind, answers);
-          log.noticeCommit(commitIndex);
         } else {
           receiveLastAnswers(answers);
         }
@@ -216,7 +205,6 @@ final class Forwarding {
     Follower follower = followers.computeIfAbsent(from, _ -> new Follower(from, now - sentNanos));
     follower.transitNanos += (now - sentNanos - follower.transitNanos) / SMOOTHED_BATCHES;
     sendersThisTick.set(from);
-    follower.heardNanos = now;
     if (batch.isEmpty()) {
       follower.flush();
     }
@@ -269,40 +257,6 @@ final class Forwarding {
     }
   }
 
-  /** At the leader, before it applies an entry. */
-  void committed() {
-    long now = host.loop().nanos();
-    for (Follower follower : followers.values()) {
-      if (now - follower.heardNanos < ACTIVE_NANOS
-          && (NOTICES || now - follower.toldNanos > STEER_EVERY_NANOS)) {
-        follower.flush();
-      }
-    }
-  }
-
-  /** At a follower, before it applies an entry. */
-  void applying(List<RecentCharges.Run> runs, long firstTicket) {
-    applying.clear();
-    long ticket = firstTicket;
-    for (RecentCharges.Run run : runs) {
-      for (long i = 0; i < run.length() && !sent.isEmpty(); i++) {
-        Attempt attempt = sent.get(run.firstNumber() + i);
-        if (attempt != null) {
-          applying.put(ticket + i, attempt);
-        }
-      }
-      ticket += run.length();
-    }
-  }
-
-  void answered(long ticket, Answer answer) {
-    Attempt attempt = applying.remove(ticket);
-    if (attempt != null) {
-      sent.remove(attempt.number);
-      attempts.answer(attempt, answer);
-    }
-  }
-
   private void send(int node, Encoder message) {
     host.network().send(new NodeId(host.self().site(), node), Channel.CALLS, message.take());
   }
@@ -314,9 +268,6 @@ final class Forwarding {
 
     /** This node's clock as a batch arrives, less the follower's as it left. */
     private long transitNanos;
-
-    private long heardNanos;
-    private long toldNanos = host.loop().nanos();
 
     Follower(int number, long transitNanos) {
       this.number = number;
@@ -344,9 +295,7 @@ final class Forwarding {
       long extraNanos = Math.min(behind.freshNanos() / 2, MAX_EXTRA_GAP_NANOS);
       Throttle.encode(behind, out)
           .count(gapNanos * Math.max(1, senders / SENDERS_PER_ENTRY) + extraNanos);
-      out.word(dueNanos - transitNanos - gapNanos / GAP_PER_MARGIN)
-          .count(NOTICES ? log.commitIndex() : 0);
-      toldNanos = host.loop().nanos();
+      out.word(dueNanos - transitNanos - gapNanos / GAP_PER_MARGIN);
       send(number, out.all(answers, answered -> answered.encode(out)));
       answers.clear();
     }

@@ -533,8 +533,6 @@ public final class Node {
       recent.answered(ticket, answer);
       if (leader != null) {
         leader.answered(ticket, answer);
-      } else {
-        forwarding.answered(ticket, answer);
       }
     }
 
@@ -560,16 +558,10 @@ public final class Node {
     @Override
     public void apply(byte[] entry) {
       if (leader != null) {
-        forwarding.committed();
-        loop.execute(leader::applyCommitted); // Behind the tasks that send the notices.
+        leader.applyCommitted();
       } else {
         follow(new Decoder(entry));
       }
-    }
-
-    @Override
-    public boolean callersWait() {
-      return !attempts.isEmpty();
     }
 
     private void follow(Decoder in) {
@@ -580,9 +572,8 @@ public final class Node {
         clockAlarm.raise(
             "this node's clock and its leader's differ by over an hour; set them right");
       }
-      List<RecentCharges.Run> runs = in.all(() -> RecentCharges.Run.decode(in));
-      recent.applying(runs, ledger.nextTicket(), loop.nanos());
-      forwarding.applying(runs, ledger.nextTicket());
+      recent.applying(
+          in.all(() -> RecentCharges.Run.decode(in)), ledger.nextTicket(), loop.nanos());
       ledger.apply(entry);
     }
 

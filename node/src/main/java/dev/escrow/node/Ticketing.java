@@ -59,12 +59,6 @@ final class Ticketing {
     if (attempt != null && ticket < firstTicket && wasWithdrawn(attempt, answer)) {
       attempt.ticket = Attempt.NO_TICKET;
       retry.accept(attempt);
-    } else if (attempt != null
-        && ticket >= firstTicket
-        && attempt.source == Attempt.Source.FOLLOWER) {
-      if (!attempt.done) {
-        attempts.drop(attempt); // Its follower answers it.
-      }
     } else if (attempt != null) {
       attempts.answer(attempt, recent.correct(attempt, answer));
     } else if (ticket < firstOwnTicket) {
