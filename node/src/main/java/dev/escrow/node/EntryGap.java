@@ -19,7 +19,7 @@ final class EntryGap {
   /** A request that needs other sites waits for several entries, so the gap has a limit. */
   private static final long LONGEST_NANOS = Millis.toNanos(8);
 
-  private static final long LARGE_SITE_LONGEST_NANOS = Millis.toNanos(12);
+  private static final long LARGE_SITE_LONGEST_NANOS = Millis.toNanos(16);
   private static final int LARGE_SITE_NODES = 8;
   private static final long BRISK_NANOS_PER_NODE = 80_000;
 
