@@ -10,8 +10,11 @@ import java.util.function.Predicate;
 
 /** What a leader knows of the site's other nodes, members or not, and what that adds up to. */
 final class Followers {
-  /** A leader gives up after this long without a majority. */
+  /** After this long without a majority, a leader falls silent so that it can be replaced. */
   private static final int DESERTED_TICKS = 2 * Elections.SILENCE_TICKS;
+
+  /** It gives up only after this long, since its followers may all have stalled on one entry. */
+  private static final int GIVE_UP_TICKS = 36;
 
   static final class Follower {
     long run;
@@ -153,6 +156,10 @@ final class Followers {
 
   boolean deserted() {
     return !hasMajority(follower -> now - follower.countedTick < DESERTED_TICKS);
+  }
+
+  boolean longDeserted() {
+    return !hasMajority(follower -> now - follower.countedTick < GIVE_UP_TICKS);
   }
 
   /** One that is still starting keeps its leader in place, but may be seconds from a commit. */

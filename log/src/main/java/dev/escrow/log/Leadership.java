@@ -143,6 +143,7 @@ final class Leadership {
 
   boolean paused() {
     return handOverTicksLeft > 0
+        || followers.deserted()
         || syncer.congested()
         || replica.lastIndex() - replica.committed().index() >= Consensus.MAX_UNCOMMITTED;
   }
@@ -193,6 +194,17 @@ final class Leadership {
     }
   }
 
+  /**
+   * A leader that has fallen silent speaks to a candidate, since it can evidently hear that one.
+   */
+  void hearCandidate(int node) {
+    if (followers.deserted()) {
+      send(List.of(node), Stretch.emptyAfter(replica.last()));
+    } else {
+      greet(node);
+    }
+  }
+
   /** Lets a node that was removed, and does not know it, find out. */
   void greet(int node) {
     if (!replica.members().contains(node)) {
@@ -210,10 +222,13 @@ final class Leadership {
     followers.tick();
     resendAllowanceBytes = Math.min(0, resendAllowanceBytes) + RESEND_BYTES_PER_TICK;
     recentCommits[(int) (followers.now() % NEAR_TICKS)] = replica.committed().index();
-    if (followers.deserted()) {
+    if (followers.longDeserted()) {
       LOG.info("Giving up the lead of term {}, since no majority answers", term());
       consensus.standDown(term());
       return;
+    }
+    if (followers.deserted()) {
+      return; // Followers that hear it but cannot answer must be free to elect another.
     }
     fanOut.heartbeat(replica.members().and(wanted).nodes(), term(), committedAMomentAgo());
     if (handOverTicksLeft > 0) {

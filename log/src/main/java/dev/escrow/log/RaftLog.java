@@ -346,14 +346,18 @@ public final class RaftLog implements ReplicatedLog {
       case Message.Reports reports -> reports.gathered().forEach(r -> hear(r.node(), r.standing()));
       case Standing standing -> hear(from, standing);
       case Message.Canvass canvass -> {
-        greet(from);
+        if (leadership != null) {
+          leadership.hearCandidate(from);
+        }
         elections.consider(from, canvass);
       }
       case Message.Vote vote -> elections.count(from, vote);
       case Message.Deposed _ -> elections.noteMistake();
       case Message.TakeOver takeOver -> elections.takeOver(from, takeOver);
       case Message.RollCall call -> {
-        greet(from);
+        if (leadership != null) {
+          leadership.greet(from);
+        }
         if (!hasLeft(from)) {
           admission.enter(call.newTerm());
         }
@@ -401,12 +405,6 @@ public final class RaftLog implements ReplicatedLog {
       consensus.standDown(standing.term());
     } else if (leadership != null && standing.term() == leadership.term()) {
       leadership.hear(from, standing);
-    }
-  }
-
-  private void greet(int node) {
-    if (leadership != null) {
-      leadership.greet(node);
     }
   }
 

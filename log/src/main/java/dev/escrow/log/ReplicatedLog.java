@@ -18,7 +18,10 @@ public interface ReplicatedLog {
   /** Proposes an entry, only while this node {@link #leads} and is not {@link #paused}. */
   void append(byte[] entry);
 
-  /** Whether the leader takes no entries for now, because it is handing over or short of disk. */
+  /**
+   * Whether the leader takes no entries for now, because it is handing over, is short of disk or
+   * has no majority.
+   */
   boolean paused();
 
   /**

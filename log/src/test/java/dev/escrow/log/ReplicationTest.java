@@ -107,6 +107,44 @@ class ReplicationTest {
     assertThat(site.log(leader).term()).isEqualTo(term);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void followersThatAllStallAtOnceKeepTheirLeader(int size) {
+    Site site = Site.running(12, size);
+    long term = site.log(site.leader()).term();
+    for (int stall = 0; stall < 5; stall++) {
+      site.followers().forEach(node -> site.machine(node).overwork(800_000_000));
+      site.runMillis(800);
+      assertThat(site.awaitEntries(3)).isLessThan(200);
+    }
+    assertThat(site.log(site.leader()).term()).isEqualTo(term);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void aLeaderThatCanSendButNotHearIsReplacedWithinASecond(int size) {
+    Site site = Site.running(12, size);
+    int leader = site.leader();
+    site.dropping((_, to) -> to == leader);
+    site.runMillis(10);
+    assertThat(site.awaitEntries(3)).isLessThan(990);
+  }
+
+  @Test
+  void aMajorityThatReturnsToASilentLeaderCommitsWithinHalfASecond() {
+    for (int awayMillis = 400; awayMillis < 2_000; awayMillis += 150) {
+      Site site = Site.running(awayMillis, 3);
+      List<Integer> followers = site.followers();
+      site.machine(followers.getFirst()).kill();
+      var away =
+          site.dropping(
+              (from, to) -> from.equals(followers.getLast()) || to.equals(followers.getLast()));
+      site.runMillis(awayMillis);
+      away.heal();
+      assertThat(site.awaitEntries(3)).as("after %d ms", awayMillis).isLessThan(500);
+    }
+  }
+
   @Test
   void aSiteThatKeepsReplacingLiveLeadersLearnsToWaitAndLaterForgets() {
     Site site = Site.running(12, 5);
