@@ -6,8 +6,10 @@ import org.jspecify.annotations.Nullable;
  * What a caller can ask. Any call can be built; {@link #problem} tells whether it is valid.
  *
  * @param awaitsDecision see {@link #awaitingDecision}
+ * @param retry see {@link #asRetry}
  */
-public record Call(Kind kind, String account, String id, long units, boolean awaitsDecision) {
+public record Call(
+    Kind kind, String account, String id, long units, boolean awaitsDecision, boolean retry) {
   /** The most that an account may ever buy, so that JSON readers keep every figure exact. */
   public static final long MAX_UNITS = (1L << 53) - 1;
 
@@ -24,7 +26,7 @@ public record Call(Kind kind, String account, String id, long units, boolean awa
   }
 
   public Call(Kind kind, String account, String id, long units) {
-    this(kind, account, id, units, false);
+    this(kind, account, id, units, false, false);
   }
 
   public static Call purchase(String account, String id, long units) {
@@ -53,7 +55,20 @@ public record Call(Kind kind, String account, String id, long units, boolean awa
    * would otherwise answer {@code unavailable} after 150 ms.
    */
   public Call awaitingDecision() {
-    return new Call(kind, account, id, units, true);
+    return new Call(kind, account, id, units, true, retry);
+  }
+
+  /**
+   * The same call, after an attempt that got no verdict. A site that is short of capacity serves it
+   * after first attempts: see {@link Priority}. The client library marks retries by itself.
+   */
+  public Call asRetry() {
+    return new Call(kind, account, id, units, awaitsDecision, true);
+  }
+
+  /** Whether it is a purchase or a redemption. */
+  public boolean writes() {
+    return kind == Kind.PURCHASE || kind == Kind.REDEEM;
   }
 
   /** What the caller must change, or null if nothing. */
@@ -61,11 +76,10 @@ public record Call(Kind kind, String account, String id, long units, boolean awa
     if (!isAccount(account)) {
       return "an account is 1 to 64 of A-Z, a-z, 0-9, '.', '_' and '-'";
     }
-    boolean takesUnits = kind == Kind.PURCHASE || kind == Kind.REDEEM;
-    if ((takesUnits || kind == Kind.LOOKUP) && !isId(id)) {
+    if ((writes() || kind == Kind.LOOKUP) && !isId(id)) {
       return "a request ID is 1 to 255 visible ASCII characters";
     }
-    if (takesUnits && (units < 1 || units > MAX_UNITS)) {
+    if (writes() && (units < 1 || units > MAX_UNITS)) {
       return "units must be a whole number from 1 to " + MAX_UNITS;
     }
     return null;

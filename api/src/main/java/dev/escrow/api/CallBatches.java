@@ -33,6 +33,7 @@ public final class CallBatches {
         .setId(call.id())
         .setUnits(call.units())
         .setAwaitDecision(call.awaitsDecision())
+        .setRetry(call.retry())
         .setTimeoutMicros((int) Math.max(1, Math.min(timeoutNanos, MAX_TIMEOUT_NANOS) / 1000))
         .build();
   }
@@ -57,6 +58,7 @@ public final class CallBatches {
         String detail = "no kind of call has the number " + message.getKindValue();
         receiver.reject(message.getTag(), new Reply.Problem(Code.INVALID, detail));
       } else {
+        call = message.getRetry() ? call.asRetry() : call;
         receiver.call(
             message.getTag(),
             message.getAwaitDecision() ? call.awaitingDecision() : call,

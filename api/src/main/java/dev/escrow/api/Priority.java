@@ -10,7 +10,10 @@ import java.util.List;
 public enum Priority {
   /** The caller can still be answered in time. */
   FRESH,
-  /** A write whose minted ID is older than the promised wait, so that it is late already. */
+  /**
+   * A write that is late already: a {@linkplain Call#asRetry retry}, or one whose minted ID is
+   * older than the promised wait.
+   */
   OVERDUE;
 
   public static final List<Priority> ALL = List.of(values());
@@ -23,8 +26,10 @@ public enum Priority {
   }
 
   public static Priority of(Call call, long wallMillis) {
-    boolean writes = call.kind() == Call.Kind.REDEEM || call.kind() == Call.Kind.PURCHASE;
-    MintedId id = writes ? MintedId.parse(call.id()) : null;
+    if (call.retry()) {
+      return OVERDUE;
+    }
+    MintedId id = call.writes() ? MintedId.parse(call.id()) : null;
     return id == null ? FRESH : ofMinted(id.millis(), wallMillis);
   }
 }

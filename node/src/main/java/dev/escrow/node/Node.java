@@ -192,7 +192,7 @@ public final class Node {
         origin.caller.reply(offer.tag, new Reply.Problem(Code.INVALID, problem));
         origin.flush();
       }
-      case Submission.Valid(Request request, boolean awaitsDecision) -> {
+      case Submission.Valid(Request request, boolean awaitsDecision, boolean retry) -> {
         var attempt =
             new Attempt(
                 attempts.nextNumber(),
@@ -204,7 +204,9 @@ public final class Node {
                 offer.tag);
         attempt.awaitsDecision = awaitsDecision;
         RequestId id = request.id();
-        if (id != null && id.minted() && !attempt.isRead()) {
+        if (retry) {
+          attempt.priority = Priority.OVERDUE;
+        } else if (id != null && id.minted() && !attempt.isRead()) {
           attempt.priority = Priority.ofMinted(id.mintedMillis(), wallMillis);
         }
         admit(attempt);

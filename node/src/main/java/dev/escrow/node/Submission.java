@@ -4,9 +4,9 @@ import dev.escrow.core.Request;
 
 /** A call that has been checked and fingerprinted, off the node's loop. */
 public sealed interface Submission {
-  record Valid(Request request, boolean awaitsDecision) implements Submission {
+  record Valid(Request request, boolean awaitsDecision, boolean retry) implements Submission {
     public Valid(Request request) {
-      this(request, false);
+      this(request, false, false);
     }
   }
 

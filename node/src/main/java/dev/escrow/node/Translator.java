@@ -54,7 +54,8 @@ public final class Translator {
           case BALANCE -> new Request.Balance(account);
           case LOCAL_BALANCE -> new Request.LocalBalance(account);
         },
-        call.awaitsDecision());
+        call.awaitsDecision(),
+        call.retry());
   }
 
   /** The position of a site, or -1. */
@@ -76,7 +77,7 @@ public final class Translator {
   /** An operator's order about a purchase under an own ID. */
   Submission reconcile(String account, String id, boolean block) {
     Submission prepared = prepare(Call.purchase(account, id, 1));
-    if (!(prepared instanceof Submission.Valid(Request.Purchase purchase, _))) {
+    if (!(prepared instanceof Submission.Valid(Request.Purchase purchase, _, _))) {
       return prepared;
     }
     return purchase.id().minted()

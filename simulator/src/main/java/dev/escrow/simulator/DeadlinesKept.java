@@ -28,7 +28,7 @@ final class DeadlinesKept implements Histories.Reader {
   /** The deadline is on the world's clock. */
   void sent(Call call, long deadlineNanos) {
     if (deadlinesMillis.size() < MAX_IDS
-        && translator.prepare(call) instanceof Submission.Valid(Request.Redeem redeem, _)) {
+        && translator.prepare(call) instanceof Submission.Valid(Request.Redeem redeem, _, _)) {
       deadlinesMillis.put(redeem.id().key(), World.EPOCH_MILLIS + deadlineNanos / 1_000_000);
     }
   }

@@ -107,7 +107,7 @@ final class Insights implements Figures, Histories.Reader {
 
   /** A slow purchase is taken to have waited for its steward, unless it was made there. */
   private boolean neededAnotherSite(Attempt attempt) {
-    if (!(translator.prepare(attempt.call()) instanceof Submission.Valid(Request request, _))) {
+    if (!(translator.prepare(attempt.call()) instanceof Submission.Valid(Request request, _, _))) {
       return false;
     }
     boolean waited =

@@ -44,6 +44,7 @@ public final class Dispatcher {
   private final Router router;
   private final OpenAttempts open;
   private final Queues unpinned = new Queues();
+  private final Unresolved unresolved = new Unresolved();
 
   private boolean flushScheduled;
   private long nextFlushNanos;
@@ -83,9 +84,10 @@ public final class Dispatcher {
       listener.unanswered(node == ANY_NODE ? router.lastTried() : node, Silence.NOT_SENT);
       return;
     }
-    Attempt attempt = open.open(call, deadlineNanos, listener);
+    Attempt attempt =
+        open.open(unresolved.contains(call) ? call.asRetry() : call, deadlineNanos, listener);
     attempt.awaitedUntilNanos = awaitedUntilNanos;
-    Priority priority = Priority.of(call, timers.wallMillis());
+    Priority priority = Priority.of(attempt.call, timers.wallMillis());
     if (node == ANY_NODE) {
       unpinned.of(priority).add(attempt);
     } else {
@@ -126,6 +128,7 @@ public final class Dispatcher {
     timers.schedule(TICK_NANOS, this::tick);
     adjustPace();
     unpinned.forgetEnded();
+    unresolved.forgetOld(timers.nanos());
     router.maintain(!unpinned.isEmpty());
     for (Link link : links) {
       link.pinned.forgetEnded();
@@ -247,12 +250,16 @@ public final class Dispatcher {
 
   private void answer(Attempt attempt, Link from, Reply reply) {
     if (end(attempt)) {
+      if (reply instanceof Reply.Problem problem && problem.code().unresolved()) {
+        unresolved.add(attempt.call, timers.nanos());
+      }
       attempt.listener.answered(from.node, reply);
     }
   }
 
   private void abandon(Attempt attempt, Silence ifSent) {
     if (end(attempt)) {
+      unresolved.add(attempt.call, timers.nanos());
       int node = attempt.link == null ? router.lastTried() : attempt.link.node;
       attempt.listener.unanswered(node, attempt.isSent() ? ifSent : Silence.NOT_SENT);
     }

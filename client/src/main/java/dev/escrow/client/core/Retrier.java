@@ -89,7 +89,6 @@ public final class Retrier {
   /** One call, across its attempts. */
   private final class Effort implements AttemptListener {
     private final Call call;
-    private final boolean writes;
     private final long deadlineNanos;
     private final Consumer<Reply> done;
 
@@ -102,10 +101,9 @@ public final class Retrier {
 
     Effort(Call call, long deadlineNanos, Consumer<Reply> done) {
       this.call = call;
-      this.writes = call.kind() == Call.Kind.PURCHASE || call.kind() == Call.Kind.REDEEM;
       this.deadlineNanos = deadlineNanos;
       this.done = done;
-      this.attemptNanos = writes ? FIRST_WRITE_NANOS : FIRST_READ_NANOS;
+      this.attemptNanos = call.writes() ? FIRST_WRITE_NANOS : FIRST_READ_NANOS;
     }
 
     void attempt() {
@@ -133,7 +131,7 @@ public final class Retrier {
 
     /** A door that turns a retry away, as when a token expires, knows of no earlier attempt. */
     private Reply verdict(Reply.Problem problem) {
-      return writes && mayHaveCounted && OBJECTIONS.contains(problem.code())
+      return call.writes() && mayHaveCounted && OBJECTIONS.contains(problem.code())
           ? new Reply.Problem(
               Code.UNAVAILABLE,
               "it may have counted, and its retry was "
@@ -163,7 +161,7 @@ public final class Retrier {
       detail = why;
       attemptNanos = Math.min(2 * attemptNanos, MAX_ATTEMPT_NANOS);
       long liveNanos = attemptDeadlineNanos + OpenAttempts.EXPIRY_SLACK_NANOS - timers.nanos();
-      rest(Math.max(nextBackoffNanos(), writes ? liveNanos : 0));
+      rest(Math.max(nextBackoffNanos(), call.writes() ? liveNanos : 0));
     }
 
     private long nextBackoffNanos() {

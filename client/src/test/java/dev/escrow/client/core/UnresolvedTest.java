@@ -1,0 +1,41 @@
+package dev.escrow.client.core;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class UnresolvedTest {
+  private final Unresolved unresolved = new Unresolved();
+
+  @Test
+  void knowsMostRetriesOfABusyOutageAndMistakesFewOtherCallsForThem() {
+    IntStream.range(0, 50_000).forEach(job -> unresolved.add(redemption(job), 0));
+
+    assertThat(known(0, 50_000)).isGreaterThan(45_000);
+    assertThat(known(50_000, 100_000)).isLessThan(50);
+    assertThat(unresolved.contains(Call.lookup("acme", "job-49999"))).isFalse();
+  }
+
+  @Test
+  void forgetsAllOnceNoAttemptHasFailedForAWhile() {
+    unresolved.add(redemption(0), 0);
+    unresolved.forgetOld(SECONDS.toNanos(9));
+    assertThat(known(0, 1)).isOne();
+
+    unresolved.forgetOld(SECONDS.toNanos(11));
+    assertThat(known(0, 1)).isZero();
+  }
+
+  private long known(int fromJob, int toJob) {
+    return IntStream.range(fromJob, toJob)
+        .filter(job -> unresolved.contains(redemption(job)))
+        .count();
+  }
+
+  private static Call redemption(int job) {
+    return Call.redeem("acme", "job-" + job, 1);
+  }
+}
