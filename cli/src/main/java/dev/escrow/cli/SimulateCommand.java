@@ -76,7 +76,8 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--machine",
       paramLabel = "KIND",
-      description = "What packets and work cost each node: instant, one-core or two-core.")
+      description =
+          "What packets and work cost each node: instant, one-core, two-core or steady-one-core.")
   String machine = MachineKind.INSTANT.toString();
 
   @Option(names = "--report", paramLabel = "FILE", description = "Write a run's report as JSON.")

@@ -293,12 +293,15 @@ final class Leadership {
 
   /** A follower's committed entries match ours, so there is no need to probe for where it is. */
   private void rescue(int node, Follower follower) {
+    follower.footing = Footing.ADRIFT;
     Stretch missing =
         replica.members().contains(node)
             ? consensus.entriesAfter(node, follower.commitIndex)
             : null;
+    if (missing != null && shouldCopyInstead(node, missing)) {
+      missing = null;
+    }
     if (missing != null && resendAllowanceBytes <= 0) {
-      follower.footing = Footing.ADRIFT;
       return;
     }
     if (missing != null) {
@@ -308,10 +311,25 @@ final class Leadership {
       send(List.of(node), missing);
       return;
     }
-    follower.footing = Footing.ADRIFT;
     if ((established() || followers.now() >= ACQUAINTED_TICKS) && !callersComeFirst()) {
       peers.send(node, new Behind(sourceFor(follower)));
     }
+  }
+
+  /**
+   * A node that has long been away copies from a follower, unless commits need it. Sending it many
+   * entries at once would hold up the leader's callers.
+   */
+  private boolean shouldCopyInstead(int node, Stretch missing) {
+    return missing.bytes() > RESEND_BYTES_PER_TICK
+        && !near(node)
+        && established()
+        && canCommit()
+        && !callersComeFirst();
+  }
+
+  private boolean canCommit() {
+    return 1 + followers.members(followers::healthy).size() >= replica.members().majority();
   }
 
   /**
@@ -319,9 +337,7 @@ final class Leadership {
    * cold. So copies sit out the rush, unless nothing can be committed without them.
    */
   private boolean callersComeFirst() {
-    return afterOutage
-        && followers.now() < RUSH_TICKS
-        && 1 + followers.members(followers::healthy).size() >= replica.members().majority();
+    return afterOutage && followers.now() < RUSH_TICKS && canCommit();
   }
 
   /**

@@ -8,7 +8,9 @@ import java.util.Locale;
 public enum MachineKind {
   INSTANT(Hardware.INSTANT),
   ONE_CORE(Hardware.ONE_CORE),
-  TWO_CORE(Hardware.TWO_CORE);
+  TWO_CORE(Hardware.TWO_CORE),
+  /** It never stalls, so that the slowest waits of a short run are the service's own doing. */
+  STEADY_ONE_CORE(Hardware.ONE_CORE.withoutStalls());
 
   @SuppressWarnings("ImmutableEnumChecker") // A record of numbers.
   private final Hardware hardware;

@@ -44,6 +44,11 @@ public record Hardware(
     return new Hardware(false, nanos, nanos * 1_000 / BYTES_PER_PACKET_COST, 0, 0, 0, 1, 0);
   }
 
+  public Hardware withoutStalls() {
+    return new Hardware(
+        hasSecondCore, packetNanos, kilobyteNanos, wakeNanos, syncNanos, workFactor, speedRatio, 0);
+  }
+
   public boolean isInstant() {
     return equals(INSTANT);
   }

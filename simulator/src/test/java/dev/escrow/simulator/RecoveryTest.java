@@ -1,0 +1,110 @@
+package dev.escrow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.escrow.workload.model.Workload;
+import dev.escrow.workload.model.WorkloadFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Two seconds after a busy site of small machines can commit again, fresh calls are answered
+ * promptly, whatever else the site has to catch up with. Each run also passes the closing audit.
+ */
+class RecoveryTest {
+  @TempDir static Path folder;
+
+  private static double usualMedianMillis;
+  private static double usualTailMillis;
+
+  @BeforeAll
+  static void measureTheUsualWait() throws IOException {
+    Files.copy(Path.of("../workloads/wan-3.json"), folder.resolve("wan-3.json"));
+    JsonNode waits = localWaits(run(1, 1000, ""));
+    usualMedianMillis = waits.get("p50").asDouble();
+    usualTailMillis = waits.get("p99").asDouble();
+  }
+
+  /** The followers take half a second to elect another. The old leader returns and catches up. */
+  @Test
+  void afterAFailover() throws IOException {
+    String fault =
+        """
+        {"at_s": 1, "for_s": 3, "do": "power_loss", "site": "iad", "nodes": "leader", "of": "local"}
+        """;
+    assertUsualWaits(run(1.5 + 2, 1000, fault));
+  }
+
+  @Test
+  void afterAHealThatBringsABacklogOfIdsAndCostsNoLeader() throws IOException {
+    String fault =
+        """
+        {"at_s": 1, "for_s": 20, "do": "cut", "a": ["iad"], "b": "rest"}
+        """;
+    JsonNode report = run(21 + 2, 100_000, fault);
+    assertUsualWaits(report);
+    assertThat(report.at("/violations/late").asInt(-1)).isZero();
+    assertThat(report.at("/elections/iad").asInt(-1)).isZero();
+  }
+
+  /**
+   * The nodes take a second to start and to elect a leader. The retries then keep its core busy for
+   * some seconds, so fresh calls wait longer than usual. But they are prompt enough for a
+   * partition.
+   */
+  @Test
+  void afterAnOutageWhoseCallersHaveSavedUpTheirRetries() throws IOException {
+    String fault =
+        """
+        {"at_s": 1, "for_s": 8, "do": "power_loss", "site": "iad", "nodes": "all"}
+        """;
+    assertThat(localWaits(run(10 + 2, 1000, fault)).get("max").asDouble()).isLessThan(200);
+  }
+
+  private static void assertUsualWaits(JsonNode report) {
+    JsonNode waits = localWaits(report);
+    assertThat(waits.get("p50").asDouble()).as("the median").isLessThan(2 * usualMedianMillis);
+    assertThat(waits.get("p99").asDouble()).as("p99").isLessThan(2 * usualTailMillis);
+  }
+
+  private static JsonNode localWaits(JsonNode report) {
+    return report.at("/groups/local/wait_ms");
+  }
+
+  /** The report has the waits of the calls that are due in the second from {@code fromS} on. */
+  private static JsonNode run(double fromS, int farRate, String fault) throws IOException {
+    String json =
+        """
+      {"about": "", "seed": 14, "wan": "wan-3.json", "warmup_s": %s, "duration_s": %s,
+       "nodes": {"iad": 9, "fra": 3, "sin": 3}, "demand": {"iad": 1},
+       "client": {"timeout_ms": 1000, "backoff_ms": 100,
+                  "retry_to": ["same_node", "other_node", "any_node", "other_site"]},
+       "groups": [
+         {"name": "local", "count": 500, "allowance": 50000000, "spread": [1]},
+         {"name": "far", "count": 500, "allowance": 50000000, "spread": [1],
+          "home": {"fra": 1, "sin": 1}}],
+       "streams": [
+         {"group": "local", "op": "redeem", "units": 1, "id": "minted",
+          "phases": [{"s": 100, "rate": 25000}]},
+         {"group": "local", "op": "redeem", "units": 1, "id": "uuid",
+          "phases": [{"s": 100, "rate": 25000}]},
+         {"group": "far", "op": "redeem", "units": 1, "id": "uuid",
+          "phases": [{"s": 100, "rate": %d}]}],
+       "faults": [%s]}
+      """
+            .formatted(fromS, fromS + 1, farRate, fault);
+    Path file = folder.resolve("recovery.json");
+    Files.writeString(file, json);
+    Workload workload = WorkloadFile.read(file);
+    Scenario scenario = Scenario.of(workload, Policies.named(Policies.SHIPPED));
+    var outcome =
+        (Outcome.Finished) new Simulation(scenario.withMachine(MachineKind.STEADY_ONE_CORE)).run();
+    assertThat(outcome.passed() || outcome.wasOnlyLate()).as(outcome.reason()).isTrue();
+    return outcome.report().tree();
+  }
+}
