@@ -46,10 +46,6 @@ final class Drafts {
   private final ArrayDeque<Attempt> fresh = new ArrayDeque<>();
   private final ArrayDeque<Attempt> overdue = new ArrayDeque<>();
 
-  /** How much of the backlog each entry in flight holds. Together they hold one share at most. */
-  private final ArrayDeque<Integer> backlogs = new ArrayDeque<>();
-
-  private int backlogInFlight;
   private DiskSpace space = DiskSpace.AMPLE;
   private List<Frame> takenFrames = List.of();
   private boolean lookingUp;
@@ -86,10 +82,6 @@ final class Drafts {
     } else {
       queue.add(attempt);
     }
-  }
-
-  void committed() {
-    backlogInFlight -= backlogs.remove();
   }
 
   int queued() {
@@ -180,12 +172,9 @@ final class Drafts {
       return;
     }
     List<Attempt> batch = new ArrayList<>(Math.min(queued(), size.requests()));
-    int unused = Math.max(0, size.backlogBeside(0) - backlogInFlight);
-    int room = unused;
-    int freshCalls = 0;
+    int room = size.backlogBeside(0);
     if (withCalls) {
-      freshCalls = move(fresh, size.requests(), batch);
-      room = Math.min(unused, size.backlogBeside(freshCalls));
+      room = size.backlogBeside(move(fresh, size.requests(), batch));
       room -= move(overdue, room - Math.min(bulk.readyIds(), room / 2), batch);
       behind = new Behind(oldestNanos(fresh, nowNanos), oldestNanos(overdue, nowNanos));
     }
@@ -196,8 +185,6 @@ final class Drafts {
     List<Frame> frames = bulk.isEmpty() ? inbox.takeFrames() : inbox.take(Lane.URGENT);
     var ids = new EntryIds(frames, batch.stream().map(attempt -> attempt.request).toList());
     frames.addAll(0, lookedUp);
-    backlogs.add(batch.size() - freshCalls + Inbox.idsIn(lookedUp));
-    backlogInFlight += backlogs.getLast();
     takenFrames = frames;
     lookingUp = true;
     begunNanos = nowNanos;

@@ -383,7 +383,6 @@ final class Leader {
   void applyCommitted() {
     Proposal proposal = inFlight.remove();
     mayBeDeserted = false;
-    drafts.committed();
     long startNanos = loop.nanos();
     boolean wasStopped = ledger.stopped();
     proposal.draft.prefetch().prime(store);
