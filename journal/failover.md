@@ -14,9 +14,9 @@ the longest spell without a yes around each. The goal is a median of 500 ms, and
 
 Elections were never the trouble. A node must be back within 7 s, or a second of three dies and the site waits for all of them.
 With the cache a restart still took 6 s or more, and 4 of those were replay: a checkpoint came every 64 to 96 MiB of log, which
-is 25 s of this load, however little there was to save. Now the interval is the size of the ledger's image, from 8 to 64 MiB, so saving
+is 25 s of this load, however little there was to save. Now the interval is [half the size of the ledger's image](cold-starts.md), from 8 to 32 MiB, so saving
 costs about the same share whatever the size. The log kept for peers is still 64 MiB or more; otherwise a node that was
-away for seconds would have to copy a day's IDs. **A site with a large ledger still replays up to 96 MiB**, and was not tried with kills 8 s apart.
+away for seconds would have to copy a day's IDs. **A site with a large ledger still replays up to 48 MiB**, and was not tried with kills 8 s apart.
 
 **Busy or dead.** [Overworked leaders on one core](one-core.md) were deposed without end, each successor colder than the last. Three ways to wait longer for them:
 

@@ -131,13 +131,26 @@ final class CatchUp {
     }
   }
 
+  /**
+   * The next entries are requested first, so that the source reads them while this node applies
+   * these. They are applied in a later task, since the request is sent by one.
+   */
   private void take(Entries entries) {
+    boolean asksAhead = entries.more() && !syncer.congested();
+    if (asksAhead) {
+      long lastIndex = Math.max(entries.stretch().last().index(), replica.committed().index());
+      ask(new WantEntries(++ticket, lastIndex));
+    }
+    host.loop().execute(() -> apply(entries, asksAhead));
+  }
+
+  private void apply(Entries entries, boolean askedAhead) {
     if (!listener.copied(entries.stretch())) {
       stop();
     } else if (!entries.more()) {
       stop();
       listener.caughtUp();
-    } else {
+    } else if (!askedAhead) {
       askForEntriesOnceUncongested();
     }
   }

@@ -40,6 +40,9 @@ final class Checkpoints {
   /** Each checkpoint also cuts a file of request IDs short, so they come no closer than this. */
   private static final long MIN_INTERVAL_BYTES = 8 << 20;
 
+  /** A node that has just started replays this much log in about three seconds on two cores. */
+  private static final long REPLAY_BYTES = 32 << 20;
+
   /**
    * The latest checkpoint keeps the files that the machine has since forgotten or merged. So a node
    * that is within a margin of being low on space takes a new one this often, however little it has
@@ -274,12 +277,14 @@ final class Checkpoints {
   }
 
   /**
-   * A restart must replay the interval, so it is no longer than it takes to earn the cost of
-   * saving. It varies, so that a site's nodes do not all save at once.
+   * The interval is half of the image's size, because a restart must replay it, and a byte of log
+   * takes several times as long to load as a byte of image. It varies, so that a site's nodes do
+   * not all save at once.
    */
   private void postpone() {
     imageBytes = machine.imageBytes();
-    long bytes = Math.min(maxIntervalBytes, Math.max(MIN_INTERVAL_BYTES, imageBytes));
+    long bytes =
+        Math.min(maxIntervalBytes, Math.clamp(imageBytes / 2, MIN_INTERVAL_BYTES, REPLAY_BYTES));
     bytesUntilDue = bytes + host.loop().random().nextLong(bytes / 2 + 1);
   }
 

@@ -45,8 +45,8 @@ public final class RaftLog implements ReplicatedLog {
   /**
    * How the log uses its disk.
    *
-   * @param checkpointBytes a large state is saved after this much log, or up to half as much again,
-   *     and a small one sooner. At least this much log is kept
+   * @param checkpointBytes the state is saved after this much log at the latest, or up to half as
+   *     much again, and usually sooner. At least this much log is kept
    * @param segmentBytes the size at which a new file of the log is begun
    * @param reserveBytes the node takes no entries while less than this is free. See {@link
    *     DiskSpace} for what its site gives up before that
@@ -568,7 +568,7 @@ public final class RaftLog implements ReplicatedLog {
   private final class Copies implements CatchUp.Listener {
     @Override
     public boolean copied(Stretch stretch) {
-      if (leadership != null) {
+      if (leadership != null || loading) {
         return false;
       }
       replica.merge(stretch);

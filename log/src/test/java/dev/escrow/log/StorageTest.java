@@ -22,6 +22,18 @@ class StorageTest {
   }
 
   @Test
+  void aCheckpointIsSavedBeforeTheLogOutweighsTheImage() {
+    Site site = new Site(2, 1);
+    site.settings = RaftLog.Settings.DEFAULT;
+    site.stateBytes = 20 << 20;
+    site.entryBytes = 100 << 10;
+
+    site.found().awaitEntries(190);
+
+    assertThat(site.disk(site.leader()).list("checkpoints/")).isNotEmpty();
+  }
+
+  @Test
   void aNodeFarBehindCopiesEntriesIfAPeerStillHasThem() {
     Site site = new Site(2, 3);
     site.settings = RaftLog.Settings.DEFAULT;
