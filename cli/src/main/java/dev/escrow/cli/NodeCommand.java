@@ -1,5 +1,6 @@
 package dev.escrow.cli;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.escrow.core.Digest;
 import dev.escrow.core.IdKind;
 import dev.escrow.core.Rules;
@@ -9,11 +10,14 @@ import dev.escrow.server.Server;
 import dev.escrow.server.Settings;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.Editions;
+import dev.escrow.server.machine.DataFolder;
+import dev.escrow.server.machine.HeapPrefault;
 import dev.escrow.simulator.Rehearsal;
 import dev.escrow.store.Sizing;
 import dev.escrow.store.Store;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.Security;
 import java.time.Duration;
@@ -89,13 +93,22 @@ final class NodeCommand implements Callable<Void> {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
 
     ClusterFile file = ClusterFile.read(config);
-    rehearse();
+    boolean cached = hasStartupCache();
+    // A restart is urgent, and replaying the log warms the ledger's code anyway.
+    if (!cached || DataFolder.isNew(data)) {
+      rehearse();
+    }
     var server =
         new Server(
             new Settings(file, file.find(name), data, tls, tokenKeys, insecure),
             host -> new NodeBackend(new Node(file.cluster(), host, Node.Settings.DEFAULT)),
             NodeCommand::halt);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server)));
+    HeapPrefault.start();
+    if (!cached) {
+      LoggerFactory.getLogger(Server.class)
+          .info("This node has no start-up cache, so it starts slowly; run: escrow train");
+    }
     reportCapacity(file);
     var editions = new Editions(config, file, file.find(name));
     while (true) {
@@ -120,7 +133,14 @@ final class NodeCommand implements Callable<Void> {
     }
   }
 
-  /** Its imaginary nodes' elections would only mislead a reader of the log. */
+  /** The JVM runs on without a cache that it cannot use, and then shares no classes at all. */
+  private static boolean hasStartupCache() {
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    return !jvm.getVMOption("AOTCache").getValue().isEmpty()
+        && System.getProperty("java.vm.info", "").contains("sharing");
+  }
+
+  /** The rehearsal's log is discarded, since its imaginary elections would mislead a reader. */
   private static void rehearse() {
     PrintStream log = System.err;
     System.setErr(new PrintStream(OutputStream.nullOutputStream()));

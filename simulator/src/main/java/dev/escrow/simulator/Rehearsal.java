@@ -18,9 +18,10 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * A few seconds in the life of a small cluster, in memory and in virtual time, for a real node to
- * run before it serves. A JVM loads and links code on first use, and a request that is the first to
- * gather rights, or to meet a cut, would pay for that at every hop.
+ * A few seconds in the life of a small cluster, in memory and in virtual time. A JVM loads and
+ * links code on first use, and a request that is the first to gather rights, or to meet a cut,
+ * would pay for that at every hop. So training runs this to put that code into the start-up cache,
+ * and a node that has no cache, or no log to replay, runs it before it serves.
  */
 public final class Rehearsal implements Caller {
   private static final List<String> SITES = List.of("a", "b", "c");

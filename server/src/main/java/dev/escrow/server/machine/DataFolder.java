@@ -24,6 +24,8 @@ import java.util.function.Predicate;
  * node that ran on another's data would vote twice, or spend another site's rights.
  */
 public final class DataFolder implements AutoCloseable {
+  private static final String STATE = "state";
+
   private final Path folder;
   private final FileChannel lock;
 
@@ -61,6 +63,11 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
+  /** Whether no node has run in the folder yet. */
+  public static boolean isNew(Path folder) {
+    return !Files.exists(folder.resolve(STATE));
+  }
+
   /** Locks the folder, making it if need be. If it is not this node's, nothing changes. */
   public static DataFolder claim(Path folder, ClusterFile file, NodeId self) {
     DataFolder claimed;
@@ -83,7 +90,7 @@ public final class DataFolder implements AutoCloseable {
 
   /** Where the node's own files go. */
   public Path state() {
-    return folder.resolve("state");
+    return folder.resolve(STATE);
   }
 
   /** Durably, or a power cut could take the folder and all that was synced inside it. */
