@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.escrow.core.EntryIds;
 import dev.escrow.core.Frame;
-import dev.escrow.core.Lane;
 import dev.escrow.host.Loop;
 import dev.escrow.store.Store;
 import java.util.ArrayDeque;
@@ -55,7 +54,7 @@ final class BulkLookups {
   /** Takes frames until it has so many IDs. It leaves a few that an entry can look up itself. */
   void fill(int mostIds) {
     while (ids < mostIds && inbox.hasManyIds()) {
-      var part = new Part(inbox.take(Lane.BULK), loop.nanos());
+      var part = new Part(inbox.takeBulkPiece(), loop.nanos());
       ids += part.ids;
       unready.add(part);
       IdPrefetch.lookUp(store, new EntryIds(part.frames, List.of()), found -> finish(part, found));

@@ -36,7 +36,7 @@ final class Drafts {
   private static final int ENTRIES_AHEAD = 4;
 
   /** The contents of the next entry, with what the store holds for their IDs. */
-  record Draft(List<Attempt> attempts, List<Frame> frames, int bulkIds, IdPrefetch prefetch) {}
+  record Draft(List<Attempt> attempts, List<Frame> frames, IdPrefetch prefetch) {}
 
   private final Store store;
   private final Attempts attempts;
@@ -182,7 +182,8 @@ final class Drafts {
     List<IdPrefetch> prefetches = new ArrayList<>();
     bulk.take(room, lookedUp, prefetches);
     lookAhead();
-    List<Frame> frames = bulk.isEmpty() ? inbox.takeFrames() : inbox.take(Lane.URGENT);
+    List<Frame> frames =
+        bulk.isEmpty() ? inbox.takeFrames(size.requests()) : inbox.takeUrgent(size.requests());
     var ids = new EntryIds(frames, batch.stream().map(attempt -> attempt.request).toList());
     frames.addAll(0, lookedUp);
     takenFrames = frames;
@@ -194,7 +195,7 @@ final class Drafts {
         prefetch -> {
           prefetches.forEach(prefetch::add);
           lookingUp = false;
-          ready = new Draft(batch, frames, Inbox.idsIn(lookedUp), prefetch);
+          ready = new Draft(batch, frames, prefetch);
           onReady.run();
         });
   }

@@ -12,12 +12,16 @@ final class EntrySize {
 
   private static final long SPELL_NANOS = Millis.toNanos(25);
   private static final int SPELLS_IN_FLIGHT = 3;
-  private static final int SMALLEST = 1024;
+
+  /** Cold code on a busy core may take 300 µs for a request, and must not silence a leader. */
+  private static final int SMALLEST = 256;
+
+  private static final int FIRST_PER_SPELL = 2048;
 
   /** Larger entries would cost a little less, but leave each stage idle while it waits for one. */
-  private static final int LARGEST = 4096;
+  static final int LARGEST = 4096;
 
-  private int perSpell = 2 * SMALLEST;
+  private int perSpell = FIRST_PER_SPELL;
 
   int requests() {
     return Math.min(perSpell, LARGEST);
@@ -36,7 +40,7 @@ final class EntrySize {
     return SPELLS_IN_FLIGHT * Math.min(perSpell, MOST_PER_SPELL) / requests();
   }
 
-  /** An ID from another site counts as a request. */
+  /** Other sites' frames count as one request for each ID that they could hold. */
   void applied(int applied, long tookNanos) {
     if (2 * applied >= requests() || applied >= backlogBeside(0)) {
       long fitting = applied * SPELL_NANOS / Math.max(1, tookNanos);

@@ -15,12 +15,13 @@ import java.util.Set;
 
 /** Frames that have come from other sites in order, on their way into the log. */
 final class Inbox {
-  private static final int URGENT_BYTES_PER_ENTRY = 128 << 10;
+  /** The urgent lane may add twice the work of a full entry's requests to that entry. */
+  private static final int URGENT_BYTES_PER_REQUEST = 32;
 
   /** The bulk lane is taken in pieces of this size, so that an entry can hold little of it. */
   private static final int PIECE_BYTES = 4 << 10;
 
-  /** So many of the bulk lane's bytes cost about as much to apply as one request. */
+  /** So many of a lane's bytes cost about as much to apply as one request. */
   private static final int BYTES_PER_ID = 16;
 
   private final int self;
@@ -123,22 +124,31 @@ final class Inbox {
     return Math.ceilDiv(frames.stream().mapToInt(Frame::bytes).sum(), BYTES_PER_ID);
   }
 
-  /** Takes what an entry may hold of the urgent lane, or a piece of the bulk lane. */
-  List<Frame> take(Lane lane) {
+  /** Takes what an entry with room for so many requests may hold of the urgent lane. */
+  List<Frame> takeUrgent(int requests) {
+    List<Frame> frames = take(Lane.URGENT, requests * URGENT_BYTES_PER_REQUEST);
+    hurried = isDueAtTick();
+    return frames;
+  }
+
+  List<Frame> takeBulkPiece() {
+    return take(Lane.BULK, PIECE_BYTES);
+  }
+
+  /** Takes the first frames of both lanes. */
+  List<Frame> takeFrames(int requests) {
+    List<Frame> frames = takeUrgent(requests);
+    frames.addAll(takeBulkPiece());
+    return frames;
+  }
+
+  private List<Frame> take(Lane lane, int bytes) {
     List<Frame> frames = new ArrayList<>();
-    int leftBytes = lane == Lane.URGENT ? URGENT_BYTES_PER_ENTRY : PIECE_BYTES;
+    int leftBytes = bytes;
     while (takeable(lane) > 0 && leftBytes > 0) {
       frames.add(lanes.get(lane.ordinal()).remove());
       leftBytes -= frames.getLast().bytes();
     }
-    hurried = lane == Lane.URGENT ? isDueAtTick() : hurried;
-    return frames;
-  }
-
-  /** Takes the first frames of both lanes. */
-  List<Frame> takeFrames() {
-    List<Frame> frames = take(Lane.URGENT);
-    frames.addAll(take(Lane.BULK));
     return frames;
   }
 

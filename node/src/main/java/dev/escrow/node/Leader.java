@@ -392,7 +392,7 @@ final class Leader {
     }
     challenges.committed();
     entrySize.applied(
-        proposal.attempts.size() + proposal.draft.bulkIds(), loop.nanos() - startNanos);
+        proposal.attempts.size() + Inbox.idsIn(proposal.draft.frames()), loop.nanos() - startNanos);
     attempts.flush();
     links.hurry(ledger.streams().hurriedSites(), ledger.streams()::spareMillis);
     if (pressing()) {

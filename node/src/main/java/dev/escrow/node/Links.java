@@ -118,7 +118,7 @@ final class Links {
     lookout.brief(out, now);
     reachability.brief(out, now);
     hiccups.brief(out, now);
-    out.all(inbox.takeFrames(), frame -> frame.encode(out));
+    out.all(inbox.takeFrames(EntrySize.LARGEST), frame -> frame.encode(out));
     links.forEach(link -> link.brief(out, now));
   }
 

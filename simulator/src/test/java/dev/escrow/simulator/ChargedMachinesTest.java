@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.escrow.api.Call;
 import dev.escrow.host.NodeId;
+import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.workload.faults.Timeline;
 import dev.escrow.workload.model.Workload;
 import dev.escrow.workload.model.WorkloadFile;
+import dev.escrow.world.Hardware;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,21 @@ class ChargedMachinesTest {
               assertThat(result.reason()).matches("(late \\d+)?");
               assertThat(result.electionsWithoutFault()).isZero();
             });
+  }
+
+  /** Code that has not been compiled yet can be this slow on a small machine. */
+  @Test
+  void aLeaderWithMorePurchasesThanItCanApplyKeepsItsPlace() {
+    var story = new Story(new Hardware(false, 100_000, 4_000, 0, 0, 40, 1, 0), 3, "iad");
+    NodeRef leader = story.leader("iad");
+
+    for (int millis = 0; millis < 8_000; millis++) {
+      for (int call = 0; call < 2; call++) {
+        story.ask(leader, Call.purchase(Story.ACCOUNT, story.ownId(), 1));
+      }
+      story.pass(1);
+      assertThat(story.cluster.leader(0)).as("after %d ms", millis).hasValue(leader.node());
+    }
   }
 
   @Test
