@@ -28,6 +28,7 @@ as after a crash, and [attempts are sent twice](sending-twice.md).
 | A retry that was parked beside its twin was told `unavailable` | An attempt that is taken over by its ticket is no second copy |
 | A call that had only waited was told `unavailable` if a twin was charged meanwhile | Entries [list their attempts' numbers](sending-twice.md); this came after the table above |
 | MicroRaft ignores entries that start below a follower's commit, which cost 25 ms; two successors were called at once | Both mended |
+| With two handovers within a round trip, a far site's call went to the first leader, which passed it to the second, which dropped it (seed 70002562 at `6394f50`: a purchase took 527 ms) | A node that has handed over passes on to its successor even what was passed to it |
 | The old leader stopped after 100 ms, while far sites still sent to it | It stays for 400 |
 
 **Not chosen.** Announcing the successor a round trip ahead only moves the wait, since calls must still go to one of the two. Having the successor accept calls that were meant

@@ -1,7 +1,7 @@
 # The simulator, and what it found
 
 `world` gives nodes machines, disks and wires in virtual time. `simulator` runs the shipped node and client on them, and `workload`
-drives and checks them as it does real processes. Code takes no time there, so it says nothing about overload or CPU.
+drives and checks them as it does real processes. Code takes no time there, unless the machines [charge for it](charging-for-work.md).
 All figures are from a busy machine.
 
 ## Choices (argued, not compared)

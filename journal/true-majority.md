@@ -11,7 +11,7 @@ after its own sync, and need not be among them. A node that is not yet trusted a
 2. Let it commit, and hold answers back. Then there are two commit points, and its own is not safe across a change of members: half of 4 need not meet a majority of 5 (argued).
 3. Tell it of no acknowledgement beyond the index that a true majority has synced. It can then never commit early, whatever its quorum.
 
-The third is a few lines (`Leadership.countAcknowledgements`), and also covers the leader's own sync and untrusted nodes. A leader that hears from only half gives up after 500 ms.
+The third is a few lines (`Leadership.countAcknowledgements`), and also covers the leader's own sync and untrusted nodes. A leader that hears from only half falls silent after 500 ms, and [gives up after 900](busy-leaders.md).
 
 **Checked.** The tests watch the `Disk` port, and at each entry's first application count the nodes that have written and then synced it. Of 300 random runs,
 178 fail if half is taken as enough, and 292 if the leader counts itself before its sync.
