@@ -21,8 +21,8 @@ final class Search {
   private static final int MIN_KEYS_PER_TASK = 4;
   private static final int MAX_KEYS_PER_TASK = 256;
 
-  /** This many tests of a key against a filter take about as long as a hand-off and its return. */
-  private static final int MAX_TESTS_ON_LOOP = 2_048;
+  /** So many tests of a key against a filter take up to half a millisecond. */
+  private static final int MAX_TESTS_ON_LOOP = 8_192;
 
   /** A run with the filter that it had when the search began, since a merge narrows filters. */
   private record Probe(Run run, Filter filter) {
