@@ -23,6 +23,9 @@ final class EntryGap {
   private static final int LARGE_SITE_NODES = 8;
   private static final long BRISK_NANOS_PER_NODE = 80_000;
 
+  /** Just under the gap between a client's batches, so that a lone client's calls wait for none. */
+  private static final long SHORTEST_BRISK_NANOS = 900_000;
+
   private final Loop loop;
   private final int nodes;
   private long nanos;
@@ -56,7 +59,7 @@ final class EntryGap {
     long longestNanos = isLarge() ? LARGE_SITE_LONGEST_NANOS : LONGEST_NANOS;
     nanos =
         loop.hasSpareProcessors()
-            ? BRISK_NANOS_PER_NODE * nodes
+            ? Math.max(SHORTEST_BRISK_NANOS, BRISK_NANOS_PER_NODE * nodes)
             : Math.clamp((long) (REST_NANOS / loop.idleProcessors()), SHORTEST_NANOS, longestNanos);
     long lateNanos = nowNanos - dueNanos;
     dueNanos = nanos + (lateNanos >= 0 && lateNanos < nanos / 2 ? dueNanos : nowNanos);
