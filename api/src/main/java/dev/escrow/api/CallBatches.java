@@ -11,8 +11,8 @@ public final class CallBatches {
 
   public static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  /** How far apart a stream's batches leave, unless its node asks for another pace. */
-  public static final long DEFAULT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  /** The least time between a stream's batches. A message costs as much as dozens of calls. */
+  public static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private CallBatches() {}
 

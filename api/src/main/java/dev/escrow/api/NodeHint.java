@@ -8,13 +8,6 @@ package dev.escrow.api;
  * @param ready false while it catches up or is about to stop
  * @param nanos its monotonic clock, on which the client states its deadlines
  * @param behind how long this stream's calls now wait in its queues; see {@link Window}
- * @param batchGapNanos how close together it would have this stream's batches, at the least
  */
 public record NodeHint(
-    String site,
-    int number,
-    int leader,
-    boolean ready,
-    long nanos,
-    Behind behind,
-    long batchGapNanos) {}
+    String site, int number, int leader, boolean ready, long nanos, Behind behind) {}

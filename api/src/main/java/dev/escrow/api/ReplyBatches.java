@@ -54,11 +54,6 @@ public final class ReplyBatches {
       return lastEncoded;
     }
 
-    /** Has the next batch invite the caller to send at this pace. */
-    public void invite(long batchGapNanos) {
-      batch.setBatchGapNanos(batchGapNanos);
-    }
-
     public int size() {
       return batch.getYesTagsCount() + batch.getRepliesCount();
     }
@@ -88,8 +83,7 @@ public final class ReplyBatches {
         batch.getLeader(),
         batch.getReady(),
         batch.getNodeNanos(),
-        new Behind(batch.getBehindNanos(), batch.getOverdueBehindNanos()),
-        batch.getBatchGapNanos() > 0 ? batch.getBatchGapNanos() : CallBatches.DEFAULT_GAP_NANOS);
+        new Behind(batch.getBehindNanos(), batch.getOverdueBehindNanos()));
   }
 
   public static void read(ReplyBatch batch, Receiver receiver) {

@@ -68,8 +68,7 @@ class BatchesTest {
     ReplyBatches.read(batch, read::put);
     assertThat(read).isEqualTo(replies);
     assertThat(ReplyBatches.hint(batch))
-        .isEqualTo(
-            new NodeHint("iad", 2, -1, true, -5, new Behind(7, 8), CallBatches.DEFAULT_GAP_NANOS));
+        .isEqualTo(new NodeHint("iad", 2, -1, true, -5, new Behind(7, 8)));
     assertThat(writer.size()).isZero();
   }
 

@@ -1,6 +1,5 @@
 package dev.escrow.simulator;
 
-import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
 import dev.escrow.api.NodeHint;
 import dev.escrow.api.Reply;
@@ -110,8 +109,7 @@ final class ClientStream implements Connector.Connection {
               running.node().leaderNumber(),
               running.node().serving(),
               running.loop().nanos(),
-              running.node().behind(),
-              CallBatches.DEFAULT_GAP_NANOS);
+              running.node().behind());
       List<Tagged> batch = replies;
       replies = new ArrayList<>();
       Runnable arrive =

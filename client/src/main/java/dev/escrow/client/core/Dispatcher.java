@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
-import dev.escrow.api.NodeHint;
 import dev.escrow.api.Priority;
 import dev.escrow.api.Reply;
 import dev.escrow.api.Window;
@@ -111,9 +110,7 @@ public final class Dispatcher {
    * of the calls in it. A call that follows a quiet spell does not wait.
    */
   public long batchGapNanos() {
-    Link choice = router.choice(unpinned);
-    NodeHint hint = choice == null ? null : choice.hint();
-    return Math.max(paceNanos, hint == null ? CallBatches.DEFAULT_GAP_NANOS : hint.batchGapNanos());
+    return Math.max(paceNanos, CallBatches.MIN_GAP_NANOS);
   }
 
   /** For people: why a node was last found unreachable. */
@@ -185,7 +182,7 @@ public final class Dispatcher {
    * gap has more turns, since a call must not wait out one gap for each node.
    */
   private void sendPinned(long nowNanos) {
-    long turns = Math.max(1, batchGapNanos() / CallBatches.DEFAULT_GAP_NANOS);
+    long turns = Math.max(1, batchGapNanos() / CallBatches.MIN_GAP_NANOS);
     for (int tried = 0; tried < links.size() && turns > 0; tried++) {
       lastTurn = (lastTurn + 1) % links.size();
       Link link = links.get(lastTurn);

@@ -56,20 +56,13 @@ class DispatcherTest {
   }
 
   @Test
-  void sendsBatchesAsOftenAsTheNodeInvites() {
-    site.batchGapNanos = 250_000;
-    site.runMillis(100);
-    attempt(ANY_NODE, 100);
-    for (int i = 0; i < 10; i++) {
-      site.schedule(10_000 + i * 100_000L, () -> attempt(ANY_NODE, 100));
-    }
-    site.runMillis(5);
-    assertThat(site.batchSizes).containsExactly(1, 3, 2, 3, 2);
-  }
-
-  @Test
   void callsForEveryNodeDoNotEachWaitOutALongGap() {
-    site.batchGapNanos = 8 * MS;
+    site.decisionMillis = 80;
+    for (int i = 0; i < 100; i++) {
+      attempt(ANY_NODE, 100);
+      site.runMillis(10);
+    }
+    assertThat(dispatcher.batchGapNanos()).isEqualTo(8 * MS);
     for (int round = 0; round < 2; round++) {
       site.runMillis(100);
       outcomes.clear();
@@ -77,7 +70,7 @@ class DispatcherTest {
         attempt(node, 100);
       }
     }
-    site.runMillis(12);
+    site.runMillis(site.decisionMillis + 12);
     assertThat(outcomes).hasSize(7);
   }
 

@@ -2,7 +2,6 @@ package dev.escrow.client.core;
 
 import dev.escrow.api.Behind;
 import dev.escrow.api.Call;
-import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
 import dev.escrow.api.NodeHint;
 import dev.escrow.api.Reply;
@@ -34,8 +33,6 @@ final class FakeSite implements Connector, Timers {
 
   /** Each call that a node reads takes this much of its one core, whatever the answer. */
   long callNanos;
-
-  long batchGapNanos = CallBatches.DEFAULT_GAP_NANOS;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
@@ -184,7 +181,7 @@ final class FakeSite implements Connector, Timers {
       busyUntilNanos = nowNanos + busyNanos;
       long clockNanos = nowNanos + busyNanos + clockOffsetNanos;
       Behind behind = Behind.NONE.plus(behindNanos);
-      var hint = new NodeHint(site, number, leader, ready, clockNanos, behind, batchGapNanos);
+      var hint = new NodeHint(site, number, leader, ready, clockNanos, behind);
       schedule(busyNanos + MS, () -> stream.hint(hint));
       for (TimedCall timed : calls) {
         long deadlineNanos = sentNodeNanos + timed.timeoutNanos() - clockOffsetNanos;
