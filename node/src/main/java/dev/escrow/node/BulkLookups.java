@@ -19,6 +19,8 @@ final class BulkLookups {
   /** Nobody waits for these lookups, so only one that takes this long shows a failing disk. */
   private static final long STUCK_NANOS = Millis.toNanos(5_000);
 
+  private static final long SLOW_NANOS = Millis.toNanos(10);
+
   private static final class Part {
     final List<Frame> frames;
     final int ids;
@@ -43,6 +45,7 @@ final class BulkLookups {
 
   private int ids;
   private int readyIds;
+  private boolean slow;
 
   BulkLookups(Loop loop, Store store, Inbox inbox, Runnable onReady) {
     this.loop = loop;
@@ -51,9 +54,9 @@ final class BulkLookups {
     this.onReady = onReady;
   }
 
-  /** Takes frames until it has so many IDs. It leaves a few that an entry can look up itself. */
+  /** Takes frames until it has so many IDs. While the disk is quick it leaves a few to an entry. */
   void fill(int mostIds) {
-    while (ids < mostIds && inbox.hasManyIds()) {
+    while (ids < mostIds && inbox.hasIds(/* many= */ !slow)) {
       var part = new Part(inbox.takeBulkPiece(), loop.nanos());
       ids += part.ids;
       unready.add(part);
@@ -63,6 +66,7 @@ final class BulkLookups {
 
   private void finish(Part part, IdPrefetch found) {
     part.prefetch = found;
+    slow = loop.nanos() - part.begunNanos >= SLOW_NANOS;
     while (!unready.isEmpty() && unready.getFirst().prefetch != null) {
       ready.add(unready.remove());
       readyIds += ready.getLast().ids;

@@ -108,12 +108,12 @@ final class Inbox {
         && Arrays.stream(receipts).allMatch(Objects::isNull);
   }
 
-  /** Whether the bulk lane holds a whole piece. */
-  boolean hasManyIds() {
+  /** Whether the bulk lane holds anything, or for {@code many}, a whole piece. */
+  boolean hasIds(boolean many) {
     int bytes = 0;
     for (Frame frame : lanes.get(Lane.BULK.ordinal())) {
       bytes += frame.bytes();
-      if (bytes >= PIECE_BYTES) {
+      if (!many || bytes >= PIECE_BYTES) {
         return !paused.contains(Lane.BULK);
       }
     }
