@@ -83,7 +83,7 @@ The faults restarted each node several times, so no one process lived for the wh
 | Lost its disk | 2,834 MB | 51 s | 8; 23 to 115 |
 | Was away for 10 minutes at 25,000 a second, from a store of 380 million IDs | Only the log that it had missed | 18 s | 3.2; 6.9 to 8.1 |
 
-**A backlog** of about 15 million IDs from a cut took about 65 s to cross, into a store that needed about 0.07 reads an ID, while callers' p99 went from 23 to between 60 and 100 ms. The prototype's figure for `30e40c5` is 15 s for 16 million, on another machine.
+**A backlog** of 15 million IDs from a cut crosses in 30 s on an eight-core machine, where `30e40c5` takes 32 s, since [its IDs are looked up ahead](fresh-calls-first.md#looking-a-backlogs-ids-up-ahead). It took 47 s there before that, and 65 s in an earlier run whose store needed 0.07 reads an ID.
 
 ## Targets
 | Target | Verdict |
@@ -94,7 +94,7 @@ The faults restarted each node several times, so no one process lived for the wh
 | p99 within 10% of an empty site's | **Missed:** +17% in the median of the first scaled run, and three times in its worst 10 s |
 | No read on a node's thread; at most 16 bytes an ID; a quick restart | Met. A census still reads on that thread |
 | A copy raises p99 by at most a fifth | **Missed** where nodes share a disk. Copies are not paced yet, and have not been timed on separate disks |
-| A backlog crosses as fast as before | **Missed,** by about four times. The leader looks up one entry at a time, and overlapping them has not been tried |
+| A backlog crosses as fast as before | Met in one run, with a store that needed few reads. Not timed again with a full day's reads |
 | One-core nodes | **Not run.** The leader's lookups took 0.8 to 1 core at the peak |
 
 ## What went wrong

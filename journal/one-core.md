@@ -41,7 +41,7 @@ the password of a key store in memory (0.4 s), and half of the handshakes. It ha
 
 **For its first seconds a new leader served almost nobody,** though it was fully busy. Reading its traffic and the code gave three causes. They were not measured apart.
 - Other sites passed on retries with no window, and sent each again after 100 ms. It took in 8 MB a second in order to refuse them.
-- Each entry took 6,000 of the IDs that other sites had saved up, and so had room for only 1,000 requests. While callers queue, IDs now get a third.
+- Each entry took 6,000 of the IDs that other sites had saved up, and so had room for only 1,000 requests. IDs now get [what fresh calls leave](fresh-calls-first.md).
 - Six of the nine wiped nodes copied from one relay, the first to report, at 75 MB a second. Every commit needed that node. Sources now take turns.
 
 **A partition that met a backlog** sank `c639c53`. A partitioned site told a caller to retry after 150 ms, while windows let a call wait for 250 ms or more.

@@ -7,7 +7,7 @@ by retries ([one-core.md](one-core.md)), since reading a call in order to refuse
 **Chosen.** Whoever sends calls to a node, a client to a door, a follower to its leader or one site to another, keeps to a `Window`. With
 every answer the node says how far behind it is, and the window is steered to keep that at 50 ms. The excess waits at the
 sender and is answered `overloaded` there, so the node never sees it. The doors and the leader still shed, for HTTP callers
-and stock gRPC clients, by CoDel's rule (`Backlog`, `Laps`) and by the age of the leader's queue.
+and stock gRPC clients, by CoDel's rule (`Backlog`, `Laps`) and by the age of the leader's queue. Retries have [a queue and a window of their own](fresh-calls-first.md) at each hop.
 
 Two simpler signals were argued away. The sender's own timings, or a fixed window, would throttle calls that wait
 for another site. The age of the leader's whole queue would take slow disks for too many callers, so only what the last
