@@ -9,11 +9,12 @@ The simulator's report now counts `elections` by site and lists `elections_witho
 A run with an operator or with random handovers explains all of its elections.
 
 ## Reproducing them
-**We did not reproduce either real election, so we do not know that these were their causes.** A stall of the whole machine for over 250 ms also causes one, and a later real run met a stall of 2 s.
+**We did not reproduce either real election, so we do not know that these were their causes.** A stall of the whole machine of 200 to 250 ms or more also causes one, and a later real run met a stall of 2 s.
 
 | Attempt | Elections without a fault |
 |---|--:|
 | Seeds 10,000 to 11,499 with `--machine one-core`, and 20,000 to 21,499 with `two-core` (before entries could shrink further) | 0 |
+| At `88ba026`, seeds 40,000 to 40,999 with `one-core`, and 50,000 to 50,999 with `two-core` | 1: seed 50640, just after a machine had stalled for 200 ms |
 | Real processes: a site of 3 with a core each, three other sites, 100,000 to 130,000 calls a second, three cuts of 20 s | 0 |
 | The same, with three busy loops on each of those cores, or on the leader's alone. Millions of answers were late | 0 |
 | Simulated: iad of 20 and eleven quick single nodes, a tenth of the load of `faults`, a wide cut of 12 s and a site without power; work 12 times as slow as `one-core`, and packets twice | 10 |

@@ -58,4 +58,5 @@ Our first constants (140 µs a packet, 10 ns a byte, no background work) fitted 
     ./escrow simulate --seeds 1500 --from 20000 --machine two-core
 
 At about `fbb22fa`, none of these 3,000 had a wrong answer, with or without operations. Ten fail on `late` with no fault near, against one of 1,200 uncharged seeds.
+At `88ba026`, 2,000 more had no wrong answer either, and six fail on `late`.
 A machine's stall is no fault to the check, and can make an answer late; we did not trace them. [Elections without a fault](busy-leaders.md) are counted too.
