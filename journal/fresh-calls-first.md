@@ -69,7 +69,7 @@ One queue is better still at that when the backlog just fits into 500 ms of wait
 ## On real processes
 Three nodes held to one core each took 30,000 calls a second, with two more sites and the load on the same eight-core machine. With and without priorities, the median was back to usual 1 s after a failover, and a heal moved it by 4 ms at most.
 **The runs of an outage prove nothing either way,** since the load generator fell up to a second behind when the site came back, which also makes its minted IDs overdue.
-With one queue they had 297,000, 13,000, 147,000 and 73,000 late answers, and with priorities 128,000, 174,000, 98,000, 83,000, 65,000 and 77,000. Two earlier runs at twice the rate, further behind still, had 863,000 with one queue and 1,560,000 with minted time alone.
+With one queue they had 297,000, 13,000, 147,000, 73,000, 102,000 and 21,000 late answers, and with priorities 128,000, 174,000, 98,000, 83,000, 65,000, 77,000 and 132,000. Two earlier runs at twice the rate, further behind still, had 863,000 with one queue and 1,560,000 with minted time alone.
 Neither was back to its usual wait in under 2 s.
 
 ## Overload that left `peak` unsettled
