@@ -52,7 +52,7 @@ or whose loop stood still for 750 ms, does not count; **that rule has not been r
 | Sites share one connection, so that answers carry the acknowledgements; a relay reports once an entry | 1,750 | 3,700 | 77% |
 | And entries up to 16 ms apart while commits queue | 1,900 | 2,800 | 55% |
 
-The last adds about 5 ms to the median wait, so only a large site with other sites to talk to does it. That run also allowed the fronts four messages an entry for six, which was not kept. What is left is mostly heartbeats and beacons, 1,550 a second, on which the 200 ms depend.
+The last adds about 5 ms to the median wait, so it now happens only [while the leader is that busy](pacing-a-site.md). That run also allowed the fronts four messages an entry for six, which was not kept. What is left is mostly heartbeats and beacons, 1,550 a second, on which the 200 ms depend.
 A follower could keep the links instead. That was argued away: its death would silence the site for longer than makes callers retry, and a follower's death must go unnoticed.
 
 ## Every run

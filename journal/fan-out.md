@@ -7,7 +7,7 @@ packet costs more than on a real network. Each figure here is one run.
 
 **Chosen.** From 8 nodes up, the followers form groups: three at 20 nodes, and five at 60. The leader
 sends to one relay in each, which passes the entry on and gathers the group's reports (`FanOut`,
-`Relay`). Entries are at least 0.3 ms apart for each node, up to 6 ms. Relays change no message, so
+`Relay`). Entries were then 0.3 ms apart for each node, up to 6 ms; they now [follow the leader's idle time](pacing-a-site.md). Relays change no message, so
 the log's safety argument is untouched. Direct fan-out is the commit tagged `baseline`.
 
 | 20 one-core nodes | Rate | The leader's core | Waits |
@@ -32,9 +32,13 @@ suffered from [a quadratic map at the door](overload.md), found later.
   place. An entry is now as large as can be applied in 25 ms (`EntrySize`).
 - *That the kernel's acknowledgements were half of the packets, and could be delayed.* `TCP_QUICKACK` saved about a tenth, and was dropped.
 
-**Fronts.** At 20 nodes with TLS the door took 35% of the leader's core and its loop 22%, and 100,000 a second collapsed to about 50,000. So from 8 nodes up clients call the last four nodes
+**Fronts.** At 20 nodes with TLS the door took 35% of the leader's core and its loop 22%, and 100,000 a second collapsed to about 50,000. So from 8 nodes up clients call the last few working followers
 of the list, whichever has the fewest calls open. These read, check and fingerprint the calls, and pass them on at a pace that the leader sets. The same machines then carried 100,000.
 It costs a hop. Spreading calls over all followers was argued away: a packet costs these machines up to 100 µs, and the leader would answer 59 nodes after each entry.
+
+**Relays and fronts are different nodes,** though clients and the leader exchange no list. Relays come from the first half of the followers that take entries, and a group with none there borrows one.
+Fronts are the last followers that answer the client: four, or the square root of the site's size if that is more, so seven at 60. A front that fails or leads is replaced by the next node down.
+While a majority works the two sets cannot meet, and six followers or fewer are served directly (`FanOutTest`, `LargeSiteTest`). A front relays only if no node of the first half keeps up, since commits come first.
 
 **Entries in flight.** With one at a time, a backlog was worked on by leader, relays and followers in turn, at 35,000 to 55,000 a second in `wipe`. A full entry now goes at once,
 up to three, which gave 50,000 to 73,000. One at a time is `27c97bb`.
@@ -54,9 +58,9 @@ stack whenever it stalled, and ran five variants at once on five sites of 20. Ea
 
 **A packet costs these machines about 65 µs, and a byte 7 to 14 ns,** which was more of the leader than all its own work. Half of the packets were bare acknowledgements,
 since each connection carried one direction; `TCP_QUICKACK` cannot stop those, but an answer on the same connection does. A client now sends eight batches in the time of the site's quickest answer,
-and the fronts together six messages for each entry. The leader has fewer relays than they have followers, since it has more else to do.
+and each front [one message for each entry](pacing-a-site.md#fronts-batches). The leader has fewer relays than they have followers, since it has more else to do.
 
-**The median is travel.** A round trip takes 1 to 1.4 ms here, a call makes four, and a commit took 8 ms even with the leader half idle. So a second entry now leaves while the first is out.
+**The median is travel.** A round trip takes 1 to 1.4 ms here, a call makes four, and a commit took 8 ms even with the leader half idle. So up to three entries are now out at once.
 
 **The tail was none of those:** it was the same in every row. The watchdog found the loop allocating a table of 44 MB, for 100 to 300 ms, because the spare had been made too small.
 Next came buffers of 4 MB for checkpoints, now 256 KiB, and collections that such arrays set off. With those mended and a heap that was touched in advance, the slow set of machines

@@ -23,7 +23,7 @@ Each row is one run of `faults` cut to 10 s with no faults, at scale 0.1. `Hiccu
 
 **Waiting longer for an entry made the answers faster.** Hurrying the links bought nothing, and took a simulated 40 s of `churn` from 43 to 51 bytes a request, so the budgets stay.
 
-**The choice** (`EntryGap`, held to it by `EntryGapTest`). A fixed 8 ms would slow sites that have time to spare (argued). So the gap grows only with the time by which commits exceed the term's
+**The choice,** since replaced by [a gap that follows idle time](pacing-a-site.md). A fixed 8 ms would slow sites that have time to spare (argued). So the gap grew only with the time by which commits exceed the term's
 fastest, up to 8 ms, and not once entries hold 512 requests. The slowest drain has since mostly been under 450 ms.
 The audit had late answers in a run from which the host took 344 CPU s, and with [idle compilers](cold-starts.md). `Hiccups` also no longer takes a busy leader for a broken link.
 
