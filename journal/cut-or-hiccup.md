@@ -1,5 +1,8 @@
 # Telling a cut from a hiccup
 
+**Decision.** A site is silent after 140 ms, and cut only on proof from beacons. That stands. Since [one datagram per link](one-datagram-per-link.md), beacons travel in the heartbeats,
+and a brief cut is known by the datagrams that it lost. What this entry says of heartbeats over TCP and of `Hiccups` describes the earlier design.
+
 **The problem.** A cut-off site must answer in 200 ms, but `cut_off` while connected is a wrong answer,
 and an election, a pause or a lost packet is silent for longer than 200 ms. No one timeout does both. The thresholds
 here are argued from the contract's limits; the simulator and `bench` check them.

@@ -41,11 +41,11 @@ Each but the last has a scripted test, which failed before its cure. Of seeds 1 
 | A cut soon after a stall, a heal or an election was declared up to 2 s late. This was over half of all | [One clock, kept by beacons](cut-or-hiccup.md) |
 | A frame lost several times waited out a timeout that had doubled to seconds | Each packet echoes the last one heard, so a frame that a later packet has overtaken is sent again at once. That costs two bytes, and the timeout is gone |
 | A stalled link made every caller at its two ends retry, and a forwarded call failed at the first silence | They wait while beacons show the link to work |
-| Added delay or an election was taken for a brief cut, and callers with time to spare were told to retry at 460 ms | `Hiccups` tells them apart |
+| Added delay or an election was taken for a brief cut, and callers with time to spare were told to retry at 460 ms | [Only a cut loses datagrams](one-datagram-per-link.md) |
 | Old packets, or a leader that woke without its majority, ended a cut for a moment | Only a fresh echo does; a leader that wakes must commit first |
 | A new leader tried a link that had long been cut before it looked for a relay | It knows the route from beacons |
 | In a partition, each retry of a racer was bound in its turn, so that none was ever given the refusal | Retries are not bound there |
-| A stall outlasted its fault | [Datagrams go round it](round-a-stall.md) |
+| A stall outlasted its fault | [Datagrams carry what fits](one-datagram-per-link.md) |
 | A second leader's death took over a second to mend; votes were split | [A pulse, and a tie-break](failover.md) |
 | A node that woke spoke for peers who had died, and a leader counted those still starting | Spokesmen ask and get echoes; only ready nodes back a leader |
 | A change of leader that was no fault cost a round trip | [A briefing](handing-over.md) |

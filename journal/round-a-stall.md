@@ -1,5 +1,7 @@
 # A way round a stalled connection
 
+**Replaced, except for the IDs' window.** Datagrams no longer race the connection: they [carry everything that fits](one-datagram-per-link.md). This entry describes the earlier design.
+
 **The problem.** TCP holds everything behind one lost packet, and needs two round trips to come back after a cut. At `6836501`, 65 of 10,000 seeds were late for a stall that had
 outlasted its fault, and `check/run` on six sites had 16 forwarded calls told `unavailable` too late after a heal. Beacons showed all the while that the network worked.
 

@@ -10,8 +10,10 @@ import java.util.Arrays;
  * it is sent, so background moves must hold back before that.
  */
 final class Congestion {
-  /** Receipts wait for a heartbeat and for an entry, so they vary by most of this anyway. */
-  private static final long QUEUE_MILLIS = 100;
+  /**
+   * A frame and its receipt each wait for a heartbeat and an entry, so laps vary by most of this.
+   */
+  private static final long QUEUE_MILLIS = 140;
 
   private static final long UNKNOWN_MILLIS = 1_000;
 

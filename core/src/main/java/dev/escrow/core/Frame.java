@@ -26,6 +26,11 @@ public record Frame(int from, Lane lane, long first, List<byte[]> records, int c
     return bytes;
   }
 
+  /** A little more than it takes when encoded. */
+  public int wireBytes() {
+    return bytes() + 2 * records.size() + 16;
+  }
+
   /**
    * Whether it holds the next record of a stream that has got so far. It does not if its sender has
    * gone back in time, and has written other records under the same numbers.

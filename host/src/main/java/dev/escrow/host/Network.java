@@ -46,11 +46,9 @@ public interface Network {
     CATCH_UP,
     CALLS,
     SITES,
-    /**
-     * Tiny datagrams that show whether a link works. Like all datagrams, they need no connection.
-     */
+    /** Beacons that travel alone. Like all datagrams, they need no connection. */
     BEACON,
-    /** Datagrams with copies of packets that a stalled connection is holding up. */
+    /** Packets between sites that fit in a datagram, each with a beacon. */
     EXPRESS,
     /** See {@link Network#pulseWhileBusy}. */
     PULSE;

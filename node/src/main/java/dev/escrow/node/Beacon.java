@@ -10,11 +10,14 @@ import java.util.List;
  * connections. It tells ages, so any one beacon makes up for all that were lost before it.
  *
  * @param from the site that sent it
+ * @param informed the node of the receiving site that gets the sender's beacons anyway, or {@link
+ *     #NOBODY}. If that node leads, this beacon need not be passed on to it.
  * @param clockMillis the sending node's own, which starts at random
  * @param doubtMillis for how long the sender has not been sure of its site's majority
  * @param reports its own, and those of the sites that the receiver may not hear
  */
-record Beacon(int from, long clockMillis, int doubtMillis, List<Report> reports) {
+record Beacon(int from, int informed, long clockMillis, int doubtMillis, List<Report> reports) {
+  static final int NOBODY = Cluster.MAX_NODES_PER_SITE;
   static final int OLDEST_MILLIS = 10_000;
 
   /** With more, a beacon would not fit in a datagram. */
@@ -52,13 +55,18 @@ record Beacon(int from, long clockMillis, int doubtMillis, List<Report> reports)
   }
 
   byte[] encode() {
-    Encoder out = new Encoder().count(from).count(clockMillis).count(doubtMillis);
+    Encoder out = new Encoder().count(from).count(informed).count(clockMillis).count(doubtMillis);
     return out.all(reports, report -> report.encode(out)).take();
   }
 
   static Beacon decode(byte[] bytes, int sites) {
     Decoder in = new Decoder(bytes);
-    return new Beacon(in.below(sites), in.count(), age(in), in.all(() -> Report.decode(in)));
+    return new Beacon(
+        in.below(sites),
+        in.below(NOBODY + 1),
+        in.count(),
+        age(in),
+        in.all(() -> Report.decode(in)));
   }
 
   /** The sender may know of a new site that this node's cluster file does not name yet. */

@@ -19,6 +19,9 @@ final class FarLeader {
   /** Each node that is tried costs both ends a handshake, which is worth many packets. */
   private static final long SCOUT_NANOS = Millis.toNanos(1_000);
 
+  /** A packet whose trip is this much quicker than the last one's may have overtaken others. */
+  private static final long OVERTAKING_NANOS = Millis.toNanos(20);
+
   static final long MAX_CLOCK_ERROR_MINUTES = 61;
 
   private final Network network;
@@ -37,9 +40,12 @@ final class FarLeader {
   /** The same in the latest that came over a connection. */
   private long connectionClockNanos;
 
+  /** The count in its latest datagram, or 0 if a gap after it would show no loss. */
+  private long datagrams;
+
   private long clockAheadNanos;
   private long wallAheadMinutes;
-  private long probes;
+  private final long[] probes = new long[Channel.values().length];
   private long beacons;
 
   FarLeader(Network network, Cluster cluster, int site, long nowNanos) {
@@ -87,13 +93,18 @@ final class FarLeader {
   void heardLatest(Packet packet, long wallMinutes, long nowNanos) {
     if (packet.reign() > reign) {
       reign = packet.reign();
+      datagrams = 0;
       connectionClockNanos = packet.clockNanos();
       introducedNanos = nowNanos;
     }
     if (packet.leader() != node) {
       node = packet.leader();
       met = false;
+      datagrams = 0;
       introducedNanos = nowNanos;
+    }
+    if (packet.clockNanos() - nowNanos - clockAheadNanos > OVERTAKING_NANOS) {
+      datagrams = 0;
     }
     clockNanos = packet.clockNanos();
     clockAheadNanos = packet.clockNanos() - nowNanos;
@@ -105,38 +116,53 @@ final class FarLeader {
     met |= from == node;
   }
 
-  /** Returns whether it is the latest to have come over a connection. */
-  boolean heardByConnection(Packet packet) {
-    boolean latest = packet.clockNanos() - connectionClockNanos >= 0;
-    if (latest) {
-      connectionClockNanos = packet.clockNanos();
+  void heardByConnection(Packet packet) {
+    connectionClockNanos = Reachability.later(connectionClockNanos, packet.clockNanos());
+  }
+
+  /** Returns whether datagrams that matter were lost just before this one. */
+  boolean heardByDatagram(Packet packet, long ownReign) {
+    if (packet.leader() != node || packet.datagrams() <= datagrams) {
+      return false;
     }
-    return latest;
+    boolean missed = datagrams > 0 && packet.datagrams() - packet.load().weight() - datagrams >= 2;
+    datagrams = packet.receiversReign() == ownReign ? packet.datagrams() : 0;
+    return missed;
   }
 
   /** See {@link Packet#echo}. */
-  int echoOn(Channel channel) {
-    return Packet.echoOf(channel == Channel.EXPRESS ? clockNanos : connectionClockNanos);
+  int echo() {
+    return Packet.echoOf(clockNanos);
+  }
+
+  int connectionLagMillis() {
+    long lagMillis = Math.ceilDiv(clockNanos - connectionClockNanos, Millis.toNanos(1));
+    return Math.clamp(lagMillis, 0, Packet.ECHO_MILLIS - 1);
+  }
+
+  int node() {
+    return node;
   }
 
   void send(Channel channel, byte[] packet, boolean siteIsUp, long nowNanos) {
     network.send(new NodeId(site, node), channel, packet);
     List<Integer> gateways = cluster.gateways(site);
-    if (!met && wasNewAt(nowNanos) && !(isKnown() && gateways.contains(node))) {
+    boolean needsNoIntroduction = isKnown() && (channel.isDatagram() || gateways.contains(node));
+    if (!met && wasNewAt(nowNanos) && !needsNoIntroduction) {
       gateways.forEach(gateway -> sendToOther(gateway, channel, packet));
     } else if (!siteIsUp || !isKnown()) {
       // Both sites may have changed leaders, and the gateways may all be down.
-      probes += channel == Channel.SITES ? 1 : 0;
       List<Integer> nodes = new ArrayList<>(gateways);
       nodes.add(inTurn(cluster.members().get(site), Math.floorDiv(nowNanos, SCOUT_NANOS)));
-      sendToOther(inTurn(nodes, probes), channel, packet);
+      sendToOther(inTurn(nodes, ++probes[channel.ordinal()]), channel, packet);
     }
   }
 
-  /** Every other one goes by way of some other node, so that a new leader misses few. */
-  void sendBeacon(byte[] beacon) {
-    int to = ++beacons % 2 == 0 && isKnown() ? node : otherInTurn(beacons / 2);
-    network.send(new NodeId(site, to), Channel.BEACON, beacon);
+  /**
+   * The site's other nodes take turns, so that the site still hears this one if its leader dies.
+   */
+  void sendBeaconToFollower(byte[] beacon) {
+    network.send(new NodeId(site, otherInTurn(++beacons)), Channel.BEACON, beacon);
   }
 
   private void sendToOther(int other, Channel channel, byte[] packet) {

@@ -50,7 +50,8 @@ final class Inbox {
         received, streams.checksum(site, lane), queued, streams.outbox(site, lane).start());
   }
 
-  void offer(Frame frame) {
+  /** Returns false if the frame has come too early to be taken. */
+  boolean offer(Frame frame) {
     int lane = frame.lane().ordinal();
     int from = frame.from();
     if (queuedEnds[from][lane] <= streams.cursor(from, frame.lane())) {
@@ -66,6 +67,7 @@ final class Inbox {
       queuedEnds[from][lane] = frame.end();
       queuedChecksums[from][lane] = frame.checksum();
     }
+    return frame.first() <= queuedEnds[from][lane];
   }
 
   /** A stopped ledger drops the frames in its entries, so their senders must send them again. */

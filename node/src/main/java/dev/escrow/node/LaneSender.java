@@ -2,6 +2,7 @@ package dev.escrow.node;
 
 import dev.escrow.core.Frame;
 import dev.escrow.core.Outbox;
+import dev.escrow.host.Network.Channel;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
 
@@ -13,7 +14,13 @@ final class LaneSender {
    */
   static final int MAX_UNAPPLIED_BYTES = 8 << 20;
 
-  private record Sent(long end, int bytes, Window.Flight flight, long nanos) {}
+  /**
+   * So little may be sent again on a mere suspicion, or sent in datagrams, which nothing else holds
+   * back. More could swamp a link or a leader that is only slow.
+   */
+  static final int FEW_BYTES = 32 << 10;
+
+  private record Sent(long end, int bytes, Window.Flight flight, Channel channel, long nanos) {}
 
   private final Outbox outbox;
   private final Window window;
@@ -34,8 +41,12 @@ final class LaneSender {
     taken = next;
   }
 
+  boolean isDrained() {
+    return Math.max(next, outbox.start()) >= outbox.end();
+  }
+
   boolean hasMore() {
-    return Math.max(next, outbox.start()) < outbox.end()
+    return !isDrained()
         && inFlightBytes < window.bytes()
         && inFlightBytes + queuedBytes < MAX_UNAPPLIED_BYTES;
   }
@@ -44,15 +55,27 @@ final class LaneSender {
     return inFlightBytes;
   }
 
-  Frame nextFrame(long nowNanos) {
+  /** How much could leave now. It is exact up to the limit, and beyond it if much is in flight. */
+  int waitingBytes(int limit) {
+    if (!hasMore()) {
+      return 0;
+    }
+    Frame frame = outbox.frame(Math.max(next, outbox.start()), limit);
+    return frame.end() == outbox.end() && inFlightBytes <= FEW_BYTES
+        ? frame.wireBytes()
+        : limit + 1;
+  }
+
+  /** A record is never split, so a frame of one may be larger than it was asked to be. */
+  Frame nextFrame(Channel channel, int maxBytes, long nowNanos) {
     next = Math.max(next, outbox.start());
-    Frame frame = outbox.frame(next, window.frameBytes());
+    Frame frame = outbox.frame(next, Math.min(maxBytes, window.frameBytes()));
     next = frame.end();
     int bytes = frame.bytes();
     inFlightBytes += bytes;
     long spanNanos = inFlight.isEmpty() ? 0 : nowNanos - inFlight.getFirst().nanos;
     var flight = new Window.Flight(inFlightBytes, spanNanos, inFlight.isEmpty());
-    inFlight.add(new Sent(next, bytes, flight, nowNanos));
+    inFlight.add(new Sent(next, bytes, flight, channel, nowNanos));
     return frame;
   }
 
@@ -80,18 +103,18 @@ final class LaneSender {
   }
 
   /**
-   * Packets arrive in order, so a frame that a later packet has overtaken is lost (as in TCP's
-   * RACK, RFC 8985). No timeout has to guess, and a slow link is never sent the same frame twice.
+   * Packets on one channel arrive in order, so a frame that a later one has overtaken is lost (as
+   * in TCP's RACK, RFC 8985). No timeout has to guess, and a slow link is never sent a frame twice.
    *
    * @return when the lost frame was sent
    */
-  OptionalLong rewindIfOvertaken(long arrivedSentNanos) {
-    if (inFlight.isEmpty() || arrivedSentNanos - inFlight.getFirst().nanos <= 0) {
+  OptionalLong rewindIfOvertaken(Channel channel, long arrivedSentNanos) {
+    Sent first = inFlight.peekFirst();
+    if (first == null || first.channel != channel || arrivedSentNanos - first.nanos <= 0) {
       return OptionalLong.empty();
     }
-    long lostNanos = inFlight.getFirst().nanos;
     rewind();
-    return OptionalLong.of(lostNanos);
+    return OptionalLong.of(first.nanos);
   }
 
   /** What was on its way into a cut would take as long as the cut, and say nothing of the link. */

@@ -33,6 +33,12 @@ final class Leader {
 
   private static final long STALL_NANOS = Millis.toNanos(40);
 
+  /** The second that the contract gives a broken link to recover, less its time to resume. */
+  private static final long RECOVERY_NANOS = Millis.toNanos(750);
+
+  /** This long after a break the longest link has been there and back, so calls leave at once. */
+  private static final long RESUMING_NANOS = Millis.toNanos(400);
+
   /**
    * A lookup that only waited for a stalled loop gets this long to end before it counts as slow.
    */
@@ -269,12 +275,9 @@ final class Leader {
     attempt.delayedNanos = Math.max(attempt.delayedNanos, links.addedDelayNanos());
     long patienceNanos = Attempts.CONNECTED_PATIENCE_NANOS + attempt.delayedNanos;
     long overdueNanos = nowNanos - attempt.askedNanos - patienceNanos;
-    Hiccups hiccups = links.hiccups();
-    return (overdueNanos >= 0 && hiccups.brokenAround(attempt.askedNanos, nowNanos))
-        || (overdueNanos >= forwardingNanos
-            && hiccups.recoveringAround(attempt.askedNanos, nowNanos))
-        || (overdueNanos >= forwardingNanos + Hiccups.DOUBT_NANOS
-            && hiccups.suspectedAround(attempt.askedNanos, nowNanos));
+    return overdueNanos >= 0
+        && attempt.askedNanos - links.reachability().lastBreakNanos(nowNanos)
+            < (overdueNanos >= forwardingNanos ? RECOVERY_NANOS : RESUMING_NANOS);
   }
 
   /** The log would not notice a disk that reads slowly, since no entry is waiting for a sync. */

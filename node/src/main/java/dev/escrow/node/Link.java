@@ -10,10 +10,12 @@ import dev.escrow.core.Streams;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.host.Host;
+import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.node.Packet.Envelope;
 import dev.escrow.node.Packet.Load;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -23,12 +25,42 @@ import java.util.function.LongSupplier;
 
 /**
  * The packets between this leader and one other site's: heartbeats, both lanes of the stream each
- * way, and the attempts that one must decide for the other. When the connection falls behind,
- * copies go by {@link Express}.
+ * way, and the attempts that one must decide for the other.
+ *
+ * <p>What fits goes in one datagram, since a connection holds everything back behind one lost
+ * packet and takes round trips to come back after a cut. The connection takes what does not fit,
+ * what is relayed, and everything while datagrams are not known to arrive.
  */
 final class Link {
-  /** More are not sent again on a change of route, since a leader that they swamp is silent too. */
-  private static final int FEW_IDS_BYTES = 32 << 10;
+  /** With a packet's other fields and a usual beacon, it passes a path whose MTU is 1,280. */
+  private static final int DATAGRAM_LOAD_BYTES = Network.MAX_DATAGRAM_BYTES - 250;
+
+  /** More never go in datagrams at once, or a backlog would cost a leader thousands a second. */
+  private static final int BURST_BYTES = 4 * DATAGRAM_LOAD_BYTES;
+
+  private static final int CONNECTION_LOAD_BYTES = 320 << 10;
+
+  private static final int MAX_FRAMES_AHEAD = 64;
+
+  /** IDs that do not fit in a datagram are gathered for this long, unless someone waits. */
+  private static final long GATHER_IDS_NANOS = Millis.toNanos(100);
+
+  private static final long FOLLOWERS_BEACON_NANOS = 2 * Lookout.BEACON_NANOS;
+
+  /** An idle connection is kept open, and shows by its next packet that its last was lost. */
+  private static final long KEEP_ALIVE_NANOS = Millis.toNanos(500);
+
+  /** Loads leave the datagrams after this long without word that any arrive. */
+  private static final long UNCONFIRMED_NANOS = Millis.toNanos(300);
+
+  /** A connection that datagrams have overtaken by this much has stalled. */
+  private static final long STALL_NANOS = Millis.toNanos(100);
+
+  /** A link that has been silent, lost packets or stalled will probably do so again. */
+  private static final long WARY_NANOS = Millis.toNanos(2_000);
+
+  /** So little is repeated in every datagram after trouble, so that a loss costs no round trip. */
+  private static final int REPEATED_BYTES = 2 * DATAGRAM_LOAD_BYTES;
 
   /**
    * This end, which all of a leader's links share.
@@ -44,8 +76,8 @@ final class Link {
       BooleanSupplier stopped,
       LongSupplier departed,
       Inbox inbox,
+      Lookout lookout,
       Reachability reachability,
-      Hiccups hiccups,
       Attempts attempts,
       Consumer<Attempt> toLedger,
       IntFunction<Link> linkTo,
@@ -54,11 +86,12 @@ final class Link {
 
   final int site;
   final FarLeader leader;
-  final Pacer pacer;
+  private final Pacer pacer;
   private final Home home;
   private final Reachability reachability;
   private final List<LaneSender> lanes;
-  private final Express express;
+  private final LaneSender urgent;
+  private final LaneSender bulk;
   private final RemoteCalls calls;
 
   /** The other site's latest {@link Packet#departed}, if this leader has heard any. */
@@ -67,13 +100,26 @@ final class Link {
   /** Attempts that wait to hear from the other site's leader. */
   private final List<Attempt> early = new ArrayList<>();
 
+  private final List<Frame> ahead = new ArrayList<>();
   private Reach reach = Reach.UP;
   private int relay = Reachability.NO_RELAY;
 
   /** Whether it has been cut since it was last up. */
   private boolean wasCut;
 
+  /**
+   * Frames on the connection get a receipt at the next tick, or a {@link Window} would see a queue.
+   */
+  private boolean owesReceipt;
+
+  private long datagrams;
   private long beaconNanos;
+  private long followersBeaconNanos;
+  private long connectionNanos;
+  private long idsDueNanos;
+
+  /** When the link was last silent or stalled, or the site last missed packets. */
+  private long troubleNanos;
 
   Link(Home home, Cluster cluster, int site) {
     this.home = home;
@@ -84,11 +130,16 @@ final class Link {
     pacer = new Pacer(home.host.loop(), this::send);
     lanes =
         Lane.ALL.stream()
-            .map(lane -> new LaneSender(home.streams.outbox(site, lane), new Window.Probing(lane)))
+            .map(lane -> new LaneSender(home.streams.outbox(site, lane), new Window(lane)))
             .toList();
-    express = new Express(home.streams, site, now);
+    urgent = lanes.get(Lane.URGENT.ordinal());
+    bulk = lanes.get(Lane.BULK.ordinal());
     calls = new RemoteCalls(home.attempts, pacer, now);
     beaconNanos = now - Pacer.HEARTBEAT_NANOS;
+    followersBeaconNanos = now;
+    connectionNanos = now - KEEP_ALIVE_NANOS;
+    idsDueNanos = now;
+    troubleNanos = now - WARY_NANOS;
   }
 
   Reach reach() {
@@ -113,7 +164,7 @@ final class Link {
 
   /** The answers that are ready still leave, since the next leader may not be able to give them. */
   void close(long nowNanos) {
-    if (calls.hasMore()) {
+    if (calls.waitingBytes() > 0) {
       send(nowNanos);
     }
     pacer.stop();
@@ -150,22 +201,22 @@ final class Link {
   void tick(long nowNanos, boolean news) {
     Reach newReach = reachability.view().of(site);
     int newRelay = reachability.relayTo(site);
-    if (newRelay != relay && lanes.get(Lane.BULK.ordinal()).inFlightBytes() <= FEW_IDS_BYTES) {
+    if (newRelay != relay && bulk.inFlightBytes() <= LaneSender.FEW_BYTES) {
       lanes.forEach(LaneSender::rewind);
     } else if (newRelay != relay || (newReach == Reach.UP && reach != Reach.UP)) {
       // IDs wait for proof of a loss, since their window must be timed before it can grow.
-      lanes.get(Lane.URGENT.ordinal()).rewind();
-    }
-    Packet.Hearing hearing = reachability.hearing();
-    if (!Reachability.has(hearing.heardBy() & hearing.direct(), site)) {
-      express.connectionIsSilent(nowNanos);
+      urgent.rewind();
     }
     if (wasCut && newReach == Reach.UP && newRelay == Reachability.NO_RELAY) {
-      home.hiccups.wasBrokenAt(nowNanos - Millis.toNanos(reachability.rttMillis(newRelay, site)));
+      reachability.wasBrokenAt(nowNanos - reachability.rttNanos(newRelay, site));
     }
     wasCut = newReach == Reach.CUT || (wasCut && newReach != Reach.UP);
     reach = newReach;
     relay = newRelay;
+    troubleNanos =
+        reach == Reach.UP
+            ? Reachability.later(troubleNanos, reachability.of(site).brokeNanos)
+            : nowNanos;
     if (reach == Reach.CUT) {
       lanes.forEach(LaneSender::startOver);
       early.addAll(calls.giveUp(nowNanos));
@@ -175,22 +226,46 @@ final class Link {
     }
     calls.resendOverdue(nowNanos, rttNanos());
     calls.forgetOld(nowNanos);
-    if (news || pacer.heartbeatIsDue(nowNanos)) {
+    if (news || owesReceipt || heartbeatIsDue(nowNanos) || hasFullPacket(nowNanos)) {
       send(nowNanos);
+    }
+    long pauseNanos = reach == Reach.UP ? FOLLOWERS_BEACON_NANOS : Pacer.HEARTBEAT_NANOS;
+    if (home.reign.isBacked() && nowNanos - followersBeaconNanos >= pauseNanos) {
+      followersBeaconNanos = nowNanos;
+      int informed = isTroubled(nowNanos) ? Beacon.NOBODY : leader.node();
+      leader.sendBeaconToFollower(beacon(informed, nowNanos));
     }
   }
 
-  /** A heal must show soon, even on a link that loses packets, so until then they go more often. */
-  void sendBeaconIfDue(Lookout lookout, long doubtNanos, long nowNanos) {
-    long pauseNanos = reach == Reach.UP ? Lookout.BEACON_NANOS : Pacer.HEARTBEAT_NANOS;
-    if (nowNanos - beaconNanos >= pauseNanos) {
-      beaconNanos = nowNanos;
-      leader.sendBeacon(lookout.beaconFor(site, doubtNanos, nowNanos).encode());
-    }
+  /** The ledger has written something that a caller waits for, and that may rest on its IDs. */
+  void hurry(long spareNanos) {
+    idsDueNanos = home.host.loop().nanos();
+    pacer.sendWithin(spareNanos);
+  }
+
+  /** A heal must show soon, and lost packets must leave no silence, so then they go more often. */
+  private boolean heartbeatIsDue(long nowNanos) {
+    return nowNanos - beaconNanos
+        >= (isTroubled(nowNanos) ? Pacer.FAST_HEARTBEAT_NANOS : Pacer.HEARTBEAT_NANOS);
+  }
+
+  /** Nothing is gained by gathering more than a datagram holds, except for IDs that are not due. */
+  private boolean hasFullPacket(long nowNanos) {
+    int idBytes = nowNanos - idsDueNanos >= 0 ? bulk.waitingBytes(DATAGRAM_LOAD_BYTES) : 0;
+    return reach != Reach.CUT
+        && urgent.waitingBytes(DATAGRAM_LOAD_BYTES) + idBytes > DATAGRAM_LOAD_BYTES;
+  }
+
+  private boolean isTroubled(long nowNanos) {
+    return nowNanos - troubleNanos < WARY_NANOS;
+  }
+
+  private byte[] beacon(int informed, long nowNanos) {
+    return home.lookout.beaconFor(site, informed, home.reign.doubtNanos(), nowNanos).encode();
   }
 
   private long rttNanos() {
-    return Millis.toNanos(reachability.rttMillis(relay, site));
+    return reachability.rttNanos(relay, site);
   }
 
   private void send(long nowNanos) {
@@ -200,65 +275,107 @@ final class Link {
     if (home.stopped.getAsBoolean()) {
       return;
     }
-    home.hiccups.keepTime(nowNanos);
-    pacer.sent(nowNanos);
+    pacer.sent();
+    owesReceipt = false;
+    long unconfirmedNanos = home.lookout.unconfirmedNanos(site, nowNanos);
     boolean relayed = relay != Reachability.NO_RELAY;
-    if (relayed) {
-      // The direct route is still tried, to find out when it is back.
+    boolean datagramsArrive = !relayed && unconfirmedNanos < UNCONFIRMED_NANOS;
+    boolean sent = reach != Reach.CUT && sendLoads(relayed, datagramsArrive, nowNanos);
+    if (!sent || heartbeatIsDue(nowNanos)) {
+      send(Envelope.Kind.EXPRESS, Load.NONE, nowNanos);
+    }
+    boolean needed = relayed || unconfirmedNanos >= Reachability.SILENT_AFTER_NANOS;
+    if (nowNanos - connectionNanos >= (needed ? Pacer.HEARTBEAT_NANOS : KEEP_ALIVE_NANOS)) {
       send(Envelope.Kind.DIRECT, Load.NONE, nowNanos);
-    }
-    boolean loaded = reach != Reach.CUT;
-    Envelope.Kind kind = relayed ? Envelope.Kind.RELAYED : Envelope.Kind.DIRECT;
-    Load first = loaded ? nextLoad(nowNanos) : Load.NONE;
-    send(kind, first, nowNanos);
-    while (loaded && (lanes.get(0).hasMore() || lanes.get(1).hasMore() || calls.hasMore())) {
-      send(kind, nextLoad(nowNanos), nowNanos);
-    }
-    for (Load load : express.loadsBeside(first, !loaded, rttNanos(), nowNanos)) {
-      send(Envelope.Kind.EXPRESS, load, nowNanos);
     }
   }
 
-  private Load nextLoad(long nowNanos) {
-    List<Frame> frames = new ArrayList<>();
-    for (LaneSender lane : lanes) {
-      if (lane.hasMore()) {
-        frames.add(lane.nextFrame(nowNanos));
+  /** Returns whether there was anything to send. */
+  private boolean sendLoads(boolean relayed, boolean datagramsArrive, long nowNanos) {
+    boolean idsAreDue = nowNanos - idsDueNanos >= 0 || !datagramsArrive;
+    if (datagramsArrive && isTroubled(nowNanos) && urgent.inFlightBytes() <= REPEATED_BYTES) {
+      urgent.rewind();
+    }
+    int limit = isTroubled(nowNanos) ? BURST_BYTES : DATAGRAM_LOAD_BYTES;
+    int urgentBytes = urgent.waitingBytes(limit) + calls.waitingBytes();
+    boolean sent = false;
+    if (datagramsArrive && urgentBytes <= limit) {
+      int idLimit = idsAreDue ? limit : DATAGRAM_LOAD_BYTES;
+      boolean withIds = urgentBytes + bulk.waitingBytes(idLimit) <= idLimit;
+      for (; hasMore(withIds); sent = true) {
+        send(Envelope.Kind.EXPRESS, nextLoad(Channel.EXPRESS, withIds, nowNanos), nowNanos);
       }
     }
-    return calls.nextLoad(frames, leader.clockAheadNanos(), nowNanos);
+    if (relayed || hasMore(idsAreDue)) {
+      Envelope.Kind kind = relayed ? Envelope.Kind.RELAYED : Envelope.Kind.DIRECT;
+      do {
+        send(kind, nextLoad(Channel.SITES, /* withIds= */ true, nowNanos), nowNanos);
+      } while (hasMore(/* withIds= */ true));
+      idsDueNanos = nowNanos + (bulk.isDrained() ? GATHER_IDS_NANOS : 0);
+      return true;
+    }
+    return sent;
+  }
+
+  private boolean hasMore(boolean withIds) {
+    return urgent.hasMore() || calls.waitingBytes() > 0 || (withIds && bulk.hasMore());
+  }
+
+  private Load nextLoad(Channel channel, boolean withIds, long nowNanos) {
+    int roomBytes = channel.isDatagram() ? DATAGRAM_LOAD_BYTES : CONNECTION_LOAD_BYTES;
+    List<Frame> frames = new ArrayList<>();
+    for (LaneSender lane : withIds ? List.of(urgent, bulk) : List.of(urgent)) {
+      if (lane.hasMore()
+          && (frames.isEmpty()
+              || !channel.isDatagram()
+              || lane.waitingBytes(roomBytes) <= roomBytes)) {
+        frames.add(lane.nextFrame(channel, roomBytes * 9 / 10, nowNanos));
+        roomBytes -= frames.getLast().wireBytes();
+      }
+    }
+    return calls.nextLoad(frames, roomBytes, leader.clockAheadNanos(), nowNanos);
   }
 
   private void send(Envelope.Kind kind, Load load, long nowNanos) {
+    boolean inDatagram = kind == Envelope.Kind.EXPRESS;
     var packet =
         new Packet(
             home.reign.number(),
             home.host.self().number(),
             home.departed.getAsLong(),
             nowNanos + home.reign.aheadNanos(),
-            leader.echoOn(channelFor(kind)),
+            leader.echo(),
+            leader.connectionLagMillis(),
+            inDatagram ? datagrams + load.weight() : 0,
             wallMinutes(),
             home.reign.owns(reachability.hearing()),
-            home.hiccups.running(nowNanos),
-            home.hiccups.calm(nowNanos),
+            reachability.calmMillis(nowNanos),
             List.of(home.inbox.position(site, Lane.BULK), home.inbox.position(site, Lane.URGENT)),
             Math.max(0, leader.reign()),
             load);
-    byte[] bytes = packet.encode(new Envelope(kind, home.host.self().site(), site), home.out);
+    new Envelope(kind, home.host.self().site(), site).encode(home.out);
+    if (inDatagram) {
+      home.out.blob(home.reign.isBacked() ? beacon(Beacon.NOBODY, nowNanos) : new byte[0]);
+    }
+    byte[] bytes = packet.encode(home.out);
     if (kind == Envelope.Kind.RELAYED) {
       byte[] tagged = home.authenticator.append(bytes, site, leader.listedNodes());
       home.linkTo.apply(relay).transmit(kind, tagged, nowNanos);
-    } else {
+    } else if (!inDatagram) {
+      connectionNanos = nowNanos;
       transmit(kind, bytes, nowNanos);
+    } else if (bytes.length <= Network.MAX_DATAGRAM_BYTES) {
+      datagrams = packet.datagrams();
+      beaconNanos = nowNanos;
+      transmit(kind, bytes, nowNanos);
+    } else {
+      send(Envelope.Kind.DIRECT, load, nowNanos);
     }
   }
 
   void transmit(Envelope.Kind kind, byte[] packet, long nowNanos) {
-    leader.send(channelFor(kind), packet, reach == Reach.UP, nowNanos);
-  }
-
-  private static Channel channelFor(Envelope.Kind kind) {
-    return kind == Envelope.Kind.EXPRESS ? Channel.EXPRESS : Channel.SITES;
+    Channel channel = kind == Envelope.Kind.EXPRESS ? Channel.EXPRESS : Channel.SITES;
+    leader.send(channel, packet, reach == Reach.UP, nowNanos);
   }
 
   private long wallMinutes() {
@@ -270,22 +387,18 @@ final class Link {
     OptionalLong echoedNanos = echoedNanos(packet, nowNanos);
     if (leader.lagNanos(packet) <= 0) {
       departed = OptionalLong.of(packet.departed());
-      takeStatus(packet, kind != Envelope.Kind.RELAYED, echoedNanos, nowNanos);
+      takeStatus(packet, kind, echoedNanos, nowNanos);
     }
     if (packet.reign() > lastReign) {
       meetNewLeader(lastReign >= 0, nowNanos);
     }
-    if (kind == Envelope.Kind.EXPRESS) {
-      express.heardDatagram(echoedNanos, nowNanos);
-    } else if (leader.heardByConnection(packet)) {
-      echoedNanos.ifPresent(this::echoedByConnection);
+    if (kind != Envelope.Kind.EXPRESS) {
+      leader.heardByConnection(packet);
+      owesReceipt |= !packet.load().frames().isEmpty();
+    } else if (leader.heardByDatagram(packet, home.reign.number())) {
+      reachability.wasBrokenAt(nowNanos - rttNanos() / 2);
     }
-    for (Frame frame : packet.load().frames()) {
-      if (frame.from() != site) {
-        throw new MalformedException("a frame from one site in a packet from another");
-      }
-      home.inbox.offer(frame);
-    }
+    packet.load().frames().forEach(this::offer);
     if (packet.receiversReign() != home.reign.number()) {
       return; // A refusal that was meant for an earlier leader does not hold for this one's copy.
     }
@@ -301,32 +414,54 @@ final class Link {
     }
   }
 
+  /** A frame waits a little for those before it, which may be coming on the other channel. */
+  private void offer(Frame frame) {
+    if (frame.from() != site) {
+      throw new MalformedException("a frame from one site in a packet from another");
+    }
+    ahead.add(frame);
+    List<Frame> inOrder = ahead.stream().sorted(Comparator.comparingLong(Frame::first)).toList();
+    ahead.clear();
+    for (Frame next : inOrder) {
+      if (!home.inbox.offer(next) && ahead.size() < MAX_FRAMES_AHEAD) {
+        ahead.add(next);
+      }
+    }
+  }
+
   private OptionalLong echoedNanos(Packet packet, long nowNanos) {
     return packet.receiversReign() == home.reign.number()
         ? OptionalLong.of(nowNanos - packet.echoAgeNanos(nowNanos + home.reign.aheadNanos()))
         : OptionalLong.empty();
   }
 
-  private void takeStatus(Packet packet, boolean direct, OptionalLong echoedNanos, long nowNanos) {
+  private void takeStatus(
+      Packet packet, Envelope.Kind kind, OptionalLong echoedNanos, long nowNanos) {
     leader.heardLatest(packet, wallMinutes(), nowNanos);
-    reachability.says(site, packet.hearing(), direct, echoedNanos, nowNanos);
-    home.hiccups.told(site, packet.calm(), nowNanos);
+    PeerLiveness peer = reachability.of(site);
+    peer.told(packet.hearing(), kind != Envelope.Kind.RELAYED, echoedNanos, nowNanos);
+    peer.brokeNanos = nowNanos - rttNanos() / 2 - Millis.toNanos(packet.calmMillis());
     for (Lane lane : Lane.ALL) {
       Packet.Position position = packet.lanes().get(lane.ordinal());
-      lanes.get(lane.ordinal()).heard(position, echoedNanos, rttNanos(), nowNanos);
-      express.lane(lane).heard(position, echoedNanos, rttNanos(), nowNanos);
+      LaneSender sender = lanes.get(lane.ordinal());
+      sender.heard(position, echoedNanos, rttNanos(), nowNanos);
+      echoedNanos.ifPresent(nanos -> resendIfLost(sender, packet, nanos, nowNanos));
       home.inbox.offer(
           new Receipt(site, lane, position.received(), position.checksum(), position.confirmed()));
     }
   }
 
-  private void echoedByConnection(long sentNanos) {
-    express.echoedByConnection(sentNanos);
-    for (LaneSender lane : lanes) {
-      OptionalLong lostNanos = lane.rewindIfOvertaken(sentNanos);
-      if (!leader.wasNewAt(sentNanos)) {
-        lostNanos.ifPresent(home.hiccups::wasBrokenAt);
-      }
+  private void resendIfLost(LaneSender lane, Packet packet, long echoedNanos, long nowNanos) {
+    var _ = lane.rewindIfOvertaken(Channel.EXPRESS, echoedNanos);
+    long byConnectionNanos = echoedNanos - Millis.toNanos(packet.connectionLagMillis());
+    OptionalLong lostNanos = lane.rewindIfOvertaken(Channel.SITES, byConnectionNanos);
+    if (!leader.wasNewAt(byConnectionNanos)) {
+      lostNanos.ifPresent(reachability::wasBrokenAt);
+    }
+    if (relay == Reachability.NO_RELAY
+        && lane.inFlightBytes() <= LaneSender.FEW_BYTES
+        && lane.rewindIfOvertaken(Channel.SITES, echoedNanos - STALL_NANOS).isPresent()) {
+      troubleNanos = nowNanos;
     }
   }
 
@@ -341,6 +476,7 @@ final class Link {
       early.add(attempt);
     }
     takeEarly().forEach(attempt -> calls.send(attempt, rttNanos(), nowNanos));
+    connectionNanos = nowNanos - KEEP_ALIVE_NANOS;
     pacer.hurry();
   }
 }

@@ -40,8 +40,8 @@ final class Links {
   private final Inbox inbox;
   private final Lookout lookout;
   private final Reachability reachability;
-  private final Hiccups hiccups;
   private final List<Link> links = new ArrayList<>();
+  private Packet.Hearing announced = Packet.Hearing.NONE;
   private long addedDelayNanos;
 
   Links(
@@ -65,7 +65,6 @@ final class Links {
     topology = cluster.topology();
     reign = new Reign(term);
     long now = host.loop().nanos();
-    hiccups = new Hiccups(topology, self, now);
     reachability = new Reachability(topology, self, streams::members, lookout, inherited, now);
     var home =
         new Link.Home(
@@ -75,8 +74,8 @@ final class Links {
             stopped,
             departed,
             inbox,
+            lookout,
             reachability,
-            hiccups,
             attempts,
             toLedger,
             links::get,
@@ -93,10 +92,6 @@ final class Links {
 
   Reachability reachability() {
     return reachability;
-  }
-
-  Hiccups hiccups() {
-    return hiccups;
   }
 
   /** See {@link Lookout#addedDelayNanos}. */
@@ -117,7 +112,6 @@ final class Links {
     reign.brief(out, now);
     lookout.brief(out, now);
     reachability.brief(out, now);
-    hiccups.brief(out, now);
     out.all(inbox.takeFrames(EntrySize.LARGEST), frame -> frame.encode(out));
     links.forEach(link -> link.brief(out, now));
   }
@@ -128,7 +122,6 @@ final class Links {
     reign.takeBriefing(briefing);
     lookout.takeBriefing(briefing);
     reachability.takeBriefing(briefing, now);
-    hiccups.takeBriefing(briefing);
     in.all(() -> Frame.decode(in)).forEach(inbox::offer);
     links.forEach(link -> link.takeBriefing(briefing, now));
   }
@@ -140,20 +133,16 @@ final class Links {
 
   /** A leader that is not {@code backed} by a majority sends no beacons. */
   void tick(long nowNanos, boolean backed, long doubtNanos) {
-    Packet.Hearing before = reign.owns(reachability.hearing());
-    reign.setBacked(backed);
-    hiccups.keepTime(nowNanos);
+    reign.setBacked(backed, doubtNanos);
     reachability.update(nowNanos);
     addedDelayNanos = lookout.addedDelayNanos(nowNanos);
-    boolean news = !before.equals(reign.owns(reachability.hearing()));
+    boolean news = !announced.equals(reign.owns(reachability.hearing()));
+    announced = reign.owns(reachability.hearing());
     for (Link link : links) {
       if (streams.isFenced(link.site)) {
         link.abandon();
       } else if (link.site != self) {
         link.tick(nowNanos, news);
-        if (backed) {
-          link.sendBeaconIfDue(lookout, doubtNanos, nowNanos);
-        }
       }
     }
   }
@@ -162,7 +151,7 @@ final class Links {
     // The ledger may know of a new site that this node's cluster file does not name yet.
     for (int rest = sites & ~(-1 << links.size()); rest != 0; rest &= rest - 1) {
       int site = Integer.numberOfTrailingZeros(rest);
-      links.get(site).pacer.sendWithin(Millis.toNanos(spareMillis.applyAsLong(site)));
+      links.get(site).hurry(Millis.toNanos(spareMillis.applyAsLong(site)));
     }
   }
 
@@ -199,22 +188,19 @@ final class Links {
 
   void receive(NodeId from, Envelope envelope, Decoder in) {
     long now = host.loop().nanos();
-    hiccups.keepTime(now);
     Link link = links.get(envelope.from());
     if (envelope.kind() == Envelope.Kind.ALIVE || envelope.kind() == Envelope.Kind.LEADERLESS) {
-      reachability.heard(link.site, true, now);
-      hiccups.heardSpokesman(link.site, now);
+      reachability.of(link.site).heard(true, now);
       return;
+    }
+    if (envelope.kind() == Envelope.Kind.EXPRESS) {
+      var _ = in.blob(); // The node that got the datagram has read its beacon.
     }
     Packet packet = Packet.decode(in);
     if (packet.reign() >= link.leader.reign()) {
       // Old copies prove nothing, such as those that a node passes on when it wakes from a pause.
-      if (link.leader.lagNanos(packet) < 0
-          || (from.site() != self && !hiccups.isOvertaken(link.site, packet, now))) {
-        reachability.heard(link.site, envelope.kind() == Envelope.Kind.DIRECT, now);
-      }
-      if (envelope.kind() != Envelope.Kind.RELAYED) {
-        hiccups.heardDirectly(link.site, packet, now);
+      if (link.leader.lagNanos(packet) < 0 || from.site() != self) {
+        reachability.of(link.site).heard(envelope.kind() != Envelope.Kind.RELAYED, now);
       }
       link.receive(packet, envelope.kind(), now);
       if (from.site() == link.site && envelope.kind() == Envelope.Kind.DIRECT) {

@@ -125,6 +125,16 @@ final class Lookout {
     return waysIn.get(site).anyWorks(nowNanos) && waysOut.get(site).anyWorks(nowNanos);
   }
 
+  /** How much longer than usual the site's beacons now take. */
+  long lagNanos(int site) {
+    return sites[site].lagNanos;
+  }
+
+  /** For how long there has been no word that datagrams get straight to the site. */
+  long unconfirmedNanos(int site, long nowNanos) {
+    return legs[self][site].silenceNanos(nowNanos) + sites[site].unreportedNanos(nowNanos);
+  }
+
   /** Whether the site's reports are coming now, by any route. */
   boolean hears(int site, long nowNanos) {
     return sites[site].unreportedNanos(nowNanos) < SILENT_AFTER_NANOS;
@@ -211,7 +221,7 @@ final class Lookout {
     }
   }
 
-  Beacon beaconFor(int receiver, long doubtNanos, long nowNanos) {
+  Beacon beaconFor(int receiver, int informed, long doubtNanos, long nowNanos) {
     if (nowNanos - spokeNanos >= SILENT_AFTER_NANOS) {
       Arrays.stream(legs).forEach(from -> from[self].misaddressedUntil(nowNanos + SETTLING_NANOS));
     }
@@ -228,7 +238,7 @@ final class Lookout {
       }
     }
     long clockMillis = clockAheadMillis + nowNanos / Millis.toNanos(1);
-    return new Beacon(self, clockMillis, millis(doubtNanos), reports);
+    return new Beacon(self, informed, clockMillis, millis(doubtNanos), reports);
   }
 
   private Report report(int by, long nowNanos) {

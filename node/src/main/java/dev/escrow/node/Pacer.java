@@ -3,9 +3,12 @@ package dev.escrow.node;
 import dev.escrow.host.Loop;
 import java.util.function.LongConsumer;
 
-/** Decides when a link's next packet leaves: as a heartbeat, or sooner if someone waits for it. */
+/** Has a link's next packet leave before its heartbeat is due, if someone waits for it. */
 final class Pacer {
-  static final long HEARTBEAT_NANOS = Millis.toNanos(20);
+  static final long HEARTBEAT_NANOS = Millis.toNanos(40);
+
+  /** The pause while a site is in doubt, when news of it must survive the loss of a few packets. */
+  static final long FAST_HEARTBEAT_NANOS = Millis.toNanos(20);
 
   /** A packet's headers outweigh its messages, so a busy link gathers them for this long. */
   private static final long HURRY_GAP_NANOS = Millis.toNanos(15);
@@ -15,7 +18,6 @@ final class Pacer {
 
   private final Loop loop;
   private final LongConsumer send;
-  private long sentNanos;
   private long hurriedNanos;
   private boolean scheduled;
   private long dueNanos;
@@ -24,17 +26,11 @@ final class Pacer {
   Pacer(Loop loop, LongConsumer send) {
     this.loop = loop;
     this.send = send;
-    sentNanos = loop.nanos() - HEARTBEAT_NANOS;
-    hurriedNanos = sentNanos;
-  }
-
-  boolean heartbeatIsDue(long nowNanos) {
-    return nowNanos - sentNanos >= HEARTBEAT_NANOS;
+    hurriedNanos = loop.nanos() - HEARTBEAT_NANOS;
   }
 
   /** Any packet takes the place of the one that was scheduled. */
-  void sent(long nowNanos) {
-    sentNanos = nowNanos;
+  void sent() {
     scheduled = false;
   }
 

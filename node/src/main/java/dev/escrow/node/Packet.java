@@ -8,7 +8,6 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Forwarded.News;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * All that one site's leader has for another's at the moment. An empty one is a heartbeat.
@@ -19,10 +18,11 @@ import java.util.stream.Stream;
  * @param departed the nodes that its log no longer has as members, as a set of bits
  * @param clockNanos its monotonic clock
  * @param echo the clock in the latest packet that it has from the receiver, as by {@link #echoOf}.
- *     One that goes over a connection echoes only those that came over one.
+ * @param connectionLagMillis how much earlier the latest to come over a connection was sent
+ * @param datagrams how many it has sent to the receiver, with any that has a load counted twice. So
+ *     a gap of two is more than the loss of one heartbeat, which holds nothing up.
  * @param wallMinutes its wall clock, only for raising an alarm
- * @param running see {@link Hiccups#running}
- * @param calm see {@link Hiccups#calm}
+ * @param calmMillis see {@link Reachability#calmMillis}
  * @param lanes how far it has got with each {@link Lane}
  * @param receiversReign as far as the sender knows. The echo, calls and answers are for it alone.
  */
@@ -32,10 +32,11 @@ record Packet(
     long departed,
     long clockNanos,
     int echo,
+    int connectionLagMillis,
+    long datagrams,
     long wallMinutes,
     Hearing hearing,
-    int running,
-    int calm,
+    int calmMillis,
     List<Position> lanes,
     long receiversReign,
     Load load) {
@@ -46,18 +47,9 @@ record Packet(
   record Load(List<Frame> frames, List<Forwarded> calls, List<News> answers, Behind behind) {
     static final Load NONE = new Load(List.of(), List.of(), List.of(), Behind.NONE);
 
-    Load and(Load more) {
-      return new Load(
-          Stream.concat(frames.stream(), more.frames.stream()).toList(),
-          Stream.concat(calls.stream(), more.calls.stream()).toList(),
-          Stream.concat(answers.stream(), more.answers.stream()).toList(),
-          more.answers.isEmpty() ? behind : more.behind);
-    }
-
-    int bytes() {
-      var out = new Encoder();
-      encode(out);
-      return out.take().length;
+    /** See {@link Packet#datagrams}. */
+    int weight() {
+      return frames.isEmpty() && calls.isEmpty() && answers.isEmpty() ? 1 : 2;
     }
 
     void encode(Encoder out) {
@@ -79,7 +71,7 @@ record Packet(
   }
 
   /** Two bytes of milliseconds tell apart all the packets that can be on their way. */
-  private static final int ECHO_MILLIS = 1 << 14;
+  static final int ECHO_MILLIS = 1 << 14;
 
   /** An echo makes its packet seem older by less than this. */
   static final long ECHO_STEP_NANOS = Millis.toNanos(1);
@@ -137,7 +129,7 @@ record Packet(
       FENCED,
       /** From a leader that has just been replaced to its successor: see {@link Briefing}. */
       BRIEFING,
-      /** Direct, in a datagram. */
+      /** Direct, in a datagram. A {@link Beacon} comes before the packet, or an empty blob. */
       EXPRESS,
       /** From a site that has stopped, to one that objects to it: see {@link Challenges}. */
       CHALLENGE,
@@ -154,17 +146,17 @@ record Packet(
     }
   }
 
-  byte[] encode(Envelope envelope, Encoder out) {
-    envelope
-        .encode(out)
-        .count(reign)
+  byte[] encode(Encoder out) {
+    out.count(reign)
         .count(leader)
         .signed(departed)
         .word(clockNanos)
         .count(echo)
+        .count(connectionLagMillis)
+        .count(datagrams)
         .signed(wallMinutes);
     hearing.encode(out);
-    out.count(running).count(calm);
+    out.count(calmMillis);
     lanes.forEach(
         lane ->
             out.count(lane.received)
@@ -182,10 +174,11 @@ record Packet(
         in.signed(),
         in.word(),
         in.below(ECHO_MILLIS),
+        in.below(ECHO_MILLIS),
+        in.count(),
         in.signed(),
         Hearing.decode(in),
-        in.below(Hiccups.MAX_UNITS + 1),
-        in.below(Hiccups.MAX_UNITS + 1),
+        in.below(Reachability.LONGEST_CALM_MILLIS + 1),
         List.of(decodePosition(in), decodePosition(in)),
         in.count(),
         Load.decode(in));

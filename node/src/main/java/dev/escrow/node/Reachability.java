@@ -1,22 +1,16 @@
 package dev.escrow.node;
 
-import dev.escrow.core.Reach;
 import dev.escrow.core.Topology;
 import dev.escrow.core.View;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Packet.Hearing;
 import java.util.Arrays;
-import java.util.OptionalLong;
 import java.util.function.IntSupplier;
-import java.util.stream.LongStream;
+import java.util.function.Predicate;
 
 /**
- * Works out which sites can be reached, and by which route.
- *
- * <p>A site is up while its heartbeats are heard and say that it hears us, directly or through a
- * third site. Silence must be noticed within the promised 200 ms, which is too soon to be sure of a
- * cut. So a site is first silent, which only makes callers retry. Its {@link Absence} decides when
- * it is cut.
+ * A leader's one account of which sites it can reach, by which route, and when any link last broke.
+ * It has a row for each site, which also reads the {@link Lookout}'s evidence of a cut.
  */
 final class Reachability {
   static final int NO_RELAY = -1;
@@ -26,19 +20,20 @@ final class Reachability {
 
   static final long SILENT_AFTER_NANOS = Millis.toNanos(140);
 
-  /** A new leader may hear nothing for a round trip and this long, until the others know of it. */
-  static final long FINDING_NANOS = Millis.toNanos(100);
-
-  private static final long LONG_AGO_NANOS = Millis.toNanos(3_600_000);
+  /** A break that is this old no longer matters. */
+  static final int LONGEST_CALM_MILLIS = 2_500;
 
   private final Topology topology;
   private final int self;
-  private final Peer[] peers;
+  private final PeerLiveness[] peers;
   private final IntSupplier members;
   private final Lookout lookout;
   private Hearing hearing = Hearing.NONE;
-  private View view;
+  private View view = View.CONNECTED;
   private int doubted;
+
+  /** When a link to this site was last known to be broken. */
+  private long brokeNanos;
 
   Reachability(
       Topology topology,
@@ -51,106 +46,90 @@ final class Reachability {
     this.self = self;
     this.members = members;
     this.lookout = lookout;
-    view = inherited;
-    peers = new Peer[topology.size()];
+    brokeNanos = nowNanos - Millis.toNanos(LONGEST_CALM_MILLIS);
+    peers = new PeerLiveness[topology.size()];
     startOver(inherited, nowNanos);
   }
 
   void startOver(View inherited, long nowNanos) {
-    view = inherited;
-    Arrays.setAll(peers, site -> new Peer(site, inherited, nowNanos));
+    Arrays.setAll(
+        peers,
+        site ->
+            new PeerLiveness(lookout, self, site, rttNanos(NO_RELAY, site), inherited, nowNanos));
     update(nowNanos);
   }
 
   void brief(Encoder out, long nowNanos) {
+    out.signed(brokeNanos - nowNanos);
     Arrays.stream(peers).forEach(peer -> peer.brief(out, nowNanos));
   }
 
   /** Takes the place of all that a new leader must otherwise assume. */
   void takeBriefing(Briefing briefing, long nowNanos) {
+    brokeNanos = briefing.time();
     Arrays.stream(peers).forEach(peer -> peer.takeBriefing(briefing));
     update(nowNanos);
   }
 
-  void heard(int site, boolean direct, long nowNanos) {
-    Peer peer = peers[site];
-    peer.heardNanos = later(peer.heardNanos, nowNanos);
-    if (direct) {
-      peer.heardDirectNanos = later(peer.heardDirectNanos, nowNanos);
-    }
+  PeerLiveness of(int site) {
+    return peers[site];
   }
 
-  void says(int site, Hearing says, boolean direct, OptionalLong echoedNanos, long nowNanos) {
-    Peer peer = peers[site];
-    if (peer.absence.believes(echoedNanos)) {
-      peer.says = says;
-      if (has(says.anyhow(), self) && echoedNanos.orElse(peer.echoedNanos) - peer.echoedNanos > 0) {
-        peer.echoedNanos = echoedNanos.getAsLong();
-        if (direct) {
-          lookout.sawRoundTrip(site, nowNanos - peer.echoedNanos, nowNanos);
-        }
-      }
-    }
-  }
-
-  /** This node was not running for a while, so that much silence says nothing of the others. */
-  void excuse(long stalledNanos, long nowNanos) {
-    for (Peer peer : peers) {
-      peer.heardNanos += stalledNanos;
-      peer.heardDirectNanos += stalledNanos;
-      if (view.of(peer.site) != Reach.CUT) {
-        peer.echoedNanos += stalledNanos;
-        peer.absence.excuse(stalledNanos, nowNanos);
-      }
+  /** See {@link PeerLiveness#excuse}. */
+  void excuse(long pauseNanos, long nowNanos) {
+    for (PeerLiveness peer : peers) {
+      peer.excuse(pauseNanos, has(view.cut(), peer.site), nowNanos);
     }
   }
 
   void update(long nowNanos) {
-    listen(nowNanos);
-    boolean partitioned = false;
-    for (Peer peer : peers) {
-      if (peer.site != self) {
-        boolean heard = has(hearing.anyhow(), peer.site);
-        peer.absence.look(
-            heard && has(peer.says.anyhow(), self), heard, peer.echoedNanos, nowNanos);
-        partitioned |= peer.absence.isProvenCut() && has(members.getAsInt(), peer.site);
-      }
-    }
-    int notUp = 0;
-    int cut = 0;
-    int watched = 0;
-    int blocked = 0;
-    doubted = 0;
-    for (Peer peer : peers) {
-      int bit = 1 << peer.site;
-      boolean wasLost = peer.absence.isLost();
-      Reach reach = peer.site == self ? Reach.UP : peer.absence.judge(partitioned, nowNanos);
-      if (peer.absence.isLost() && !wasLost) {
-        peer.says = Hearing.NONE;
-      }
-      watched |= peer.absence.isWatched() ? bit : 0;
-      blocked |= peer.absence.isBlocked() ? bit : 0;
-      if (reach != Reach.UP) {
-        notUp |= bit;
-        cut |= reach == Reach.CUT ? bit : 0;
-        doubted |= reach == Reach.CUT || !peer.absence.isBrieflyStalled(nowNanos) ? bit : 0;
-      }
-    }
-    view = new View(notUp, cut, watched, blocked);
+    int direct = sitesWhere(peer -> peer.isHeardDirectly(nowNanos));
+    int anyhow = sitesWhere(peer -> peer.isHeard(nowNanos));
+    hearing =
+        new Hearing(direct, anyhow, anyhow & sitesWhere(peer -> has(peer.says.direct(), self)));
+    boolean partitioned = (sitesWhere(peer -> peer.look(nowNanos)) & members.getAsInt()) != 0;
+    int cut = sitesWhere(peer -> peer.declaresCut(partitioned, nowNanos));
+    int notUp = sitesWhere(peer -> !peer.isUp());
+    doubted = cut | (notUp & ~sitesWhere(peer -> peer.isBrieflyStalled(nowNanos)));
+    view =
+        new View(
+            notUp, cut, sitesWhere(PeerLiveness::isWatched), sitesWhere(PeerLiveness::isBlocked));
   }
 
-  private void listen(long nowNanos) {
-    int direct = 0;
-    int anyhow = 0;
-    int heardBy = 0;
-    for (Peer peer : peers) {
-      if (peer.site != self && nowNanos - peer.heardNanos < SILENT_AFTER_NANOS) {
-        anyhow |= 1 << peer.site;
-        direct |= nowNanos - peer.heardDirectNanos < SILENT_AFTER_NANOS ? 1 << peer.site : 0;
-        heardBy |= has(peer.says.direct(), self) ? 1 << peer.site : 0;
+  private int sitesWhere(Predicate<PeerLiveness> test) {
+    int sites = 0;
+    for (PeerLiveness peer : peers) {
+      sites |= peer.site != self && test.test(peer) ? 1 << peer.site : 0;
+    }
+    return sites;
+  }
+
+  void wasBrokenAt(long nanos) {
+    brokeNanos = later(brokeNanos, nanos);
+  }
+
+  /**
+   * For how long no link to this site has broken, however briefly. A silence counts as a break
+   * while it lasts. After that only lost packets make it one: a step in delay or a busy leader
+   * loses none.
+   */
+  int calmMillis(long nowNanos) {
+    long lastNanos = brokeNanos;
+    for (PeerLiveness peer : peers) {
+      if (!peer.isHeardDirectly(nowNanos)) {
+        lastNanos = later(lastNanos, peer.directSentNanos());
       }
     }
-    hearing = new Hearing(direct, anyhow, heardBy);
+    return Math.clamp((nowNanos - lastNanos) / Millis.toNanos(1), 0, LONGEST_CALM_MILLIS);
+  }
+
+  /** When any link was last broken, here or elsewhere. */
+  long lastBreakNanos(long nowNanos) {
+    long lastNanos = nowNanos - Millis.toNanos(calmMillis(nowNanos));
+    for (PeerLiveness peer : peers) {
+      lastNanos = later(lastNanos, peer.brokeNanos);
+    }
+    return lastNanos;
   }
 
   /** Whether callers may be owed an answer in 200 ms, on account of one of these sites. */
@@ -175,17 +154,18 @@ final class Reachability {
     for (int relay = 0; relay < peers.length; relay++) {
       if (has(hearing.heardBy(), relay)
           && has(peers[relay].says.heardBy(), site)
-          && (best == NO_RELAY || rttMillis(relay, site) < rttMillis(best, site))) {
+          && (best == NO_RELAY || rttNanos(relay, site) < rttNanos(best, site))) {
         best = relay;
       }
     }
     return best;
   }
 
-  int rttMillis(int relay, int site) {
-    return relay == NO_RELAY
-        ? topology.rttMillis(self, site)
-        : topology.rttMillis(self, relay) + topology.rttMillis(relay, site);
+  long rttNanos(int relay, int site) {
+    return Millis.toNanos(
+        relay == NO_RELAY
+            ? topology.rttMillis(self, site)
+            : topology.rttMillis(self, relay) + topology.rttMillis(relay, site));
   }
 
   static boolean has(int sites, int site) {
@@ -198,48 +178,5 @@ final class Reachability {
 
   static long earlier(long aNanos, long bNanos) {
     return aNanos - bNanos < 0 ? aNanos : bNanos;
-  }
-
-  private final class Peer {
-    final int site;
-    final Absence absence;
-    long heardDirectNanos;
-    long heardNanos;
-    Hearing says = Hearing.NONE;
-
-    /** When the latest packet was sent that it is known to have got. */
-    long echoedNanos;
-
-    Peer(int site, View inherited, long nowNanos) {
-      this.site = site;
-      long rttNanos = Millis.toNanos(topology.rttMillis(self, site));
-      long foundNanos = nowNanos + rttNanos + FINDING_NANOS;
-      long neverNanos = nowNanos - LONG_AGO_NANOS;
-      absence = new Absence(lookout, site, rttNanos, inherited, nowNanos);
-      heardNanos = neverNanos;
-      heardDirectNanos = neverNanos;
-      echoedNanos = neverNanos;
-      if (inherited.up(site)) {
-        // It is taken to stay up, and by the same route, until it has had time to find this leader.
-        boolean direct = !lookout.hearsOnlyByDetour(site);
-        heardNanos = foundNanos;
-        heardDirectNanos = direct ? foundNanos : neverNanos;
-        says = new Hearing(direct ? 1 << self : 0, 1 << self, 0);
-      }
-    }
-
-    void brief(Encoder out, long nowNanos) {
-      LongStream.of(heardDirectNanos, heardNanos, echoedNanos)
-          .forEach(nanos -> out.signed(nanos - nowNanos));
-      absence.brief(says.encode(out), nowNanos);
-    }
-
-    void takeBriefing(Briefing briefing) {
-      heardDirectNanos = briefing.time();
-      heardNanos = briefing.time();
-      echoedNanos = briefing.time();
-      says = Hearing.decode(briefing.in());
-      absence.takeBriefing(briefing);
-    }
   }
 }

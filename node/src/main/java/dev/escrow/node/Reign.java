@@ -15,6 +15,9 @@ final class Reign {
   /** Without its majority a leader can act on nothing, so it owns to no hearing. */
   private boolean backed = true;
 
+  /** See {@link Beacon#doubtMillis}. */
+  private long doubtNanos;
+
   Reign(long term) {
     number = term;
   }
@@ -27,8 +30,17 @@ final class Reign {
     return aheadNanos;
   }
 
-  void setBacked(boolean backed) {
+  void setBacked(boolean backed, long doubtNanos) {
     this.backed = backed;
+    this.doubtNanos = doubtNanos;
+  }
+
+  boolean isBacked() {
+    return backed;
+  }
+
+  long doubtNanos() {
+    return doubtNanos;
   }
 
   Packet.Hearing owns(Packet.Hearing hearing) {

@@ -41,7 +41,11 @@ final class RemoteCalls implements Attempt.Origin {
 
   private static final long REMEMBER_NANOS = 2 * LONGEST_DEADLINE_NANOS;
   private static final long RESEND_SLACK_NANOS = Millis.toNanos(100);
-  private static final int MAX_PER_PACKET = 4096;
+
+  /** What a call and an answer take on the wire, but for the rare answer that is a balance. */
+  private static final int CALL_BYTES = 80;
+
+  private static final int NEWS_BYTES = 24;
 
   private record Sent(Attempt attempt, long atNanos, int repeats) {}
 
@@ -286,23 +290,24 @@ final class RemoteCalls implements Attempt.Origin {
     pacer.hurry();
   }
 
-  boolean hasMore() {
-    return !unsent.isEmpty() || !news.isEmpty();
+  int waitingBytes() {
+    return unsent.size() * CALL_BYTES + news.size() * NEWS_BYTES;
   }
 
-  Load nextLoad(List<Frame> frames, long theirClockAheadNanos, long nowNanos) {
+  Load nextLoad(List<Frame> frames, int roomBytes, long theirClockAheadNanos, long nowNanos) {
+    List<News> answers = take(news, roomBytes / NEWS_BYTES);
     List<Forwarded> calls = new ArrayList<>();
-    for (Attempt attempt : take(unsent)) {
+    for (Attempt attempt : take(unsent, (roomBytes - answers.size() * NEWS_BYTES) / CALL_BYTES)) {
       long lifeNanos =
           Math.min(attempt.deadlineNanos - attempt.arrivedNanos, LONGEST_DEADLINE_NANOS);
       calls.add(attempt.copy(attempt.arrivedNanos + lifeNanos, theirClockAheadNanos, nowNanos));
     }
-    return new Load(frames, calls, take(news), attempts.behind());
+    return new Load(frames, calls, answers, attempts.behind());
   }
 
-  private static <T> List<T> take(ArrayDeque<T> queue) {
+  private static <T> List<T> take(ArrayDeque<T> queue, int most) {
     List<T> taken = new ArrayList<>();
-    while (!queue.isEmpty() && taken.size() < MAX_PER_PACKET) {
+    while (!queue.isEmpty() && taken.size() < most) {
       taken.add(queue.remove());
     }
     return taken;

@@ -50,7 +50,7 @@ final class Spokesman {
   Spokesman(Host host, Lookout lookout) {
     this.host = host;
     remindedNanos = host.loop().nanos();
-    spokeNanos = remindedNanos - Pacer.HEARTBEAT_NANOS;
+    spokeNanos = remindedNanos - Pacer.FAST_HEARTBEAT_NANOS;
     deferredNanos = remindedNanos - DEFER_NANOS;
     turn = host.self().number();
     this.lookout = lookout;
@@ -118,11 +118,11 @@ final class Spokesman {
 
   void sayAlive(Cluster cluster, long doubtNanos) {
     long now = host.loop().nanos();
-    if (now - spokeNanos >= Pacer.HEARTBEAT_NANOS) {
+    if (now - spokeNanos >= Pacer.FAST_HEARTBEAT_NANOS) {
       spokeNanos = now;
       for (NodeId to : nextGateways(cluster)) {
         tell(to, Envelope.Kind.ALIVE);
-        byte[] beacon = lookout.beaconFor(to.site(), doubtNanos, now).encode();
+        byte[] beacon = lookout.beaconFor(to.site(), Beacon.NOBODY, doubtNanos, now).encode();
         host.network().send(to, Channel.BEACON, beacon);
       }
     }

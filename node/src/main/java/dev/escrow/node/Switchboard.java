@@ -61,7 +61,7 @@ final class Switchboard {
 
   void start() {
     listen(Channel.SITES, this::receivePacket);
-    listen(Channel.EXPRESS, this::receivePacket);
+    listen(Channel.EXPRESS, this::receiveDatagram);
     listen(Channel.BEACON, this::receiveBeacon);
   }
 
@@ -93,8 +93,8 @@ final class Switchboard {
   }
 
   private void receiveBeacon(NodeId from, byte[] bytes) {
-    if (ticker.justResumed()) {
-      return; // It would hide a cut that began during the pause.
+    if (bytes.length == 0 || ticker.justResumed()) {
+      return; // After a pause it would hide a cut that began meanwhile.
     }
     Beacon beacon = Beacon.decode(bytes, node.cluster().topology().size());
     if (beacon.from() == site || (from.site() != site && beacon.from() != from.site())) {
@@ -104,7 +104,9 @@ final class Switchboard {
     if (node.leads() || from.site() == site) {
       return;
     }
-    passToLeader(from, Channel.BEACON, bytes);
+    if (beacon.informed() != log.leader()) {
+      passToLeader(from, Channel.BEACON, bytes);
+    }
     // The first news of a heal must outlive the leader, or a spokesman would report the cut anew.
     if (log.leaderSilenceNanos() >= Node.LEADER_DOUBTED_NANOS
         || node.ledger().view().of(from.site()) == Reach.CUT) {
@@ -113,6 +115,14 @@ final class Switchboard {
           host.network().send(new NodeId(site, other), Channel.BEACON, bytes);
         }
       }
+    }
+  }
+
+  private void receiveDatagram(NodeId from, byte[] packet) {
+    Decoder in = new Decoder(packet);
+    if (Envelope.decode(in, node.cluster().topology().size()).kind() == Envelope.Kind.EXPRESS) {
+      receiveBeacon(from, in.blob());
+      receivePacket(from, packet);
     }
   }
 

@@ -37,7 +37,7 @@ public final class Forgeries {
   }
 
   public static byte[] beacon(int from, long clockMillis) {
-    return new Beacon(from, clockMillis, 0, List.of()).encode();
+    return new Beacon(from, Beacon.NOBODY, clockMillis, 0, List.of()).encode();
   }
 
   /** The packet in the form that an {@link Authenticator} gives it, but without the keys. */
@@ -88,13 +88,14 @@ public final class Forgeries {
             model.departed(),
             model.clockNanos() + Millis.toNanos(200),
             model.echo(),
+            model.connectionLagMillis(),
+            model.datagrams(),
             model.wallMinutes(),
             model.hearing(),
-            model.running(),
-            model.calm(),
+            model.calmMillis(),
             lanes,
             model.receiversReign(),
             load)
-        .encode(new Envelope(kind, from, to), new Encoder());
+        .encode(new Envelope(kind, from, to).encode(new Encoder()));
   }
 }

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class LaneSenderTest {
   @Test
   void sendsWhatTheFarSiteTookByAnotherWayAndThenLetGo() {
-    var sender = new LaneSender(outboxWithOneRecord(), new Window.Probing(Lane.URGENT));
+    var sender = new LaneSender(outboxWithOneRecord(), new Window(Lane.URGENT));
     sender.heard(new Packet.Position(0, 0, 1, 0), OptionalLong.empty(), 1, 1);
     assertThat(sender.hasMore()).isFalse();
     sender.heard(new Packet.Position(0, 0, 0, 0), OptionalLong.empty(), 1, 2);

@@ -42,6 +42,18 @@ public final class CrowdedFaults {
     return scenario(seed, network.only(dice.someOf(network.sites(), sites)), nodes, faults);
   }
 
+  /** The same load at two sites, whose link twice gains 540 to 600 ms and loses 25 to 30%. */
+  static Scenario lossySteps(long seed, Wan network) {
+    var dice = new Dice(new SplittableRandom(seed));
+    double firstS = 1 + dice.between(0, 400) / 1e3;
+    var link = new Links(List.of(0), List.of(1), false);
+    var step = new Fault.Degrade(link, dice.between(540, 600), 0.25 + dice.upTo(0.05));
+    double secondS = 4.5 + dice.between(0, 400) / 1e3;
+    List<Fault> faults = List.of(Fault.once(firstS, 2, step), Fault.once(secondS, 2, step));
+    return scenario(
+        seed, network.only(dice.someOf(network.sites(), 2)), dice.chance(0.3) ? 3 : 1, faults);
+  }
+
   /** The same load under the given faults, with this many nodes at each site. */
   static Scenario scenario(long seed, Wan wan, int nodes, List<Fault> faults) {
     int sites = wan.size();

@@ -502,7 +502,7 @@ class FoundBySeedsTest {
     var story = new Story(1, "iad", "syd");
     story.blockUdp();
     story.stall(2000);
-    story.pass(30);
+    story.pass(130); // By then each site has missed the datagrams, and has used its connection.
     story.isolate("syd");
     story.pass(2100);
     story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);

@@ -85,6 +85,20 @@ class SimulationTest {
     assertThat(summaries).anyMatch(summary -> summary.contains("heal_unheard"));
   }
 
+  /** The step and the beacons lost after it can leave a working link silent for over 700 ms. */
+  @Test
+  void theLongestStepWithTheHeaviestLossIsNoCut() {
+    LongStream.rangeClosed(1, 400)
+        .parallel()
+        .forEach(
+            seed -> {
+              Outcome outcome = new Simulation(CrowdedFaults.lossySteps(seed, Story.NETWORK)).run();
+              assertThat(Seeds.judge(outcome))
+                  .as("seed %d: %s", seed, outcome.reason())
+                  .isNotEqualTo(Seeds.Verdict.FAILED);
+            });
+  }
+
   @Test
   void lossyLinksGiveNoWrongAnswerWhereUdpIsBlocked() {
     var blocked = new Seeds(Story.NETWORK, Policies.SHIPPED, true);

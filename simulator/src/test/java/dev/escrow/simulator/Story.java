@@ -259,13 +259,23 @@ final class Story {
     world.wires().blockUdp();
   }
 
-  /** Holds back what the sites send each other from now on, as TCP does after a lost packet. */
+  /**
+   * For so long only beacons get between sites. What is sent on a connection meanwhile is on its
+   * way, but arrives no sooner than if it were sent at the end, as after a lost packet.
+   */
   void stall(long millis) {
-    Wires.Fault delay =
-        world.wires().degrade((from, to) -> from.site() != to.site(), millis * 1_000_000, 0);
-    world.schedule(30_000_000, delay::heal);
-    Wires.Fault noExpress = world.wires().filter((_, _, channel, _) -> channel == Channel.EXPRESS);
-    world.schedule(millis * 1_000_000, noExpress::heal);
+    long endNanos = world.nanos() + millis * 1_000_000;
+    Wires wires = world.wires();
+    Wires.Fault stall =
+        wires.filter(
+            (from, to, channel, _) -> {
+              if (from.site() != to.site() && channel == Channel.SITES) {
+                BiPredicate<NodeId, NodeId> connection = (a, b) -> a.equals(from) && b.equals(to);
+                world.schedule(0, wires.degrade(connection, endNanos - world.nanos(), 0)::heal);
+              }
+              return channel == Channel.EXPRESS;
+            });
+    world.schedule(millis * 1_000_000, stall::heal);
   }
 
   /** Unlike a cut, which TCP may make up for, this loses all that the site sends meanwhile. */

@@ -18,17 +18,17 @@ import org.junit.jupiter.api.Test;
 /** Answers that stay on time while connections stall, links break, and leaders are busy. */
 class TroubledLinksTest {
   @Test
-  void copiesEndSoonAfterACutHeals() {
+  void aLinkIsBackToItsUsualPacketsSoonAfterACutHeals() {
     var story = new Story(3, "iad", "fra");
     Wires.Fault cut = story.isolate("fra");
     story.pass(2_000);
     cut.heal();
     story.pass(900);
-    var datagrams = List.of(countCopiesFrom(0, story), countCopiesFrom(1, story));
+    var packets = List.of(countPacketsFrom(0, story), countPacketsFrom(1, story));
 
     story.pass(1_000);
 
-    assertThat(datagrams).allMatch(count -> count.get() == 0);
+    assertThat(packets).allMatch(count -> count.get() <= 70);
   }
 
   @Test
@@ -179,19 +179,16 @@ class TroubledLinksTest {
   }
 
   @Test
-  void norDoesItDrawMoreThanAFewDatagrams() {
+  void norDoesItDrawMoreThanAFewPackets() {
     var story = new Story(1, "gru", "sin");
-    var datagrams = new AtomicInteger();
-    story
-        .world
-        .wires()
-        .filter(
-            (_, _, channel, _) -> channel == Channel.EXPRESS && datagrams.incrementAndGet() < 0);
+    var packets = List.of(countPacketsFrom(0, story), countPacketsFrom(1, story));
+    story.pass(10_000);
+    int calm = packets.stream().mapToInt(count -> count.getAndSet(0)).sum();
     for (int second = 0; second < 10; second++) {
       story.overwork(story.leader("sin"), 100);
       story.pass(1000);
     }
-    assertThat(datagrams).hasValueLessThanOrEqualTo(50);
+    assertThat(packets.stream().mapToInt(AtomicInteger::get).sum()).isLessThanOrEqualTo(calm + 50);
   }
 
   @Test
@@ -456,6 +453,17 @@ class TroubledLinksTest {
         .world
         .wires()
         .filter((from, to, channel, _) -> from.site() != to.site() && channel == Channel.SITES);
+  }
+
+  private static AtomicInteger countPacketsFrom(int site, Story story) {
+    var packets = new AtomicInteger();
+    story
+        .world
+        .wires()
+        .filter(
+            (from, to, _, _) ->
+                from.site() == site && to.site() != site && packets.incrementAndGet() < 0);
+    return packets;
   }
 
   private static AtomicInteger countCopiesFrom(int site, Story story) {

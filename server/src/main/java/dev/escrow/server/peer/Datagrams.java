@@ -23,6 +23,9 @@ import java.util.function.Function;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A datagram that cannot be sent is just lost.
 final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
+  /** Room for all other sites' bursts, so that a brief pause loses none. The kernel may cap it. */
+  private static final int RECEIVE_BUFFER_BYTES = 1 << 20;
+
   private final NettyLoop loop;
   private final Seals seals;
   private final Receiver receiver;
@@ -43,6 +46,7 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
   }
 
   void open(Address own) {
+    socket.config().setReceiveBufferSize(RECEIVE_BUFFER_BYTES);
     socket.pipeline().addLast(this);
     loop.thread().register(socket);
     socket.bind(own.resolve());
@@ -53,15 +57,18 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
     addresses.list(peers);
   }
 
-  void send(NodeId to, Address at, Channel channel, byte[] message) {
+  /** Returns how many bytes were sent. */
+  int send(NodeId to, Address at, Channel channel, byte[] message) {
     InetSocketAddress address = addresses.find(at);
     boolean fits = message.length <= Network.MAX_DATAGRAM_BYTES;
     if (fits && address != null && socket.isActive() && socket.isWritable()) {
       byte[] datagram = seals.seal(to, channel, message);
       if (datagram != null) {
         socket.writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(datagram), address));
+        return datagram.length;
       }
     }
+    return 0;
   }
 
   void pulseWhileBusy(List<NodeId> peers, Function<NodeId, Address> addressOf) {

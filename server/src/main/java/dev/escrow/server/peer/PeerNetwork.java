@@ -64,6 +64,7 @@ public final class PeerNetwork implements Network {
 
   private volatile Set<NodeId> members;
   private long droppedMessages;
+  private long wanDatagramBytes;
 
   public PeerNetwork(ClusterFile file, NodeId self, @Nullable Tls tls, NettyLoop loop) {
     this.file = file;
@@ -130,7 +131,8 @@ public final class PeerNetwork implements Network {
     if (to.equals(self)) {
       loop.execute(() -> deliver(self, channel, message));
     } else if (channel.isDatagram() && members.contains(to)) {
-      datagrams.send(to, file.member(to).peer(), channel, message);
+      int bytes = datagrams.send(to, file.member(to).peer(), channel, message);
+      wanDatagramBytes += to.site() == self.site() ? 0 : bytes;
     } else if (!members.contains(to)
         || !link(new Lane(to, channel == Channel.CATCH_UP)).send(channel.ordinal(), message)) {
       droppedMessages++;
@@ -169,9 +171,12 @@ public final class PeerNetwork implements Network {
   /** Running totals by metric name. On the loop. */
   public Map<String, Long> counters() {
     return Map.of(
-        "escrow_wan_sent_bytes_total", dialer.wanSentBytes(),
-        "escrow_peer_dropped_messages_total", droppedMessages,
-        "escrow_peer_refused_connections_total", complaints.count());
+        "escrow_wan_sent_bytes_total",
+        dialer.wanSentBytes() + wanDatagramBytes,
+        "escrow_peer_dropped_messages_total",
+        droppedMessages,
+        "escrow_peer_refused_connections_total",
+        complaints.count());
   }
 
   /** A report can stop this node, so that of a retired node is ignored. */

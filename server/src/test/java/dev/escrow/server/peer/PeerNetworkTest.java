@@ -370,9 +370,12 @@ class PeerNetworkTest {
     Peer receiver = new Peer(file, IAD_3, tls(IAD_3));
     Peer sender = new Peer(file, FRA_3, tls(FRA_3));
 
-    sender.sendUntilHeard(receiver, Channel.BEACON);
+    sender.sendUntilHeard(receiver, Channel.BEACON, "x".repeat(968));
 
-    assertThat(sender.counter("escrow_wan_sent_bytes_total")).isZero();
+    // Each is 1,000 bytes once it is sealed, and nothing else was sent.
+    assertThat(sender.counter("escrow_wan_sent_bytes_total"))
+        .isPositive()
+        .matches(bytes -> bytes % 1_000 == 0);
   }
 
   @Test

@@ -1,0 +1,271 @@
+package dev.escrow.node;
+
+import static dev.escrow.node.Reachability.SILENT_AFTER_NANOS;
+import static dev.escrow.node.Reachability.has;
+import static dev.escrow.node.Reachability.later;
+
+import dev.escrow.core.Reach;
+import dev.escrow.core.View;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.node.Packet.Hearing;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+
+/**
+ * One site's row in {@link Reachability}: how old the latest news of it is, and what follows.
+ *
+ * <p>It is up while its packets are heard and say that it hears us, directly or through a third
+ * site. Silence must be noticed within the promised 200 ms, which is too soon to be sure of a cut.
+ * So it is first silent, which only makes callers retry. Once it is cut they may be refused, so
+ * that takes one of three grounds:
+ *
+ * <ul>
+ *   <li>the {@link Lookout} has proof;
+ *   <li>it has proof of another site, so that this one is partitioned anyway;
+ *   <li>it has been silent for far longer than lost packets can explain. That is the only ground
+ *       where the network blocks UDP.
+ * </ul>
+ */
+final class PeerLiveness {
+  /** A new leader may hear nothing for a round trip and this long, until the others know of it. */
+  private static final long FINDING_NANOS = Millis.toNanos(100);
+
+  private static final long LONG_AGO_NANOS = Millis.toNanos(3_600_000);
+
+  /**
+   * The second within which a cut must be declared, less some slack. What a proof leaves of that
+   * time is waited out too, for the rare link that is silent for longer than it should be.
+   */
+  private static final long DECLARE_AFTER_NANOS = Millis.toNanos(950);
+
+  /** A new leader has missed most beacons until now. It may wait for one, and then meet a step. */
+  private static final long FIRST_LOOK_NANOS = Millis.toNanos(800);
+
+  /** What news of a heal may take beyond its round trip, when a few of its beacons are lost. */
+  private static final long HEALING_SLACK_NANOS = Millis.toNanos(200);
+
+  /**
+   * A step in delay and the beacons lost after it may leave a longer silence than a working link
+   * should. The far site's report of it comes a step later, and for up to this long is not
+   * believed.
+   */
+  private static final long LOSSES_NANOS = Millis.toNanos(350);
+
+  /**
+   * The wait for a cut whose beginning the proof cannot date. It leaves room for such losses too.
+   */
+  private static final long UNDATED_NANOS = Millis.toNanos(800);
+
+  private static final long LONGEST_STALL_NANOS = Millis.toNanos(10_000);
+
+  /** Heartbeats that outlast beacons by this much show that the network blocks UDP. */
+  private static final long BLOCKED_AFTER_NANOS = Millis.toNanos(1_500);
+
+  final int site;
+  private final Lookout lookout;
+  private final int self;
+  private final long rttNanos;
+
+  /** Whom it hears, by its latest packet. */
+  Hearing says = Hearing.NONE;
+
+  /** When a link to it last broke, by its latest packet. */
+  long brokeNanos;
+
+  private long heardNanos;
+  private long heardDirectNanos;
+
+  /** When the latest packet was sent that it is known to have got. */
+  private long echoedNanos;
+
+  /** When it was last up, or there was last a reason for it not to be. */
+  private long stalledNanos;
+
+  /** When beacons last got there and back, it was last cut, or this node began to look. */
+  private long provenNanos;
+
+  /** Until then news of it may be on its way, so it is not cut. */
+  private long graceEndNanos;
+
+  /** When it was first cut, or this node away, since it was last up. */
+  private OptionalLong lostNanos = OptionalLong.empty();
+
+  private boolean up;
+  private boolean hadReports = true;
+  private boolean connected;
+  private boolean provenCut;
+  private boolean watched;
+  private boolean blocked;
+
+  PeerLiveness(Lookout lookout, int self, int site, long rttNanos, View inherited, long nowNanos) {
+    this.lookout = lookout;
+    this.self = self;
+    this.site = site;
+    this.rttNanos = rttNanos;
+    brokeNanos = heardNanos = heardDirectNanos = echoedNanos = nowNanos - LONG_AGO_NANOS;
+    if (site != self && inherited.up(site)) {
+      // It is taken to stay up, and by the same route, until it has had time to find this leader.
+      boolean direct = !lookout.hearsOnlyByDetour(site);
+      heard(direct, nowNanos + rttNanos + FINDING_NANOS);
+      says = new Hearing(direct ? 1 << self : 0, 1 << self, 0);
+    }
+    watched = has(inherited.watched(), site);
+    blocked = has(inherited.blocked(), site);
+    lostNanos = inherited.up(site) ? OptionalLong.empty() : OptionalLong.of(nowNanos);
+    // Even a cut may have healed unseen. But then beacons come often, and need no waiting for.
+    boolean wasCut = inherited.of(site) == Reach.CUT;
+    graceEndNanos = nowNanos + (wasCut ? Leg.BROKEN_AFTER_NANOS : FIRST_LOOK_NANOS);
+    stalledNanos = wasCut && isBlind() ? nowNanos - LONGEST_STALL_NANOS : nowNanos;
+    provenNanos = nowNanos;
+  }
+
+  void heard(boolean direct, long nanos) {
+    heardNanos = later(heardNanos, nanos);
+    heardDirectNanos = direct ? later(heardDirectNanos, nanos) : heardDirectNanos;
+  }
+
+  boolean isHeard(long nowNanos) {
+    return nowNanos - heardNanos < SILENT_AFTER_NANOS;
+  }
+
+  boolean isHeardDirectly(long nowNanos) {
+    return nowNanos - heardDirectNanos < SILENT_AFTER_NANOS;
+  }
+
+  /** When the last packet to come straight from it left. */
+  long directSentNanos() {
+    return heardDirectNanos - rttNanos / 2;
+  }
+
+  /**
+   * Packets from before a cut or a pause can turn up long after. So a site that was lost is
+   * believed again only once it echoes something that was sent since.
+   */
+  void told(Hearing hearing, boolean direct, OptionalLong echo, long nowNanos) {
+    if (isLost() && (echo.isEmpty() || echo.getAsLong() - lostNanos.getAsLong() < 0)) {
+      return;
+    }
+    says = hearing;
+    if (has(says.anyhow(), self) && echo.orElse(echoedNanos) - echoedNanos > 0) {
+      echoedNanos = echo.getAsLong();
+      if (direct) {
+        lookout.sawRoundTrip(site, nowNanos - echoedNanos, nowNanos);
+      }
+    }
+  }
+
+  /** This node was not running for a while, so that much silence says nothing of the site. */
+  void excuse(long pauseNanos, boolean isCut, long nowNanos) {
+    heardNanos += pauseNanos;
+    heardDirectNanos += pauseNanos;
+    if (!isCut) {
+      echoedNanos += pauseNanos;
+      stalledNanos += pauseNanos;
+      graceEndNanos += pauseNanos;
+      if (pauseNanos >= SILENT_AFTER_NANOS) {
+        graceEndNanos = later(graceEndNanos, nowNanos + rttNanos + HEALING_SLACK_NANOS);
+      }
+    }
+  }
+
+  /** Takes in what the packets and the beacons show now, and returns whether a cut is proven. */
+  boolean look(long nowNanos) {
+    up = isHeard(nowNanos) && has(says.anyhow(), self);
+    connected = lookout.connects(site, nowNanos);
+    if (connected) {
+      provenNanos = nowNanos;
+    }
+    blocked = !connected && (blocked || (up && nowNanos - provenNanos >= BLOCKED_AFTER_NANOS));
+    watched |= connected;
+    boolean hears = lookout.hears(site, nowNanos) || (isBlind() && isHeard(nowNanos));
+    if (hears && !hadReports) {
+      // The way out may have healed too. Or a step has held up the news, and holds that up as well.
+      long stepNanos = Math.max(Leg.BROKEN_AFTER_NANOS, lookout.lagNanos(site) + LOSSES_NANOS);
+      long waitNanos = isLost() ? rttNanos + HEALING_SLACK_NANOS : stepNanos;
+      graceEndNanos = later(graceEndNanos, nowNanos + waitNanos);
+      stalledNanos = isBlind() ? nowNanos : stalledNanos;
+    }
+    hadReports = hears;
+    provenCut = !up && !isBlind() && hasProof(nowNanos);
+    if (up || provenCut) {
+      stalledNanos = nowNanos;
+    }
+    if (up) {
+      lostNanos = OptionalLong.empty();
+    }
+    return provenCut;
+  }
+
+  /** An overworked node loses beacons, and yet gets a packet there and back now and then. */
+  private boolean hasProof(long nowNanos) {
+    boolean waited = isLost() || nowNanos - provenNanos >= UNDATED_NANOS;
+    long byNanos = waited ? nowNanos : nowNanos - DECLARE_AFTER_NANOS;
+    return nowNanos - graceEndNanos >= 0 && lookout.wasCut(site, echoedNanos, byNanos, nowNanos);
+  }
+
+  boolean isUp() {
+    return up;
+  }
+
+  /** Decides whether it is cut, as of the last {@link #look}. */
+  boolean declaresCut(boolean partitionedAnyway, long nowNanos) {
+    boolean longGone =
+        isLost()
+            ? !connected
+            : nowNanos - later(stalledNanos, provenNanos) >= Leg.BROKEN_AFTER_NANOS;
+    boolean presumed =
+        (partitionedAnyway && longGone) || nowNanos - stalledNanos >= LONGEST_STALL_NANOS;
+    if (up || !(provenCut || (presumed && nowNanos - graceEndNanos >= 0))) {
+      return false;
+    }
+    if (!isLost()) {
+      lostNanos = OptionalLong.of(nowNanos);
+      says = Hearing.NONE;
+    }
+    provenNanos = nowNanos;
+    return true;
+  }
+
+  private boolean isLost() {
+    return lostNanos.isPresent();
+  }
+
+  /** Whether the network connects it, and those who wait for its packets are not late yet. */
+  boolean isBrieflyStalled(long nowNanos) {
+    return connected && nowNanos - stalledNanos < Leg.BROKEN_AFTER_NANOS;
+  }
+
+  /** Whether its beacons have ever got through. */
+  boolean isWatched() {
+    return watched;
+  }
+
+  /** Whether its heartbeats have been getting through without them. */
+  boolean isBlocked() {
+    return blocked;
+  }
+
+  private boolean isBlind() {
+    return blocked || !watched;
+  }
+
+  void brief(Encoder out, long nowNanos) {
+    LongStream.of(
+            heardNanos, heardDirectNanos, echoedNanos, stalledNanos, provenNanos, graceEndNanos)
+        .forEach(nanos -> out.signed(nanos - nowNanos));
+    says.encode(out).flag(hadReports).flag(isLost());
+    lostNanos.ifPresent(nanos -> out.signed(nanos - nowNanos));
+  }
+
+  void takeBriefing(Briefing briefing) {
+    heardNanos = briefing.time();
+    heardDirectNanos = briefing.time();
+    echoedNanos = briefing.time();
+    stalledNanos = briefing.time();
+    provenNanos = briefing.time();
+    graceEndNanos = briefing.time();
+    says = Hearing.decode(briefing.in());
+    hadReports = briefing.in().flag();
+    lostNanos = briefing.in().flag() ? OptionalLong.of(briefing.time()) : OptionalLong.empty();
+  }
+}
