@@ -24,5 +24,3 @@ gigabytes of files, and 9 of 20 nodes may need it at once. The choices below wer
   A start needs no room at all, and first clears what a crash left of a checkpoint.
 
 **A wrong guess.** The first tests of copying never copied: the leader's memory still held their whole log. That memory now shrinks with the checkpoint interval.
-
-**Not done.** A copy that loses its source starts again from nothing, and files that the node already has are copied again.

@@ -27,7 +27,8 @@ import org.HdrHistogram.Recorder;
  *   ... tools/Soak.java NEW_DIR CLUSTER.json NAME[,NAME] STEP... > figures.csv
  *
  * A NAME is a node that this machine runs, or `load` for the callers. Figures and faults are then
- * those of this machine's nodes, so a cut must be a step on every machine.
+ * those of this machine's nodes, so a cut must be a step on every machine. No UDP passes between
+ * sites on different machines, so a cut takes 10 s to declare and a restarted node stays unready.
  *
  * The steps run in order while the load goes on. Faults strike the first site, and the figures are
  * its own: for each, the most that any of its nodes had.
