@@ -60,6 +60,8 @@ Having the new site drop its waiting requests as it joins would have missed thos
   Each site now announces how many sites its file names, and takes no frame from a newcomer until all members have announced it (`Listings`). Treating the newcomer as cut off meanwhile was argued away: its neighbours would say `cut_off`.
   The first version made two tests fail, and both were real. A newcomer that is kept waiting did not know that it was new, and acknowledged purchases; so any site now withholds those until it has heard from the steward,
   and founders announce their files too. And a newcomer that was lost before it had joined could not be fenced, which withheld `insufficient` for a day; it now can.
+  A review found two gaps, each now a story in `FenceTest`. A lookup still went by the leader's file, so a later leader with the old file said 404 for a charge that the newcomer then made.
+  And fencing the second of two newcomers made a member of the first, which the heir did not expect.
 
 ## Mistakes in the checks themselves
 - An entry that refused a purchase, reopened its account and credited a copy was read as rights being made (seeds 40013497 and 40018526). A second reader found the correction as strict.

@@ -229,8 +229,9 @@ public final class Ledger {
     if (roster.isFenced(other)) {
       return new Answer.Yes(0, site.self, true);
     }
-    // A site that was expected and has not joined is out of reach too, though no view says so.
-    if (other < roster.size() && site.view.of(other) != Reach.CUT) {
+    // The next site to join is out of reach too, though no view says so. A later one cannot be
+    // fenced yet, since that would make members of those before it, expected or not.
+    if (other != roster.size() && site.view.of(other) != Reach.CUT) {
       return Answer.No.NOT_CUT_OFF;
     }
     if (!order.asMinority() && !roster.isMajority(site.upSites())) {

@@ -82,7 +82,7 @@ final class Reads {
       return;
     }
     // A new site takes calls before this one has heard from it, and cannot be polled until then.
-    boolean missesASite = request instanceof Request.Lookup && site.topology.awaitsANewSite();
+    boolean missesASite = request instanceof Request.Lookup && site.listings.hasAnnouncedANewSite();
     begin(ticket, new Read(request, site.uncutSites(), 0, !site.partitioned() && !missesASite));
     int others = site.uncutSites() & ~(1 << site.self);
     site.sendToAll(others == 0 ? 1 << site.self : others, new Poll(ticket, request));

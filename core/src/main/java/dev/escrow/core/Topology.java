@@ -204,11 +204,6 @@ public record Topology(
     return roster.members() & -(1 << rttMillis.length);
   }
 
-  /** Whether the leader's cluster file names a site that has not joined yet. */
-  boolean awaitsANewSite() {
-    return rttMillis.length > size();
-  }
-
   /** Whether a recall that goes by way of the steward would take too long for this asker. */
   boolean tooFarToRecall(int asker, int steward, int holder) {
     return rttMillis(asker, steward) + rttMillis(steward, holder) > RECALL_BUDGET_MILLIS;

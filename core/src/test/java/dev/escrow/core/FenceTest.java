@@ -468,6 +468,24 @@ class FenceTest {
   }
 
   @Test
+  void aLookupDeniesNoSuchChargeUnderALeaderWithTheOldFile() {
+    Topology oldFile = sites.topology;
+    int newcomer = sites.join();
+    Pending parked = sites.send(newcomer, redeem("job", 10));
+    sites.elect(STEWARD, oldFile);
+    Pending lookup = sites.send(STEWARD, new Request.Lookup(ACME, own("job")));
+    for (int founder : List.of(HEIR, WEST)) {
+      sites.deliver(STEWARD, founder, Lane.URGENT);
+      sites.deliver(founder, STEWARD, Lane.URGENT);
+    }
+    sites.elect(STEWARD, sites.topology);
+    sites.runUntilSettled();
+
+    assertThat(parked.isYes()).isTrue();
+    assertThat(lookup.answer).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
   void unitsThatANewSiteHadFromALostStewardAreNotCalledInsufficient() {
     Sites pair = new Sites(2, 50, new EvenSplit());
     pair.settle(STEWARD, ORDER);
@@ -512,6 +530,25 @@ class FenceTest {
 
     assertThat(lossesAt(STEWARD)).isEmpty();
     assertExactlyLeft(100, HEIR);
+  }
+
+  @Test
+  void fencingTheSecondOfTwoNewSitesDoesNotAdmitTheFirst() {
+    Sites pair = new Sites(2, 50, new EvenSplit());
+    pair.settle(STEWARD, ORDER);
+    int first = pair.joinUnlistedAt(1 << HEIR);
+    int second = pair.joinUnlistedAt(1 << HEIR);
+    pair.cutOff(1 << HEIR | 1 << second);
+    pair.send(STEWARD, new Request.Fence(second, false));
+    pair.settle(first, redeem("job", 10));
+    pair.send(HEIR, new Request.Fence(STEWARD, true));
+    pair.runUntilSettled();
+
+    long left = pair.ledger(HEIR).held(ACME) + pair.ledger(first).held(ACME);
+    Pending rest = pair.send(HEIR, redeem("rest", left));
+    pair.runUntilSettled();
+
+    assertThat(rest.answer).isInstanceOf(Yes.class);
   }
 
   @Test
@@ -569,6 +606,22 @@ class FenceTest {
     fence(STEWARD, HEIR);
 
     assertThat(purchase.isYes()).isTrue();
+  }
+
+  @Test
+  void aNewSiteJoinsOnceAStewardThatNeverAnnouncedItIsFenced() {
+    int newcomer = sites.join();
+    sites.isolate(STEWARD);
+    sites.runUntilSettled();
+    var topUp = new Request.Purchase(ACME, "acme", sites.minted("top-up", newcomer), 5, newcomer);
+    Pending purchase = sites.send(newcomer, topUp);
+    sites.runUntilSettled();
+    assertThat(purchase.answer).isNull();
+
+    fence(STEWARD, HEIR);
+
+    assertThat(purchase.isYes()).isTrue();
+    assertExactlyLeft(55, newcomer);
   }
 
   @Test
