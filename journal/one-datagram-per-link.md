@@ -52,6 +52,7 @@ At this scale most IDs fit in the datagrams. At the full rate they go on the con
 
 The fourth row is 3% worse. In blocks of seeds it went from 85 to 97, 89 to 90, 78 to 81 and 186 to 183. Any change of timing moves dozens of seeds in and out of that count,
 so 13 is about what chance gives, but a small real loss is not ruled out. The cure below accounts for 3 of the first 6,000.
+A build just before `0065950`, with other changes and the final limit of four datagrams, had 86 in the third block, and no wrong answer in those 3,000 seeds, 4,000 crowded scenarios or 2,000 lossy steps.
 
 With a temporary change to the simulator, 3% of datagrams between sites were lost, 10% repeated and 20% held back by up to 40 ms, always and unknown to the checks.
 Of 1,500 seeds and 2,000 crowded scenarios, none overspent, lost, charged twice or wrongly refused. Many were late, and 8 seeds were `unsettled`. In the three that we read, a far call was told
