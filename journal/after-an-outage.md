@@ -35,7 +35,7 @@ Making the wiped nodes wait has a price: they are ready about 4 s later, and unt
 
 **Tried, and no better.**
 - *Compiling at once what training found hot,* as larger machines do. The ledger then stays in the interpreter until the starved optimiser reaches it: a replay took up to 14 s, not 3.
-  On two cores it seems to cost too: a first start took 8 to 9 s with it and 4 without. We have no loaded run to justify a change.
+  On two cores it seems to cost too: a first start took 8 to 9 s with it and 4 without. [Loaded runs later agreed](cold-starts.md), so it now takes four cores.
 - *A connection of their own for a backlog of IDs* (`005500c`), since a heartbeat had once waited 194 ms behind them. We ran two one-node sites over real TCP, 168 ms apart, and healed a cut with 3.2 MB
   waiting. The slowest call afterwards took 275 and 235 ms without it (packets of 1,500 and 60,000 bytes), and 387 and 217 with it. The IDs took 2 to 2.7 s either way: TCP's slow start sets the pace, and our window takes it for a queue.
 

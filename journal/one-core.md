@@ -48,11 +48,9 @@ the password of a key store in memory (0.4 s), and half of the handshakes. It ha
 So calls were committed, answered `unavailable` and sent again: in `FloodedSiteTest`, not one of 320,000 got a yes. A call that waits only for the site's
 own backlog now waits on. That costs such calls their 200 ms, which an overloaded site misses anyway.
 
-**A node with one core** differs in three ways.
+**A node with one core** differs in two ways. Its fixed young generation, which spares it the first touch of new pages, is now [every node's](cold-starts.md#memory).
 - Its optimising compiler runs at nice 10. At full priority it took 25 to 45% of a cold node. Without it, a warm node's loop took nearly twice as much,
   and 60 nodes could not carry 100,000. As `SCHED_IDLE` the loop stalled for up to 800 ms in arbitrary places, presumably spinning on something that the starved compiler held.
-- It keeps a young heap of 64 MiB and gives no memory back, since the first touch of a page costs these machines 3 s a GiB. Touching a fixed heap in advance
-  [shortens the tail](fan-out.md), but added up to 4 s to a start, so it is the operator's choice.
 - It rests after each step of background work. That is argued from profiles; its gain was lost in the noise.
 
 Followers wait longer for a leader that is overworked, which they tell from a dead one by [its pulse](failover.md).
