@@ -46,8 +46,8 @@ At 33,000 a second, most of a call's wait was our own pacing, at the client and 
 |---|--:|--:|--:|
 | **1 ms; 2 ms, stretched while commits queue** (under four processors) | 3.5; 3.4 | 8.3; 5.7 | 26; 23 |
 | 0.5 ms; 0.5 ms, stretched | 2.3; 2.4 | 4.6; 6.7 | 45; 29 |
-| **About 0.25 ms each, fixed** (`5afbf39`; four or more) | 1.3; 1.4 | 2.3; 2.3 | 65; 57 |
+| About 0.25 ms each, fixed (`5afbf39`; four or more) | 1.3; 1.4 | 2.3; 2.3 | 65; 57 |
 | The same, with two entries in flight (two runs) | 1.5; 1.1 | 4.0; 1.8 | 74; 67 |
 
-Two milliseconds cost two and a half times the CPU. That is worth it only where the processors would otherwise idle, so their number decides (`Loop.hasSpareProcessors`),
-and the node tells its clients the pace. Someone who pays for CPU by use can have the thrifty pace with `-XX:ActiveProcessorCount=3`.
+Two milliseconds cost two and a half times the CPU. That is worth it only where the processors would otherwise idle, so their number decides (`Loop.hasSpareProcessors`).
+With four or more, both gaps are now [about a millisecond](cpu-per-redemption.md#at-33000-a-second), which keeps most of the gain for two thirds of the CPU. Someone who pays for CPU by use can have the thrifty pace with `-XX:ActiveProcessorCount=3`.

@@ -16,8 +16,8 @@ windows of warm-up, in two runs of a throw-away driver on a busy machine.
 
 Both kept up at every rate. Pacing cuts the cost to about a third at the rates that matter, and adds
 up to a millisecond to a commit that takes several. A call after a quiet spell leaves at once. While
-calls keep coming, the client's thread collects them once a batch and callers never wake it. A node with processors
-to spare [invites a quicker pace](busy-site.md#pacing).
+calls keep coming, the client's thread collects them once a batch and callers never wake it. A quicker pace for nodes with processors
+to spare [cost too much CPU](cpu-per-redemption.md#at-33000-a-second).
 
 A site that answers slowly is sent [fewer batches](fan-out.md#where-the-wait-went), down to one in 8 ms.
 
