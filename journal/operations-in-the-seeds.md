@@ -58,8 +58,8 @@ Having the new site drop its waiting requests as it joins would have missed thos
 - A new site acknowledged purchases that a steward with the old cluster file could never catch up with (40017412). It now withholds that answer until the steward has heard of it.
 - A new site was started before the heir had the new cluster file, against the operating guide, and the steward was then lost (50013703). Nothing told the heir that the new site existed, so it said `insufficient`.
   Each site now announces how many sites its file names, and takes no frame from a newcomer until all members have announced it (`Listings`). Treating the newcomer as cut off meanwhile was argued away: its neighbours would say `cut_off`.
-  The first version made two tests fail, and both were real. A newcomer that is kept waiting did not know that it was new, and acknowledged purchases; so any site now withholds those until it has heard from the steward,
-  and founders announce their files too. And a newcomer that was lost before it had joined could not be fenced, which withheld `insufficient` for a day; it now can.
+  The first version made two tests fail, and both were real. A newcomer that is kept waiting did not know that it was new, and acknowledged purchases; so the cluster file now says which sites are founders.
+  (Having every site withhold purchases until it had heard from the steward needed no setting, but a review showed that it broke the contract for a founder that is cut off from the start.) And a newcomer that was lost before it had joined could not be fenced, which withheld `insufficient` for a day; it now can.
   A review found two gaps, each now a story in `FenceTest`. A lookup still went by the leader's file, so a later leader with the old file said 404 for a charge that the newcomer then made.
   And fencing the second of two newcomers made a member of the first, which the heir did not expect.
 

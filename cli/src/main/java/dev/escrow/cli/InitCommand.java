@@ -140,7 +140,12 @@ final class InitCommand implements Callable<Void> {
     }
     List<ClusterFile.Site> sites = append(file.sites(), hostsByNewSite);
     return new ClusterFile(
-        file.secret(), file.retentionS(), stewardsOf(file), roundTrips(sites), sites);
+        file.secret(),
+        file.retentionS(),
+        stewardsOf(file),
+        roundTrips(sites),
+        file.topology().founders(),
+        sites);
   }
 
   /** Written out, so that the round trips can be corrected later without moving the stewards. */

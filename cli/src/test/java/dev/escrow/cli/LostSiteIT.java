@@ -184,7 +184,7 @@ class LostSiteIT {
       sites.add(
           nodes.containsKey(site.name()) ? site : new ClusterFile.Site(site.name(), List.of(node)));
     }
-    new ClusterFile(file.secret(), null, file.stewards(), null, sites)
+    new ClusterFile(file.secret(), null, file.stewards(), null, file.founders(), sites)
         .write(dir.resolve("cluster.json"));
   }
 

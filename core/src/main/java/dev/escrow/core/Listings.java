@@ -24,10 +24,10 @@ final class Listings {
     this.site = site;
   }
 
-  /** Tells the other members at the founding and whenever the cluster file names more. */
+  /** Tells the other members, once, when this site's cluster file names a new site. */
   void announce() {
     int listed = site.topology.rttMillis().length;
-    if (listed > listedBy[site.self]) {
+    if (listed > Math.max(listedBy[site.self], site.topology.size())) {
       listedBy[site.self] = listed;
       site.sendToAll(site.topology.roster().members() & ~(1 << site.self), new Listed(listed));
     }

@@ -62,12 +62,12 @@ final class Site {
   }
 
   /**
-   * Whether the other site may not count this one as a member. A site sends only to members, and
-   * sends each something at once: its {@link Listings listing} at the founding, or a census's
-   * marker.
+   * Whether this site was added after the founding, and the other may not know that it has joined.
+   * A site sends only to members, and sends a new member a census's marker at once. A census is
+   * taken as a sign too, in case the cluster file does not name its founders.
    */
   boolean mayBeUnknownTo(int other) {
-    return streams.cursor(other, Lane.URGENT) == 0;
+    return (self >= topology.founders() || counting) && streams.cursor(other, Lane.URGENT) == 0;
   }
 
   /** Whether charges to the account may be known only to a steward that is lost. */

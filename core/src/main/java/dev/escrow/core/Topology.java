@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 /**
  * What all sites must agree on. Sites are known by their position, and sets of them are bit masks.
  *
+ * @param founders how many of the sites were there at the start; the rest were added later
  * @param stewards the sites that shared out the accounts between them at the start
  * @param rttMillis the usual round trip between each two sites; wrong figures cost only time
  * @param retentionSeconds how long request IDs are remembered, at least
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
  */
 public record Topology(
     List<String> sites,
+    int founders,
     List<Integer> stewards,
     int[][] rttMillis,
     long retentionSeconds,
@@ -50,7 +52,12 @@ public record Topology(
 
   public Topology(
       List<String> sites, List<Integer> stewards, int[][] rttMillis, long retentionSeconds) {
-    this(sites, stewards, rttMillis, retentionSeconds, new Roster(sites.size(), 0));
+    this(sites, sites.size(), stewards, rttMillis, retentionSeconds, new Roster(sites.size(), 0));
+  }
+
+  /** The same, if only so many of the sites were there at the start. */
+  public Topology foundedBy(int count) {
+    return new Topology(sites, count, stewards, rttMillis, retentionSeconds, roster);
   }
 
   /**
@@ -183,7 +190,8 @@ public record Topology(
   }
 
   Topology with(Timing timing) {
-    return new Topology(sites, stewards, timing.rttMillis, timing.retentionSeconds, roster);
+    return new Topology(
+        sites, founders, stewards, timing.rttMillis, timing.retentionSeconds, roster);
   }
 
   /** The same with these sites fenced. */
@@ -196,7 +204,7 @@ public record Topology(
   }
 
   Topology with(Roster changed) {
-    return new Topology(sites, stewards, rttMillis, retentionSeconds, changed);
+    return new Topology(sites, founders, stewards, rttMillis, retentionSeconds, changed);
   }
 
   /** The members that the leader cannot reach, since its cluster file does not name them yet. */

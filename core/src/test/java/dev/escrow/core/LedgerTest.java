@@ -269,8 +269,6 @@ class LedgerTest {
 
   @Test
   void aPurchaseMadeDuringACutIsHeardOfBeforeAnyoneIsToldInsufficient() {
-    sites.elapse(0);
-    sites.runUntilQuiet(); // The sites have met.
     sites.isolate(WEST);
     assertThat(sites.settle(WEST, purchase(sites.minted("order", WEST), 9)))
         .isInstanceOf(Yes.class);

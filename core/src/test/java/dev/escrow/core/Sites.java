@@ -72,7 +72,7 @@ final class Sites {
   int joinUnlistedAt(int outdated) {
     elapse(0);
     int newcomer = count();
-    topology = topologyOf(newcomer + 1, topology.stewards());
+    topology = topologyOf(newcomer + 1, topology.stewards()).foundedBy(topology.founders());
     start(newcomer);
     IntStream.range(0, count())
         .filter(site -> (outdated >> site & 1) == 0)

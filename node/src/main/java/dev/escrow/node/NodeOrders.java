@@ -88,7 +88,7 @@ record NodeOrders(Node node, ReplicatedLog log, Loop loop, Translator translator
   public @Nullable Survey lastHeldAt(String site, long from) {
     Topology topology = node.ledger().topology();
     int holder = translator.site(site);
-    if (holder < 0 || !topology.roster().has(holder)) {
+    if (holder < 0 || topology.roster().isFenced(holder)) {
       return null;
     }
     int heir = topology.isSteward(holder) ? topology.heirOf(holder) : Topology.NOBODY;

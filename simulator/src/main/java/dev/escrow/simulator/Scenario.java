@@ -174,7 +174,8 @@ public record Scenario(
     Wan wan = workload.wan();
     Topology founding = foundingFile().topology();
     return new Topology(
-        wan.sites(), founding.stewards(), rttMillis(wan), founding.retentionSeconds());
+            wan.sites(), founding.stewards(), rttMillis(wan), founding.retentionSeconds())
+        .foundedBy(founding.size());
   }
 
   /** The cluster file before any operation. */

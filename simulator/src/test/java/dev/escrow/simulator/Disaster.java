@@ -93,7 +93,7 @@ final class Disaster {
   private Cluster clusterOf(int sites) {
     Wan part = wan.only(wan.sites().subList(0, sites));
     var topology = new Topology(part.sites(), stewards, Scenario.rttMillis(part), 86_400);
-    return Cluster.of(topology, "secret", Collections.nCopies(sites, NODES));
+    return Cluster.of(topology.foundedBy(founders), "secret", Collections.nCopies(sites, NODES));
   }
 
   void play() {

@@ -26,12 +26,14 @@ import org.jspecify.annotations.Nullable;
  * @param retentionS how long request IDs are remembered; a day by default
  * @param stewards names of sites; by default the most central ones
  * @param rttMs the usual round trip between each two sites, in the order of {@code sites}
+ * @param founders how many of the sites were there at the start, if any has been added since
  */
 public record ClusterFile(
     String secret,
     @Nullable Long retentionS,
     @Nullable List<String> stewards,
     int @Nullable [][] rttMs,
+    @Nullable Integer founders,
     List<Site> sites) {
 
   private static final long MAX_RETENTION_SECONDS = 366 * 24 * 60 * 60;
@@ -95,6 +97,16 @@ public record ClusterFile(
       @Nullable List<String> stewards,
       int @Nullable [][] rttMs,
       List<Site> sites) {
+    this(secret, retentionS, stewards, rttMs, null, sites);
+  }
+
+  public ClusterFile(
+      String secret,
+      @Nullable Long retentionS,
+      @Nullable List<String> stewards,
+      int @Nullable [][] rttMs,
+      @Nullable Integer founders,
+      List<Site> sites) {
     require(!required(secret, "secret").isBlank(), "the secret is empty");
     sites = List.copyOf(required(sites, "sites"));
     int size = sites.size();
@@ -122,6 +134,9 @@ public record ClusterFile(
           Arrays.stream(rttMs).flatMapToInt(Arrays::stream).allMatch(ms -> ms >= 0 && ms <= 10_000),
           "rtt_ms holds figures from 0 to 10000");
     }
+    require(
+        founders == null || (founders >= 1 && founders <= size), "founders is from 1 to " + size);
+    this.founders = founders;
     this.secret = secret;
     this.retentionS = retentionS;
     this.stewards = stewards;
@@ -147,10 +162,12 @@ public record ClusterFile(
     List<String> names = sites.stream().map(Site::name).toList();
     int[][] rtt = requireNonNullElse(rttMs, new int[names.size()][names.size()]);
     long retention = requireNonNullElse(retentionS, Topology.DEFAULT_RETENTION_SECONDS);
-    return stewards == null
-        ? Topology.withCentralStewards(names, rtt, retention)
-        : new Topology(
-            names, stewards.stream().map(names::indexOf).sorted().toList(), rtt, retention);
+    Topology all =
+        stewards == null
+            ? Topology.withCentralStewards(names, rtt, retention)
+            : new Topology(
+                names, stewards.stream().map(names::indexOf).sorted().toList(), rtt, retention);
+    return all.foundedBy(requireNonNullElse(founders, names.size()));
   }
 
   public List<NodeId> nodeIds() {
