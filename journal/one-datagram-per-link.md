@@ -17,6 +17,8 @@ And `node` kept four sets of ages of the same links, in `Reachability`, `Lookout
 | For 2 s after a silence, a loss or a stall | A datagram every 20 ms. Each repeats up to 2 KB of unconfirmed urgent frames, and a load of up to four datagrams avoids the connection |
 | Without word that datagrams arrive | Heartbeats also go on the connection after about 80 ms, and loads after about 240 |
 
+[Three more cases use the connection](when-only-some-packets-pass.md), on paths that drop some kinds of packets and pass others.
+
 Frames can now overtake each other, so the receiver holds up to 64 that come early. A frame is sent again when a later packet on its own channel has been echoed,
 or when datagrams have overtaken it on the connection by 100 ms. Calls needed no change: [each is repeated until it is answered, and decided once](sending-twice.md).
 

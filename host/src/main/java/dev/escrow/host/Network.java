@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 public interface Network {
   int MAX_MESSAGE_BYTES = 8 << 20;
 
-  /** What any network carries in one packet, less the headers. A longer datagram is lost. */
-  int MAX_DATAGRAM_BYTES = 1_300;
+  /** IPv6's least MTU of 1,280, less the headers and the seal. A longer datagram is lost. */
+  int MAX_DATAGRAM_BYTES = 1_200;
 
   /**
    * How many of each site's first nodes every node keeps a connection to, so that it can reach

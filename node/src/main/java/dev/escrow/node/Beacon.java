@@ -21,7 +21,7 @@ record Beacon(int from, int informed, long clockMillis, int doubtMillis, List<Re
   static final int OLDEST_MILLIS = 10_000;
 
   /** With more, a beacon would not fit in a datagram. */
-  static final int MAX_GAPS = 160;
+  static final int MAX_GAPS = 150;
 
   /**
    * What one site had heard of all the others. Those that it does not name were on time.

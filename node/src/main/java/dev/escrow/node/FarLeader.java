@@ -43,6 +43,9 @@ final class FarLeader {
   /** The count in its latest datagram, or 0 if a gap after it would show no loss. */
   private long datagrams;
 
+  /** When its latest datagram came straight to this node. */
+  private long datagramNanos;
+
   private long clockAheadNanos;
   private long wallAheadMinutes;
   private final long[] probes = new long[Channel.values().length];
@@ -50,6 +53,7 @@ final class FarLeader {
 
   FarLeader(Network network, Cluster cluster, int site, long nowNanos) {
     introducedNanos = nowNanos;
+    datagramNanos = nowNanos;
     this.network = network;
     this.cluster = cluster;
     this.site = site;
@@ -112,8 +116,17 @@ final class FarLeader {
   }
 
   /** A connection carries both directions, so one that brings a packet can take the next back. */
-  void heardFirstHand(int from) {
-    met |= from == node;
+  void heardFirstHand(int from, Packet.Envelope.Kind kind, long nowNanos) {
+    met |= from == node && kind == Packet.Envelope.Kind.DIRECT;
+    datagramNanos = kind == Packet.Envelope.Kind.EXPRESS ? nowNanos : datagramNanos;
+  }
+
+  /**
+   * Whether its datagrams have long failed to reach this node. Beacons cannot show that, since they
+   * also come by way of this site's followers.
+   */
+  boolean missesDatagrams(long nowNanos) {
+    return !wasNewAt(nowNanos) && nowNanos - datagramNanos >= INTRODUCTION_NANOS;
   }
 
   void heardByConnection(Packet packet) {

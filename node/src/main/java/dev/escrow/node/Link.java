@@ -32,8 +32,8 @@ import java.util.function.LongSupplier;
  * what is relayed, and everything while datagrams are not known to arrive.
  */
 final class Link {
-  /** With a packet's other fields and a usual beacon, it passes a path whose MTU is 1,280. */
-  private static final int DATAGRAM_LOAD_BYTES = Network.MAX_DATAGRAM_BYTES - 250;
+  /** It leaves room for a packet's other fields and a usual beacon. */
+  private static final int DATAGRAM_LOAD_BYTES = Network.MAX_DATAGRAM_BYTES - 150;
 
   /** More never go in datagrams at once, or a backlog would cost a leader thousands a second. */
   private static final int BURST_BYTES = 4 * DATAGRAM_LOAD_BYTES;
@@ -52,6 +52,15 @@ final class Link {
 
   /** Loads leave the datagrams after this long without word that any arrive. */
   private static final long UNCONFIRMED_NANOS = Millis.toNanos(300);
+
+  /** Loads stay on the connection for this long once a lane has been stuck in datagrams. */
+  private static final long AVOID_DATAGRAMS_NANOS = Millis.toNanos(60_000);
+
+  /**
+   * Heartbeats also go on the connection while a round trip takes this long. If UDP were blocked,
+   * moving them there would take a round trip, and so long a silence would pass for a cut.
+   */
+  private static final long SLOW_ECHO_NANOS = Millis.toNanos(500);
 
   /** A connection that datagrams have overtaken by this much has stalled. */
   private static final long STALL_NANOS = Millis.toNanos(100);
@@ -112,6 +121,10 @@ final class Link {
    */
   private boolean owesReceipt;
 
+  /** The other site's latest {@link Packet#missesDatagrams}. */
+  private boolean datagramsAreMissed;
+
+  private long avoidDatagramsUntilNanos;
   private long datagrams;
   private long beaconNanos;
   private long followersBeaconNanos;
@@ -139,6 +152,7 @@ final class Link {
     followersBeaconNanos = now;
     connectionNanos = now - KEEP_ALIVE_NANOS;
     idsDueNanos = now;
+    avoidDatagramsUntilNanos = now;
     troubleNanos = now - WARY_NANOS;
   }
 
@@ -217,7 +231,11 @@ final class Link {
         reach == Reach.UP
             ? Reachability.later(troubleNanos, reachability.of(site).brokeNanos)
             : nowNanos;
+    if (urgent.isStuckInDatagrams() || bulk.isStuckInDatagrams()) {
+      avoidDatagramsUntilNanos = nowNanos + AVOID_DATAGRAMS_NANOS;
+    }
     if (reach == Reach.CUT) {
+      avoidDatagramsUntilNanos = nowNanos;
       lanes.forEach(LaneSender::startOver);
       early.addAll(calls.giveUp(nowNanos));
     }
@@ -277,14 +295,21 @@ final class Link {
     }
     pacer.sent();
     owesReceipt = false;
-    long unconfirmedNanos = home.lookout.unconfirmedNanos(site, nowNanos);
+    long unconfirmedNanos =
+        datagramsAreMissed ? Long.MAX_VALUE : home.lookout.unconfirmedNanos(site, nowNanos);
     boolean relayed = relay != Reachability.NO_RELAY;
-    boolean datagramsArrive = !relayed && unconfirmedNanos < UNCONFIRMED_NANOS;
+    boolean datagramsArrive =
+        !relayed
+            && unconfirmedNanos < UNCONFIRMED_NANOS
+            && nowNanos - avoidDatagramsUntilNanos >= 0;
     boolean sent = reach != Reach.CUT && sendLoads(relayed, datagramsArrive, nowNanos);
     if (!sent || heartbeatIsDue(nowNanos)) {
       send(Envelope.Kind.EXPRESS, Load.NONE, nowNanos);
     }
-    boolean needed = relayed || unconfirmedNanos >= Reachability.SILENT_AFTER_NANOS;
+    boolean needed =
+        relayed
+            || unconfirmedNanos >= Reachability.SILENT_AFTER_NANOS
+            || reachability.of(site).echoAgeNanos(nowNanos) >= SLOW_ECHO_NANOS;
     if (nowNanos - connectionNanos >= (needed ? Pacer.HEARTBEAT_NANOS : KEEP_ALIVE_NANOS)) {
       send(Envelope.Kind.DIRECT, Load.NONE, nowNanos);
     }
@@ -347,6 +372,7 @@ final class Link {
             leader.echo(),
             leader.connectionLagMillis(),
             inDatagram ? datagrams + load.weight() : 0,
+            leader.missesDatagrams(nowNanos),
             wallMinutes(),
             home.reign.owns(reachability.hearing()),
             reachability.calmMillis(nowNanos),
@@ -387,6 +413,7 @@ final class Link {
     OptionalLong echoedNanos = echoedNanos(packet, nowNanos);
     if (leader.lagNanos(packet) <= 0) {
       departed = OptionalLong.of(packet.departed());
+      datagramsAreMissed = packet.missesDatagrams();
       takeStatus(packet, kind, echoedNanos, nowNanos);
     }
     if (packet.reign() > lastReign) {

@@ -190,7 +190,7 @@ final class Links {
     long now = host.loop().nanos();
     Link link = links.get(envelope.from());
     if (envelope.kind() == Envelope.Kind.ALIVE || envelope.kind() == Envelope.Kind.LEADERLESS) {
-      reachability.of(link.site).heard(true, now);
+      reachability.of(link.site).heardBy(envelope.kind(), now);
       return;
     }
     if (envelope.kind() == Envelope.Kind.EXPRESS) {
@@ -200,11 +200,11 @@ final class Links {
     if (packet.reign() >= link.leader.reign()) {
       // Old copies prove nothing, such as those that a node passes on when it wakes from a pause.
       if (link.leader.lagNanos(packet) < 0 || from.site() != self) {
-        reachability.of(link.site).heard(envelope.kind() != Envelope.Kind.RELAYED, now);
+        reachability.of(link.site).heardBy(envelope.kind(), now);
       }
       link.receive(packet, envelope.kind(), now);
-      if (from.site() == link.site && envelope.kind() == Envelope.Kind.DIRECT) {
-        link.leader.heardFirstHand(from.number());
+      if (from.site() == link.site) {
+        link.leader.heardFirstHand(from.number(), envelope.kind(), now);
       }
       if (link.reach() != Reach.UP) {
         // The log must learn that the link is up no later than it gets the link's frames.

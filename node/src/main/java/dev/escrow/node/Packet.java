@@ -21,6 +21,7 @@ import java.util.List;
  * @param connectionLagMillis how much earlier the latest to come over a connection was sent
  * @param datagrams how many it has sent to the receiver, with any that has a load counted twice. So
  *     a gap of two is more than the loss of one heartbeat, which holds nothing up.
+ * @param missesDatagrams see {@link FarLeader#missesDatagrams}
  * @param wallMinutes its wall clock, only for raising an alarm
  * @param calmMillis see {@link Reachability#calmMillis}
  * @param lanes how far it has got with each {@link Lane}
@@ -34,6 +35,7 @@ record Packet(
     int echo,
     int connectionLagMillis,
     long datagrams,
+    boolean missesDatagrams,
     long wallMinutes,
     Hearing hearing,
     int calmMillis,
@@ -154,6 +156,7 @@ record Packet(
         .count(echo)
         .count(connectionLagMillis)
         .count(datagrams)
+        .flag(missesDatagrams)
         .signed(wallMinutes);
     hearing.encode(out);
     out.count(calmMillis);
@@ -176,6 +179,7 @@ record Packet(
         in.below(ECHO_MILLIS),
         in.below(ECHO_MILLIS),
         in.count(),
+        in.flag(),
         in.signed(),
         Hearing.decode(in),
         in.below(Reachability.LONGEST_CALM_MILLIS + 1),

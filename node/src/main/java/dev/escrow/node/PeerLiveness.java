@@ -7,6 +7,7 @@ import static dev.escrow.node.Reachability.later;
 import dev.escrow.core.Reach;
 import dev.escrow.core.View;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.node.Packet.Envelope;
 import dev.escrow.node.Packet.Hearing;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
@@ -78,6 +79,11 @@ final class PeerLiveness {
   /** When the latest packet was sent that it is known to have got. */
   private long echoedNanos;
 
+  private long datagramNanos;
+
+  /** When its connection last brought a packet although its datagrams had stopped. */
+  private long connectionAloneNanos;
+
   /** When it was last up, or there was last a reason for it not to be. */
   private long stalledNanos;
 
@@ -103,6 +109,8 @@ final class PeerLiveness {
     this.site = site;
     this.rttNanos = rttNanos;
     brokeNanos = heardNanos = heardDirectNanos = echoedNanos = nowNanos - LONG_AGO_NANOS;
+    datagramNanos = nowNanos;
+    connectionAloneNanos = nowNanos - LONG_AGO_NANOS;
     if (site != self && inherited.up(site)) {
       // It is taken to stay up, and by the same route, until it has had time to find this leader.
       boolean direct = !lookout.hearsOnlyByDetour(site);
@@ -124,12 +132,28 @@ final class PeerLiveness {
     heardDirectNanos = direct ? later(heardDirectNanos, nanos) : heardDirectNanos;
   }
 
+  void heardBy(Envelope.Kind kind, long nowNanos) {
+    heard(kind != Envelope.Kind.RELAYED, nowNanos);
+    if (kind == Envelope.Kind.EXPRESS) {
+      datagramNanos = nowNanos;
+    } else if ((kind == Envelope.Kind.DIRECT || kind == Envelope.Kind.ALIVE)
+        && nowNanos - datagramNanos >= SILENT_AFTER_NANOS
+        && !lookout.hears(site, nowNanos)) {
+      connectionAloneNanos = nowNanos;
+    }
+  }
+
   boolean isHeard(long nowNanos) {
     return nowNanos - heardNanos < SILENT_AFTER_NANOS;
   }
 
   boolean isHeardDirectly(long nowNanos) {
     return nowNanos - heardDirectNanos < SILENT_AFTER_NANOS;
+  }
+
+  /** How long ago the latest packet was sent that it is known to have got. */
+  long echoAgeNanos(long nowNanos) {
+    return nowNanos - echoedNanos;
   }
 
   /** When the last packet to come straight from it left. */
@@ -198,6 +222,9 @@ final class PeerLiveness {
 
   /** An overworked node loses beacons, and yet gets a packet there and back now and then. */
   private boolean hasProof(long nowNanos) {
+    if (!isLost() && nowNanos - connectionAloneNanos < Leg.BROKEN_AFTER_NANOS) {
+      return false; // UDP may just have been blocked, and then missing beacons prove nothing.
+    }
     boolean waited = isLost() || nowNanos - provenNanos >= UNDATED_NANOS;
     long byNanos = waited ? nowNanos : nowNanos - DECLARE_AFTER_NANOS;
     return nowNanos - graceEndNanos >= 0 && lookout.wasCut(site, echoedNanos, byNanos, nowNanos);
@@ -251,7 +278,13 @@ final class PeerLiveness {
 
   void brief(Encoder out, long nowNanos) {
     LongStream.of(
-            heardNanos, heardDirectNanos, echoedNanos, stalledNanos, provenNanos, graceEndNanos)
+            heardNanos,
+            heardDirectNanos,
+            echoedNanos,
+            stalledNanos,
+            provenNanos,
+            graceEndNanos,
+            connectionAloneNanos)
         .forEach(nanos -> out.signed(nanos - nowNanos));
     says.encode(out).flag(hadReports).flag(isLost());
     lostNanos.ifPresent(nanos -> out.signed(nanos - nowNanos));
@@ -264,6 +297,7 @@ final class PeerLiveness {
     stalledNanos = briefing.time();
     provenNanos = briefing.time();
     graceEndNanos = briefing.time();
+    connectionAloneNanos = briefing.time();
     says = Hearing.decode(briefing.in());
     hadReports = briefing.in().flag();
     lostNanos = briefing.in().flag() ? OptionalLong.of(briefing.time()) : OptionalLong.empty();

@@ -90,6 +90,7 @@ public final class Forgeries {
             model.echo(),
             model.connectionLagMillis(),
             model.datagrams(),
+            model.missesDatagrams(),
             model.wallMinutes(),
             model.hearing(),
             model.calmMillis(),

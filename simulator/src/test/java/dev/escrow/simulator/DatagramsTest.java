@@ -2,16 +2,20 @@ package dev.escrow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.api.Call;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.world.Machine;
+import dev.escrow.world.Wires;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -97,6 +101,112 @@ class DatagramsTest {
     story.pass(1_000);
 
     story.buy("fra", story.ownId(), 1).gets("yes", 200);
+  }
+
+  @Test
+  void aSlowLinkThatLosesUdpIsNoCut() {
+    for (int delayMillis : List.of(0, 50, 100, 200, 400, 590)) {
+      for (boolean bothWays : List.of(false, true)) {
+        var story = new Story(3, "gru", "sin");
+        story.delayOneWay("gru", "sin", delayMillis);
+        story.delayOneWay("sin", "gru", delayMillis);
+        story.pass(5_000);
+        dropDatagrams(story, (from, _, _, _) -> bothWays || from.site() == 0);
+
+        assertThat(
+                story.everyMilli(
+                    3_000, i -> story.redeem(i % 2 == 0 ? "gru" : "sin", story.ownId(), 1)))
+            .as("with %d ms added each way", delayMillis)
+            .noneMatch(call -> call.answer().equals("cut_off"));
+      }
+    }
+  }
+
+  @Test
+  void norIsALeadersDeathJustAfterUdpIsLost() {
+    for (int afterMillis = 400; afterMillis <= 800; afterMillis += 50) {
+      for (boolean bothWays : List.of(false, true)) {
+        var story = new Story(3, "gru", "sin");
+        dropDatagrams(story, (from, _, _, _) -> bothWays || from.site() == 0);
+        story.pass(afterMillis);
+        story.cutPower(story.leader("gru"));
+
+        assertThat(story.everyMilli(2_000, _ -> story.redeem("sin", story.ownId(), 1)))
+            .as("after %d ms", afterMillis)
+            .noneMatch(call -> call.answer().equals("cut_off"));
+      }
+    }
+  }
+
+  /** With most links cut, beacons are long, since they pass on the reports of other sites. */
+  @Test
+  void everyDatagramPassesAPathWhoseMtuIs1280() {
+    List<String> sites = Story.NETWORK.sites();
+    var story = new Story(1, sites.toArray(String[]::new));
+    var sizes = new IntSummaryStatistics();
+    dropDatagrams(
+        story,
+        (_, _, _, bytes) -> {
+          sizes.accept(bytes.length);
+          return false;
+        });
+    story.world.wires().cut((a, b) -> a.site() * b.site() > 0 && (a.site() + b.site()) % 3 != 0);
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < 40_000; i++) {
+      String account = "account-" + random.nextInt(5_000);
+      story.ask(
+          story.leader(sites.get(random.nextInt(sites.size()))),
+          i % 2 == 0
+              ? Call.purchase(account, story.ownId(), 5)
+              : Call.redeem(account, story.ownId(), 5));
+      story.pass(i % 20 == 0 ? 1 : 0);
+    }
+
+    int ipv6UdpAndSealBytes = 40 + 8 + 32;
+    assertThat(sizes.getMax() + ipv6UdpAndSealBytes).isBetween(1_200, 1_280);
+  }
+
+  @Test
+  void datagramsThatReachOnlyTheFarSitesFollowersAreNotReliedOn() {
+    var story = new Story(3, "iad", "syd");
+    int leader = story.leader("iad").node();
+    dropDatagrams(story, (_, to, _, _) -> to.site() == 0 && to.number() == leader);
+    story.pass(3_000);
+
+    story
+        .everyMilli(5_000, _ -> story.buy("syd", story.ownId(), 1))
+        .forEach(call -> call.gets("yes", 250));
+  }
+
+  @Test
+  void aPathThatDropsOnlyLongDatagramsDoesNotHoldRightsUpForEver() {
+    var story = new Story(3, "iad", "fra");
+    List<String> accounts = IntStream.range(0, 40).mapToObj(i -> "account-" + i).toList();
+    accounts.forEach(name -> story.ask(story.leader("iad"), Call.purchase(name, "order", 5)));
+    story.pass(1_000);
+    dropDatagrams(story, (_, _, _, bytes) -> bytes.length > 512);
+    Supplier<List<Story.Asked>> redeemAll =
+        () ->
+            accounts.stream()
+                .map(name -> story.ask(story.leader("fra"), Call.redeem(name, "job", 5)))
+                .toList();
+
+    var _ = redeemAll.get();
+    story.pass(5_000);
+
+    redeemAll.get().forEach(call -> call.gets("yes", 500));
+  }
+
+  /** Drops the chosen datagrams between sites from now on. */
+  private static void dropDatagrams(Story story, Wires.Filter chosen) {
+    story
+        .world
+        .wires()
+        .filter(
+            (from, to, channel, bytes) ->
+                channel.isDatagram()
+                    && from.site() != to.site()
+                    && chosen.drops(from, to, channel, bytes));
   }
 
   /** What leaves on a connection at one moment shares a packet. */
