@@ -8,7 +8,9 @@ public final class Decoders {
 
   public static void packet(byte[] bytes, int sites) {
     var in = new Decoder(bytes);
-    var _ = Packet.Envelope.decode(in, sites);
+    if (Packet.Envelope.decode(in, sites).kind() == Packet.Envelope.Kind.EXPRESS) {
+      beacon(in.blob(), sites);
+    }
     var _ = Packet.decode(in);
   }
 

@@ -499,13 +499,16 @@ class FoundBySeedsTest {
 
   @Test
   void packetsFromBeforeACutThatTurnUpInItDoNotEndIt() {
-    var story = new Story(1, "iad", "syd");
-    story.blockUdp();
-    story.stall(2000);
-    story.pass(130); // By then each site has missed the datagrams, and has used its connection.
-    story.isolate("syd");
-    story.pass(2100);
-    story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+    // After 130 ms each site has missed the datagrams, and has used its connection.
+    for (int beforeCutMillis : List.of(30, 130)) {
+      var story = new Story(1, "iad", "syd");
+      story.blockUdp();
+      story.stall(2000);
+      story.pass(beforeCutMillis);
+      story.isolate("syd");
+      story.pass(2100);
+      story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
+    }
   }
 
   @Test

@@ -25,6 +25,18 @@ class PacingTest {
   }
 
   @Test
+  void aPauseIsSoonForgotten() {
+    Story story = site(Hardware.withPacketCost(Duration.ofNanos(1_000)));
+    long usual = entriesPerSecond(story);
+    NodeRef leader = story.leader("iad");
+
+    story.overwork(leader, 400);
+
+    assertThat(entriesPerSecond(story)).isGreaterThan(usual * 95 / 100);
+    assertThat(story.leader("iad")).isEqualTo(leader);
+  }
+
+  @Test
   void aSecondCoreIsSpentOnMoreEntries() {
     assertThat(entriesPerSecond(site(Hardware.TWO_CORE)))
         .isGreaterThan(entriesPerSecond(site(Hardware.ONE_CORE)) * 3 / 2);

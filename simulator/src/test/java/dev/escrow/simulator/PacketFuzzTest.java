@@ -24,6 +24,12 @@ class PacketFuzzTest {
     fuzz(sentOn(Channel.SITES), bytes -> Decoders.packet(bytes, SITES.length));
   }
 
+  /** Most calls, answers and frames travel in these. */
+  @Test
+  void datagrams() {
+    fuzz(sentOn(Channel.EXPRESS), bytes -> Decoders.packet(bytes, SITES.length));
+  }
+
   @Test
   void beacons() {
     fuzz(sentOn(Channel.BEACON), bytes -> Decoders.beacon(bytes, SITES.length));

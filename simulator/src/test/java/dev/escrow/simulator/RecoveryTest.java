@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Two seconds after a busy site of small machines can commit again, fresh calls are answered
- * promptly, whatever else the site has to catch up with. Each run also passes the closing audit.
+ * The waits of fresh calls in the third second after a busy site can commit again, on small
+ * machines that never stall. Each run also passes the closing audit.
  */
 class RecoveryTest {
   @TempDir static Path folder;
@@ -37,7 +37,9 @@ class RecoveryTest {
         """
         {"at_s": 1, "for_s": 3, "do": "power_loss", "site": "iad", "nodes": "leader", "of": "local"}
         """;
-    assertUsualWaits(run(1.5 + 2, 1000, fault));
+    JsonNode report = run(1.5 + 2, 1000, fault);
+    assertUsualWaits(report);
+    assertThat(report.at("/violations/late").asInt(-1)).isZero();
   }
 
   @Test
@@ -54,8 +56,8 @@ class RecoveryTest {
 
   /**
    * The nodes take a second to start and to elect a leader. The retries then keep its core busy for
-   * some seconds, so fresh calls wait longer than usual. But they are prompt enough for a
-   * partition.
+   * some seconds, so fresh calls wait about five times as long as usual, and thousands of attempts
+   * are late. Only the fresh calls' 200 ms is checked.
    */
   @Test
   void afterAnOutageWhoseCallersHaveSavedUpTheirRetries() throws IOException {

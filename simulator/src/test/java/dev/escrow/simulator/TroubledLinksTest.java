@@ -29,6 +29,10 @@ class TroubledLinksTest {
     story.pass(1_000);
 
     assertThat(packets).allMatch(count -> count.get() <= 70);
+    story.pass(600); // By then its heartbeats have slowed down again.
+    packets.forEach(count -> count.set(0));
+    story.pass(1_000);
+    assertThat(packets).allMatch(count -> count.get() <= 37);
   }
 
   @Test
@@ -183,12 +187,14 @@ class TroubledLinksTest {
     var story = new Story(1, "gru", "sin");
     var packets = List.of(countPacketsFrom(0, story), countPacketsFrom(1, story));
     story.pass(10_000);
-    int calm = packets.stream().mapToInt(count -> count.getAndSet(0)).sum();
+    List<Integer> calm = packets.stream().map(count -> count.getAndSet(0)).toList();
     for (int second = 0; second < 10; second++) {
       story.overwork(story.leader("sin"), 100);
       story.pass(1000);
     }
-    assertThat(packets.stream().mapToInt(AtomicInteger::get).sum()).isLessThanOrEqualTo(calm + 50);
+    // What the busy leader fails to send does not make up for more from the other.
+    assertThat(IntStream.of(0, 1).map(i -> Math.max(0, packets.get(i).get() - calm.get(i))).sum())
+        .isLessThanOrEqualTo(50);
   }
 
   @Test
