@@ -24,6 +24,7 @@ or when datagrams have overtaken it on the connection by 100 ms. Calls needed no
 
 **Brief cuts.** Datagrams are numbered. A cut loses some, while a step in delay and a busy leader lose none, so nothing has to be inferred from the length of a gap.
 The loss of one empty heartbeat does not count, and nor does a gap that opens because a delay has ended.
+Nor does one that follows a datagram that another node passed on: after a handover the first direct one overtakes those, and that made a call late with no fault (seed 7).
 
 ## Results
 "Before" is `6555540`, and "after" is that commit with this change. All figures are simulated.

@@ -133,13 +133,16 @@ final class FarLeader {
     connectionClockNanos = Reachability.later(connectionClockNanos, packet.clockNanos());
   }
 
-  /** Returns whether datagrams that matter were lost just before this one. */
-  boolean heardByDatagram(Packet packet, long ownReign) {
+  /**
+   * Returns whether datagrams that matter were lost just before this one. After one that another
+   * node has passed on, a gap shows no loss, since the next may overtake others on that detour.
+   */
+  boolean heardByDatagram(Packet packet, boolean firstHand, long ownReign) {
     if (packet.leader() != node || packet.datagrams() <= datagrams) {
       return false;
     }
     boolean missed = datagrams > 0 && packet.datagrams() - packet.load().weight() - datagrams >= 2;
-    datagrams = packet.receiversReign() == ownReign ? packet.datagrams() : 0;
+    datagrams = firstHand && packet.receiversReign() == ownReign ? packet.datagrams() : 0;
     return missed;
   }
 

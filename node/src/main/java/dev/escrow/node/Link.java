@@ -408,7 +408,7 @@ final class Link {
     return home.host.loop().wallMillis() / 60_000;
   }
 
-  void receive(Packet packet, Envelope.Kind kind, long nowNanos) {
+  void receive(Packet packet, Envelope.Kind kind, boolean firstHand, long nowNanos) {
     long lastReign = leader.reign();
     OptionalLong echoedNanos = echoedNanos(packet, nowNanos);
     if (leader.lagNanos(packet) <= 0) {
@@ -422,7 +422,7 @@ final class Link {
     if (kind != Envelope.Kind.EXPRESS) {
       leader.heardByConnection(packet);
       owesReceipt |= !packet.load().frames().isEmpty();
-    } else if (leader.heardByDatagram(packet, home.reign.number())) {
+    } else if (leader.heardByDatagram(packet, firstHand, home.reign.number())) {
       reachability.wasBrokenAt(nowNanos - rttNanos() / 2);
     }
     packet.load().frames().forEach(this::offer);

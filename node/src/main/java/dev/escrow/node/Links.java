@@ -202,8 +202,9 @@ final class Links {
       if (link.leader.lagNanos(packet) < 0 || from.site() != self) {
         reachability.of(link.site).heardBy(envelope.kind(), now);
       }
-      link.receive(packet, envelope.kind(), now);
-      if (from.site() == link.site) {
+      boolean firstHand = from.site() == link.site;
+      link.receive(packet, envelope.kind(), firstHand, now);
+      if (firstHand) {
         link.leader.heardFirstHand(from.number(), envelope.kind(), now);
       }
       if (link.reach() != Reach.UP) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.host.Network.Channel;
+import dev.escrow.node.Decoders;
+import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Machine;
 import dev.escrow.world.Wires;
 import java.util.Collections;
@@ -19,6 +21,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What goes between sites in datagrams, what goes on the connection, and how little of both. */
 class DatagramsTest {
@@ -195,6 +199,41 @@ class DatagramsTest {
     story.pass(5_000);
 
     redeemAll.get().forEach(call -> call.gets("yes", 500));
+  }
+
+  /** Seed 7 found this. A break takes away the time that forwarding gives a call. */
+  @ParameterizedTest
+  @ValueSource(longs = {500, 502, 504, 506, 508, 510, 512, 514})
+  void datagramsThatOvertakeThoseAnOldLeaderPassesOnAreNoBreak(long handOverMillis) {
+    var story = new Story(3, "gru", "sin");
+    Machine old = story.cluster.site(0).get(story.leader("gru").node()).machine();
+    Set<byte[]> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    story
+        .world
+        .wires()
+        .filter(
+            (from, to, channel, bytes) -> {
+              boolean passedOn =
+                  from.equals(old.id())
+                      && to.site() == 0
+                      && channel == Channel.SITES
+                      && !Decoders.isBriefing(bytes, 2)
+                      && seen.add(bytes);
+              if (passedOn) story.world.schedule(15_000_000, () -> old.send(to, channel, bytes));
+              return passedOn;
+            });
+    story.world.schedule(handOverMillis * 1_000_000, () -> story.handOver("gru"));
+    NodeRef asker = story.follower("gru", 1);
+
+    story
+        .everyMilli(
+            300,
+            _ -> {
+              story.pass(4);
+              story.buy("sin", story.mintedId("gru"), 1);
+              return story.ask(asker, Call.redeem("empty", story.mintedId("sin"), 1));
+            })
+        .forEach(call -> call.gets("insufficient", 500 + 338));
   }
 
   /** Drops the chosen datagrams between sites from now on. */
