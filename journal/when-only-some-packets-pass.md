@@ -14,6 +14,20 @@ Since [datagrams carry most traffic](one-datagram-per-link.md), each fault below
 | The path drops long datagrams and passes short ones | The lane sent the same frame in datagrams for ever, so no rights moved | After eight round trips in a row have lost a frame, loads stay on the connection for a minute |
 | The path's MTU is 1,280, and it drops fragments | With 12 sites and most links cut, 2% of datagrams were longer than that | A datagram holds 1,200 bytes, not 1,300 |
 
+## The seeds
+"Before" is `c62930a`. No scenario had a wrong answer.
+
+| Scenarios with | Before | After |
+|---|--:|--:|
+| `./escrow simulate --seeds 1500 --from 701`: any late answer | 184 | 195 |
+| The same: one that is no proven limit | 46 | 47 |
+| The same: one with no fault, which fails the seed | 2 | 3 |
+| `CrowdedFaults.scenario` 1 to 1,500: any late answer | 734 | 735 |
+| `CrowdedFaults.lossySteps` 1 to 1,000: any late answer | 154 | 150 |
+
+The rise in the first row is in races that a cut caught, from 148 to 161. We take it for chance, but have not shown that. The third failing seed is 1643, whose one late attempt was late before too, under another cause.
+It looks like [a stale attempt that is sent again](final-refusals.md). `Stragglers` drops every packet with a chosen record for a second, so in about a fifth of the seeds some link moves its loads to the connection.
+
 ## Other options (argued, not built)
 - **Heartbeats on the connection of every far link** would give back much of what the datagrams saved.
 - **A copy of every load on the connection after trouble.** A troubled link repeats up to 2 KB every 20 ms, which could fill a lossy connection.
