@@ -27,7 +27,7 @@ final class Lab implements AutoCloseable {
   Lab(Path folder, int machines) throws IOException {
     this.folder = folder;
     Iterator<Address> free =
-        NodeIT.freePorts(3 * machines).stream().map(Address::loopback).iterator();
+        FreePorts.take(3 * machines).stream().map(Address::loopback).iterator();
     while (free.hasNext()) {
       nodes.add(
           new ClusterFile.Member("lab-" + nodes.size(), free.next(), free.next(), free.next()));

@@ -177,7 +177,7 @@ class LostSiteIT {
     words.addAll(List.of(options));
     assertThat(Run.escrow(words.toArray()).exit()).isZero();
     ClusterFile file = file();
-    var free = NodeIT.freePorts(3 * file.sites().size()).stream().map(Address::loopback).iterator();
+    var free = FreePorts.take(3 * file.sites().size()).stream().map(Address::loopback).iterator();
     List<ClusterFile.Site> sites = new ArrayList<>();
     for (ClusterFile.Site site : file.sites()) {
       var node = new ClusterFile.Member(site.name() + "-0", free.next(), free.next(), free.next());

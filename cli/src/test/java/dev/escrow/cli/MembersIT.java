@@ -10,6 +10,7 @@ import dev.escrow.server.config.ClusterFile;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -35,7 +36,7 @@ class MembersIT {
 
   MembersIT(@TempDir Path folder) throws IOException {
     this.folder = folder;
-    Iterator<Address> free = NodeIT.freePorts(3 * MOST).stream().map(Address::loopback).iterator();
+    Iterator<Address> free = FreePorts.take(3 * MOST).stream().map(Address::loopback).iterator();
     while (free.hasNext()) {
       nodes.add(
           new ClusterFile.Member("lab-" + nodes.size(), free.next(), free.next(), free.next()));
@@ -109,6 +110,7 @@ class MembersIT {
     SharedDemo.await(
         "the members are " + members,
         () -> {
+          requireRunning(first, end);
           try {
             var status = last.get("/v1/status").json();
             return status.path("ready").asBoolean()
@@ -117,5 +119,15 @@ class MembersIT {
             return false;
           }
         });
+  }
+
+  private void requireRunning(int first, int end) throws IOException {
+    for (int node = first; node < end; node++) {
+      if (!processes.get(node).isAlive()) {
+        String name = nodes.get(node).name();
+        throw new AssertionError(
+            name + " exited: " + Files.readString(folder.resolve(name + ".log")));
+      }
+    }
   }
 }

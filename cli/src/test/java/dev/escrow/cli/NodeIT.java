@@ -44,7 +44,7 @@ class NodeIT {
 
   private final Path folder;
   private final Keyring keys = Keyring.fresh();
-  private final List<Integer> ports = freePorts(3);
+  private final List<Integer> ports = FreePorts.take(3);
   private final String cluster = CLUSTER.formatted(ports.toArray());
   private final Http admin = http(token(Role.ADMIN));
   private final List<Process> started = new ArrayList<>();
@@ -144,7 +144,7 @@ class NodeIT {
   void anotherNodesDataFolderIsRefusedAndLeftAsItWas() throws Exception {
     Process node = start();
     admin.buy("acme", "order-1", 10);
-    assertRefused(CLUSTER.formatted(freePorts(3).toArray()), "lab-0", "in use");
+    assertRefused(CLUSTER.formatted(FreePorts.take(3).toArray()), "lab-0", "in use");
     node.destroy();
     node.waitFor();
 
@@ -222,16 +222,5 @@ class NodeIT {
         .token(token)
         .timeout(SharedDemo.PATIENCE)
         .build();
-  }
-
-  static List<Integer> freePorts(int count) throws IOException {
-    List<ServerSocket> held = new ArrayList<>();
-    while (held.size() < count) {
-      held.add(new ServerSocket(0));
-    }
-    for (ServerSocket socket : held) {
-      socket.close();
-    }
-    return held.stream().map(ServerSocket::getLocalPort).toList();
   }
 }

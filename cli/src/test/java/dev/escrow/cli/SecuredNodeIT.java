@@ -7,7 +7,6 @@ import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -77,20 +76,12 @@ final class SecuredNodeIT {
 
   /** Returns the gRPC address. */
   private Address moveToFreePorts() throws IOException {
-    try (var peer = new ServerSocket(0);
-        var http = new ServerSocket(0);
-        var grpc = new ServerSocket(0)) {
-      var node =
-          new ClusterFile.Member(
-              "iad-0",
-              Address.loopback(peer.getLocalPort()),
-              Address.loopback(http.getLocalPort()),
-              Address.loopback(grpc.getLocalPort()));
-      Path path = dir.resolve("cluster.json");
-      var sites = List.of(new ClusterFile.Site("iad", List.of(node)));
-      new ClusterFile(ClusterFile.read(path).secret(), null, null, null, sites).write(path);
-      return node.grpc();
-    }
+    List<Address> free = FreePorts.take(3).stream().map(Address::loopback).toList();
+    var node = new ClusterFile.Member("iad-0", free.get(0), free.get(1), free.get(2));
+    Path path = dir.resolve("cluster.json");
+    var sites = List.of(new ClusterFile.Site("iad", List.of(node)));
+    new ClusterFile(ClusterFile.read(path).secret(), null, null, null, sites).write(path);
+    return node.grpc();
   }
 
   private String run(int expectedExit, String words) throws IOException, InterruptedException {
