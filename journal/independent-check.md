@@ -3,6 +3,27 @@
 `check/` was written from the documents alone, by people who had written none of the service. [`check/PROMISES.md`](../check/PROMISES.md) lists
 the promises and how each is tested. A seed fixes the draws, not the timing, so only a scripted test shows that a finding is mended.
 
+## After the changes to links, queues and the store
+Six runs at `1e757f9`, each on its own eight-core machine and without the start-up cache, made 1.6 million calls under 258 faults. The check's code was unchanged, and no run was repeated.
+**One balance was judged wrong (finding 18). No yes, refusal or total was, and every run had late answers.**
+
+| `check/run --seed` | Calls | Wrong | Late | Of those, undecided in a partition |
+|---|--:|--:|--:|--:|
+| `601 --duration 300` | 401,365 | 0 | 178 | 92 |
+| `602 --nodes 4 --duration 180` | 266,145 | 0 | 174 | 111 |
+| `603 --faults short_cuts,long_cut,failover_in_a_cut,no_leader,flap --duration 150` | 199,217 | 0 | 89 | 77 |
+| `604 --sites iad,fra,sin,gru --lose steward --cut-first --duration 120` | 305,069 | 0 | 202, and 5,376 purchases that waited for the reopening | 126 |
+| `605 --sites iad,fra,sin,gru --lose gru --cut-first --duration 100` | 263,750 | **1** | 159 | 122 |
+| `606 --duration 120`, with UDP blocked | 174,953 | 0 | 4,179 | 3,961 |
+
+The first five had 802 late answers, against 764 for the same commands at `ca04852`. Their seeds differ, so that shows neither a gain nor a loss.
+Of their 528 undecided calls, 474 were forwarded minted IDs, as in finding 17. The other 54 named a steward that was out of reach; we did not trace them.
+The longest late answer took 1.3 s. Without UDP no cut was proven, so nobody was told `cut_off`. That run's 61 late answers while connected were all sent within half a second, at its start, when the block begins.
+
+**Second readings.** Someone who had not written them read the changes to tests in `ce6ae75` and `ab89faa`. Each is at least as strict as before. Two remarks:
+- `aLinkIsBackToItsUsualPacketsSoonAfterACutHeals` bounds all packets, at 70 and then 37 a second. Its predecessor at `6394f50` allowed no copies at all, so the two do not compare exactly.
+- `PacketFuzzTest.datagrams` refuses a datagram whose beacon is empty, while a node goes on to decode the rest.
+
 ## Runs against the more exact contract
 The check now tests that a refusal is final, when a heal counts, the 150 ms wait, quoted keys, partial balances, `/readyz`, `declare-lost`, and the reopening after a fence.
 New stories and scenes changed what each seed draws, so these seeds do not compare with those of the next section.
@@ -29,7 +50,7 @@ Two kinds of late answer in these runs may be the check's error. They are still 
 - A site is held to 200 ms until a returning majority passes `/readyz`, although that site may be reachable slightly sooner.
 - In the second after a link is routed round, `unavailable` must come within 500 ms. The service gives a forwarded call its round trip as well, about 635 ms in all, and the contract can be read either way.
 
-### After the round's last fixes
+### After that round's last fixes
 Five runs at `ca04852`, each on its own eight-core machine, made 1.4 million calls under 245 faults. **None had a wrong answer, and all had late ones.**
 
 | `check/run --seed` | Calls | Late | Of those, undecided in a partition |
@@ -103,6 +124,11 @@ Numbers 1 to 4 have tests in `LedgerTest` or `ServerTest`, and 5 to 10 in `Found
     in any cut, the cap took a cut-off site's unreported spending from another site's figure; and during a join's census, a complete balance counted a gift on its way as redeemed.
 17. **While partitioned, a forwarded minted ID never gets its refusal from a far site.** With `fra` cut off, each retry at `iad` of an ID minted for `sin`, 236 ms there and back,
     is `unavailable` until the heal. The guarantees list this, but the contract owes the verdict to a retry after 500 ms, so it counts as late. **Not mended:** [the reasons](far-refusals.md).
+18. **A complete balance counts a loan at its receiver before the loan has arrived.** In seed 605, just after an operator's credit of 222 units, it said that `fra` held 297 and `sin` 296.
+    Their own views said 222 and 232, both 6 s before the read and 1 ms after it; 3 s later they agreed with it. `purchased`, `redeemed`, `remaining` and the sum of `held` were right.
+    By our reading of the code, the steward lent the credited units during the read, and `Reads.allotCeiling` counts a loan from its sending. That method is as it was at `6394f50`.
+    The contract calls units in flight balance, but no document says under which site `held` lists them, and the check expects a site's own figure on an account that nobody spends from.
+    **Not mended, and the check is unchanged,** so it can report this again.
 
 Earlier rounds made some 35 runs of up to 360,000 calls.
 By hand: a site whose disks were all rolled back over three minted redemptions did not stop, and spent them again, as it had sent nothing about them.
