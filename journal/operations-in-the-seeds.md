@@ -63,6 +63,11 @@ Having the new site drop its waiting requests as it joins would have missed thos
   A review found two gaps, each now a story in `FenceTest`. A lookup still went by the leader's file, so a later leader with the old file said 404 for a charge that the newcomer then made.
   And fencing the second of two newcomers made a member of the first, which the heir did not expect.
 
+**Two more came from 12,000 seeds at `1e757f9`.**
+- After a fence, a balance said that 230 units remained while the sites held 258 (81002328). The census had put a forgotten purchase down to hidden duplicates. `purchased` now never ends below what the sites hold.
+- **Not cured: seed 81006426 fails.** A site of three retired a node, which was then switched off, and the other two lost power 63 ms later, with slow disks. They restarted with the old list of members, and waited for the retired node.
+  No answer was wrong, and their status names that node. We have not checked whether `6394f50` does the same.
+
 ## Mistakes in the checks themselves
 - An entry that refused a purchase, reopened its account and credited a copy was read as rights being made (seeds 40013497 and 40018526). A second reader found the correction as strict.
 - The fault timeline counted a site's listed nodes, not its members, and so called a site connected that had no majority (40005032 and three more). A second reader agreed, but noted that the timeline now trusts the leader's list of members.

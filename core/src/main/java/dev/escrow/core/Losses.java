@@ -61,8 +61,10 @@ final class Losses {
       steward.reviewLine(account);
     } else if (lost < 0) {
       long surplus = -lost - reverseWriteOff(account, -lost);
-      book.inherit(
-          Math.max(0, surplus - hidden), 0); // Only a forgotten purchase explains that much.
+      // Only a forgotten purchase explains a surplus beyond the hidden duplicates, or sites that
+      // hold more than was purchased.
+      long unbought = book.ceiling() - steward.purchased(account);
+      book.inherit(Math.max(0, Math.max(surplus - hidden, unbought)), 0);
     }
     // A grant is in nobody's tally until it is taken up, and a loss must outlive this site too.
     long owed = Math.max(0, figure(account, WRITTEN_OFF) - figure(account, CREDITED));

@@ -56,6 +56,13 @@ class SimulationTest {
             });
   }
 
+  /** The survivors held 258 units, of which the heir knew only 230 to have been purchased. */
+  @Test
+  void afterAFenceNoAccountHoldsMoreThanItHasPurchased() {
+    Outcome outcome = new Simulation(seeds.withOperations().scenario(81_002_328)).run();
+    assertThat(Seeds.judge(outcome)).as(outcome.reason()).isNotEqualTo(Seeds.Verdict.FAILED);
+  }
+
   /** Three of the site's five nodes run, but one of them has just been retired: two of four. */
   @Test
   void aSiteIsDownWithoutAMajorityOfItsMembersWhateverItsOtherNodesDo() {
