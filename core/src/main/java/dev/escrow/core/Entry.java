@@ -74,7 +74,7 @@ public record Entry(
     if (agreedDigest != null) {
       agreedDigest.encode(out);
     }
-    return out.all(departures.entrySet(), news -> out.count(news.getKey()).signed(news.getValue()));
+    return out.all(departures.entrySet(), news -> out.count(news.getKey()).bits(news.getValue()));
   }
 
   public static Entry decode(Decoder in) {
@@ -125,7 +125,7 @@ public record Entry(
 
   private static Map<Integer, Long> decodeDepartures(Decoder in) {
     Map<Integer, Long> bySite = new TreeMap<>();
-    in.repeat(() -> bySite.put(in.below(Topology.MAX_SITES), in.signed()));
+    in.repeat(() -> bySite.put(in.below(Topology.MAX_SITES), in.bits()));
     return bySite;
   }
 }

@@ -518,7 +518,7 @@ public final class Ledger {
     site.topology.timing().encode(out);
     site.topology.roster().encode(out);
     objections.encode(out).count(site.fencedMillis).count(site.tracedMillis);
-    Arrays.stream(departedBySite).forEach(out::signed);
+    Arrays.stream(departedBySite).forEach(out::bits);
     site.listings.save(out);
     census.save(out);
     estates.save(out);
@@ -567,7 +567,7 @@ public final class Ledger {
     objections = Objections.decode(in);
     site.fencedMillis = in.count();
     site.tracedMillis = in.count();
-    Arrays.setAll(departedBySite, _ -> in.signed());
+    Arrays.setAll(departedBySite, _ -> in.bits());
     site.listings.load(in);
     census.load(in);
     estates.load(in);

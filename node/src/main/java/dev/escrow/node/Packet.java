@@ -151,7 +151,7 @@ record Packet(
   byte[] encode(Encoder out) {
     out.count(reign)
         .count(leader)
-        .signed(departed)
+        .bits(departed)
         .word(clockNanos)
         .count(echo)
         .count(connectionLagMillis)
@@ -174,7 +174,7 @@ record Packet(
     return new Packet(
         in.count(),
         in.below(Cluster.MAX_NODES_PER_SITE),
-        in.signed(),
+        in.bits(),
         in.word(),
         in.below(ECHO_MILLIS),
         in.below(ECHO_MILLIS),

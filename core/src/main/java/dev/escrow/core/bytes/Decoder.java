@@ -36,6 +36,14 @@ public final class Decoder {
   }
 
   public long count() {
+    long value = bits();
+    if (value < 0) {
+      throw new MalformedException("a count runs past 63 bits");
+    }
+    return value;
+  }
+
+  public long bits() {
     long value = 0;
     for (int shift = 0; shift < 63; shift += 7) {
       int next = tag();
@@ -44,7 +52,10 @@ public final class Decoder {
         return value;
       }
     }
-    throw new MalformedException("a count runs past 63 bits");
+    if (tag() != 1) {
+      throw new MalformedException("a number runs past 64 bits");
+    }
+    return value | Long.MIN_VALUE;
   }
 
   public long signed() {

@@ -54,9 +54,14 @@ public final class Encoder {
   /** A value that is not negative, in as few bytes as it needs. */
   public Encoder count(long value) {
     check(value >= 0, "counts are not negative");
-    reserve(9);
+    return bits(value);
+  }
+
+  /** Any 64 bits, such as a set of nodes, in as few bytes as the highest of them needs. */
+  public Encoder bits(long value) {
+    reserve(10);
     long rest = value;
-    for (; rest >= 0x80; rest >>>= 7) {
+    for (; rest >>> 7 != 0; rest >>>= 7) {
       bytes[size++] = (byte) (rest | 0x80);
     }
     bytes[size++] = (byte) rest;
