@@ -145,6 +145,7 @@ public final class Ledger {
     }
     site.listings.announce();
     site.congestion.measure();
+    site.backpressure.measure();
     estates.bequests.beginEntry();
     census.advance();
     steward.beginEntry();
@@ -164,6 +165,7 @@ public final class Ledger {
     redemptions.endEntry();
     site.streams.sealAll();
     site.congestion.endEntry();
+    site.backpressure.endEntry();
   }
 
   private void takeObjections(Entry entry) {
@@ -525,6 +527,7 @@ public final class Ledger {
     suspensions.save(out);
     site.streams.save(out);
     site.congestion.save(out);
+    site.backpressure.save(out);
     redemptionIds.save(out);
     purchaseIds.save(out);
     holdings.save(out);
@@ -574,6 +577,7 @@ public final class Ledger {
     suspensions.load(in);
     site.streams.load(in);
     site.congestion.load(in);
+    site.backpressure.load(in);
     redemptionIds.load(in);
     purchaseIds.load(in);
     holdings.load(in);

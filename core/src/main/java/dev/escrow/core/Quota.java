@@ -40,6 +40,11 @@ public final class Quota {
     return own < RESERVED_PER_ACCOUNT || own < shared - taken;
   }
 
+  /** Whether the account is within the few places that every account may have. */
+  boolean isModest(Key account) {
+    return takenByAccount.getOrDefault(account, 0) < RESERVED_PER_ACCOUNT;
+  }
+
   public void take(Key account) {
     taken++;
     takenByAccount.merge(account, 1, Integer::sum);

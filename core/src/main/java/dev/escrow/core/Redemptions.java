@@ -174,12 +174,16 @@ final class Redemptions {
       return answer;
     }
     int sameId = parkedById.getOrDefault(id, List.of()).size();
-    if (sameId < MAX_PARKED_PER_ID
-        && parked.size() < MAX_PARKED
-        && quota.hasRoomFor(request.account())) {
+    Key account = request.account();
+    if (sameId >= MAX_PARKED_PER_ID || parked.size() >= MAX_PARKED || !quota.hasRoomFor(account)) {
+      return turnAway(id, No.OVERLOADED);
+    }
+    Reach reach = site.stewardReach(account);
+    int needed = reach == Reach.CUT ? site.upSites() : 1 << site.topology.stewardOf(account);
+    if (site.backpressure.admits(needed, quota.isModest(account))) {
       return null;
     }
-    return turnAway(id, No.OVERLOADED);
+    return reach == Reach.SILENT ? No.UNDECIDED : turnAway(id, No.OVERLOADED);
   }
 
   /** A replay, or an ID that is refused for its own sake, needs no space on the disks. */

@@ -8,6 +8,7 @@ final class Site {
   final Streams streams;
   final Observer observer;
   final Congestion congestion;
+  final Backpressure backpressure;
   final Listings listings;
   final RunningDigest digest;
 
@@ -36,6 +37,7 @@ final class Site {
     this.streams = streams;
     this.observer = observer;
     congestion = new Congestion(this);
+    backpressure = new Backpressure(this);
     listings = new Listings(this);
   }
 

@@ -33,6 +33,7 @@ public final class Streams {
   private final int[] checksums;
   private final List<Message> toSelf = new ArrayList<>();
   private final long[] spareMillis = new long[Topology.MAX_SITES];
+  private final int[] urgentMessages = new int[Topology.MAX_SITES];
   private Roster roster;
   private int hurriedSites;
   private long writtenLanes;
@@ -117,6 +118,11 @@ public final class Streams {
     return spareMillis[to];
   }
 
+  /** How many messages this entry has put in the urgent lane to that site. */
+  int urgentMessages(int to) {
+    return urgentMessages[to];
+  }
+
   void rush(int to, long millis) {
     spareMillis[to] = Math.min(spareMillis[to], millis);
   }
@@ -124,6 +130,7 @@ public final class Streams {
   void beginEntry() {
     hurriedSites = 0;
     writtenLanes = 0;
+    Arrays.fill(urgentMessages, 0);
     Arrays.fill(spareMillis, Topology.JOURNEY_BUDGET_MILLIS);
   }
 
@@ -154,6 +161,7 @@ public final class Streams {
         outboxes[index].nextHoldsAPayment();
       }
       writtenLanes |= 1L << index;
+      urgentMessages[to] += index == index(to, Lane.URGENT) ? 1 : 0;
       hurriedSites |= message instanceof Message.Leisurely ? 0 : 1 << to;
     }
   }

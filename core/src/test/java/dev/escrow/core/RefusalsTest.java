@@ -141,6 +141,7 @@ class RefusalsTest {
       sites.elapse(10);
       sites.sendAll(EAST, batch);
       sites.runUntilQuiet(List.of(Lane.URGENT));
+      sites.confirm(EAST, STEWARD, Lane.URGENT);
     }
     Pending theirs = sites.send(EAST, new Request.Redeem(other, own("theirs"), 40));
     sites.runUntilQuiet(List.of(Lane.URGENT));

@@ -211,6 +211,12 @@ final class Sites {
       return false;
     }
     Frame frame = outbox.frame(first, maxBytes);
+    if (first > outbox.start()) {
+      // The sender has had no receipt for the last record, so it may send that again.
+      List<byte[]> records = new ArrayList<>(outbox.frame(first - 1, 0).records());
+      records.addAll(frame.records());
+      frame = new Frame(from, lane, first - 1, records, frame.checksum());
+    }
     apply(to, 0, List.of(), List.of(frame, frame), List.of());
     return ledger(to).streams().cursor(from, lane) > first;
   }

@@ -1,0 +1,89 @@
+package dev.escrow.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Sites.Pending;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A site queues no more for another than that one can take while the callers wait. */
+class BackpressureTest {
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+  private static final int WEST = 2;
+  private static final Key HOT = Sites.key("hot");
+
+  private final Sites sites = new Sites(3, 100, new EvenSplit());
+  private int ids;
+
+  @Test
+  void aBurstIsTakenWholeWhileNothingIsLate() {
+    List<Pending> first = redeem(HOT, 20_000);
+    sites.elapse(400);
+    List<Pending> second = redeem(HOT, 20_000);
+    sites.runUntilQuiet();
+    assertThat(first).allMatch(call -> call.answer == No.INSUFFICIENT);
+    assertThat(second).allMatch(call -> call.answer == No.INSUFFICIENT);
+  }
+
+  @Test
+  void behindALateQueueCallsAreTurnedAwayAlsoAfterARestart() {
+    redeem(HOT, 20_000);
+    sites.elapse(500);
+    sites.reload(EAST);
+    assertThat(redeem(HOT, 100)).allMatch(call -> call.answer == No.OVERLOADED);
+  }
+
+  @Test
+  void theLaneThenHoldsWhatTheStewardHasLatelyTaken() {
+    redeem(HOT, 5_000);
+    sites.elapse(500);
+    sites.runUntilQuiet();
+    sites.confirm(EAST, STEWARD, Lane.URGENT);
+    assertThat(redeem(HOT, 20_000).stream().filter(call -> call.answer == null).count())
+        .isBetween(5_000L, 5_100L);
+    assertThat(redeem(Sites.key("modest"), 1).getFirst().answer).isNull();
+  }
+
+  @Test
+  void burstsAreTakenAgainOnceTheOverloadHasPassed() {
+    redeem(HOT, 5_000);
+    sites.elapse(500);
+    sites.runUntilQuiet();
+    sites.confirm(EAST, STEWARD, Lane.URGENT);
+    sites.elapse(2_000);
+    assertThat(redeem(HOT, 20_000)).allMatch(call -> call.answer == null);
+  }
+
+  @Test
+  void whatACutHeldUpTurnsNobodyAwayAfterTheHeal() {
+    redeem(HOT, 20_000);
+    sites.isolate(STEWARD);
+    sites.elapse(60_000);
+    sites.heal();
+    assertThat(redeem(HOT, 5_000)).allMatch(call -> call.answer == null);
+  }
+
+  @Test
+  void borrowingIsLimitedByTheSlowestLender() {
+    sites.isolate(STEWARD);
+    sites.sendAll(
+        EAST, Stream.generate(() -> redemption(Sites.key("idle-" + ids))).limit(5_000).toList());
+    sites.elapse(500);
+    assertThat(redeem(HOT, 1).getFirst().answer).isEqualTo(No.OVERLOADED);
+
+    sites.runUntilQuiet();
+    sites.confirm(EAST, WEST, Lane.URGENT);
+    assertThat(sites.settle(EAST, redemption(HOT))).isEqualTo(No.CUT_OFF);
+  }
+
+  private List<Pending> redeem(Key account, int calls) {
+    return sites.sendAll(EAST, Stream.generate(() -> redemption(account)).limit(calls).toList());
+  }
+
+  private Request redemption(Key account) {
+    return new Request.Redeem(account, Sites.own("job-" + ids++), 1);
+  }
+}
