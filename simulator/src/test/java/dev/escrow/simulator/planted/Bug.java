@@ -3,42 +3,55 @@ package dev.escrow.simulator.planted;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.tools.ToolProvider;
 
 /**
- * One wrong edit to one shipped class.
+ * One mistake in the shipped classes.
  *
- * @param victim the module and the class, such as {@code core/Ledger}
- * @param right code that occurs once in that class, however it is laid out
- * @param wrong what takes its place
+ * @param edits several if the code guards against that mistake in several places
  * @param symptom a pattern for the failures that count. Any edit changes the course of a run, and
  *     could lead it to some other fault
  */
-record Bug(String name, String mistake, String victim, String right, String wrong, String symptom) {
-  /** Compiles the victim, with the bug in it, against this program's own class path. */
+record Bug(String name, String mistake, List<Edit> edits, String symptom) {
+  /**
+   * @param victim the module and the class, such as {@code core/Ledger}
+   * @param right code that occurs once in that class, however it is laid out
+   * @param wrong what takes its place
+   */
+  record Edit(String victim, String right, String wrong) {}
+
+  Bug(String name, String mistake, String victim, String right, String wrong, String symptom) {
+    this(name, mistake, List.of(new Edit(victim, right, wrong)), symptom);
+  }
+
+  /** Compiles the victims, with the bug in them, against this program's own class path. */
   void compile(Path project, Path classes) throws IOException {
-    String module = victim.substring(0, victim.indexOf('/'));
-    Path original = project.resolve(module + "/src/main/java/dev/escrow/" + victim + ".java");
-    Path copy = Files.createDirectories(classes).resolve(original.getFileName());
-    Files.writeString(copy, plantIn(Files.readString(original)));
-    String[] arguments = {"-proc:none", "-d", classes.toString(), copy.toString()};
-    if (ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments) != 0) {
-      throw new IllegalStateException("cannot plant " + name + ": it does not compile");
+    for (Edit edit : edits) {
+      String module = edit.victim.substring(0, edit.victim.indexOf('/'));
+      Path original =
+          project.resolve(module + "/src/main/java/dev/escrow/" + edit.victim + ".java");
+      Path copy = Files.createDirectories(classes).resolve(original.getFileName());
+      Files.writeString(copy, plant(edit, Files.readString(original)));
+      String[] arguments = {"-proc:none", "-d", classes.toString(), copy.toString()};
+      if (ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments) != 0) {
+        throw new IllegalStateException("cannot plant " + name + ": it does not compile");
+      }
     }
   }
 
-  private String plantIn(String source) {
-    Matcher matcher = anyLayoutOf(right).matcher(source);
+  private String plant(Edit edit, String source) {
+    Matcher matcher = anyLayoutOf(edit.right).matcher(source);
     long places = matcher.results().count();
     if (places != 1) {
       throw new IllegalStateException(
           "cannot plant %s: `%s` occurs %d times in %s, so its entry in Bugs.java must be updated"
-              .formatted(name, right, places, victim));
+              .formatted(name, edit.right, places, edit.victim));
     }
-    return matcher.replaceFirst(Matcher.quoteReplacement(wrong));
+    return matcher.replaceFirst(Matcher.quoteReplacement(edit.wrong));
   }
 
   private static Pattern anyLayoutOf(String code) {

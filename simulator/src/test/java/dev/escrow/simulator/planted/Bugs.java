@@ -15,9 +15,15 @@ final class Bugs {
           new Bug(
               "record-twice",
               "A resent frame is applied from its start, not from the cursor",
-              "core/Streams",
-              "checksums[index] = frame.checksum();",
-              "checksums[index] = frame.checksum(); cursors[index] = frame.first();",
+              List.of(
+                  new Bug.Edit(
+                      "node/Inbox",
+                      "frame.split(queuedEnds[from][lane], queuedChecksums[from][lane], PIECE_BYTES)",
+                      "List.of(frame)"),
+                  new Bug.Edit(
+                      "core/Streams",
+                      "checksums[index] = frame.checksum();",
+                      "checksums[index] = frame.checksum(); cursors[index] = frame.first();")),
               MADE),
           new Bug(
               "no-debit",

@@ -14,7 +14,9 @@ class BugsTest {
     for (Bug bug : Bugs.ALL) {
       Path classes = scratch.resolve(bug.name());
       bug.compile(Path.of(".."), classes);
-      assertThat(classes).isDirectoryRecursivelyContaining("glob:**/" + bug.victim() + ".class");
+      for (Bug.Edit edit : bug.edits()) {
+        assertThat(classes).isDirectoryRecursivelyContaining("glob:**/" + edit.victim() + ".class");
+      }
     }
   }
 }
