@@ -9,7 +9,7 @@ Every verdict then came after its caller had gone. Refusals are not remembered, 
 **The fix.** `Backpressure` counts the messages in each urgent lane that the receiver has yet to confirm. While none is older than 450 ms, a lane takes any burst, as before.
 Once one is, the lane may hold only what its receiver confirmed in the last 450 ms, and at least 2,048 messages. A call that would add more is told `overloaded`, before anything is sent.
 The limit ends 2 s after the last late message or turned-away call. Accounts with few calls waiting have room for 1,024 more.
-The same rule covers borrowing in a partition, which writes to the lane of every site in reach, and minted purchases, which wait for their steward.
+The same rule covers borrowing in a partition, which writes to the lane of every site in reach.
 
 **Options that lost.**
 - *A limit that always applies* would turn away the first second of every legitimate burst.
