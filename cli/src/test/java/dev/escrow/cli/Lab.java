@@ -48,7 +48,12 @@ final class Lab implements AutoCloseable {
 
   /** Gives these nodes a cluster file that lists the first so many. */
   void list(int size, int... receivers) throws IOException {
-    var site = new ClusterFile.Site("lab", nodes.subList(0, size));
+    listRetiring(size, List.of(), receivers);
+  }
+
+  void listRetiring(int size, List<Integer> retired, int... receivers) throws IOException {
+    List<String> names = retired.stream().map(node -> nodes.get(node).name()).toList();
+    var site = new ClusterFile.Site("lab", nodes.subList(0, size), names.isEmpty() ? null : names);
     for (int node : receivers) {
       Files.createDirectories(home(node));
       new ClusterFile("for life", null, null, null, List.of(site)).write(file(node));
@@ -108,6 +113,14 @@ final class Lab implements AutoCloseable {
     for (int node : numbers) {
       SharedDemo.await("lab-" + node + " is ready", () -> status(node).path("ready").asBoolean());
     }
+  }
+
+  void awaitMembers(int node, List<Integer> members) throws Exception {
+    SharedDemo.await("the members are " + members, () -> members(node).equals(members));
+  }
+
+  List<Integer> members(int node) throws IOException, InterruptedException {
+    return status(node).path("members").valueStream().map(JsonNode::asInt).toList();
   }
 
   void awaitAlarm(int node, String words) throws Exception {

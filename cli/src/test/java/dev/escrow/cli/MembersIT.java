@@ -59,7 +59,7 @@ class MembersIT {
       CompletableFuture<Integer> jobs =
           CompletableFuture.supplyAsync(() -> redeemUntilStopped(client));
 
-      changeMembersTo(0, MOST);
+      changeMembersTo(1, MOST); // With all three founders, it could grow to six at most.
       changeMembersTo(MOST - 3, MOST);
       processes.subList(0, MOST - 3).forEach(node -> node.destroyForcibly().onExit().join());
       loading.set(false);

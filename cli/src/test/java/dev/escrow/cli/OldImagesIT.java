@@ -5,21 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Two of five machines go back to images from when they were the whole site. */
+/**
+ * Two machines go back to images from when they were the whole site. One is among its five members,
+ * and the other has been retired, since the site would not have grown otherwise.
+ */
 class OldImagesIT {
   private static final int[] RESTORED = {0, 1};
-  private static final int[] CURRENT = {2, 3, 4};
+  private static final int[] CURRENT = {2, 3, 4, 5};
   private static final String ALARM = "its site has nodes that it has not heard of";
 
   @AutoClose private final Lab lab;
 
   OldImagesIT(@TempDir Path folder) throws IOException {
-    lab = new Lab(folder, 5);
+    lab = new Lab(folder, 6);
   }
 
   @BeforeEach
@@ -31,9 +35,10 @@ class OldImagesIT {
     lab.kill(RESTORED);
     lab.takeImages(RESTORED);
 
-    lab.list(5, 0, 1, 2, 3, 4);
-    lab.start(0, 1, 2, 3, 4);
-    lab.awaitReady(0, 1, 2, 3, 4);
+    lab.listRetiring(6, List.of(0), 0, 1, 2, 3, 4, 5);
+    lab.start(0, 1, 2, 3, 4, 5);
+    lab.awaitMembers(4, List.of(1, 2, 3, 4, 5));
+    lab.awaitReady(1, 2, 3, 4, 5);
     assertThat(lab.http(4).redeem("acme", "job-1", 100).status()).isEqualTo(200);
     lab.kill(RESTORED);
     lab.restoreImages(RESTORED);
@@ -50,9 +55,9 @@ class OldImagesIT {
     }
     assertStopped();
 
-    lab.list(5, RESTORED);
-    lab.awaitReady(RESTORED);
-    assertThat(lab.http(0).redeem("acme", "job-2", 1).status()).isEqualTo(402);
+    lab.listRetiring(6, List.of(0), RESTORED);
+    lab.awaitReady(1);
+    assertThat(lab.http(1).redeem("acme", "job-2", 1).status()).isEqualTo(402);
   }
 
   @Test

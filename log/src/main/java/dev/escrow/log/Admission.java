@@ -326,6 +326,8 @@ final class Admission {
         replica.last(),
         replica.members(),
         replica.committedMembers(),
+        replica.membership().goal(),
+        replica.committedMembership().goal(),
         proven() ? Members.NONE : lost,
         proven(),
         listener.hasLeader(),

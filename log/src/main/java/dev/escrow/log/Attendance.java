@@ -41,9 +41,11 @@ record Attendance(Map<Integer, Present> answers, Members wanted, Members founder
    * or has moved to other nodes. Only then are retired nodes asked, which may be gone for good.
    */
   Members roll() {
-    Members named = best().named();
+    Present best = best();
+    Members named = best.named();
     boolean mostAreBlank = count(named, Present::blank) >= named.majority();
-    return named.and(wanted).and(mostAreBlank ? founders : Members.NONE);
+    Members coming = wanted.and(best.goal()).and(best.committedGoal());
+    return named.and(coming).and(mostAreBlank ? founders : Members.NONE);
   }
 
   /** Whether every node on the roll has answered. */
@@ -64,17 +66,22 @@ record Attendance(Map<Integer, Present> answers, Members wanted, Members founder
       return false;
     }
     // While the members change, any list between these two may have made the last decision.
-    Members core = best.members().where(best.committedMembers()::contains).where(wanted::contains);
+    Members core =
+        best.members()
+            .where(best.committedMembers()::contains)
+            .where(best.goal()::contains)
+            .where(best.committedGoal()::contains)
+            .where(wanted::contains);
     return awaited().size() == 0
         || (roll.size() - core.size() <= 1
             && meetsEveryMajorityOf(roll)
             && meetsEveryMajorityOf(core));
   }
 
-  /** Whether the lost nodes visibly exceed what the site tolerates. */
+  /** Whether the lost members visibly exceed what the site tolerates. Newcomers hold nothing. */
   boolean tooManyLost() {
     Members named = best().named();
-    return knownBad(named) >= named.majority() || lostAmong(roll()) >= roll().majority();
+    return knownBad(named) >= named.majority();
   }
 
   /** What only an operator can put right, even when every node has answered. */

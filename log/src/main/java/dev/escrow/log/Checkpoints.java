@@ -157,7 +157,7 @@ final class Checkpoints {
     }
     latest = null;
     machine.restore(null);
-    replica.reset(Position.ORIGIN, founders);
+    replica.reset(Position.ORIGIN, Membership.foundedBy(founders));
     return damaged;
   }
 
@@ -172,7 +172,7 @@ final class Checkpoints {
       throw new MalformedException("a file is missing or has the wrong size");
     }
     machine.restore(folder(number));
-    replica.reset(manifest.position(), manifest.members());
+    replica.reset(manifest.position(), manifest.membership());
     latest = new Checkpoint(number, manifest);
     keepLogAfterIndex = latest.index();
   }
@@ -237,7 +237,7 @@ final class Checkpoints {
   private void save() {
     long number = beginFolder();
     Position position = replica.committed();
-    Members members = replica.committedMembers();
+    Membership membership = replica.committedMembership();
     long startTick = ticks;
     boolean verifies = inDoubt;
     nextReclaimTick = ticks + RECLAIM_EVERY_TICKS;
@@ -246,7 +246,7 @@ final class Checkpoints {
         folder(number),
         () -> {
           restUntilTick = ticks + Math.min(MAX_REST_TICKS, REST_PER_SAVING * (ticks - startTick));
-          var saved = new Checkpoint(number, new Manifest(position, members, partsOf(number)));
+          var saved = new Checkpoint(number, new Manifest(position, membership, partsOf(number)));
           if (verifies) {
             machine.verify(folder(number), _ -> true, sound -> verified(saved, sound));
           } else {

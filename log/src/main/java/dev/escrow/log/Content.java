@@ -19,12 +19,16 @@ sealed interface Content {
   /** The members from here on, who differ from those before by one node. */
   record Change(Members members) implements Content {}
 
+  /** The nodes that the members are to become. See {@link Membership}. */
+  record Goal(Members members) implements Content {}
+
   default void write(Encoder out) {
     switch (this) {
       case Data data -> out.tag(0).blob(data.bytes());
       case Opening opening -> opening.members().write(out.tag(1));
       case Rejoin rejoin -> out.tag(2).word(rejoin.run());
       case Change change -> change.members().write(out.tag(3));
+      case Goal goal -> goal.members().write(out.tag(4));
     }
   }
 
@@ -34,6 +38,7 @@ sealed interface Content {
       case 1 -> new Opening(Members.read(in));
       case 2 -> new Rejoin(in.word());
       case 3 -> new Change(Members.read(in));
+      case 4 -> new Goal(Members.read(in));
       default -> throw new MalformedException("unknown kind of entry");
     };
   }

@@ -54,6 +54,10 @@ final class Leadership {
   private final Position opening;
   private final boolean afterOutage;
   private Members wanted = Members.NONE;
+  private int listedCount;
+
+  /** A log that reaches this far holds the present goal. */
+  private long goalIndex;
 
   /** What was committed at each of the last few ticks. */
   private final long[] recentCommits = new long[NEAR_TICKS];
@@ -87,6 +91,7 @@ final class Leadership {
     followers = new Followers(peers.self(), replica);
     fanOut = new FanOut(peers, replica, followers);
     opening = replica.last();
+    goalIndex = opening.index();
     Arrays.fill(recentCommits, replica.committed().index());
     peers.pulseWhileBusy(replica.members().nodes());
     sendTail();
@@ -158,8 +163,9 @@ final class Leadership {
         .toList();
   }
 
-  void want(Members members) {
+  void want(Members members, int listed) {
     wanted = members;
+    listedCount = listed;
   }
 
   void propose(Content content) {
@@ -230,20 +236,23 @@ final class Leadership {
     if (followers.deserted()) {
       return; // Followers that hear it but cannot answer must be free to elect another.
     }
-    fanOut.heartbeat(replica.members().and(wanted).nodes(), term(), committedAMomentAgo());
+    Members audience = replica.members().and(replica.membership().goal()).and(wanted);
+    fanOut.heartbeat(audience.nodes(), term(), committedAMomentAgo());
     if (handOverTicksLeft > 0) {
       handOverTicksLeft--;
       urgeSuccessor();
     } else if (syncer.congested() || slowDiskTicks >= SLOW_DISK_TICKS) {
       tryHandOver("this node's disk is slow or full");
-    } else if (established() && !paused() && replica.members().equals(replica.committedMembers())) {
+    } else if (established()
+        && !paused()
+        && replica.membership().equals(replica.committedMembership())) {
       changeMembers();
     }
   }
 
   /** Stops taking entries for a while and calls on a successor, if there is one. */
   boolean handOver() {
-    if (followers.successor(wanted) == ReplicatedLog.NOBODY) {
+    if (followers.successor(replica.membership().goal()) == ReplicatedLog.NOBODY) {
       return false;
     }
     handOverTicksLeft = HAND_OVER_TICKS;
@@ -262,7 +271,7 @@ final class Leadership {
         || replica.committed().index() < replica.lastIndex()) {
       return;
     }
-    successor = followers.successor(wanted);
+    successor = followers.successor(replica.membership().goal());
     if (successor != ReplicatedLog.NOBODY) {
       nextUrgeTick = followers.now() + 2;
       peers.send(successor, new TakeOver(term(), replica.last()));
@@ -387,45 +396,66 @@ final class Leadership {
   }
 
   /**
-   * Takes one step towards the wanted members, and never one that leaves no healthy majority. A
-   * newcomer is added once it is proven and near. Working members go only when all have come, and
-   * the leader leaves its own removal to a successor.
+   * Takes one step towards the goal, and never one that leaves no healthy majority. A newcomer is
+   * added once it is proven and near. Working members go only when all have come, and silent ones
+   * only while more are left than the goal has. The leader leaves its own removal to a successor.
    */
   private void changeMembers() {
-    Members members = replica.members();
-    if (wanted.size() == 0 || wanted.equals(members)) {
+    Membership membership = replica.membership();
+    Members members = membership.members();
+    Members goal = mayAimAtWanted() ? wanted : membership.goal();
+    if (!goal.equals(membership.goal()) || membership.leaving().size() > 0) {
+      proposeChange(new Content.Goal(goal));
       return;
     }
-    List<Integer> newcomers =
-        wanted.nodes().stream().filter(node -> !members.contains(node)).toList();
-    for (int node : newcomers) {
-      if (followers.get(node).counts && near(node)) {
-        changeTo(members.with(node));
-        return;
-      }
+    if (goal.equals(members)) {
+      return;
+    }
+    Members newcomers = goal.where(node -> !members.contains(node));
+    Members arrived = newcomers.where(node -> followers.get(node).counts && near(node));
+    if (arrived.size() > 0 && membership.mayGrowDespite(goal.where(this::mayLackGoal))) {
+      proposeChange(new Content.Change(members.with(arrived.nodes().getFirst())));
+      return;
     }
     List<Integer> leavers =
-        followers.members(node -> !wanted.contains(node) && !followers.heardLately(node));
-    if (leavers.isEmpty() && newcomers.isEmpty()) {
-      leavers = followers.members(node -> !wanted.contains(node));
+        followers.members(node -> !goal.contains(node) && !followers.heardLately(node));
+    if (leavers.isEmpty() && newcomers.size() == 0) {
+      leavers = followers.members(node -> !goal.contains(node));
     }
     for (int node : leavers) {
       Members rest = members.without(node);
-      if (rest.nodes().stream().filter(followers::healthy).count() >= rest.majority()) {
-        changeTo(rest);
+      if (rest.size() >= goal.size() && rest.where(followers::healthy).size() >= rest.majority()) {
+        proposeChange(new Content.Change(rest));
         return;
       }
     }
-    if (newcomers.isEmpty() && !wanted.contains(peers.self())) {
+    // A node that is taken back may refuse this leader as a stranger, so it waits for no newcomer.
+    if (!goal.contains(peers.self()) && goal.contains(followers.successor(goal))) {
       tryHandOver("this node is to be removed");
     }
+  }
+
+  /** A cluster file that lacks some node of the log's goal is older than that goal. */
+  private boolean mayAimAtWanted() {
+    Membership membership = replica.membership();
+    return wanted.size() > 0
+        && !wanted.equals(membership.goal())
+        && membership.goal().nodes().getLast() < listedCount
+        && membership.outgrownBy(wanted).isEmpty();
+  }
+
+  private boolean mayLackGoal(int node) {
+    return followers.countedIndex(node) < goalIndex;
   }
 
   /**
    * What the {@link Applier} has put off goes first, while those who committed it are the members.
    */
-  private void changeTo(Members next) {
+  private void proposeChange(Content change) {
     replica.commitThrough(consensus.commitIndex());
-    propose(new Content.Change(next));
+    propose(change);
+    if (change instanceof Content.Goal) {
+      goalIndex = replica.lastIndex();
+    }
   }
 }

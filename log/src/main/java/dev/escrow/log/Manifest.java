@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** What a checkpoint consists of, and where in the log it was taken. */
-record Manifest(Position position, Members members, List<Part> parts) {
+record Manifest(Position position, Membership membership, List<Part> parts) {
   /** A file, named relative to the checkpoint's folder. */
   record Part(String name, long bytes) {
     Part {
@@ -24,12 +24,12 @@ record Manifest(Position position, Members members, List<Part> parts) {
 
   void write(Encoder out) {
     position.write(out);
-    members.write(out);
+    membership.write(out);
     out.all(parts, part -> out.text(part.name()).count(part.bytes()));
   }
 
   static Manifest read(Decoder in) {
     return new Manifest(
-        Position.read(in), Members.read(in), in.all(() -> new Part(in.text(), in.count())));
+        Position.read(in), Membership.read(in), in.all(() -> new Part(in.text(), in.count())));
   }
 }

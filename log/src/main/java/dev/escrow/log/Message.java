@@ -84,6 +84,8 @@ sealed interface Message {
    * @param syncedTerm the latest term that is safely on its disk
    * @param members who votes, by this node's log
    * @param committedMembers the same, less any change that it does not know to be committed
+   * @param goal the nodes that the members are to become, by this node's log
+   * @param committedGoal the latest goal that it knows to be committed
    * @param lost the nodes that an operator has declared lost, while this node is not proven
    * @param proven whether it is known to hold all that it ever promised
    * @param hasLeader whether it leads, or has lately heard a leader
@@ -98,6 +100,8 @@ sealed interface Message {
       Position last,
       Members members,
       Members committedMembers,
+      Members goal,
+      Members committedGoal,
       Members lost,
       boolean proven,
       boolean hasLeader,

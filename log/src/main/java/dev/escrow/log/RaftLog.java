@@ -96,6 +96,7 @@ public final class RaftLog implements ReplicatedLog {
   private @Nullable Leadership leadership;
   private final Map<Integer, Long> lastMemberTick = new HashMap<>();
   private Members wanted = Members.NONE;
+  private int listedCount;
   private Reign announced = new Reign(NOBODY, 0, false);
   private int successor = NOBODY;
   private boolean loading = true;
@@ -224,7 +225,8 @@ public final class RaftLog implements ReplicatedLog {
    * old disk may name only some of them.
    */
   @Override
-  public void wantMembers(Set<Integer> members) {
+  public void wantMembers(Set<Integer> members, int listed) {
+    listedCount = listed;
     wanted = Members.of(members);
     admission.want(wanted);
   }
@@ -256,9 +258,17 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public Optional<Obstacle> obstacle() {
+    if (ready()) {
+      return replica.membership().outgrownBy(wanted).map(this::outgrown);
+    }
     return loading || waitingTicks < EXPLAIN_WAIT_AFTER_TICKS
         ? Optional.empty()
         : Optional.of(admission.obstacle());
+  }
+
+  private Obstacle outgrown(Membership.Roll roll) {
+    Members staying = roll.nodes().where(wanted::contains);
+    return new Obstacle.Outgrown(staying.nodes(), staying.size() - roll.needed() + 1);
   }
 
   @Override
@@ -280,17 +290,29 @@ public final class RaftLog implements ReplicatedLog {
     return !wanted.contains(node)
         && !replica.members().contains(node)
         && ticks - lastMemberTick.getOrDefault(node, -DRAIN_TICKS) >= DRAIN_TICKS
-        && admission.caughtUp();
+        && admission.caughtUp()
+        && !isTakenBack();
+  }
+
+  /** Its log ends where it left, and may lack all of the present members. */
+  private boolean isTakenBack() {
+    return wanted.contains(peers.self()) && !replica.members().contains(peers.self());
   }
 
   @Override
   public Progress progress() {
+    Membership committed = replica.committedMembership();
     return new Progress(
         replica.committed().index(),
-        Collections.unmodifiableSet(new TreeSet<>(replica.committedMembers().nodes())),
+        setOf(committed.members().and(committed.leaving())),
+        setOf(committed.members()),
         leadership == null ? Map.of() : leadership.lagByMember(),
         syncer.space(),
         majoritySpace());
+  }
+
+  private static Set<Integer> setOf(Members members) {
+    return Collections.unmodifiableSet(new TreeSet<>(members.nodes()));
   }
 
   /**
@@ -442,7 +464,7 @@ public final class RaftLog implements ReplicatedLog {
       consensus.standDown(replica.term());
     } else {
       heardLeader(peers.self());
-      leadership.want(wanted);
+      leadership.want(wanted, listedCount);
       leadership.tick();
     }
     replica.committedMembers().nodes().forEach(node -> lastMemberTick.put(node, ticks));

@@ -18,8 +18,8 @@ final class Replica {
   private final List<Entry> tail = new ArrayList<>();
   private Ballot ballot = Ballot.blank(0);
   private Position committed = Position.ORIGIN;
-  private Members committedMembers;
-  private Members members;
+  private Membership committedMembership;
+  private Membership membership;
 
   // What has changed since the last frame.
   private List<Entry> unwritten = new ArrayList<>();
@@ -34,16 +34,16 @@ final class Replica {
 
   Replica(Members founders, Consumer<Entry> applier) {
     this.applier = applier;
-    committedMembers = founders;
-    members = founders;
+    committedMembership = Membership.foundedBy(founders);
+    membership = committedMembership;
   }
 
   /** Starts again from a checkpoint. */
-  void reset(Position position, Members membersThen) {
+  void reset(Position position, Membership membershipThen) {
     tail.clear();
     committed = position;
-    committedMembers = membersThen;
-    members = membersThen;
+    committedMembership = membershipThen;
+    membership = membershipThen;
     assumeWritten();
   }
 
@@ -73,11 +73,19 @@ final class Replica {
 
   /** Who votes: a change counts from when it is appended. */
   Members members() {
-    return members;
+    return membership.members();
   }
 
   Members committedMembers() {
-    return committedMembers;
+    return committedMembership.members();
+  }
+
+  Membership membership() {
+    return membership;
+  }
+
+  Membership committedMembership() {
+    return committedMembership;
   }
 
   /** Whether the position is the committed one or in the tail. */
@@ -99,13 +107,12 @@ final class Replica {
     if (entry.term() > term()) {
       cast(Ballot.blank(entry.term()));
     }
-    if (entry.content() instanceof Content.Change change) {
-      members = change.members();
-    } else if (entry.content() instanceof Content.Opening opening
+    if (entry.content() instanceof Content.Opening opening
         && lastIndex() == Position.ORIGIN.index()) {
-      committedMembers = opening.members();
-      members = opening.members();
+      committedMembership = Membership.foundedBy(opening.members());
+      membership = committedMembership;
     }
+    membership = membership.after(entry.content());
     tail.add(entry);
     unwritten.add(entry);
     unwrittenBytes += entry.bytes();
@@ -121,12 +128,8 @@ final class Replica {
     }
     syncingIndex = Math.min(syncingIndex, index - 1);
     syncedIndex = Math.min(syncedIndex, index - 1);
-    members = committedMembers;
-    for (Entry entry : tail) {
-      if (entry.content() instanceof Content.Change change) {
-        members = change.members();
-      }
-    }
+    membership = committedMembership;
+    tail.forEach(entry -> membership = membership.after(entry.content()));
   }
 
   /**
@@ -155,8 +158,8 @@ final class Replica {
     while (committed.index() < index) {
       Entry entry = tail.removeFirst();
       committed = entry.position();
-      if (entry.content() instanceof Content.Change change) {
-        committedMembers = change.members();
+      if (entry.content() instanceof Content.Change || entry.content() instanceof Content.Goal) {
+        committedMembership = committedMembership.after(entry.content());
         changed = true; // So that a roll call after a restart does not wait for a removed node.
       }
       applier.accept(entry);

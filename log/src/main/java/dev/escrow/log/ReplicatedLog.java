@@ -62,8 +62,14 @@ public interface ReplicatedLog {
   /** Gives up the lead if this node has it, and calls {@code done} when it no longer does. */
   void handOver(Runnable done);
 
-  /** Has the site move, a node at a time, to these members. Only a leader acts on it. */
-  void wantMembers(Set<Integer> members);
+  /**
+   * Has the site move, a node at a time, to these members. Only a leader acts on it, and not if the
+   * site would have {@linkplain Obstacle.Outgrown outgrown} some earlier members.
+   *
+   * @param listed how many nodes the list has that these come from, retired ones included. A leader
+   *     whose log aims at a later node ignores the list as stale
+   */
+  void wantMembers(Set<Integer> members, int listed);
 
   /**
    * Lets this node's roll call do without a node whose disk an operator has given up. The node
@@ -88,22 +94,31 @@ public interface ReplicatedLog {
   /** The highest number of a member in this node's log, committed or not. */
   int highestMember();
 
-  /** What has kept this node from voting for some seconds, if its site has no leader. */
+  /**
+   * What has kept this node from voting for some seconds, if its site has no leader, or what keeps
+   * its site from moving to the wanted members.
+   */
   Optional<Obstacle> obstacle();
 
-  /** Why a roll call does not succeed. */
+  /** Why a roll call does not succeed, or a change of members does not begin. */
   sealed interface Obstacle {
     /** These nodes do not answer. */
     record Silence(List<Integer> nodes) implements Obstacle {}
 
     /** The answers show something that an operator must put right. */
     record Objection(String reason) implements Obstacle {}
+
+    /**
+     * Old images of these nodes could start the site by themselves, and they would be a minority of
+     * the wanted members. So many of them must be retired.
+     */
+    record Outgrown(List<Integer> nodes, int toRetire) implements Obstacle {}
   }
 
   /**
    * Whether the node is not wanted and has not been a member for 10 s, so that its messages must be
    * refused. A log that has not caught up since its start cannot tell, and may need that node's
-   * data.
+   * data. Nor can that of a node which has left and is wanted again.
    */
   boolean hasLeft(int node);
 
@@ -115,13 +130,22 @@ public interface ReplicatedLog {
   /**
    * For operators.
    *
+   * @param members the voters, and a removed node for as long as a loss of power could make the
+   *     site wait for it
+   * @param voters the members by the last committed change
    * @param lagByMember how many entries each member lacks; empty unless this node leads
    * @param majoritySpace see {@link ReplicatedLog#majoritySpace}
    */
   record Progress(
       long appliedIndex,
       Set<Integer> members,
+      Set<Integer> voters,
       Map<Integer, Long> lagByMember,
       DiskSpace ownSpace,
-      DiskSpace majoritySpace) {}
+      DiskSpace majoritySpace) {
+    /** A log that has applied nothing takes every listed node for a member. */
+    public boolean isBlank() {
+      return appliedIndex == Position.ORIGIN.index();
+    }
+  }
 }

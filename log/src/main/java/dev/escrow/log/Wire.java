@@ -27,7 +27,7 @@ import dev.escrow.log.Message.WantEntries;
 
 /** Messages as bytes: a version, a tag, and the fields. The network adds the checksum. */
 final class Wire {
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
   private static final Footing[] FOOTINGS = Footing.values();
   private static final Poll[] POLLS = Poll.values();
 
@@ -50,6 +50,8 @@ final class Wire {
         m.last().write(out);
         m.members().write(out);
         m.committedMembers().write(out);
+        m.goal().write(out);
+        m.committedGoal().write(out);
         m.lost().write(out);
         out.flag(m.proven()).flag(m.hasLeader()).flag(m.damaged()).flag(m.founded());
       }
@@ -130,6 +132,8 @@ final class Wire {
               Position.readTerm(in),
               Position.readTerm(in),
               Position.read(in),
+              Members.read(in),
+              Members.read(in),
               Members.read(in),
               Members.read(in),
               Members.read(in),

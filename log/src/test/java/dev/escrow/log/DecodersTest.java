@@ -28,9 +28,13 @@ class DecodersTest {
               new Entry(8, 301, new Content.Opening(THREE)),
               new Entry(8, 302, new Content.Data(new byte[] {1, 2, 3})),
               new Entry(8, 303, new Content.Rejoin(-5)),
-              new Entry(9, 304, new Content.Change(THREE.with(4)))));
+              new Entry(9, 304, new Content.Change(THREE.with(4))),
+              new Entry(9, 305, new Content.Goal(THREE.with(5)))));
   private static final Manifest MANIFEST =
-      new Manifest(HERE, THREE, List.of(new Manifest.Part("runs/17.run", 1L << 33)));
+      new Manifest(
+          HERE,
+          Membership.foundedBy(THREE.with(4)).after(new Content.Change(THREE)),
+          List.of(new Manifest.Part("runs/17.run", 1L << 33)));
   private static final Frame FRAME = new Frame(Ballot.blank(9), HERE, STRETCH);
 
   static Stream<Message> messages() {
@@ -44,7 +48,20 @@ class DecodersTest {
         new Message.Behind(19),
         new Message.RollCall(-4, 10),
         new Message.Present(
-            -4, -5, 9, 8, HERE, THREE.with(4), THREE, THREE.without(1), false, true, true, false),
+            -4,
+            -5,
+            9,
+            8,
+            HERE,
+            THREE.with(4),
+            THREE,
+            THREE.with(5),
+            THREE.with(6),
+            THREE.without(1),
+            false,
+            true,
+            true,
+            false),
         new Message.WantEntries(-6, 300),
         new Message.WantChunk(-7, 12, 3, 1L << 32),
         new Message.Complaint(12),

@@ -11,17 +11,17 @@ class MembershipTest {
   void aSiteGrowsFromThreeToTwentyAndBackWithoutPausing() {
     Site site = Site.running(1, 3);
     site.awaitEntries(2000);
-    site.want(Site.range(0, 20));
-    site.start(Site.range(3, 20));
+    site.want(Site.range(1, 21));
+    site.start(Site.range(3, 21));
     assertNoPauseFor(site, 1000);
     assertThat(site.log(site.leader()).progress().members()).hasSize(20);
 
-    site.want(Site.range(17, 20));
+    site.want(Site.range(18, 21));
     assertNoPauseFor(site, 1000);
-    assertThat(site.log(site.leader()).progress().members()).containsExactly(17, 18, 19);
-    assertThat(Site.range(0, 17)).noneMatch(site::ready);
+    assertThat(site.log(site.leader()).progress().members()).containsExactly(18, 19, 20);
+    assertThat(Site.range(0, 18)).noneMatch(site::ready);
 
-    site.losePower(Site.range(0, 20));
+    site.losePower(Site.range(0, 21));
     site.start(site.wanted());
     site.awaitRecovery();
   }
@@ -44,11 +44,40 @@ class MembershipTest {
   @Test
   void aLoneNodeGrowsIntoASiteAndARemovedOneComesBack() {
     Site site = Site.running(3, 1);
-    site.want(Site.range(0, 3));
-    site.start(Site.range(1, 3));
+    site.want(Site.range(1, 4));
+    site.start(Site.range(1, 5));
     site.awaitRecovery();
     site.want(Set.of(2));
     site.awaitRecovery();
+    site.want(Set.of(1, 3, 4));
+    site.awaitRecovery();
+  }
+
+  @Test
+  void aLeaderWithAnOlderListDoesNotUndoALaterOne() {
+    Site site = Site.running(6, 3);
+    site.want(Site.range(0, 5));
+    site.start(Site.range(3, 5));
+    site.awaitRecovery();
+
+    site.log(site.leader()).wantMembers(site.founders, 3);
+    site.awaitEntries(400);
+
+    assertThat(site.log(site.leader()).progress().members()).hasSize(5);
+  }
+
+  /** Neither its list nor its log names the present leader, which it must not take for retired. */
+  @Test
+  void aNodeThatKeptRunningIsTakenBackByMembersThatItNeverKnew() {
+    Site site = Site.running(7, 3);
+    site.start(Site.range(3, 9));
+    site.want(Site.range(3, 6));
+    site.awaitRecovery();
+    site.runMillis(1000);
+    site.want(Site.range(6, 9));
+    site.awaitRecovery();
+    site.runMillis(11_000);
+
     site.want(Site.range(0, 3));
     site.awaitRecovery();
   }

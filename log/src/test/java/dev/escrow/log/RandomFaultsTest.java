@@ -46,6 +46,13 @@ class RandomFaultsTest {
   }
 
   @Test
+  void everyPromiseHoldsThroughLargeEditsOfTheMembers() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
+        .parallel()
+        .forEach(seed -> run(seed, MembersStorm::new));
+  }
+
+  @Test
   void aSeedAlwaysGivesTheSameRun() {
     LongStream.range(0, 10).forEach(seed -> assertThat(run(seed)).isEqualTo(run(seed)));
   }

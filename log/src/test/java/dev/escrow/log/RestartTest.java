@@ -180,16 +180,16 @@ class RestartTest {
   @Test
   void foundersThatAllLoseTheirDisksDoNotFoundTheSiteAgain() {
     Site site = Site.running(4, 3);
-    site.want(Site.range(0, 7));
-    site.start(Site.range(3, 7));
+    site.want(Site.range(1, 8));
+    site.start(Site.range(3, 8));
     site.awaitRecovery();
 
-    site.losePower(site.wanted());
+    site.losePower(Site.range(0, 8));
     site.founders.forEach(node -> site.disk(node).wipe());
     site.start(site.founders);
     site.assertStalled();
 
-    site.start(Site.range(3, 7));
+    site.start(Site.range(3, 8));
     site.awaitRecovery();
   }
 

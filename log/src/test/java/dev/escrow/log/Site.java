@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.host.Host;
 import dev.escrow.host.NodeId;
+import dev.escrow.log.ReplicatedLog.Obstacle.Outgrown;
 import dev.escrow.world.Machine;
 import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.Wires;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
@@ -23,6 +25,9 @@ import java.util.stream.IntStream;
 /** One simulated site under steady load, with {@link History} watching. */
 final class Site {
   static final RaftLog.Settings SMALL = new RaftLog.Settings(32 << 10, 4 << 10, 64 << 10, 0);
+
+  /** Every node is listed from the start, so that no list counts as stale. */
+  private static final int LISTED = 64;
 
   final World world;
   final History history = new History();
@@ -88,7 +93,26 @@ final class Site {
 
   void want(Set<Integer> members) {
     wanted = members;
-    tallies.values().forEach(tally -> tally.log.wantMembers(members));
+    tallies.values().forEach(tally -> tally.log.wantMembers(members, LISTED));
+  }
+
+  /** What keeps the leader from moving to the wanted members, if that is their number. */
+  Optional<Outgrown> outgrown() {
+    int leader = leader();
+    return leader == ReplicatedLog.NOBODY
+        ? Optional.empty()
+        : log(leader).obstacle().filter(Outgrown.class::isInstance).map(Outgrown.class::cast);
+  }
+
+  /** Follows the alarm's advice, if there is one. */
+  void retireOutgrown() {
+    outgrown()
+        .ifPresent(
+            outgrown -> {
+              Set<Integer> rest = new TreeSet<>(wanted);
+              outgrown.nodes().subList(0, outgrown.toRetire()).forEach(rest::remove);
+              want(rest);
+            });
   }
 
   void start(Iterable<Integer> nodes) {
@@ -166,13 +190,20 @@ final class Site {
 
   /** Waits until the wanted nodes are the members, are ready, and have applied new entries. */
   void awaitRecovery() {
+    awaitRecovery(() -> {});
+  }
+
+  /** The same, while an operator looks at the site every millisecond. */
+  void awaitRecovery(Runnable operator) {
     int goal = history.length() + 5;
     awaitMillis(
         "every member recovers",
-        () ->
-            leader() != ReplicatedLog.NOBODY
-                && log(leader()).progress().members().equals(wanted)
-                && wanted.stream().allMatch(node -> ready(node) && tally(node).count >= goal));
+        () -> {
+          operator.run();
+          return leader() != ReplicatedLog.NOBODY
+              && log(leader()).progress().members().equals(wanted)
+              && wanted.stream().allMatch(node -> ready(node) && tally(node).count >= goal);
+        });
   }
 
   void assertStalled() {
@@ -195,7 +226,7 @@ final class Site {
   private void boot(Host host) {
     Tally tally = new Tally(host, founders, settings, history, stateBytes, bulk);
     tallies.put(host.self().number(), tally);
-    tally.log.wantMembers(wanted);
+    tally.log.wantMembers(wanted, LISTED);
     tally.log.start();
   }
 

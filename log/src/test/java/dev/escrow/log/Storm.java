@@ -28,10 +28,14 @@ class Storm {
   private boolean changing;
 
   Storm(long seed) {
+    this(seed, 0);
+  }
+
+  Storm(long seed, int spareMachines) {
     random = new SplittableRandom(seed);
     int size = SIZES[random.nextInt(SIZES.length)];
     site = new Site(seed, size);
-    machines = size + random.nextInt(3);
+    machines = size + random.nextInt(3) + spareMachines;
     site.entryBytes = random.nextBoolean() ? 50 : 600;
     site.entryEveryNanos = random.nextInt(4) == 0 ? 200_000_000 : 4_000_000;
     for (int node = 0; node < machines; node++) {
@@ -57,6 +61,7 @@ class Storm {
     for (int fault = 0; fault < FAULTS; fault++) {
       pass(random.nextInt(1 << random.nextInt(1, 11)));
       forgetful.removeIf(site::ready);
+      site.retireOutgrown();
       if (random.nextInt(8) == 0) {
         cureAll();
       } else if (!cures.isEmpty() && random.nextInt(3) == 0) {
@@ -66,7 +71,7 @@ class Storm {
       }
     }
     cureAll();
-    site.awaitRecovery();
+    site.awaitRecovery(site::retireOutgrown);
     return site.world.trace();
   }
 

@@ -91,9 +91,7 @@ final class Tally implements StateMachine {
     Progress progress = log.progress();
     // A change of members counts from when it is appended, and only the leader's lags show that.
     int members =
-        progress.lagByMember().isEmpty()
-            ? progress.members().size()
-            : progress.lagByMember().size();
+        progress.lagByMember().isEmpty() ? progress.voters().size() : progress.lagByMember().size();
     history.applied(count++, id, members);
   }
 

@@ -30,7 +30,7 @@ public record Cluster(
   }
 
   /** Every node that may hold some of the site's data. */
-  List<Integer> listed(int site) {
+  public List<Integer> listed(int site) {
     return numbersBelow(listedCounts.get(site));
   }
 

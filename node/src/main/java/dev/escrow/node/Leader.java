@@ -286,7 +286,7 @@ final class Leader {
         && nowNanos - electedNanos >= LEAST_TERM_NANOS
         && nowNanos - resumedNanos >= AFTER_STALL_NANOS
         && !log.paused()
-        && log.progress().members().size() > 1) {
+        && log.progress().voters().size() > 1) {
       log.handOver(() -> {});
     }
   }

@@ -148,7 +148,8 @@ public final class Node {
   /** Takes up new lists of members. The site follows its leader's, a node at a time. */
   public void reconfigure(Cluster changed) {
     cluster = changed;
-    log.wantMembers(new LinkedHashSet<>(cluster.members().get(site)));
+    log.wantMembers(
+        new LinkedHashSet<>(cluster.members().get(site)), cluster.listedCounts().get(site));
     if (leader != null) {
       leader.links().reconfigure(cluster);
     }
@@ -266,7 +267,7 @@ public final class Node {
     long ownRetention = cluster.topology().retentionSeconds();
     if (serving() && ownRetention != ledger.topology().retentionSeconds()) {
       alarms.add(
-          "this node's cluster file has a retention_s of %d, but its site keeps to %d; give all of its nodes the same figure"
+          "this node's cluster file has a retention_s of %d, but its site keeps to %d; give all of its nodes the figure that you mean, and mind that a shorter one drops request IDs at once"
               .formatted(ownRetention, ledger.topology().retentionSeconds()));
     }
     ReplicatedLog.Progress progress = log.progress();
@@ -290,7 +291,7 @@ public final class Node {
     Store.Usage usage = store.usage(ledger.nowSecond(), host.disk().freeBytes());
     if (usage.lacksMemory()) {
       alarms.add(
-          "the request IDs have outgrown this node's memory, so as leader it reads its disk too often and callers wait; add memory or shorten retention_s (see `escrow size`)");
+          "the request IDs have outgrown this node's memory, so as leader it reads its disk too often and callers wait; add memory, to one node at a time (see `escrow size`)");
     }
     return new NodeStatus(
         serving() && hasBeacons && hadLeaderLately(),

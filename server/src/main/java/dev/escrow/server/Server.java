@@ -150,9 +150,8 @@ public final class Server {
     loop.schedule(StaleFileCheck.TICK_NANOS, this::checkFile);
     View view = watch.view();
     ReplicatedLog.Progress progress = view.status().progress();
-    // An empty log takes every listed node for a member.
-    if (progress.appliedIndex() > 0) {
-      network.reportJoined(Collections.max(progress.members()) + 1);
+    if (!progress.isBlank()) {
+      network.reportJoined(Collections.max(progress.voters()) + 1);
     }
     int listed = file.sites().get(settings.self().site()).nodes().size();
     fileCheck.tick(
@@ -194,20 +193,29 @@ public final class Server {
 
   /** The log knows nodes only by their numbers, and an operator needs their names. */
   private String explain(Obstacle obstacle) {
-    List<String> names = file.sites().get(settings.self().site()).nodeNames();
     return switch (obstacle) {
       case Obstacle.Objection(String reason) -> "this node cannot vote: " + reason;
       case Obstacle.Silence(List<Integer> nodes) when nodes.isEmpty() ->
           "this node cannot vote until its site has a leader; look for a full disk";
       case Obstacle.Silence(List<Integer> nodes) ->
-          nodes.stream()
-              .map(node -> node < names.size() ? names.get(node) : "node " + node)
-              .collect(
-                  joining(
-                      ", ",
-                      "this node hears no leader, and cannot vote until it hears from ",
-                      "; start each, or if it is gone for good, run: escrow declare-lost NODE"));
+          "this node hears no leader, and cannot vote until it hears from "
+              + namesOf(nodes)
+              + "; start each, or if it is gone for good, run: escrow declare-lost NODE";
+      case Obstacle.Outgrown(List<Integer> nodes, int toRetire) ->
+          "this site does not take up the cluster file's list of nodes, since a minority of them"
+              + " could start it by themselves from old images; list fewer nodes, or also retire "
+              + toRetire
+              + " of "
+              + namesOf(nodes)
+              + " for good";
     };
+  }
+
+  private String namesOf(List<Integer> nodes) {
+    List<String> names = file.sites().get(settings.self().site()).nodeNames();
+    return nodes.stream()
+        .map(node -> node < names.size() ? names.get(node) : "node " + node)
+        .collect(joining(", "));
   }
 
   private void watchProcess(Host host) {

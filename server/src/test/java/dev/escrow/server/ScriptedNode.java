@@ -179,7 +179,7 @@ public final class ScriptedNode implements Backend, Orders {
   public NodeStatus status() {
     var progress =
         new ReplicatedLog.Progress(
-            42, Set.of(0, 1), Map.of(1, 5L), DiskSpace.VERY_LOW, DiskSpace.LOW);
+            42, Set.of(0, 1), Set.of(0, 1), Map.of(1, 5L), DiskSpace.VERY_LOW, DiskSpace.LOW);
     Map<String, Long> counters = Map.of("escrow_transfers_total", 7L);
     return new NodeStatus(
         ready,

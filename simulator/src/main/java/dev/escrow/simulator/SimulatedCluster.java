@@ -126,7 +126,7 @@ final class SimulatedCluster implements Injector {
       Node node = Objects.requireNonNull(site(site).get(leader.getAsInt()).running()).node();
       var progress = node.status().progress();
       if (progress.appliedIndex() >= memberships.get(site).appliedIndex()) {
-        memberships.set(site, new Membership(progress.appliedIndex(), progress.members()));
+        memberships.set(site, new Membership(progress.appliedIndex(), progress.voters()));
       }
     }
     return memberships.get(site).nodes();

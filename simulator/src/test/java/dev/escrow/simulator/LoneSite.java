@@ -145,12 +145,10 @@ final class LoneSite {
     return new Cluster(topology(seconds), file.secret(), file.listedCounts(), file.members());
   }
 
+  /** A node that is paused reads the file when it wakes, as it then stands. */
   void handOutFile() {
     running.forEach(
-        (number, run) -> {
-          Cluster edited = fileOf(number);
-          run.loop().execute(() -> run.node().reconfigure(edited));
-        });
+        (number, run) -> run.loop().execute(() -> run.node().reconfigure(fileOf(number))));
   }
 
   /** Has the lead passed on until this node has it. */

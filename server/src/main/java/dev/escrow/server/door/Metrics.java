@@ -196,7 +196,7 @@ public final class Metrics {
         gauge("escrow_leads", "1 if this node leads its site.", view.leads() ? 1 : 0),
         gauge("escrow_has_leader", "1 if it knows of a leader.", status.leader() >= 0 ? 1 : 0),
         gauge("escrow_term", "Rises with each election.", (double) status.term()),
-        gauge("escrow_members", "Voters in this site.", status.progress().members().size()),
+        gauge("escrow_members", "Voters in this site.", status.progress().voters().size()),
         gauge(
             "escrow_applied_index",
             "The last log entry that this node applied.",

@@ -104,7 +104,8 @@ public final class PeerNetwork implements Network {
     datagrams.learn(members.stream().map(peer -> file.member(peer).peer()).toList());
     Cluster layout = file.cluster();
     for (int site = 0; site < file.sites().size(); site++) {
-      for (int number : site == self.site() ? layout.members().get(site) : layout.gateways(site)) {
+      // Retired nodes too, since one that was restored from an image must hear of the newer ones.
+      for (int number : site == self.site() ? layout.listed(site) : layout.gateways(site)) {
         var peer = new NodeId(site, number);
         if (!peer.equals(self)) {
           link(new Lane(peer, /* bulk= */ false)).stayConnected();

@@ -1,0 +1,96 @@
+package dev.escrow.log;
+
+import static dev.escrow.log.History.expect;
+
+import dev.escrow.world.MemoryDisk;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * A storm in which one edit may replace or add most of the site, newcomers start late, and data is
+ * lost meanwhile. At the end a minority goes back to old images, and is started alone.
+ */
+final class MembersStorm extends Storm {
+  private static final int SPARE_MACHINES = 8;
+
+  /** Every machine's disk at one moment, and the list of nodes that they then had. */
+  private record Images(Set<Integer> wanted, List<MemoryDisk.Snapshot> disks) {}
+
+  private final List<Images> images = new ArrayList<>();
+
+  MembersStorm(long seed) {
+    super(seed, SPARE_MACHINES);
+  }
+
+  @Override
+  long blow() {
+    super.blow();
+    Set<Integer> members = site.wanted();
+    images.forEach(old -> startAMinorityFrom(old, members));
+    return site.world.trace();
+  }
+
+  /** Those that the old list names are the likeliest to start the site. */
+  private void startAMinorityFrom(Images old, Set<Integer> members) {
+    site.losePower(Site.range(0, machines));
+    List<Integer> restored =
+        members.stream().filter(old.wanted()::contains).limit((members.size() - 1) / 2).toList();
+    restored.forEach(node -> site.disk(node).restore(old.disks().get(node)));
+    site.want(old.wanted());
+    site.start(restored);
+    site.runMillis(1500);
+    expect(site.leader() == ReplicatedLog.NOBODY, "a restored minority does not start the site");
+  }
+
+  @Override
+  void pass(long millis) {
+    super.pass(millis);
+    int leader = site.leader();
+    expect(
+        leader < 0 || site.log(leader).progress().voters().size() >= site.founders.size(),
+        "a site is never smaller than every list that it was given");
+  }
+
+  @Override
+  void strike() {
+    switch (random.nextInt(16)) {
+      case 0, 1, 2 -> edit();
+      case 3, 4 -> loseData(random.nextInt(machines));
+      case 5 ->
+          images.add(
+              new Images(
+                  site.wanted(),
+                  Site.range(0, machines).stream().map(n -> site.disk(n).snapshot()).toList()));
+      default -> super.strike();
+    }
+  }
+
+  private void edit() {
+    List<Integer> nodes = new ArrayList<>(Site.range(0, machines));
+    Collections.shuffle(nodes, random);
+    int size = random.nextInt(site.founders.size(), machines + 1);
+    Set<Integer> members = new TreeSet<>(nodes.subList(0, size));
+    for (int node : members) {
+      if (!site.wanted().contains(node) && random.nextBoolean()) {
+        stop(node, site.machine(node)::losePower);
+      }
+    }
+    site.want(members);
+  }
+
+  /** A minority of the fewest members that are ever wanted. */
+  @Override
+  boolean mayLoseData(int node) {
+    Set<Integer> unsound = new TreeSet<>(forgetful);
+    unsound.add(node);
+    return 2 * unsound.size() < site.founders.size();
+  }
+
+  @Override
+  boolean mayWant(Set<Integer> members) {
+    return members.size() >= site.founders.size();
+  }
+}
