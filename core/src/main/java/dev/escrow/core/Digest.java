@@ -23,7 +23,7 @@ public record Digest(long round, long hash) {
     MismatchException(Digest own, Digest agreed) {
       super(
           ("this node's state differs from that of a majority of its site: its digest of round %d is %016x, and theirs is %016x."
-                  + " Keep its data folder for a bug report, check the machine's memory, and start it on an empty folder")
+                  + " Keep its data folder for a bug report, and check the machine's memory. Only while the rest of its site serves, start it on an empty folder")
               .formatted(agreed.round, own.hash, agreed.hash));
     }
   }

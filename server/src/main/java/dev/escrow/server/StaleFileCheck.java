@@ -69,7 +69,7 @@ final class StaleFileCheck {
     }
     return Optional.of(
         "this node does not serve, because its site has nodes that it has not heard of;"
-            + " if it was restored from an image, stop it and empty its data folder;"
-            + " then give it the current cluster file");
+            + " keep its data folder, and restart it with the current cluster file;"
+            + " but if it was restored from an image, leave it off until its site serves without it");
   }
 }

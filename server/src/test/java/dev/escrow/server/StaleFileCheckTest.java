@@ -55,6 +55,14 @@ class StaleFileCheckTest {
     assertThat(after(SEVEN, SEVEN, false)).isEqualTo(Restriction.NONE);
   }
 
+  /** Every node of a site may show it at once, if they all missed an edit. */
+  @Test
+  void theAlarmDoesNotSuggestGivingUpTheData() {
+    after(THREE, SEVEN, false);
+
+    assertThat(check.alarm(false).orElseThrow()).contains("keep its data").doesNotContain("empty");
+  }
+
   private Restriction after(SiteSize own, SiteSize reported, boolean ready) {
     for (int tick = 0; tick < StaleFileCheck.LISTEN_TICKS; tick++) {
       check.tick(own, reported, ready);

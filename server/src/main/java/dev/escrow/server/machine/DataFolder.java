@@ -130,7 +130,9 @@ public final class DataFolder implements AutoCloseable {
             "the data folder " + folder + " belongs to " + owner.differenceFrom(saved));
       } else if (Files.exists(state())) {
         throw new SetupException(
-            "the data folder " + folder + " has lost its owner.json; start on an empty folder");
+            "the data folder "
+                + folder
+                + " has lost its owner.json; put that back, or keep the folder and, only while the rest of the site serves, start on an empty one");
       }
     }
     unsound.forEach(copy -> JsonFiles.write(copy, owner));
