@@ -43,5 +43,4 @@ clock deadline does not survive a wrong clock. Each hop states the deadline on t
 monotonic clock, from the last reading that it sent. The reading is stale, so the deadline errs early.
 
 **Limits.** An ID [sent again for more units](racers.md#an-id-sent-again-for-more-units) can be told `insufficient` rather than `id_reused`.
-A duplicate that arrives after a cut
-longer than the retention period is charged twice.
+Two later entries amend this one: [late duplicates](bug-late-duplicates.md), and [IDs from the future](bug-ids-from-the-future.md), which replaces the choice in the table.

@@ -89,7 +89,8 @@ final class Claims {
 
   void onAsk(int from, Ask ask) {
     Asker asker = new Asker(from, ask.ticket());
-    Charge charge = ask.minted() ? null : ids.anywhere(ask.id());
+    Charge charge =
+        ask.minted() ? null : ids.anywhere(ask.id(), site.clocks.lapsedFor(from, Lane.URGENT));
     if (charge != null) {
       replay(asker, ask.units(), charge.units(), charge.site());
       return;

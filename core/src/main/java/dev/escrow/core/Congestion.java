@@ -80,15 +80,18 @@ final class Congestion {
 
   void save(Encoder out) {
     out.count(lapStartMillis).flag(lapIsLate).flag(lastLapWasLate);
-    Arrays.stream(awaitedEnds).forEach(out::count);
-    Arrays.stream(fastestMillis).forEach(out::count);
+    for (int to = 0; to < site.topology.size(); to++) {
+      out.count(awaitedEnds[to]).count(fastestMillis[to]);
+    }
   }
 
   void load(Decoder in) {
     lapStartMillis = in.count();
     lapIsLate = in.flag();
     lastLapWasLate = in.flag();
-    Arrays.setAll(awaitedEnds, _ -> in.count());
-    Arrays.setAll(fastestMillis, _ -> in.count());
+    for (int to = 0; to < site.topology.size(); to++) {
+      awaitedEnds[to] = in.count();
+      fastestMillis[to] = in.count();
+    }
   }
 }

@@ -36,6 +36,8 @@ public final class EntryIds {
       redemptions.add(payment.id());
     } else if (message instanceof Message.Ask ask && !ask.minted()) {
       redemptions.add(ask.id());
+    } else if (message instanceof Message.Preview preview) {
+      redemptions.add(preview.id());
     }
   }
 

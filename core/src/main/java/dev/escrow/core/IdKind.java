@@ -31,11 +31,24 @@ public enum IdKind {
 
   /** How long they are kept: the retention period, and a margin for wrong clocks. */
   public long keptSeconds(long settingSeconds) {
-    return retentionSeconds(settingSeconds) + toleranceSeconds(settingSeconds);
+    return retentionSeconds(settingSeconds)
+        + Math.min(settingSeconds + 1, toleranceSeconds(settingSeconds));
   }
 
-  /** How far ahead a minted ID's time may be: three hours, by default. */
+  /** How long a site replays a caller's own ID. No clock of the caller's bears on that. */
+  long ownIdSeconds(long settingSeconds) {
+    return retentionSeconds(settingSeconds) + settingSeconds / 8 + 1;
+  }
+
+  /** By then a minted ID has expired, even if it came early and the site's clock then went back. */
+  long longestKeptSeconds(long settingSeconds) {
+    return retentionSeconds(settingSeconds)
+        + toleranceSeconds(settingSeconds)
+        + OPPOSITE_ERRORS_SECONDS;
+  }
+
+  /** How far ahead a minted ID's time may be: three hours by default, and never less than two. */
   static long toleranceSeconds(long settingSeconds) {
-    return Math.clamp(OPPOSITE_ERRORS_SECONDS, settingSeconds / 8, settingSeconds) + 1;
+    return Math.max(OPPOSITE_ERRORS_SECONDS, settingSeconds / 8) + 1;
   }
 }

@@ -8,7 +8,9 @@ import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Charged;
+import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Confirm;
+import dev.escrow.core.Message.Dated;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.Heard;
@@ -21,6 +23,8 @@ import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
 import dev.escrow.core.Message.Pong;
+import dev.escrow.core.Message.Preview;
+import dev.escrow.core.Message.Previewed;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Recounted;
@@ -67,6 +71,7 @@ public final class Ledger {
   private final Losses losses;
   private final Suspensions suspensions;
   private final Census census;
+  private final Previews previews;
   private final long[] departedBySite = new long[Topology.MAX_SITES];
   private Objections objections = Objections.NONE;
   private long entries;
@@ -80,7 +85,7 @@ public final class Ledger {
     Table books = new Table();
     Nicknames nicknames = new Nicknames(this::topology, self, this::holdings, books);
     Streams streams = new Streams(topology.roster(), self, shelf, nicknames);
-    site = new Site(topology, self, streams, observer, digest);
+    site = new Site(topology, self, streams, observer, digest, this::hasOverdueAsk);
     redemptionIds = new RequestIds(site, IdKind.REDEMPTION, shelf);
     purchaseIds = new RequestIds(site, IdKind.PURCHASE, shelf);
     Bequests bequests = new Bequests(site, shelf.spool(Streams.SPOOLS + 1));
@@ -96,10 +101,15 @@ public final class Ledger {
     redemptions = new Redemptions(site, holdings, purchases, asks, redemptionIds, reads);
     losses = new Losses(site, holdings, steward, claims, estates, names);
     census = new Census(site, holdings, steward, estates, losses, names, redemptionIds);
+    previews = new Previews(site);
   }
 
   private Holdings holdings() {
     return holdings;
+  }
+
+  private boolean hasOverdueAsk(int steward) {
+    return redemptions.hasOverdueAsk(steward);
   }
 
   /**
@@ -137,15 +147,21 @@ public final class Ledger {
       return;
     }
     site.nowMillis += entry.elapsedMillis();
-    redemptionIds.advance(entry.wallMillis());
-    purchaseIds.advance(entry.wallMillis());
+    if (entries > 1 && (wasAway || entry.timing() != null)) {
+      site.clocks.mayHaveLostTime();
+    }
+    site.clocks.advance(entry.wallMillis());
+    redemptionIds.advance();
+    purchaseIds.advance();
     View view = viewOf(entry.view());
     if (wasAway || !view.equals(site.view)) {
       changeView(view, wasAway ? ~(1 << site.self) : site.view.notUp());
     }
+    site.clocks.tell(entry.disksFull() ? redemptionIds.keptFor() : 0);
     site.listings.announce();
     site.congestion.measure();
     site.backpressure.measure();
+    previews.advance();
     estates.bequests.beginEntry();
     census.advance();
     steward.beginEntry();
@@ -332,6 +348,7 @@ public final class Ledger {
     if (frame.from() >= site.topology.size()) {
       hearOf(new Roster(frame.from() + 1, 0)); // A site joins by speaking.
     }
+    site.clocks.beginFrame(frame);
     site.streams.receive(frame, this::expect, message -> receive(frame.from(), message));
   }
 
@@ -365,6 +382,13 @@ public final class Ledger {
       case Polled m -> reads.onPolled(from, m);
       case Ping _ -> site.send(from, new Pong());
       case Trace _ -> {}
+      case Clock m -> {
+        site.clocks.onClock(from, m);
+        previews.onClock(from, m);
+      }
+      case Dated m -> site.clocks.onDated(from, m);
+      case Preview m -> redemptionIds.renew(m.id(), site.clocks.lapsedFor(from, m));
+      case Previewed m -> site.clocks.onPreviewed(from, m.millis());
       case Listed m -> site.listings.record(from, m.sites());
       case Tally m -> estates.onTally(from, m);
       case Holding m -> steward.onHolding(from, m);
@@ -416,12 +440,13 @@ public final class Ledger {
    * idle ledger needs a few in each retention period in order to forget IDs.
    */
   public long maxIdleMillis() {
-    return wantsTicks() ? TICK_MILLIS : redemptionIds.markMillis();
+    return wantsTicks() ? TICK_MILLIS : 1000 * site.clocks.stepSeconds();
   }
 
   boolean wantsTicks() {
     return (steward.wantsTicks()
             || reads.wantsTicks()
+            || previews.wantsTicks()
             || site.counting
             || estates.bequests.areDue())
         && !stopped();
@@ -522,6 +547,8 @@ public final class Ledger {
     objections.encode(out).count(site.fencedMillis).count(site.tracedMillis);
     Arrays.stream(departedBySite).forEach(out::bits);
     site.listings.save(out);
+    site.clocks.save(out);
+    previews.save(out);
     census.save(out);
     estates.save(out);
     suspensions.save(out);
@@ -572,6 +599,8 @@ public final class Ledger {
     site.tracedMillis = in.count();
     Arrays.setAll(departedBySite, _ -> in.bits());
     site.listings.load(in);
+    site.clocks.load(in);
+    previews.load(in);
     census.load(in);
     estates.load(in);
     suspensions.load(in);

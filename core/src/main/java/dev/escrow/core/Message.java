@@ -71,6 +71,12 @@ sealed interface Message {
 
   record Pong() implements Message {}
 
+  /** A payment of this ID and date waits in the bulk lane: see {@link Previews}. */
+  record Preview(Key id, Dated date) implements Leisurely {}
+
+  /** Every payment that was waiting when this {@link Clock} came has had its {@link Preview}. */
+  record Previewed(long millis) implements Leisurely {}
+
   /** What a holder has sold under minted IDs, and spent, for the steward to pass on to its heir. */
   record Tally(Key account, long bought, long spent) implements About, Leisurely {
     boolean isEmpty() {
@@ -195,6 +201,32 @@ sealed interface Message {
 
   /** Says nothing, but is remembered: see {@link Site#leaveTrace}. */
   record Trace() implements Leisurely {}
+
+  /**
+   * The time on the sender's ledger and on its wall, and its own figure: see {@link Clocks}.
+   *
+   * @param steadySinceMillis the ledger's clock has lost no time since then
+   * @param wantsPreview whether its disks are too full for the receiver's bulk lane: see {@link
+   *     Previews}
+   */
+  record Clock(
+      long millis,
+      long steadySinceMillis,
+      long wallMillis,
+      long retentionSeconds,
+      boolean wantsPreview)
+      implements Leisurely {}
+
+  /** What follows in this lane happened at least so long after the receiver's clock read that. */
+  record Dated(long readingMillis, long elapsedMillis) implements Leisurely {
+    void encode(Encoder out) {
+      out.count(readingMillis).count(elapsedMillis);
+    }
+
+    static Dated decode(Decoder in) {
+      return new Dated(in.count(), in.count());
+    }
+  }
 
   /** The sender's cluster file names this many sites: see {@link Listings}. */
   record Listed(int sites) implements Message {}

@@ -9,7 +9,9 @@ import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Charged;
+import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Confirm;
+import dev.escrow.core.Message.Dated;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.Heard;
@@ -23,6 +25,7 @@ import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
 import dev.escrow.core.Message.Pong;
+import dev.escrow.core.Message.Previewed;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Recounted;
@@ -60,6 +63,9 @@ final class MessageCodec {
 
   /** Kinds are few, so the rare messages that only a census needs share one. */
   private static final int CENSUS = 28;
+
+  /** So do those about time. */
+  private static final int TIME = 31;
 
   private static final int NONE_UNNAMED = 0;
   private static final int ALL_UNNAMED = 1;
@@ -167,6 +173,20 @@ final class MessageCodec {
               .count(m.urgent());
       case Listed m -> out.tag(CENSUS).tag(6).count(m.sites());
       case Trace _ -> out.tag(29);
+      case Clock m ->
+          out.tag(TIME)
+              .tag(0)
+              .count(m.millis())
+              .count(m.steadySinceMillis())
+              .signed(m.wallMillis())
+              .count(m.retentionSeconds())
+              .flag(m.wantsPreview());
+      case Dated m -> m.encode(out.tag(TIME).tag(1));
+      case Message.Preview m -> {
+        m.id().encode(out.tag(TIME).tag(2));
+        m.date().encode(out);
+      }
+      case Previewed m -> out.tag(TIME).tag(3).count(m.millis());
     }
   }
 
@@ -350,6 +370,7 @@ final class MessageCodec {
       case 27 -> Bequest.decode(named(account), in);
       case CENSUS -> decodeCensus(account, in);
       case 29 -> new Trace();
+      case TIME -> decodeTime(in);
       default -> throw new MalformedException("unknown kind of message");
     };
   }
@@ -373,6 +394,16 @@ final class MessageCodec {
               in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Listed(in.below(Topology.MAX_SITES + 1));
       default -> throw new MalformedException("unknown kind of message in a census");
+    };
+  }
+
+  private static Message decodeTime(Decoder in) {
+    return switch (in.tag()) {
+      case 0 -> new Clock(in.count(), in.count(), in.signed(), in.count(), in.flag());
+      case 1 -> Dated.decode(in);
+      case 2 -> new Message.Preview(Key.decode(in), Dated.decode(in));
+      case 3 -> new Previewed(in.count());
+      default -> throw new MalformedException("unknown kind of message about time");
     };
   }
 

@@ -29,22 +29,25 @@ final class Payments {
     return (counted != null && counted.site() == payer) || ids.voided(id, payer) != null;
   }
 
-  /** Adds a payment, and returns the units that this makes void. */
+  /**
+   * Adds a payment by its date, however late it comes, and returns the units that it makes void.
+   */
   long add(int payer, Payment payment) {
     if (payer == site.self) {
       return 0; // It pays only for an ID of which it has no record, and has just made the first.
     }
     bequests.heardFrom(payer);
     Key id = payment.id();
-    Charge earlier = ids.anywhere(id);
+    long lapsedSecond = site.clocks.lapsedForArrival(payer);
+    Charge earlier = ids.anywhere(id, lapsedSecond);
     // A site pays for an ID again only after the retention period.
     if (earlier == null || earlier.site() == payer || isVoid(id, earlier)) {
-      ids.rememberAnywhere(id, payment.units(), payer);
+      ids.rememberAnywhere(id, payment.units(), payer, lapsedSecond);
       return 0;
     }
     Voided smaller = new Voided(payment.account(), id, payer, payment.units());
     if (payment.units() > earlier.units()) {
-      ids.rememberAnywhere(id, payment.units(), payer);
+      ids.rememberAnywhere(id, payment.units(), payer, lapsedSecond);
       smaller = new Voided(payment.account(), id, earlier.site(), earlier.units());
     }
     makeVoid(smaller);

@@ -241,6 +241,17 @@ final class Redemptions {
     return unheard > 0 && holdings.held(request.account()) - unheard < request.units();
   }
 
+  /** Whether a charge made now would bear too late a date for this attempt: see {@link Clocks}. */
+  private boolean isOverdue(Attempt attempt) {
+    return site.nowMillis - attempt.sinceMillis > 1000 * site.clocks.stepSeconds();
+  }
+
+  boolean hasOverdueAsk(int steward) {
+    return parked.values().stream()
+        .takeWhile(this::isOverdue)
+        .anyMatch(attempt -> site.topology.stewardOf(attempt.request.account()) == steward);
+  }
+
   boolean isParked(long ticket, Request request) {
     Attempt attempt = parked.get(ticket);
     return attempt != null && attempt.request.withAge(0, 0).equals(request);
@@ -419,7 +430,7 @@ final class Redemptions {
         borrowing.tickets,
         ticket -> {
           Attempt attempt = requireNonNull(parked.get(ticket));
-          Answer answer = answerLocally(attempt, true);
+          Answer answer = isOverdue(attempt) ? No.UNDECIDED : answerLocally(attempt, true);
           if (answer != null) {
             unpark(ticket);
             site.answer(ticket, answer);

@@ -1,5 +1,6 @@
 package dev.escrow.core;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.escrow.core.bytes.Decoder;
@@ -15,57 +16,131 @@ import org.jspecify.annotations.Nullable;
  * always replays.
  *
  * <p>They are forgotten by the ledger's own clock, so a wrong wall clock can never drop one early.
- * And no minted ID is accepted unless it is newer than all that were forgotten, so a wrong wall
- * clock can never have one charged again.
+ * And no minted ID is accepted whose time lies among those of the forgotten ones, so a wrong wall
+ * clock can never have one charged again. A steward keeps its records beyond that for as long as a
+ * payment that repeats one may be on its way ({@link Clocks}), but answers no caller from them.
  */
 final class RequestIds {
-  private static final int MARKS_PER_RETENTION = 64;
+  /** The minted times of the IDs that were charged between two moments, under one wall clock. */
+  private static final class Mark {
+    long endSecond;
+    long oldestMillis = Long.MAX_VALUE;
+    long newestMillis;
 
-  /** No ID charged before this second was minted after this time. */
-  private record Mark(long second, long newestMintedMillis) {}
+    void save(Encoder out) {
+      out.count(endSecond).flag(newestMillis > 0);
+      if (newestMillis > 0) {
+        out.count(oldestMillis).count(newestMillis);
+      }
+    }
+
+    static Mark load(Decoder in) {
+      Mark mark = new Mark();
+      mark.endSecond = in.count();
+      if (in.flag()) {
+        mark.oldestMillis = in.count();
+        mark.newestMillis = in.count();
+      }
+      return mark;
+    }
+  }
 
   private final Site site;
+  private final Clocks clocks;
   private final IdKind kind;
   private final Shelf.Charges charges;
 
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
-  private long newestMintedMillis;
-  private long forgottenMintedMillis;
-  private long wallMillis;
+  private final Spans forgottenMintedMillis = new Spans();
+  private Mark openMark = new Mark();
+  private long markedWallMillis;
+
+  /** No caller is answered from a record before this second. */
+  private long endedSecond;
+
+  private long forgottenSecond;
 
   RequestIds(Site site, IdKind kind, Shelf shelf) {
     this.site = site;
     this.kind = kind;
+    clocks = site.clocks;
     charges = shelf.charges(kind);
   }
 
   private long retentionSeconds() {
-    return kind.retentionSeconds(site.topology.retentionSeconds());
+    return kind.retentionSeconds(clocks.retentionSeconds());
   }
 
-  /** The least time between two marks, which is the step in which IDs are forgotten. */
-  long markMillis() {
-    return 1000 * (retentionSeconds() / MARKS_PER_RETENTION + 1);
+  private long keptSeconds() {
+    return kind.keptSeconds(clocks.retentionSeconds());
   }
 
-  void advance(long wallMillis) {
-    this.wallMillis = wallMillis;
-    long keptSeconds = kind.keptSeconds(site.topology.retentionSeconds());
-    charges.keepFor(keptSeconds);
-    long now = site.nowSecond();
-    while (!marks.isEmpty() && now - marks.getFirst().second > keptSeconds) {
+  /** Follows the time of an entry. */
+  void advance() {
+    charges.keepFor(keptSeconds());
+    while (!marks.isEmpty() && mayEnd(marks.getFirst())) {
       Mark mark = marks.removeFirst();
-      charges.forgetBefore(mark.second);
-      forgottenMintedMillis = mark.newestMintedMillis;
+      endedSecond = mark.endSecond;
+      if (mark.newestMillis > 0) {
+        forgottenMintedMillis.add(mark.oldestMillis, mark.newestMillis);
+      }
     }
+    long needlessSecond = endedSecond;
+    for (int rest = endedSecond > forgottenSecond ? holders() : 0; rest != 0; rest &= rest - 1) {
+      int holder = Integer.numberOfTrailingZeros(rest);
+      needlessSecond = Math.min(needlessSecond, clocks.owedSince(holder));
+    }
+    if (needlessSecond > forgottenSecond) {
+      forgottenSecond = needlessSecond;
+      charges.forgetBefore(needlessSecond);
+    }
+    long stepSeconds = retentionSeconds() / Clocks.STEPS_PER_RETENTION + 1;
     if (marks.isEmpty()
-        || now - marks.getLast().second > retentionSeconds() / MARKS_PER_RETENTION) {
-      marks.add(new Mark(now, newestMintedMillis));
+        || site.nowSecond() - marks.getLast().endSecond >= stepSeconds
+        || Math.abs(clocks.wallMillis() - markedWallMillis) > 2000 * stepSeconds) {
+      openMark.endSecond = site.nowSecond();
+      marks.add(openMark);
+      openMark = new Mark();
+      markedWallMillis = clocks.wallMillis();
     }
   }
 
+  /**
+   * IDs that were minted ahead of their time are kept until they have expired, or fresh ones would
+   * be taken for them. Only a clock that was further out than the contract allows outlasts that.
+   */
+  private boolean mayEnd(Mark mark) {
+    return mark.endSecond < clocks.horizon(keptSeconds())
+        && (mark.newestMillis <= expiryMillis()
+            || mark.endSecond < clocks.horizon(kind.longestKeptSeconds(clocks.retentionSeconds())));
+  }
+
+  /** The sites whose payments are compared with these records. */
+  private int holders() {
+    return kind == IdKind.REDEMPTION && site.topology.isSteward(site.self) ? clocks.others() : 0;
+  }
+
+  /** The sites for whose sake alone records are kept that could otherwise be forgotten. */
+  int keptFor() {
+    int sites = 0;
+    for (int rest = endedSecond > forgottenSecond ? holders() : 0; rest != 0; rest &= rest - 1) {
+      int holder = Integer.numberOfTrailingZeros(rest);
+      sites |= clocks.owedSince(holder) < endedSecond ? 1 << holder : 0;
+    }
+    return sites;
+  }
+
+  /** The record that answers a caller who sends the ID to this site. */
   @Nullable Charge charge(RequestId id) {
-    return charges.get(id.key());
+    Charge charge = charges.get(id.key());
+    if (charge == null) {
+      return null;
+    }
+    boolean ended =
+        id.minted()
+            ? charge.second() < clocks.horizon(keptSeconds()) && expired(id)
+            : charge.second() < clocks.horizon(kind.ownIdSeconds(clocks.retentionSeconds()));
+    return ended || charge.second() < endedSecond ? null : charge;
   }
 
   /** The answer that the ID alone decides, or null if it is new. */
@@ -78,9 +153,9 @@ final class RequestIds {
     if (expired(id)) {
       return Answer.No.EXPIRED;
     }
-    long toleranceSeconds = IdKind.toleranceSeconds(site.topology.retentionSeconds());
-    boolean future = id.minted() && id.mintedMillis() > wallMillis + 1000 * toleranceSeconds;
-    return future ? Answer.No.MINTED_IN_THE_FUTURE : null;
+    long latestMillis =
+        clocks.wallMillis() + 1000 * IdKind.toleranceSeconds(clocks.retentionSeconds());
+    return id.minted() && id.mintedMillis() > latestMillis ? Answer.No.MINTED_IN_THE_FUTURE : null;
   }
 
   /** At its steward an ID replays for any amount that was paid, even one that has since risen. */
@@ -99,32 +174,57 @@ final class RequestIds {
   }
 
   boolean expired(RequestId id) {
-    long horizonMillis = Math.max(forgottenMintedMillis, wallMillis - 1000 * retentionSeconds());
-    return id.minted() && id.mintedMillis() <= horizonMillis;
+    return id.minted()
+        && (id.mintedMillis() <= expiryMillis()
+            || forgottenMintedMillis.contains(id.mintedMillis()));
+  }
+
+  private long expiryMillis() {
+    return Math.max(0, clocks.agreedWallMillis() - 1000 * retentionSeconds());
   }
 
   void remember(RequestId id, long units, int chargedAt) {
-    newestMintedMillis = Math.max(newestMintedMillis, id.mintedMillis());
+    if (id.minted()) {
+      openMark.oldestMillis = Math.min(openMark.oldestMillis, id.mintedMillis());
+      openMark.newestMillis = Math.max(openMark.newestMillis, id.mintedMillis());
+    }
     charges.put(id.key(), new Charge(units, chargedAt, site.nowSecond()));
   }
 
   /**
-   * What a caller's own ID costs across all sites. This lapses before any site's own record does,
-   * so that an ID reused after the retention period is not taken for a duplicate.
+   * What a caller's own ID now costs across all sites. This lapses before any site's own record
+   * does, so that an ID reused after the retention period is not taken for a duplicate.
    */
   @Nullable Charge anywhere(Key id) {
+    return anywhere(id, lapsedSecond());
+  }
+
+  /** The same at a moment when the records before that second had lapsed. */
+  @Nullable Charge anywhere(Key id, long lapsedSecond) {
     Charge first = charges.get(id);
     if (first == null) {
       return null;
     }
     Charge latest = requireNonNullElse(laterCharge(id, first), first);
-    return lapsed(latest) ? null : latest;
+    return latest.second() < lapsedSecond ? null : latest;
   }
 
-  void rememberAnywhere(Key id, long units, int chargedAt) {
+  void rememberAnywhere(Key id, long units, int chargedAt, long lapsedSecond) {
     Charge first = charges.get(id);
-    Key key = first == null || lapsed(first) ? id : laterKey(id);
+    Key key = first == null || first.second() < lapsedSecond ? id : laterKey(id);
     charges.put(key, new Charge(units, chargedAt, site.nowSecond()));
+  }
+
+  /** Keeps the ID's records for another period, if a payment that is on its way repeats them. */
+  void renew(Key id, long lapsedSecond) {
+    if (anywhere(id, lapsedSecond) != null) {
+      Charge first = requireNonNull(charges.get(id));
+      Charge later = laterCharge(id, first);
+      charges.put(id, new Charge(first.units(), first.site(), site.nowSecond()));
+      if (later != null) {
+        charges.put(laterKey(id), new Charge(later.units(), later.site(), site.nowSecond()));
+      }
+    }
   }
 
   /** The site's payment for the ID, if that is known to be {@linkplain Payments void}. */
@@ -173,7 +273,11 @@ final class RequestIds {
   }
 
   private boolean lapsed(Charge charge) {
-    return site.nowSecond() - charge.second() > retentionSeconds();
+    return charge.second() < lapsedSecond();
+  }
+
+  private long lapsedSecond() {
+    return clocks.horizon(retentionSeconds());
   }
 
   private static Key laterKey(Key id) {
@@ -181,13 +285,17 @@ final class RequestIds {
   }
 
   void save(Encoder out) {
-    out.count(newestMintedMillis).count(forgottenMintedMillis);
-    out.all(marks, mark -> out.count(mark.second).count(mark.newestMintedMillis));
+    out.signed(markedWallMillis).count(endedSecond).count(forgottenSecond);
+    openMark.save(out.all(marks, mark -> mark.save(out)));
+    forgottenMintedMillis.save(out);
   }
 
   void load(Decoder in) {
-    newestMintedMillis = in.count();
-    forgottenMintedMillis = in.count();
-    marks.addAll(in.all(() -> new Mark(in.count(), in.count())));
+    markedWallMillis = in.signed();
+    endedSecond = in.count();
+    forgottenSecond = in.count();
+    marks.addAll(in.all(() -> Mark.load(in)));
+    openMark = Mark.load(in);
+    forgottenMintedMillis.load(in);
   }
 }

@@ -1,5 +1,7 @@
 package dev.escrow.core;
 
+import java.util.function.IntPredicate;
+
 /** What the parts of one ledger share: where they are, what time it is, and who can be reached. */
 final class Site {
   private static final long TRACE_MILLIS = 100;
@@ -10,6 +12,7 @@ final class Site {
   final Congestion congestion;
   final Backpressure backpressure;
   final Listings listings;
+  final Clocks clocks;
   final RunningDigest digest;
 
   /** The sum of the entries' elapsed times. It may run slow, but never fast or backwards. */
@@ -30,7 +33,13 @@ final class Site {
   /** When this site last heard of a fence. */
   long fencedMillis;
 
-  Site(Topology topology, int self, Streams streams, Observer observer, RunningDigest digest) {
+  Site(
+      Topology topology,
+      int self,
+      Streams streams,
+      Observer observer,
+      RunningDigest digest,
+      IntPredicate hasOverdueAsk) {
     this.digest = digest;
     this.topology = topology;
     this.self = self;
@@ -39,6 +48,7 @@ final class Site {
     congestion = new Congestion(this);
     backpressure = new Backpressure(this);
     listings = new Listings(this);
+    clocks = new Clocks(this, hasOverdueAsk);
   }
 
   long nowSecond() {
@@ -89,7 +99,7 @@ final class Site {
 
   /** Whether an ID of that moment must still be remembered. */
   boolean isRetained(IdKind kind, long millis) {
-    return (nowMillis - millis) / 1000 <= kind.retentionSeconds(topology.retentionSeconds());
+    return (nowMillis - millis) / 1000 <= kind.retentionSeconds(clocks.retentionSeconds());
   }
 
   void answer(long ticket, Answer answer) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Every answer is right even if each site has its own idea of who is cut off, and streams arrive a
- * record at a time. No unit is made even if retention periods pass meanwhile.
+ * record at a time. The books are exact even if retention periods pass meanwhile.
  */
 class AnyViewsTest {
   private static final int SEEDS = Integer.getInteger("seeds", 12_000);
@@ -106,9 +106,8 @@ class AnyViewsTest {
 
       long left = cost(Request.Purchase.class, _ -> true) - cost(Request.Redeem.class, _ -> true);
       long held = sites.heldEverywhere(ACME);
-      assertThat(held).isLessThanOrEqualTo(left);
+      assertThat(held).isEqualTo(left);
       if (!daysPass) {
-        assertThat(held).isEqualTo(left);
         calls.forEach(this::check);
       }
       if (held > 0) {

@@ -3,12 +3,16 @@ package dev.escrow.core;
 import static dev.escrow.core.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.core.Answer.No;
 import dev.escrow.core.Answer.Yes;
 import dev.escrow.core.Sites.Pending;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The end of the retention period, while something about the ID is still open. */
+/** The end of the retention period, with wrong clocks or while something is still open. */
 class RetentionTest {
   private static final int STEWARD = 0;
   private static final int EAST = 1;
@@ -111,6 +115,120 @@ class RetentionTest {
     }
     assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, false));
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(90);
+  }
+
+  private void pass(int steps, long millis) {
+    for (int step = 0; step < steps; step++) {
+      sites.elapse(millis);
+      sites.runUntilQuiet();
+    }
+  }
+
+  private void setRetentionEverywhere(long seconds) {
+    List.of(STEWARD, EAST, WEST).forEach(site -> sites.setRetention(site, seconds));
+    pass(2, 0);
+  }
+
+  @Test
+  void anOwnIdIsNewSoonAfterAShortPeriod() {
+    buy("first", 100);
+    setRetentionEverywhere(30);
+    sites.settle(EAST, job(5));
+    pass(30, 1_000);
+    assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, true));
+    pass(5, 1_000);
+
+    assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, false));
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(90);
+  }
+
+  @Test
+  void ownIdsAgeWhileTheirSiteIsOff() {
+    buy("first", 100);
+    sites.settle(STEWARD, job(5));
+    pass(1, HOUR);
+    sites.elapseWithout(STEWARD, 60 * 24 * HOUR);
+    sites.runUntilQuiet();
+
+    assertThat(sites.settle(STEWARD, job(5))).isEqualTo(new Yes(5, STEWARD, false));
+    assertThat(
+            sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("first"), 100, STEWARD)))
+        .isEqualTo(new Yes(100, STEWARD, false));
+  }
+
+  @Test
+  void thoseThatASiteChargesAfterItWasOffDoNotAgeWithThem() {
+    buy("first", 100);
+    pass(1, HOUR);
+    sites.elapseWithout(EAST, 60 * 24 * HOUR);
+    assertThat(sites.send(EAST, job(5)).isYes()).isTrue();
+    pass(24, HOUR);
+
+    assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, true));
+  }
+
+  /** Its disks and its clocks are those of a site that restarts with its wall clock far ahead. */
+  @Test
+  @ExpectedToFail(
+      value = "no other site can say how long it was off",
+      withExceptions = AssertionError.class)
+  void ownIdsAgeWhileTheOnlySiteIsOff() {
+    var lone = new Sites(1, 50, new EvenSplit());
+    lone.settle(STEWARD, new Request.Purchase(ACME, "acme", own("first"), 100, STEWARD));
+    lone.settle(STEWARD, job(5));
+    lone.elapseWithout(STEWARD, 60 * 24 * HOUR);
+
+    assertThat(lone.settle(STEWARD, job(5))).isEqualTo(new Yes(5, STEWARD, false));
+  }
+
+  @Test
+  void oneSitesShorterPeriodDropsNoId() {
+    buy("first", 100);
+    sites.settle(EAST, job(5));
+    sites.setRetention(EAST, 8);
+    pass(24, HOUR);
+
+    assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR, HOUR})
+  void aSitesClockErrorOfAnHourChangesNoYesUnderAPeriodOfMinutes(long errorMillis) {
+    buy("first", 100);
+    setRetentionEverywhere(20 * 60);
+    var fresh = new Request.Redeem(ACME, sites.minted("m", EAST), 1);
+    sites.wallMillis += errorMillis;
+
+    assertThat(sites.send(EAST, fresh).answer).isEqualTo(new Yes(1, EAST, false));
+  }
+
+  @Test
+  void anIdFromAFastCallerReplaysUntilItExpiresAndHarmsNoOther() {
+    buy("first", 100);
+    setRetentionEverywhere(20 * 60);
+    var early = new RequestId(Sites.key("early"), EAST, sites.wallMillis + HOUR);
+    assertThat(sites.settle(EAST, new Request.Redeem(ACME, early, 1))).isInstanceOf(Yes.class);
+    pass(60, 60_000);
+
+    assertThat(sites.settle(EAST, new Request.Redeem(ACME, early, 1)))
+        .isEqualTo(new Yes(1, EAST, true));
+    assertThat(sites.settle(EAST, new Request.Redeem(ACME, sites.minted("fresh", EAST), 1)))
+        .isEqualTo(new Yes(1, EAST, false));
+    pass(21, 60_000);
+    assertThat(sites.settle(EAST, new Request.Redeem(ACME, early, 1))).isEqualTo(No.EXPIRED);
+  }
+
+  /** The call is, byte for byte, that of a right clock's ID which has outlived the period. */
+  @Test
+  @ExpectedToFail(
+      value = "nothing tells this ID from one that has expired",
+      withExceptions = AssertionError.class)
+  void aCallersSlowClockChangesNoYesUnderAPeriodOfMinutes() {
+    buy("first", 100);
+    setRetentionEverywhere(20 * 60);
+    var fresh = new RequestId(Sites.key("m"), EAST, sites.wallMillis - HOUR / 2);
+
+    assertThat(sites.settle(EAST, new Request.Redeem(ACME, fresh, 1))).isInstanceOf(Yes.class);
   }
 
   @Test

@@ -176,6 +176,24 @@ final class Sites {
     }
   }
 
+  /** Time passes while this site is off, and it then has a new leader. */
+  void elapseWithout(int off, long millis) {
+    wallMillis += millis;
+    IntStream.range(0, count())
+        .filter(site -> site != off)
+        .forEach(site -> apply(site, millis, List.of(), List.of(), List.of()));
+    elect(off, topology);
+  }
+
+  /** Gives the site a new leader whose cluster file has that retention period. */
+  void setRetention(int site, long seconds) {
+    elect(site, new Topology(topology.sites(), topology.stewards(), topology.rttMillis(), seconds));
+  }
+
+  boolean remembers(int site, Key id) {
+    return shelves.get(site).charges(IdKind.REDEMPTION).get(id) != null;
+  }
+
   void isolate(int lonely) {
     cutOff(1 << lonely);
   }

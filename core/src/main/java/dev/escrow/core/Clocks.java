@@ -1,0 +1,301 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Message.Clock;
+import dev.escrow.core.Message.Dated;
+import dev.escrow.core.Message.Preview;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+
+/**
+ * What the members tell each other of time, by which request IDs end.
+ *
+ * <p>Each site sends the others its {@link Clock} at every <em>step</em>, which is a 64th of the
+ * retention period. They date both of their lanes by it, as so long after that reading. Such a date
+ * is a watermark (Akidau et al., 2013): nothing that follows it happened earlier. No ledger's clock
+ * runs fast, so a date is never too late, however long it was held up and whatever the wall clocks
+ * say. A steward judges a payment by its date, and forgets no ID that a payment may yet repeat.
+ *
+ * <p>A ledger's clock stands still while its site is off. The others' dates then show how old its
+ * IDs have grown meanwhile.
+ */
+final class Clocks {
+  static final int STEPS_PER_RETENTION = 64;
+
+  /** The error of a wall clock that must change no answer. */
+  static final long WALL_ERROR_MILLIS = 60 * 60 * 1000;
+
+  /**
+   * A moment on this ledger's clock, or later.
+   *
+   * @param surelySecond the clock may have lost time from here on, so the moment says nothing of
+   *     the age of later records
+   */
+  private record Date(long second, long surelySecond) {
+    static final Date NONE = new Date(0, 0);
+
+    /** The records before the result were then more than so many seconds old. */
+    long horizon(long ageSeconds) {
+      return Math.min(surelySecond, second - ageSeconds);
+    }
+
+    void encode(Encoder out) {
+      out.count(second).count(surelySecond);
+    }
+
+    static Date decode(Decoder in) {
+      return new Date(in.count(), in.count());
+    }
+  }
+
+  private static final class Peer {
+    /** Until the peer has spoken, it is taken to agree with this site. 0 before it has joined. */
+    long retentionSeconds;
+
+    /** Its wall clock less this ledger's clock. */
+    long wallLeadMillis;
+
+    /** Its latest reading, and when that came. Any of its records shows that its clock was at 0. */
+    long readingMillis;
+
+    long heardMillis = -1;
+
+    /** The date of what comes next in each of its lanes. */
+    final Date[] dates = {Date.NONE, Date.NONE};
+
+    /** The records before this second are known to match nothing more in its bulk lane. */
+    long previewedSecond;
+  }
+
+  private final Site site;
+  private final IntPredicate hasOverdueAsk;
+  private final Peer[] peers = new Peer[Topology.MAX_SITES];
+  private long retentionSeconds;
+  private long toldRetentionSeconds;
+  private long stepMillis;
+
+  /** The clock has lost no time since this reading. */
+  private long steadySinceMillis;
+
+  /** The records before this second are older than this ledger's clock says, by so much. */
+  private long outageSecond;
+
+  private long outageSeconds;
+
+  // These follow from each entry.
+  private long wallMillis;
+  private long agreedWallMillis;
+  private Lane arrivingLane = Lane.URGENT;
+
+  /**
+   * @param hasOverdueAsk whether an attempt has awaited that steward for over a step. The payment
+   *     from its grant must bear the attempt's date
+   */
+  Clocks(Site site, IntPredicate hasOverdueAsk) {
+    this.site = site;
+    this.hasOverdueAsk = hasOverdueAsk;
+    Arrays.setAll(peers, _ -> new Peer());
+    retentionSeconds = site.topology.retentionSeconds();
+  }
+
+  /** The longest of the members' figures, so that no site drops an ID that another still owes. */
+  long retentionSeconds() {
+    return retentionSeconds;
+  }
+
+  long stepSeconds() {
+    return retentionSeconds / STEPS_PER_RETENTION + 1;
+  }
+
+  long wallMillis() {
+    return wallMillis;
+  }
+
+  /**
+   * The median of the members' wall clocks, where that is behind this site's by no more than a
+   * tolerable error. So one fast clock makes no fresh ID look old.
+   */
+  long agreedWallMillis() {
+    return agreedWallMillis;
+  }
+
+  /** A new leader cannot tell how long ago the last entry was, nor can one that was stalled. */
+  void mayHaveLostTime() {
+    steadySinceMillis = site.nowMillis + 1;
+  }
+
+  /** Follows the time of an entry. */
+  void advance(long wallMillis) {
+    this.wallMillis = wallMillis;
+    long own = site.topology.retentionSeconds();
+    long[] walls = new long[Integer.bitCount(others()) + 1];
+    walls[0] = wallMillis;
+    retentionSeconds = own;
+    for (int rest = others(), count = 1; rest != 0; rest &= rest - 1) {
+      Peer peer = peers[Integer.numberOfTrailingZeros(rest)];
+      if (peer.retentionSeconds == 0) {
+        peer.retentionSeconds = own;
+        peer.wallLeadMillis = wallMillis - site.nowMillis;
+      }
+      retentionSeconds = Math.max(retentionSeconds, peer.retentionSeconds);
+      walls[count++] = site.nowMillis + peer.wallLeadMillis;
+    }
+    Arrays.sort(walls);
+    long median = walls[(walls.length - 1) / 2];
+    agreedWallMillis = Math.clamp(median, wallMillis - WALL_ERROR_MILLIS, wallMillis);
+  }
+
+  /**
+   * Tells the others the time if a step has passed. It comes before an entry's requests.
+   *
+   * @param wantsPreviewFrom the sites whose backlog keeps this one from freeing its disks
+   */
+  void tell(int wantsPreviewFrom) {
+    long own = site.topology.retentionSeconds();
+    boolean changed = toldRetentionSeconds != 0 && toldRetentionSeconds != own;
+    toldRetentionSeconds = own;
+    if (changed || site.nowMillis - stepMillis >= 1000 * stepSeconds()) {
+      stepMillis = site.nowMillis;
+      forEachOther(
+          other -> {
+            date(other);
+            if (changed || site.view.up(other)) {
+              sendClock(other, (wantsPreviewFrom >> other & 1) != 0);
+            }
+          });
+    }
+  }
+
+  private void sendClock(int to, boolean wantsPreview) {
+    long own = site.topology.retentionSeconds();
+    site.send(to, new Clock(site.nowMillis, steadySinceMillis, wallMillis, own, wantsPreview));
+  }
+
+  private void date(int to) {
+    Peer peer = peers[to];
+    if (peer.heardMillis >= 0) {
+      var date = new Dated(peer.readingMillis, site.nowMillis - peer.heardMillis);
+      site.streams.send(to, Lane.BULK, date);
+      if (!hasOverdueAsk.test(to)) {
+        site.streams.send(to, Lane.URGENT, date);
+      }
+    }
+  }
+
+  void beginFrame(Frame frame) {
+    arrivingLane = frame.lane();
+    if (peers[frame.from()].heardMillis < 0) {
+      peers[frame.from()].heardMillis = site.nowMillis;
+    }
+  }
+
+  void onClock(int from, Clock clock) {
+    Peer peer = peers[from];
+    if (peer.retentionSeconds != clock.retentionSeconds()) {
+      sendClock(from, false); // It may be as mistaken about this site's figure.
+    }
+    peer.retentionSeconds = clock.retentionSeconds();
+    // If the peer has lost no time since its last reading, that shows whether this was held up.
+    long ageMillis = site.nowMillis - peer.heardMillis - (clock.millis() - peer.readingMillis);
+    boolean heldUp =
+        clock.steadySinceMillis() <= peer.readingMillis && ageMillis > 1000 * stepSeconds();
+    peer.readingMillis = clock.millis();
+    peer.heardMillis = site.nowMillis - (heldUp ? ageMillis : 0);
+    peer.wallLeadMillis = clock.wallMillis() - peer.heardMillis;
+    date(from);
+  }
+
+  void onDated(int from, Dated dated) {
+    Date date = dateOf(dated);
+    peers[from].dates[arrivingLane.ordinal()] = date;
+    long lostSeconds = date.second - site.nowSecond();
+    if (lostSeconds > stepSeconds()
+        && (date.surelySecond > outageSecond || lostSeconds > outageSeconds)) {
+      outageSecond = date.surelySecond;
+      outageSeconds = lostSeconds;
+    }
+  }
+
+  private Date dateOf(Dated dated) {
+    long second = (dated.readingMillis() + dated.elapsedMillis()) / 1000;
+    boolean steady =
+        dated.readingMillis() >= steadySinceMillis && second <= site.nowSecond() + stepSeconds();
+    return new Date(
+        second, steady ? Math.min(second, site.nowSecond()) : dated.readingMillis() / 1000);
+  }
+
+  /** All that waited in the site's bulk lane has been compared with the records of that moment. */
+  void onPreviewed(int from, long millis) {
+    peers[from].previewedSecond = millis / 1000 - retentionSeconds;
+  }
+
+  /** The records before the result are now more than so many seconds old. */
+  long horizon(long ageSeconds) {
+    long second = site.nowSecond() - ageSeconds;
+    return Math.max(second, Math.min(outageSecond, second + outageSeconds));
+  }
+
+  /** The records before the result had lapsed when the site sent what comes next in that lane. */
+  long lapsedFor(int from, Lane lane) {
+    return from == site.self
+        ? horizon(retentionSeconds)
+        : peers[from].dates[lane.ordinal()].horizon(retentionSeconds);
+  }
+
+  /** The same for the message that is being received. */
+  long lapsedForArrival(int from) {
+    return lapsedFor(from, arrivingLane);
+  }
+
+  /** The same for a payment that waits further back in the bulk lane. */
+  long lapsedFor(int from, Preview payment) {
+    return Math.max(lapsedFor(from, Lane.BULK), dateOf(payment.date()).horizon(retentionSeconds));
+  }
+
+  /** No payment that has yet to come from the site can repeat a record before the result. */
+  long owedSince(int holder) {
+    long bulk = Math.max(lapsedFor(holder, Lane.BULK), peers[holder].previewedSecond);
+    return Math.min(bulk, lapsedFor(holder, Lane.URGENT));
+  }
+
+  int others() {
+    return site.topology.roster().members() & ~(1 << site.self);
+  }
+
+  private void forEachOther(IntConsumer action) {
+    for (int rest = others(); rest != 0; rest &= rest - 1) {
+      action.accept(Integer.numberOfTrailingZeros(rest));
+    }
+  }
+
+  void save(Encoder out) {
+    out.count(retentionSeconds).count(toldRetentionSeconds).count(stepMillis);
+    out.count(steadySinceMillis).count(outageSecond).count(outageSeconds);
+    for (int other = 0; other < site.topology.size(); other++) {
+      Peer peer = peers[other];
+      out.count(peer.retentionSeconds).signed(peer.wallLeadMillis).count(peer.readingMillis);
+      out.signed(peer.heardMillis).signed(peer.previewedSecond);
+      Arrays.stream(peer.dates).forEach(date -> date.encode(out));
+    }
+  }
+
+  void load(Decoder in) {
+    retentionSeconds = in.count();
+    toldRetentionSeconds = in.count();
+    stepMillis = in.count();
+    steadySinceMillis = in.count();
+    outageSecond = in.count();
+    outageSeconds = in.count();
+    for (int other = 0; other < site.topology.size(); other++) {
+      Peer peer = peers[other];
+      peer.retentionSeconds = in.count();
+      peer.wallLeadMillis = in.signed();
+      peer.readingMillis = in.count();
+      peer.heardMillis = in.signed();
+      peer.previewedSecond = in.signed();
+      Arrays.setAll(peer.dates, _ -> Date.decode(in));
+    }
+  }
+}

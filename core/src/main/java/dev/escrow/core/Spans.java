@@ -1,0 +1,54 @@
+package dev.escrow.core;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** A set of moments in bounded memory. It may come to hold more than was added, but never less. */
+final class Spans {
+  private static final int MAX_SPANS = 256;
+
+  /** The last moment of each span, by its first. They do not overlap. */
+  private final NavigableMap<Long, Long> lastByFirst = new TreeMap<>();
+
+  boolean contains(long moment) {
+    Map.Entry<Long, Long> span = lastByFirst.floorEntry(moment);
+    return span != null && moment <= span.getValue();
+  }
+
+  void add(long first, long last) {
+    long from = contains(first) ? requireNonNull(lastByFirst.floorKey(first)) : first;
+    Map<Long, Long> overlapped = lastByFirst.subMap(from, true, last, true);
+    long to = overlapped.values().stream().reduce(last, Math::max);
+    overlapped.clear();
+    lastByFirst.put(from, to);
+    if (lastByFirst.size() > MAX_SPANS) {
+      closeNarrowestGap();
+    }
+  }
+
+  private void closeNarrowestGap() {
+    long gapStart = 0;
+    long narrowest = Long.MAX_VALUE;
+    for (long last : lastByFirst.values()) {
+      Long next = lastByFirst.higherKey(last);
+      if (next != null && next - last < narrowest) {
+        gapStart = last;
+        narrowest = next - last;
+      }
+    }
+    add(gapStart, gapStart + narrowest);
+  }
+
+  void save(Encoder out) {
+    out.all(lastByFirst.entrySet(), span -> out.count(span.getKey()).count(span.getValue()));
+  }
+
+  void load(Decoder in) {
+    in.repeat(() -> lastByFirst.put(in.count(), in.count()));
+  }
+}

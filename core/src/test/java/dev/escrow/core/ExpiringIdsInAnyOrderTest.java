@@ -1,0 +1,158 @@
+package dev.escrow.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Own IDs are retried at any site throughout their retention period, and used again long after it.
+ * Meanwhile sites are cut off or switched off for days, lanes stall, disks fill and wall clocks
+ * jump. Each use of an ID must cost exactly once.
+ */
+class ExpiringIdsInAnyOrderTest {
+  private static final int STEWARD = 0;
+  private static final Key ACME = Sites.key("acme");
+  private static final long HOUR = 3_600_000;
+  private static final long BOUGHT = 1L << 50;
+
+  @Test
+  void everyUseOfAnIdCostsOnce() {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 600); seed++) {
+      try {
+        new Game(new SplittableRandom(seed)).play();
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+  }
+
+  /** One use of an ID, with its retries. */
+  private static final class Use {
+    final RequestId id;
+    final long units;
+    final int firstHour;
+
+    /** When every report of it had reached the steward, if they have. */
+    int reportedHour = Integer.MAX_VALUE;
+
+    boolean isFollowed;
+
+    Use(RequestId id, long units, int firstHour) {
+      this.id = id;
+      this.units = units;
+      this.firstHour = firstHour;
+    }
+  }
+
+  private static final class Game {
+    private final SplittableRandom random;
+    private final Sites sites;
+    private final boolean sitesGoOff;
+    private final List<Use> uses = new ArrayList<>();
+    private int hour;
+    private boolean stewardIsFull;
+
+    Game(SplittableRandom random) {
+      this.random = random;
+      sites = new Sites(3 + random.nextInt(2), 50, new EvenSplit());
+      sitesGoOff = random.nextBoolean();
+    }
+
+    void play() {
+      sites.settle(STEWARD, new Request.Purchase(ACME, "acme", Sites.own("order"), BOUGHT, 0));
+      for (int step = 0; step < 300; step++) {
+        act(random.nextInt(sites.count()));
+      }
+      settle();
+
+      long cost = uses.stream().mapToLong(use -> use.units).sum();
+      assertThat(BOUGHT - sites.heldEverywhere(ACME)).isEqualTo(cost);
+    }
+
+    private void act(int site) {
+      switch (random.nextInt(40)) {
+        case 0 -> sites.cutOff(random.nextInt(1 << sites.count()));
+        case 1 -> sites.cutOff(random.nextBoolean() ? 0 : 1 << site);
+        case 2 -> stewardIsFull = !stewardIsFull;
+        case 3 -> sites.reload(site);
+        case 4 -> sites.wallMillis += random.nextLong(-100, 100) * HOUR;
+        case 5 -> interrupt(site);
+        case 6, 7, 8, 9, 10, 11, 12, 13 -> passHours(1 + random.nextInt(8));
+        case 14, 15 -> begin(site, Sites.own("job" + uses.size()));
+        case 16, 17, 18, 19, 20, 21, 22, 23, 24, 25 -> repeat(site);
+        default -> deliver(site, random.nextInt(sites.count()));
+      }
+    }
+
+    private void deliver(int from, int to) {
+      Lane lane = random.nextBoolean() || stewardIsFull ? Lane.URGENT : Lane.BULK;
+      sites.deliver(from, to, lane, random.nextInt(200));
+      sites.confirm(from, to, lane);
+    }
+
+    private void interrupt(int site) {
+      if (sitesGoOff) {
+        int hours = random.nextInt(40);
+        hour += hours;
+        sites.elapseWithout(site, hours * HOUR);
+      } else if (random.nextBoolean()) {
+        settle();
+      }
+    }
+
+    private void passHours(int hours) {
+      boolean flowing = random.nextBoolean();
+      for (int end = hour + hours; hour < end; hour++) {
+        sites.disksFull = stewardIsFull;
+        sites.elapse(HOUR);
+        sites.disksFull = false;
+        if (flowing) {
+          sites.runUntilQuiet(stewardIsFull ? List.of(Lane.URGENT) : Lane.ALL);
+          confirmAll();
+        }
+      }
+    }
+
+    private void confirmAll() {
+      for (int link = 0; link < sites.count() * sites.count(); link++) {
+        for (Lane lane : Lane.ALL) {
+          sites.confirm(link / sites.count(), link % sites.count(), lane);
+        }
+      }
+    }
+
+    private void settle() {
+      sites.heal();
+      sites.runUntilSettled();
+      confirmAll();
+      uses.forEach(use -> use.reportedHour = Math.min(use.reportedHour, hour));
+    }
+
+    private void begin(int site, RequestId id) {
+      uses.add(new Use(id, 1L + random.nextInt(1_000), hour));
+      send(site, uses.getLast());
+    }
+
+    private void repeat(int site) {
+      if (uses.isEmpty()) {
+        return;
+      }
+      Use use = uses.get(Math.max(0, uses.size() - 1 - random.nextInt(6)));
+      if (hour - use.firstHour <= 24) {
+        use.reportedHour = Integer.MAX_VALUE;
+        send(site, use);
+      } else if (!sitesGoOff && !use.isFollowed && hour - 28 > use.reportedHour) {
+        use.isFollowed = true;
+        begin(site, use.id);
+      }
+    }
+
+    private void send(int site, Use use) {
+      assertThat(sites.send(site, new Request.Redeem(ACME, use.id, use.units)).answer)
+          .isInstanceOf(Answer.Yes.class);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+# A retry whose report came late was paid for twice
+
+**How it showed.** A job was charged at one site and retried at another 23 hours later, and a cut of two hours held up the second report. The account paid twice, for good.
+So it did when a steward's disks stayed full for a retention period, and when the steward's `retention_s` was shorter than the other sites'.
+
+**The cause.** The steward compared an ID's record with the time at which a report *arrived*, and forgot records by its own clock and its own figure alone.
+
+**The fix** (`Clocks`). Every 64th of the retention period, a site sends the others a reading of its ledger's clock. They date both of their lanes by it, as "at least so long after that reading".
+No ledger's clock runs fast, so such a date is never too late, and no wall clock has a part in it.
+- The steward judges a payment, or an ask, by its lane's date. So a late retry is returned, and an ID that was used again after its period, even in the middle of a cut, is not.
+- It forgets a record only when every member's dates are a retention period past it. Callers are not answered from the records that are kept only for this.
+- The readings carry each site's `retention_s`, and every site keeps to the longest.
+
+**Full disks would then have been a deadlock.** The steward takes no reports until it has forgotten IDs, and forgets none until it has taken the reports. So it asks for a *preview* of the waiting IDs in the urgent lane,
+stores a fresh copy of the few records that match, and forgets the rest (`Previews`).
+
+**What the random games found in the first version.** A grant that two sites took a day late overwrote the ID's record, and a third payment then counted again. So the urgent lane is not dated past an ask that is still open.
+An attempt that had waited a day for a gift was charged with that day's date; it now ends as `unavailable`. And a reading that was itself held up made all later dates too early.
+
+**Tests.** `LateDuplicatesTest`, `AdmittedLedgerLimitsTest.aRetryWithinTheRetentionPeriod…` and `TightDisksTest.aRetryAtAnotherSite…` failed before. `ExpiringIdsInAnyOrderTest` retries and reuses IDs across cuts,
+outages and full disks, and holds the books to the unit. `AnyViewsTest` now does so too in its games that last for days.
+
+**What it cost.**
+- **Disk and availability.** While any site is cut off or down, a steward's redemption IDs grow without expiring, from the third hour on by default. If its disks fill, it turns new IDs away until the heal, a fence or more space.
+  Any design must keep the own IDs of that time somewhere. Ours keeps the minted ones too, since they share their files. A steward at the last level of shortage takes no messages at all, so it now needs space to be added.
+- Five small messages for each pair of sites and direction in each step, which is 22 minutes by default. The rules' version is 6.
+- A shorter `retention_s` takes effect only once every site has it.

@@ -1,0 +1,13 @@
+# An own ID outlived its period
+
+**How it showed.** The documents say that an own ID is new again at most 15% after the retention period. Under a period of 30 s it still replayed after 57 s. After a site had been off for 60 days, a purchase's ID still replayed.
+
+**The causes.** Own IDs were replayed for as long as they were stored, which includes a margin for the clocks that mint IDs, and under a short period that margin is the whole period. And a ledger's clock stands still while its site is off.
+
+**The fix.** An own ID is replayed for an eighth more than the period, however long it is stored. And the [dates](bug-late-duplicates.md) that other sites put on their lanes show a returning site how long ago its last reading was,
+so the IDs from before that reading age by as much. The wall clock is still not trusted to drop an ID.
+
+**Tests.** `RetentionTest.anOwnIdIsNewSoonAfterAShortPeriod` and `ownIdsAgeWhileTheirSiteIsOff`. It cost nothing beyond those dates.
+
+**What remains.** The time off does not count for the IDs of the last 64th of a period before it, nor until the site has heard from another. If there is no other, or all were off, **no design can do better:**
+the site's disks and clocks are those of one that restarts at once with its wall clock far ahead, which must drop no ID. `RetentionTest.ownIdsAgeWhileTheOnlySiteIsOff` is expected to fail.
