@@ -43,18 +43,18 @@ The price is that under heavy loss a connection is dropped with the messages in 
 
 | | Bound | Beyond it |
 |---|---|---|
-| Connections | 8,192 HTTP; 4,096 gRPC; 4,096 peers | The oldest that has shown no credentials is closed |
+| Connections of strangers, on each port | 2,048, which hold 16 MiB | The address that holds the most loses one |
+| Connections with tokens | 8,192 HTTP and 4,096 gRPC, which hold 32 to 128 MiB on each port | The token that holds the most loses one |
 | HTTP request | 4 KiB line, 8 KiB headers, 4 KiB body | 413, and the connection is closed |
 | Unanswered requests on a connection | 256 | It is not read |
 | Time with no response written | 60 to 120 s | It is closed |
 | gRPC message, and batch | 1 MiB; 32,768 calls | The stream ends |
 | Open calls on a stream | 32,768, and no new batch while its replies go unread | HTTP/2 holds the caller back |
-| Open calls in all | 200,000 | `overloaded` |
-| Health calls, which need no token | 4,096, of 1 KiB | `RESOURCE_EXHAUSTED` |
+| Open calls | 400,000, and half of that for one token | `overloaded` |
+| Health calls, which need no token | 4 on a connection, of 1 KiB | `RESOURCE_EXHAUSTED` |
 | Bytes waiting for one peer | 16 MiB, and 1 s while connecting | Dropped |
 
-A review ran a node out of memory with 900 streams that were never read. Unread replies now share 64 MiB, of which a stream may take only as much as it leaves, or its connection is closed.
-A caller with a valid token can still leave thousands of large messages unfinished; revoke its token.
+Reviews ran a node out of memory in several ways that bounds of single things had missed. So each connection is now weighed as a whole, for [strangers](bug-strangers-hold-too-much.md) and for [tokens](bug-one-token-takes-all.md).
 
 Netty's HTTP decoder keeps reading with auto-read off until it has produced a message, so pausing a connection took a subclass.
 An unknown path is 404 with the code `invalid`, and a lookup with a stray `?` is 400: `not_found` for either would tell a caller that it had not been charged.

@@ -83,5 +83,5 @@ The build runs 2,000 of each (500 for HTTP/2). One run of 25,000 with another se
 health calls need no token, so a stranger could have parked megabytes in each of a thousand unfinished ones. `HealthLimit` closes it.
 
 Its first form allowed 4,096 open health calls in all, so five connections of a stranger's could take them all, and a load balancer would then have called the node dead.
-Now each connection may have four, and `ConnectionLimit` bounds the connections, where the oldest stranger's makes room for a new one. Ending the oldest call instead was only argued:
+Now each connection may have four, and `ConnectionLimit` bounds the connections, where a stranger's makes room for a new one. Ending the oldest call instead was only argued:
 a call may be closed only from its own connection's thread, and an honest `Watch` would be the first to go.

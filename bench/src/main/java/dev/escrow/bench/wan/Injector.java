@@ -48,11 +48,13 @@ public final class Injector implements AutoCloseable {
   }
 
   private Channel listen(NodeId from, NodeId to, Address target) {
+    var limit = new ConnectionLimit(Integer.MAX_VALUE);
     return Sockets.listen(
         Address.loopback(0),
         threads,
-        new ConnectionLimit(Integer.MAX_VALUE),
+        limit,
         dialler -> {
+          limit.trust(dialler.remoteAddress());
           var connection = new Connection(this, from, to, target.resolve(), dialler);
           connections.add(connection);
           connection.open();

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +28,11 @@ import org.jspecify.annotations.Nullable;
  * shed here, before it is fingerprinted.
  */
 public final class Lobby {
-  /** The node sheds load long before this. It bounds what can pile up behind a stalled loop. */
-  private static final int MAX_OPEN_CALLS = 200_000;
+  /**
+   * The node sheds load long before this. It bounds what can pile up behind a stalled loop. One
+   * token may have half of it.
+   */
+  private static final int MAX_OPEN_CALLS = 400_000;
 
   private static final Reply.Problem FULL =
       new Reply.Problem(Code.OVERLOADED, "this node has too many calls open");
@@ -45,7 +47,7 @@ public final class Lobby {
   private final Metrics metrics;
   private final Supplier<View> view;
   private final HotAccounts hotAccounts;
-  private final AtomicInteger openCalls = new AtomicInteger();
+  private final Shares openCalls = new Shares(MAX_OPEN_CALLS);
   private final Map<ScheduledExecutorService, Laps> lapsByThread = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
@@ -96,7 +98,7 @@ public final class Lobby {
   }
 
   public int openCalls() {
-    return openCalls.get();
+    return openCalls.taken();
   }
 
   /** Turns new calls away. Those that are open still get their replies. */
@@ -115,6 +117,10 @@ public final class Lobby {
     private final Tickets tickets = new Tickets();
     private Intake intake = backend.intake(outbox);
     private int offered;
+
+    /** The latest token, against which all of the session's open calls count. */
+    private String token = "";
+
     private long waitedNanos;
 
     // Written on the loop.
@@ -138,7 +144,8 @@ public final class Lobby {
     /** A call that is turned away gets its reply at once, with no flush. */
     public void offer(long tag, Call call, Access access, long arrivedNanos, long deadlineNanos) {
       Reply.Problem objection = access.objection(call);
-      if (objection == null) {
+      if (objection == null && access instanceof Access.Granted grant) {
+        countAgainst(grant.id());
         objection = obstacle(arrivedNanos);
       }
       if (objection != null) {
@@ -151,6 +158,15 @@ public final class Lobby {
       offered++;
     }
 
+    private void countAgainst(String latest) {
+      if (!latest.equals(token)) {
+        int submitted = tickets.open() - offered;
+        openCalls.take(latest, submitted);
+        openCalls.take(token, -submitted);
+        token = latest;
+      }
+    }
+
     private Reply.@Nullable Problem obstacle(long nowNanos) {
       if (closed) {
         return STOPPING;
@@ -158,13 +174,13 @@ public final class Lobby {
       if (laps.isFull(nowNanos) || backlog.turnsAway(waitedNanos, nowNanos)) {
         return BEHIND;
       }
-      return openCalls.get() + offered >= MAX_OPEN_CALLS ? FULL : null;
+      return openCalls.hasRoomFor(token, offered) ? null : FULL;
     }
 
     /** Hands the node all that was offered since the last time. */
     public void submit() {
       if (offered > 0) {
-        openCalls.addAndGet(offered);
+        openCalls.take(token, offered);
         cross(intake::submit);
         intake = backend.intake(outbox);
         offered = 0;
@@ -200,6 +216,11 @@ public final class Lobby {
       return tickets.open();
     }
 
+    /** About how much memory it keeps for its calls. */
+    public long heldBytes() {
+      return tickets.heldBytes();
+    }
+
     private void deliver(IntArrayList answered, List<Reply> replies) {
       try {
         count(answered, replies);
@@ -208,7 +229,7 @@ public final class Lobby {
         }
         listener.flush();
       } finally {
-        openCalls.addAndGet(-replies.size());
+        openCalls.take(token, -replies.size());
       }
     }
 

@@ -11,6 +11,12 @@ import java.util.Arrays;
 final class Tickets {
   private static final Call.Kind[] KINDS = Call.Kind.values();
 
+  /** A ticket's place in each array, and its reply's in the session's lists. */
+  private static final int BYTES_PER_TICKET = 32;
+
+  /** Arrays that a burst has made longer than this are given up once they are empty. */
+  private static final int KEPT_TICKETS = 1_023;
+
   private final IntArrayList free = new IntArrayList();
   private long[] tags = {};
   private long[] arrivedNanos = {};
@@ -37,8 +43,20 @@ final class Tickets {
 
   /** Returns the caller's tag. */
   long handIn(int ticket) {
+    long tag = tags[ticket];
     free.push(ticket);
-    return tags[ticket];
+    if (tags.length > KEPT_TICKETS && open() == 0) {
+      free.clear();
+      free.trim();
+      tags = new long[0];
+      arrivedNanos = new long[0];
+      kinds = new byte[0];
+    }
+    return tag;
+  }
+
+  long heldBytes() {
+    return (long) tags.length * BYTES_PER_TICKET;
   }
 
   int open() {

@@ -1,6 +1,9 @@
 package dev.escrow.server.grpc;
 
+import dev.escrow.api.Code;
 import dev.escrow.api.Messages;
+import dev.escrow.api.Reply;
+import dev.escrow.server.door.Shares;
 import dev.escrow.server.machine.ConnectionLimit;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Guard;
@@ -14,22 +17,35 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerTransportFilter;
 import io.grpc.StatusRuntimeException;
-import java.net.SocketAddress;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
-/** Ends a call that has no valid token before any of its messages is read. */
+/**
+ * Ends a call before any of its messages is read, if it has no valid token or that token has too
+ * many calls open.
+ */
 final class Credentials extends ServerTransportFilter implements ServerInterceptor {
   /** What the call's token is worth at the moment of asking. */
   static final Context.Key<Supplier<Access>> ACCESS = Context.key("access");
 
-  /** Closes the call's connection. */
-  static final Context.Key<Runnable> HANG_UP = Context.key("hang up");
+  /** Adds bytes to what the call's connection is taken to hold. */
+  static final Context.Key<LongConsumer> CHARGE = Context.key("charge");
+
+  /** About what gRPC and HTTP/2 keep on the heap for a call. */
+  private static final int CALL_BYTES = 4 << 10;
 
   private static final Attributes.Key<Guard.Checker> CHECKER = Attributes.Key.create("checker");
+  private static final Reply.Problem TOO_MANY =
+      new Reply.Problem(Code.OVERLOADED, "this token has too many streams and calls open here");
+  private static final Reply.Problem CLOSING =
+      new Reply.Problem(Code.OVERLOADED, "this node is closing the connection to make room");
 
   private final Guard guard;
   private final ConnectionLimit limit;
+  private final Shares calls = new Shares((int) (ConnectionLimit.CALLERS_BYTES / CALL_BYTES));
 
   Credentials(Guard guard, ConnectionLimit limit) {
     this.guard = guard;
@@ -41,22 +57,38 @@ final class Credentials extends ServerTransportFilter implements ServerIntercept
     return connection.toBuilder().set(CHECKER, guard.newChecker()).build();
   }
 
+  /** Counts HTTP/2's streams, since one that gRPC has ended may stay until its caller ends it. */
+  static long objectBytes(Channel socket) {
+    Http2ConnectionHandler http2 = socket.pipeline().get(Http2ConnectionHandler.class);
+    return http2 == null ? 0 : (long) http2.connection().numActiveStreams() * CALL_BYTES;
+  }
+
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     Guard.Checker checker = Objects.requireNonNull(call.getAttributes().get(CHECKER));
     String authorization = headers.get(Messages.AUTHORIZATION);
-    if (checker.check(authorization) instanceof Access.Denied denied) {
-      StatusRuntimeException error = Messages.toError(denied.problem());
-      call.close(error.getStatus(), Objects.requireNonNull(error.getTrailers()));
-      return new ServerCall.Listener<>() {};
+    ConnectionLimit.Place place =
+        limit.placeOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+    if (place == null) {
+      return refuse(call, CLOSING);
     }
-    SocketAddress remote = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
-    limit.trust(remote);
-    Context context =
-        Context.current()
-            .withValues(
-                ACCESS, () -> checker.check(authorization), HANG_UP, () -> limit.hangUp(remote));
-    return Contexts.interceptCall(context, call, headers, next);
+    Supplier<Access> access = () -> checker.check(authorization, place);
+    return switch (access.get()) {
+      case Access.Denied denied -> refuse(call, denied.problem());
+      case Access.Granted grant when !calls.hasRoomFor(grant.id(), 0) -> refuse(call, TOO_MANY);
+      case Access.Granted grant -> {
+        calls.take(grant.id(), 1);
+        Context.current().addListener(_ -> calls.take(grant.id(), -1), Runnable::run);
+        Context context = Context.current().withValues(ACCESS, access, CHARGE, place::charge);
+        yield Contexts.interceptCall(context, call, headers, next);
+      }
+    };
+  }
+
+  private static <Q> ServerCall.Listener<Q> refuse(ServerCall<Q, ?> call, Reply.Problem problem) {
+    StatusRuntimeException error = Messages.toError(problem);
+    call.close(error.getStatus(), Objects.requireNonNull(error.getTrailers()));
+    return new ServerCall.Listener<>() {};
   }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
-import dev.escrow.api.Code;
 import dev.escrow.api.Messages;
 import dev.escrow.api.Reply;
 import dev.escrow.api.v1.Balance;
@@ -31,17 +30,13 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** The service of escrow.proto. Its methods run on the thread of the caller's connection. */
 final class EscrowService extends EscrowGrpc.EscrowImplBase {
-  private static final int MAX_STREAMS = 4_096;
-
   private final Lobby lobby;
   private final EventLoopGroup threads;
   private final Set<Exchange> streams = ConcurrentHashMap.newKeySet();
-  private final AtomicLong unreadBytes = new AtomicLong();
 
   EscrowService(Lobby lobby, EventLoopGroup threads) {
     this.lobby = lobby;
@@ -103,14 +98,11 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
   @Override
   public StreamObserver<CallBatch> exchange(StreamObserver<ReplyBatch> replies) {
     var out = (ServerCallStreamObserver<ReplyBatch>) replies;
-    var unread = new Unread(unreadBytes, Credentials.HANG_UP.get());
-    var stream = new Exchange(lobby, currentThread(), Credentials.ACCESS.get(), unread, out);
-    if (streams.size() < MAX_STREAMS) {
-      streams.add(stream);
-      stream.start(() -> streams.remove(stream));
-    } else {
-      stream.end(new Reply.Problem(Code.OVERLOADED, "this node has too many streams"));
-    }
+    var stream =
+        new Exchange(
+            lobby, currentThread(), Credentials.ACCESS.get(), Credentials.CHARGE.get(), out);
+    streams.add(stream);
+    stream.start(() -> streams.remove(stream));
     return stream;
   }
 

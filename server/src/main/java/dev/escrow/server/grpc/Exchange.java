@@ -1,5 +1,7 @@
 package dev.escrow.server.grpc;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
@@ -15,6 +17,7 @@ import dev.escrow.server.security.Access;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -31,10 +34,11 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private final ScheduledExecutorService thread;
   private final Supplier<Access> access;
   private final ServerCallStreamObserver<ReplyBatch> out;
-  private final Unread unread;
+  private final LongConsumer charge;
   private final Lobby.Session session;
   private final ReplyBatches.Writer replies;
   private long leastAgeNanos = Long.MAX_VALUE;
+  private long chargedBytes;
   private boolean requested;
   private boolean pinged;
   private boolean lastBatchRead;
@@ -44,12 +48,12 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
       Lobby lobby,
       ScheduledExecutorService thread,
       Supplier<Access> access,
-      Unread unread,
+      LongConsumer charge,
       ServerCallStreamObserver<ReplyBatch> out) {
     this.lobby = lobby;
     this.thread = thread;
     this.access = access;
-    this.unread = unread;
+    this.charge = charge;
     this.out = out;
     this.session = lobby.open(thread, this);
     this.replies = new ReplyBatches.Writer(lobby.view().site(), lobby.view().number());
@@ -57,16 +61,14 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
 
   void start(Runnable onEnd) {
     out.disableAutoRequest();
-    out.setOnReadyHandler(
-        () -> {
-          unread.clear();
-          flush();
-        });
+    out.setOnReadyHandler(this::flush);
+    var reviews = thread.scheduleWithFixedDelay(this::endIfTokenHasLapsed, 1, 1, SECONDS);
     Runnable closed =
         () -> {
           ended = true;
           session.hangUp();
-          unread.clear();
+          reviews.cancel(false);
+          chargeInAll(0);
           onEnd.run();
         };
     out.setOnCloseHandler(closed);
@@ -75,7 +77,18 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     flush();
   }
 
-  void end(Reply.Problem problem) {
+  private void endIfTokenHasLapsed() {
+    if (access.get() instanceof Access.Denied denied) {
+      end(denied.problem());
+    }
+  }
+
+  private void chargeInAll(long bytes) {
+    charge.accept(bytes - chargedBytes);
+    chargedBytes = bytes;
+  }
+
+  private void end(Reply.Problem problem) {
     if (!ended) {
       ended = true;
       out.onError(Messages.toError(problem));
@@ -168,7 +181,11 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     if (replies.size() > 0) {
       send();
     }
-    if (ended || pinged) {
+    if (ended) {
+      return;
+    }
+    chargeInAll(session.heldBytes());
+    if (pinged) {
       return;
     }
     if (lastBatchRead && session.openCalls() == 0) {
@@ -186,9 +203,6 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
         replies.take(view.status().leader(), view.ready(), lobby.nanos(), session.behind());
     if (!ended) {
       out.onNext(batch);
-      if (!out.isReady()) {
-        unread.add(batch.getSerializedSize());
-      }
     }
   }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The gRPC port: the Escrow service and reflection for those with a token, and health for all. */
 public final class GrpcDoor {
-  private static final int MAX_CONNECTIONS = 4_096;
+  private static final int MAX_CONNECTIONS = 6_144;
   private static final int MAX_CALLS_PER_CONNECTION = 1_024;
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
@@ -40,7 +40,7 @@ public final class GrpcDoor {
     TRANSPORT_LOG.setLevel(Level.SEVERE);
     this.lobby = lobby;
     this.service = new EscrowService(lobby, threads);
-    var limit = new ConnectionLimit(MAX_CONNECTIONS);
+    var limit = new ConnectionLimit(MAX_CONNECTIONS, Credentials::objectBytes);
     var credentials = new Credentials(lobby.guard(), limit);
     var healthLimit = new HealthLimit();
     server =

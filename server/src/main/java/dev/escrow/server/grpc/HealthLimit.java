@@ -21,6 +21,8 @@ import java.util.concurrent.Semaphore;
 final class HealthLimit extends ServerTransportFilter implements ServerInterceptor {
   private static final int MAX_CALLS_PER_CONNECTION = 4;
   private static final int MAX_REQUEST_BYTES = 1_024;
+  private static final Metadata.Key<String> ENCODING =
+      Metadata.Key.of("grpc-encoding", Metadata.ASCII_STRING_MARSHALLER);
   private static final Attributes.Key<Semaphore> ROOM = Attributes.Key.create("health calls");
 
   @Override
@@ -31,6 +33,14 @@ final class HealthLimit extends ServerTransportFilter implements ServerIntercept
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    String encoding = headers.get(ENCODING);
+    if (encoding != null && !encoding.equals("identity")) {
+      // A short message could expand to a long name, which a watch keeps.
+      call.close(
+          Status.UNIMPLEMENTED.withDescription("a health call cannot be compressed"),
+          new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
     Semaphore room = Objects.requireNonNull(call.getAttributes().get(ROOM));
     if (!room.tryAcquire()) {
       call.close(

@@ -7,6 +7,7 @@ import dev.escrow.server.door.View;
 import dev.escrow.server.http.Router.Errand;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
 /** The requests with which an operator deals with a lost site or node. */
 final class Errands {
   private static final Logger LOG = LoggerFactory.getLogger(Errands.class);
+
+  /** A page of a survey names some thousands of accounts. */
+  private static final int PAGE_BYTES = 1 << 20;
 
   private Errands() {}
 
@@ -78,13 +82,21 @@ final class Errands {
 
   /** The query is empty, or {@code from=N}. */
   static Errand survey(@Nullable String site, String query) {
-    return (orders, respond) -> {
-      Orders.Survey survey = null;
-      if (query.matches("(from=[0-9]{1,18})?")) {
-        long from = query.isEmpty() ? 0 : Long.parseLong(query.substring("from=".length()));
-        survey = site == null ? orders.writtenOff(from) : orders.lastHeldAt(site, from);
+    return new Errand() {
+      @Override
+      public void run(Orders orders, Consumer<Supplier<FullHttpResponse>> respond) {
+        Orders.Survey survey = null;
+        if (query.matches("(from=[0-9]{1,18})?")) {
+          long from = query.isEmpty() ? 0 : Long.parseLong(query.substring("from=".length()));
+          survey = site == null ? orders.writtenOff(from) : orders.lastHeldAt(site, from);
+        }
+        respond.accept(surveyed(survey));
       }
-      respond.accept(surveyed(survey));
+
+      @Override
+      public int answerBytes() {
+        return PAGE_BYTES;
+      }
     };
   }
 

@@ -17,6 +17,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundInvoker;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
@@ -33,6 +34,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
@@ -53,6 +55,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private static final int MAX_PIPELINED = 256;
   static final int PATIENCE_SECONDS = 60;
   private static final int MAX_BODY_BYTES = 4 << 10;
+  private static final int TURN_BYTES = 256;
+
+  /** A header of four bytes takes over a hundred on the heap. */
+  private static final int HEAP_BYTES_PER_BYTE = 32;
+
   private static final AsciiString PREFER = AsciiString.cached("prefer");
 
   /** A request's place in the line of responses. */
@@ -61,6 +68,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     boolean keepAlive;
     boolean headOnly;
     boolean purchase;
+    int answerBytes;
     @Nullable String reader;
     @Nullable Supplier<FullHttpResponse> response;
   }
@@ -68,7 +76,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private final Channel socket;
   private final Lobby lobby;
   private final Router router;
-  private final ConnectionLimit limit;
+  private final ConnectionLimit.@Nullable Place place;
   private final Lobby.Session session;
   private final Guard.Checker checker;
   private final ArrayDeque<Turn> line = new ArrayDeque<>();
@@ -76,7 +84,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private @Nullable HttpRequest request;
   private int nextTag;
-  private boolean trusted;
+  private long unfinishedBytes;
+  private long answerBytes;
   private boolean paused;
   private boolean ending;
   private boolean flushing;
@@ -86,7 +95,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     this.socket = socket;
     this.lobby = lobby;
     this.router = new Router(lobby);
-    this.limit = limit;
+    this.place = limit.placeOf(socket.remoteAddress());
     this.session = lobby.open(socket.eventLoop(), this);
     this.checker = lobby.guard().newChecker();
   }
@@ -101,6 +110,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
                 connection::closeIfStalled, PATIENCE_SECONDS, PATIENCE_SECONDS, SECONDS);
     socket.closeFuture().addListener(closed -> check.cancel(false));
     socket.closeFuture().addListener(closed -> connection.session.hangUp());
+  }
+
+  /** About what the socket's requests take on the heap, from their first byte to their answers. */
+  static long objectBytes(Channel socket) {
+    HttpConnection connection = socket.pipeline().get(HttpConnection.class);
+    return connection == null
+        ? 0
+        : connection.unfinishedBytes * HEAP_BYTES_PER_BYTE
+            + (long) connection.line.size() * TURN_BYTES
+            + connection.answerBytes;
   }
 
   @Override
@@ -142,23 +161,32 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   private void take(HttpRequest head) {
+    request = null;
+    unfinishedBytes = 0;
     var turn = new Turn();
     turn.version = head.protocolVersion();
     turn.keepAlive = HttpUtil.isKeepAlive(head);
     turn.headOnly = head.method().equals(HttpMethod.HEAD);
     turn.reader = Console.reader(head, lobby);
     enqueue(turn);
-    Access access = checker.check(head.headers().get(HttpHeaderNames.AUTHORIZATION));
-    if (!trusted && access instanceof Access.Granted) {
-      trusted = true;
-      limit.trust(socket.remoteAddress());
-    }
+    String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+    Access access =
+        place == null ? checker.check(authorization) : checker.check(authorization, place);
     int tag = nextTag;
     nextTag = (nextTag + 1) % MAX_PIPELINED;
     switch (router.route(head, body.toByteArray(), access)) {
       case Router.Page page -> turn.response = page.response();
-      case Router.Errand errand ->
-          lobby.order(orders -> errand.run(orders, response -> respondLater(turn, response)));
+      case Router.Errand errand -> {
+        turn.answerBytes = errand.answerBytes();
+        answerBytes += turn.answerBytes;
+        lobby.order(
+            orders -> {
+              // Answers must not pile up for a connection that was closed for holding too much.
+              if (errand.answerBytes() == 0 || socket.isActive()) {
+                errand.run(orders, response -> respondLater(turn, response));
+              }
+            });
+      }
       case Router.ToNode(Call call) -> {
         turn.purchase = call.kind() == Call.Kind.PURCHASE;
         turnByTag[tag] = turn;
@@ -239,14 +267,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       response.content().clear();
     }
     socket.write(response, socket.voidPromise());
+    answerBytes -= turn.answerBytes;
     answeredLately = true;
   }
 
   private void resume() {
     if (paused && line.size() < MAX_PIPELINED && socket.isActive()) {
       paused = false;
-      socket.config().setAutoRead(true);
-      socket.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
+      // The decoder is woken from behind TLS, which would swallow an empty buffer.
+      ChannelHandlerContext tls = socket.pipeline().context(SslHandler.class);
+      ChannelInboundInvoker source = tls == null ? socket.pipeline() : tls;
+      source.fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
+      socket.config().setAutoRead(!paused);
     }
   }
 
@@ -294,7 +326,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       if (ending) {
         in.skipBytes(in.readableBytes());
       } else if (!paused) {
+        int before = in.readableBytes();
         super.decode(context, in, out);
+        unfinishedBytes += before - in.readableBytes();
       }
     }
 

@@ -16,12 +16,12 @@ import org.slf4j.LoggerFactory;
 /** The HTTP port. It closes with its threads. */
 public final class HttpDoor {
   private static final Logger LOG = LoggerFactory.getLogger(HttpDoor.class);
-  private static final int MAX_CONNECTIONS = 8_192;
+  private static final int MAX_CONNECTIONS = 10_240;
 
   private HttpDoor() {}
 
   public static void open(Address address, Lobby lobby, @Nullable Tls tls, EventLoopGroup threads) {
-    var limit = new ConnectionLimit(MAX_CONNECTIONS);
+    var limit = new ConnectionLimit(MAX_CONNECTIONS, HttpConnection::objectBytes);
     Sockets.listen(
         address,
         threads,

@@ -48,6 +48,11 @@ final class Router {
   /** The node's {@link Orders}, on its loop. */
   non-sealed interface Errand extends Route {
     void run(Orders orders, Consumer<Supplier<FullHttpResponse>> respond);
+
+    /** The most memory that its answer takes until it is sent, if that is worth counting. */
+    default int answerBytes() {
+      return 0;
+    }
   }
 
   private final Lobby lobby;

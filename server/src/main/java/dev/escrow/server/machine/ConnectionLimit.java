@@ -1,64 +1,246 @@
 package dev.escrow.server.machine;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
+import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the connections to one port. When it is full, the oldest that has shown no credentials
- * makes room, so strangers who hold sockets open cannot lock anyone out.
+ * Bounds the connections to one port, and the memory that they make the node hold.
+ *
+ * <p>Strangers share one {@link Pool}, in which each network address is a holder. Callers who have
+ * shown a token share another, in which each token is. When a pool is over its bounds, whoever
+ * holds the most of it loses a connection. So neither strangers nor one token can lock others out.
+ *
+ * <p>Each connection has an allocator of its own. Every buffer that TLS, HTTP or gRPC keeps for it
+ * is therefore counted, whatever the reason for keeping it.
  */
 @ChannelHandler.Sharable
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
+  /** What the connections of all callers with tokens may hold together. */
+  public static final long CALLERS_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 16, 32 << 20, 128 << 20);
+
+  private static final long STRANGERS_BYTES = 16 << 20;
+  private static final int MAX_STRANGERS = 2_048;
+
+  /** Time for a caller whose token has lapsed to hear so, and to show another. */
+  private static final int GRACE_SECONDS = 5;
+
+  /** How many connections may be waiting for their threads to admit or to close them. */
+  private static final int MAX_IN_PASSING = 1_024;
+
   private final int limit;
-  private final SequencedMap<SocketAddress, Channel> strangers = new LinkedHashMap<>();
-  private final Map<SocketAddress, Channel> open = new HashMap<>();
+  private final ToLongFunction<Channel> objectBytes;
+  private final Pool<Place> strangers = new Pool<>();
+  private final Pool<Place> callers = new Pool<>();
+  private final Map<SocketAddress, Place> open = new HashMap<>();
+  private final AtomicInteger sockets = new AtomicInteger();
 
+  /** Callers with tokens leave some of the connections to strangers, as which all callers begin. */
   public ConnectionLimit(int limit) {
+    this(limit, _ -> 0);
+  }
+
+  /** Also takes an estimate of what a connection holds on the heap, apart from its buffers. */
+  public ConnectionLimit(int limit, ToLongFunction<Channel> objectBytes) {
     this.limit = limit;
+    this.objectBytes = objectBytes;
   }
 
-  /** The connection from this address has shown its right to be here. */
-  public synchronized void trust(@Nullable SocketAddress remote) {
-    strangers.remove(remote);
+  /** The place of the connection from this address, unless it has closed. */
+  public synchronized @Nullable Place placeOf(@Nullable SocketAddress remote) {
+    return open.get(remote);
   }
 
-  /** Closes the socket itself, since the protocol's own farewell would wait to be read. */
-  public synchronized void hangUp(@Nullable SocketAddress remote) {
-    Channel connection = open.get(remote);
-    if (connection != null) {
-      connection.eventLoop().execute(() -> connection.pipeline().firstContext().close());
+  /** The connection from this address is a peer's, and is neither weighed nor closed from here. */
+  public void trust(@Nullable SocketAddress remote) {
+    Place place = placeOf(remote);
+    if (place != null) {
+      place.exempt();
     }
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     var connection = (Channel) accepted;
-    SocketAddress remote = connection.remoteAddress();
-    Channel surplus = admit(remote, connection);
-    connection.closeFuture().addListener(closed -> forget(remote, connection));
-    context.fireChannelRead(connection);
-    if (surplus != null) {
-      surplus.eventLoop().execute(surplus::close);
+    if (sockets.get() - MAX_IN_PASSING >= limit) {
+      connection.unsafe().closeForcibly();
+      return;
     }
+    sockets.incrementAndGet();
+    connection.closeFuture().addListener(_ -> sockets.decrementAndGet());
+    connection.pipeline().addFirst(new Place(connection));
+    context.fireChannelRead(connection);
   }
 
-  private synchronized @Nullable Channel admit(SocketAddress remote, Channel connection) {
-    strangers.put(remote, connection);
-    open.put(remote, connection);
-    return open.size() > limit ? strangers.pollFirstEntry().getValue() : null;
+  private void makeRoom() {
+    int mostCallers = limit - Math.min(MAX_STRANGERS, limit / 2);
+    callers.shed(mostCallers, CALLERS_BYTES).forEach(Place::hangUp);
+    int mostStrangers = Math.min(MAX_STRANGERS, limit - open.size() + strangers.size());
+    strangers.shed(Math.max(mostStrangers, 1), STRANGERS_BYTES).forEach(Place::hangUp);
   }
 
-  private synchronized void forget(SocketAddress remote, Channel connection) {
-    strangers.remove(remote, connection);
-    open.remove(remote, connection);
+  /** One connection's standing, for use on its thread. It lies next to the socket. */
+  public final class Place extends ChannelDuplexHandler {
+    private final Channel socket;
+    private final SocketAddress remote;
+    private final Object address;
+    private final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(true);
+    private long chargedBytes;
+    private long weighedBytes;
+    private @Nullable String token;
+    private @Nullable BooleanSupplier tokenIsGood;
+    private int lapsedSeconds;
+
+    /** Null once the connection is exempt or on its way out. Guarded by the limit. */
+    private @Nullable Pool<Place> pool;
+
+    private Place(Channel socket) {
+      this.socket = socket;
+      remote = socket.remoteAddress();
+      address = remote instanceof InetSocketAddress internet ? internet.getAddress() : this;
+    }
+
+    /** Adds to what the connection is taken to hold on the heap, or takes from it. */
+    public void charge(long bytes) {
+      chargedBytes += bytes;
+    }
+
+    /**
+     * Counts the connection as this token's. Once the token is no longer good, the connection is a
+     * stranger's again, and is soon closed unless it shows another.
+     */
+    public void show(String tokenId, BooleanSupplier isGood) {
+      tokenIsGood = isGood;
+      lapsedSeconds = 0;
+      if (!tokenId.equals(token)) {
+        token = tokenId;
+        moveTo(callers, tokenId);
+      }
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      socket.config().setAllocator(buffers);
+      synchronized (ConnectionLimit.this) {
+        open.put(remote, this);
+        pool = strangers;
+        moveTo(strangers, address);
+      }
+      var reviews = socket.eventLoop().scheduleWithFixedDelay(this::review, 1, 1, SECONDS);
+      socket
+          .closeFuture()
+          .addListener(
+              _ -> {
+                reviews.cancel(false);
+                forget();
+              });
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      context.fireChannelRead(bytes);
+      weigh();
+    }
+
+    @Override
+    public void flush(ChannelHandlerContext context) {
+      context.flush();
+      weigh();
+    }
+
+    private void review() {
+      weigh();
+      if (tokenIsGood == null || tokenIsGood.getAsBoolean()) {
+        return;
+      }
+      if (token != null) {
+        token = null;
+        moveTo(strangers, address);
+      } else if (++lapsedSeconds >= GRACE_SECONDS) {
+        closeSocket();
+      }
+    }
+
+    private void weigh() {
+      ChannelOutboundBuffer unsent = socket.unsafe().outboundBuffer();
+      long bytes =
+          buffers.metric().usedDirectMemory()
+              + buffers.metric().usedHeapMemory()
+              + (unsent == null ? 0 : unsent.totalPendingWriteBytes())
+              + objectBytes.applyAsLong(socket)
+              + chargedBytes;
+      if (bytes != weighedBytes) {
+        weighedBytes = bytes;
+        synchronized (ConnectionLimit.this) {
+          if (pool != null) {
+            pool.weigh(this, bytes);
+            makeRoom();
+          }
+        }
+      }
+    }
+
+    private void moveTo(Pool<Place> next, Object holder) {
+      synchronized (ConnectionLimit.this) {
+        if (pool != null) {
+          pool.remove(this);
+          pool = next;
+          next.add(this, holder, weighedBytes);
+          makeRoom();
+        }
+      }
+    }
+
+    private void exempt() {
+      leavePool();
+      socket.config().setAllocator(ByteBufAllocator.DEFAULT);
+    }
+
+    private void leavePool() {
+      synchronized (ConnectionLimit.this) {
+        if (pool != null) {
+          pool.remove(this);
+          pool = null;
+        }
+      }
+    }
+
+    private void forget() {
+      synchronized (ConnectionLimit.this) {
+        leavePool();
+        open.remove(remote, this);
+      }
+    }
+
+    /** From any thread. */
+    private void hangUp() {
+      forget();
+      socket.eventLoop().execute(this::closeSocket);
+    }
+
+    /** The protocol's own farewell would wait for open calls, and to be read. */
+    private void closeSocket() {
+      ChannelHandlerContext own = socket.pipeline().context(this);
+      if (own != null) {
+        own.close();
+      }
+    }
   }
 }

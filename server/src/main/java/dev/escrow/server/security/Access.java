@@ -3,6 +3,7 @@ package dev.escrow.server.security;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.server.config.SecretFiles;
 import java.time.Instant;
 import java.util.EnumSet;
 import java.util.Locale;
@@ -45,16 +46,19 @@ public sealed interface Access {
   /**
    * A valid token.
    *
+   * @param id its {@code jti}
    * @param accounts the only accounts that it is good for, or null for all
    * @param start when it becomes good, which is its {@code nbf}
    */
-  record Granted(Set<Role> roles, @Nullable Set<String> accounts, Instant start, Instant expiry)
+  record Granted(
+      String id, Set<Role> roles, @Nullable Set<String> accounts, Instant start, Instant expiry)
       implements Access {
-    public static final Granted EVERYTHING = new Granted(EnumSet.of(Role.ADMIN), null, Instant.MAX);
+    public static final Granted EVERYTHING =
+        new Granted("", EnumSet.of(Role.ADMIN), null, Instant.MIN, Instant.MAX);
 
-    /** A token that is good at once, whatever the clock of the node that checks it. */
+    /** A new token that is good at once, whatever the clock of the node that checks it. */
     public Granted(Set<Role> roles, @Nullable Set<String> accounts, Instant expiry) {
-      this(roles, accounts, Instant.MIN, expiry);
+      this(SecretFiles.randomHex(8), roles, accounts, Instant.MIN, expiry);
     }
 
     @Override

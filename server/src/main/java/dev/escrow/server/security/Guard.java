@@ -1,6 +1,7 @@
 package dev.escrow.server.security;
 
 import dev.escrow.server.config.SetupException;
+import dev.escrow.server.machine.ConnectionLimit;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -71,6 +72,15 @@ public final class Guard {
     private Access lastAccess = MISSING;
 
     private Checker() {}
+
+    /** If the token is good, the connection counts as that token's for as long as it stays so. */
+    public Access check(@Nullable String authorization, ConnectionLimit.Place place) {
+      Access access = check(authorization);
+      if (access instanceof Access.Granted grant) {
+        place.show(grant.id(), () -> check(authorization) instanceof Access.Granted);
+      }
+      return access;
+    }
 
     @SuppressWarnings("ReferenceEquality") // A reload that changes nothing keeps the old object.
     public Access check(@Nullable String authorization) {

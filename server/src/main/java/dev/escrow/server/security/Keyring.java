@@ -98,7 +98,7 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
     JWTCreator.Builder token =
         JWT.create()
             .withKeyId(key.id())
-            .withJWTId(SecretFiles.randomHex(8))
+            .withJWTId(grant.id())
             .withClaim("roles", grant.roles().stream().sorted().map(Role::text).toList())
             .withExpiresAt(grant.expiry());
     if (grant.start().isAfter(Instant.MIN)) {
@@ -138,6 +138,7 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
     roles.removeIf(role -> !named.contains(role.text()));
     Claim accounts = token.getClaim("accounts");
     return new Access.Granted(
+        token.getId(),
         roles,
         accounts.isMissing() ? null : Set.copyOf(accounts.asList(String.class)),
         requireNonNullElse(token.getNotBeforeAsInstant(), Instant.MIN),

@@ -1,0 +1,19 @@
+# A caller with no token could kill a node, or lock others out
+
+**How it showed.** With TLS on, 428 KiB of compressed health calls ran a node out of heap. So did one connection that reset its calls and never read.
+Health watches kept 8,402 files open against a limit of 4,096, and a caller with a token was then refused. Pipelined HTTP under TLS hung after 256 requests, and its unread bytes grew without bound.
+
+**Cause.** Each known way of holding memory had a bound of its own, and nothing bounded the sum. A surplus connection was closed through gRPC, which waits for open calls for ever.
+A paused HTTP decoder was woken with an empty buffer, which TLS swallowed.
+
+**Fix.** `ConnectionLimit` gives each connection, on all three ports, an allocator of its own, and weighs it after each read and flush: its buffers, its unsent bytes, and an estimate of its objects
+(HTTP/2 streams, unfinished headers, unanswered requests). A port's strangers share 2,048 connections and 16 MiB. Beyond either, the network address that holds the most
+loses a connection, which is closed at the socket. A health call cannot be compressed, and the decoder is woken from behind TLS.
+
+**Tests.** `GreedyCallersTest`, `ConnectionLimitTest` and `ExposedDoorsTest`.
+
+**Cost.** Callers' buffers no longer come from a pool; the effect on speed was not measured. Of more than 2,048 connections that are all still without a token, the oldest are closed.
+Objects are estimated, so the heap can hold a few times the figure that is counted, and TLS keeps some tens of kilobytes for each connection outside it.
+
+**Rerun** on real nodes with TLS. 600 connections of compressed health calls left the node ready. The connection that never read was closed after 474,000 calls.
+8,300 connections with watches left 2,150 files open, and a caller with a token was served. All 260 and 300 pipelined requests were answered. 90 s of pipelining on eight connections took resident memory from 234 to 312 MB, where it had reached 989.

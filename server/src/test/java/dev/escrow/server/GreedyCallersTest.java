@@ -1,0 +1,171 @@
+package dev.escrow.server;
+
+import static dev.escrow.server.Clusters.await;
+import static java.util.Collections.nCopies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.server.security.Role;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whatever strangers or one token do, the node holds only so much for them, and serves others. */
+class GreedyCallersTest {
+  private static final String BALANCE = "escrow.v1.Escrow/GetBalance";
+  private static final String EXCHANGE = "escrow.v1.Escrow/Exchange";
+
+  private final TestServer server;
+  private final String greedy;
+  private final TestStream bystander;
+  private final List<AutoCloseable> connections = new ArrayList<>();
+
+  GreedyCallersTest(@TempDir Path folder) throws IOException {
+    server = TestServer.plain(folder);
+    greedy = server.token(Role.READ);
+    bystander = new TestStream(server.grpc(server.admin));
+    await("its greeting", () -> !bystander.batches.isEmpty());
+  }
+
+  @AfterEach
+  void othersAreStillServed() throws Exception {
+    try (server;
+        var http = server.http()) {
+      assertThat(bystander.ask(Call.balance("acme"))).isInstanceOf(Reply.Balance.class);
+      assertThat(new TestStream(server.grpc(server.admin)).ask(Call.balance("acme")))
+          .isInstanceOf(Reply.Balance.class);
+      assertThat(http.get("/v1/accounts/acme").status()).isEqualTo(200);
+    } finally {
+      for (AutoCloseable connection : connections) {
+        connection.close();
+      }
+    }
+  }
+
+  @Test
+  void aStrangerWhoResetsCallsAndNeverReadsIsHungUpOn() throws Exception {
+    RawGrpc stranger = connect();
+    List<Integer> refused = new ArrayList<>();
+    await(
+        "it is hung up on",
+        () -> {
+          refused.forEach(stranger::reset);
+          refused.clear();
+          // The refusal names the method, and each differs so that HPACK cannot shorten it.
+          for (int call = 0; call < 200; call++) {
+            refused.add(stranger.open("no/" + System.nanoTime() + "~".repeat(2_000), ""));
+          }
+          return !stranger.flush();
+        });
+  }
+
+  @Test
+  void strangersCannotKeepRefusedCallsOpen() throws Exception {
+    List<RawGrpc> strangers = new ArrayList<>();
+    for (int connection = 0; connection < 8; connection++) {
+      RawGrpc stranger = connect();
+      strangers.add(stranger);
+      for (int call = 0; call < 1_000; call++) {
+        stranger.open(BALANCE, "");
+      }
+      stranger.flush();
+    }
+    await("half are hung up on", () -> strangers.stream().filter(RawGrpc::isClosed).count() >= 4);
+  }
+
+  @Test
+  void strangersCannotKeepManyUnfinishedHttpRequests() throws Exception {
+    List<RawHttp> strangers = new ArrayList<>();
+    for (int connection = 0; connection < 100; connection++) {
+      RawHttp stranger = server.http();
+      connections.add(stranger);
+      strangers.add(stranger);
+      stranger.send("GET /livez HTTP/1.1\r\n" + "a:b\r\n".repeat(2_000));
+    }
+    await("some are hung up on", () -> strangers.stream().anyMatch(GreedyCallersTest::isClosed));
+  }
+
+  @Test
+  void aTokenThatLeavesMessagesUnfinishedIsHungUpOn() throws Exception {
+    RawGrpc caller = connect();
+    for (int call = 0; call < 1_000 && caller.flush(); call++) {
+      caller.begin(caller.open(BALANCE, greedy), 400_000);
+    }
+    await("it is hung up on", caller::isClosed);
+  }
+
+  @Test
+  void oneTokenCannotTakeEveryStream() throws Exception {
+    for (int connection = 0; connection < 17; connection++) {
+      RawGrpc caller = connect();
+      for (int call = 0; call < 1_000; call++) {
+        caller.open(EXCHANGE, greedy);
+      }
+      caller.flush();
+    }
+    await("it gets no more", () -> endOfAStreamWith(greedy).equals("overloaded"));
+  }
+
+  @Test
+  void oneTokenCannotTakeEveryOpenCall() throws Exception {
+    List<TestStream> streams = new ArrayList<>();
+    for (int stream = 0; stream < 7; stream++) {
+      streams.add(new TestStream(server.grpc(greedy)));
+      streams.getLast().send(nCopies(30_000, Call.balance("held")));
+      int sent = 30_000 * streams.size();
+      await("all are in", () -> server.node.seen.size() + streams.getLast().replies.size() == sent);
+    }
+    assertThat(streams.getLast().replies.values())
+        .isNotEmpty()
+        .allMatch(reply -> reply instanceof Reply.Problem no && no.code() == Code.OVERLOADED);
+  }
+
+  @Test
+  void aRevokedTokenLosesItsConnections() throws Exception {
+    RawGrpc grpc = connect();
+    grpc.begin(grpc.open(BALANCE, greedy), 10);
+    grpc.flush();
+    RawHttp http = server.http();
+    connections.add(http);
+    http.token = greedy;
+    assertThat(http.get("/v1/accounts/acme").status()).isEqualTo(200);
+
+    server.keyring.revoking(greedy).write(server.keys);
+
+    await("both are closed", () -> grpc.isClosed() && isClosed(http));
+  }
+
+  private String endOfAStreamWith(String token) {
+    try {
+      var stream = new TestStream(server.grpc(token));
+      await("it opens or ends", () -> !stream.batches.isEmpty() || stream.end.isDone());
+      stream.out.onCompleted();
+      return stream.end.join();
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private RawGrpc connect() throws IOException {
+    var connection = new RawGrpc(server.member.grpc());
+    connections.add(connection);
+    return connection;
+  }
+
+  private static boolean isClosed(RawHttp http) {
+    try {
+      http.socket.setSoTimeout(1);
+      var _ = http.rest();
+      return true;
+    } catch (IOException e) {
+      return !(e instanceof SocketTimeoutException);
+    }
+  }
+}
