@@ -215,7 +215,6 @@ final class Census {
   }
 
   private boolean closeMoreBooks() {
-    losses.beginClosing();
     boolean allClosed = sweep(closing);
     if (allClosed) {
       estates.bequests.endRestating();

@@ -49,6 +49,7 @@ final class Claims {
   private final Payments payments;
   private final Map<Key, Claim> byId = new LinkedHashMap<>();
   private final Map<Asker, Claim> byAsker = new HashMap<>();
+  private final Map<Key, Long> untallied = new HashMap<>();
   private final LooseGrants loose = new LooseGrants();
   private final Quota waiting = new Quota(SHARED_WAITING);
 
@@ -74,13 +75,16 @@ final class Claims {
     return lacking <= 0 || lacking <= loose.couldGoTo(askerSite, claim.account);
   }
 
-  /** What each account's open grants add to the cost of the payments made so far. */
-  Map<Key, Long> untalliedUnits() {
-    Map<Key, Long> units = new HashMap<>();
-    byId.values().stream()
-        .filter(claim -> claim.granted)
-        .forEach(claim -> units.merge(claim.account, claim.beyondPayments(), Math::addExact));
-    return units;
+  /** What the account's open grants add to the cost of the payments made so far. */
+  long untalliedUnits(Key account) {
+    return untallied.getOrDefault(account, 0L);
+  }
+
+  private void addUntallied(Claim claim, long units) {
+    if (claim.granted) {
+      untallied.merge(claim.account, units, Math::addExact);
+      untallied.remove(claim.account, 0L);
+    }
   }
 
   List<Claim> all() {
@@ -161,6 +165,7 @@ final class Claims {
     book.charge(claim.units, 0);
     dequeue(claim);
     claim.granted = true;
+    addUntallied(claim, claim.units);
     loose.add(claim);
     site.countTransfer(claim.askers.getFirst().site(), claim.account, claim.units);
     // Each says yes in its own name, since any other may yet withdraw.
@@ -310,6 +315,7 @@ final class Claims {
     if (claim.granted) {
       long covered = Math.clamp(payment.units() - voided, 0, claim.beyondPayments());
       claim.paid += covered;
+      addUntallied(claim, -covered);
       return voided + covered;
     }
     claim.askers.forEach(asker -> replay(asker, claim.units, payment.units(), payer));
@@ -322,6 +328,7 @@ final class Claims {
       dequeue(claim);
     }
     claim.closed = true;
+    addUntallied(claim, -claim.beyondPayments());
     loose.remove(claim);
     byId.remove(claim.id);
     claim.askers.forEach(byAsker::remove);
@@ -357,6 +364,7 @@ final class Claims {
       claim.askers.forEach(asker -> byAsker.put(asker, claim));
       claim.rivals.keySet().forEach(rival -> byAsker.put(rival, claim));
       loose.add(claim);
+      addUntallied(claim, claim.beyondPayments());
     }
     in.repeat(
         () -> {

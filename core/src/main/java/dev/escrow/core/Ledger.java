@@ -282,6 +282,9 @@ public final class Ledger {
         steward.giveUpOn(other);
       }
     }
+    if (roster.size() > before.size()) {
+      reads.onJoined(roster.members() & ~before.members());
+    }
     changeView(viewOf(site.view), ~before.members());
   }
 
@@ -363,7 +366,10 @@ public final class Ledger {
       case Withdraw m -> steward.onWithdraw(from, m);
       case Return m -> steward.onReturn(from, m);
       case Offer m -> steward.onOffer(from, m);
-      case Bought m -> steward.onBought(from, m);
+      case Bought m -> {
+        steward.onBought(from, m);
+        reads.onBought(from, m);
+      }
       case Pong _ -> steward.onPong(from);
       case Lend m -> holdings.onLend(m);
       case Recall m -> holdings.onRecall(from, m);

@@ -2,7 +2,6 @@ package dev.escrow.core;
 
 import dev.escrow.core.Answer.No;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -28,7 +27,6 @@ final class Losses {
   private final Claims claims;
   private final Estates estates;
   private final Names names;
-  private Map<Key, Long> granted = Map.of();
 
   Losses(
       Site site, Holdings holdings, Steward steward, Claims claims, Estates estates, Names names) {
@@ -38,11 +36,6 @@ final class Losses {
     this.claims = claims;
     this.estates = estates;
     this.names = names;
-  }
-
-  /** Comes before the books that one entry closes. */
-  void beginClosing() {
-    granted = claims.untalliedUnits();
   }
 
   void endCensus() {
@@ -68,7 +61,7 @@ final class Losses {
     }
     // A grant is in nobody's tally until it is taken up, and a loss must outlive this site too.
     long owed = Math.max(0, figure(account, WRITTEN_OFF) - figure(account, CREDITED));
-    long unspent = book.ceiling() + granted.getOrDefault(account, 0L) + owed;
+    long unspent = book.ceiling() + claims.untalliedUnits(account) + owed;
     estates.restate(account, steward.purchased(account), unspent);
   }
 

@@ -66,8 +66,8 @@ sealed interface Message {
   /** A minted purchase. Its rights start at the site that decided it. */
   record Bought(Key account, Key id, String name, long units) implements About {}
 
-  /** The reply to a {@link Poll}, with how long the holder's bulk lane then was. */
-  record Polled(long ticket, long bulkEnd) implements Message {}
+  /** The reply to a {@link Poll}, with how long the holder's bulk lane then was, and its rights. */
+  record Polled(long ticket, long bulkEnd, long held) implements Message {}
 
   record Pong() implements Message {}
 

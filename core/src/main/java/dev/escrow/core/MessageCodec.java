@@ -139,7 +139,7 @@ final class MessageCodec {
       case Return m -> encodeReturn(m);
       case Offer m -> begin(6, m).count(m.units()).count(m.pledges());
       case Bought m -> m.id().encode(begin(7, m).text(m.name()).count(m.units()));
-      case Polled m -> out.tag(8).count(m.ticket()).count(m.bulkEnd());
+      case Polled m -> out.tag(8).count(m.ticket()).count(m.bulkEnd()).count(m.held());
       case Pong _ -> out.tag(9);
       case Lend m -> begin(10, m).count(m.units());
       case Recall m -> {
@@ -346,7 +346,7 @@ final class MessageCodec {
         long units = Units.decodePositive(in);
         yield new Bought(named(account), Key.decode(in), name, units);
       }
-      case 8 -> new Polled(in.count(), in.count());
+      case 8 -> new Polled(in.count(), in.count(), in.count());
       case 9 -> new Pong();
       case 10 -> new Lend(named(account), in.count());
       case 11 -> new Recall(named(account), in.count());

@@ -23,6 +23,9 @@ public final class Outbox {
   /** The records from this one on hold no payment. */
   private long paymentsEnd;
 
+  /** The records from this one on hold nothing but dates. */
+  private long newsEnd;
+
   Outbox(int self, Lane lane, Shelf.Spool spool) {
     this.self = self;
     this.lane = lane;
@@ -76,6 +79,14 @@ public final class Outbox {
         || (records <= end() && checksumIn(spool.read(records - 1)) == theirChecksum);
   }
 
+  long newsEnd() {
+    return newsEnd;
+  }
+
+  void nextHoldsNews() {
+    newsEnd = end() + 1;
+  }
+
   void nextHoldsAPayment() {
     paymentsEnd = end() + 1;
   }
@@ -102,7 +113,7 @@ public final class Outbox {
   }
 
   void save(Encoder out) {
-    out.checksum(checksum).count(confirmed).count(settled).count(paymentsEnd);
+    out.checksum(checksum).count(confirmed).count(settled).count(paymentsEnd).count(newsEnd);
   }
 
   void load(Decoder in) {
@@ -110,5 +121,6 @@ public final class Outbox {
     confirmed = in.count();
     settled = in.count();
     paymentsEnd = in.count();
+    newsEnd = in.count();
   }
 }

@@ -3,12 +3,14 @@ package dev.escrow.core;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.core.Answer.No;
+import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +38,9 @@ final class Reads {
     int heardSites;
     boolean complete;
 
+    /** For a balance, what each site held at its poll, less its {@link Watch#sold} by then. */
+    final Map<Integer, Long> held = new TreeMap<>();
+
     Read(Request request, int awaitedSites, int heardSites, boolean complete) {
       this.request = request;
       this.awaitedSites = awaitedSites;
@@ -44,12 +49,21 @@ final class Reads {
     }
   }
 
+  /** An account that is being read. */
+  private static final class Watch {
+    int reads;
+
+    /** A running sum of each site's minted sales. It may wrap round. */
+    final long[] sold = new long[Topology.MAX_SITES];
+  }
+
   private final Site site;
   private final Holdings holdings;
   private final Steward steward;
   private final Claims claims;
   private final RequestIds ids;
   private final Map<Long, Read> polling = new LinkedHashMap<>();
+  private final Map<Key, Watch> watches = new LinkedHashMap<>();
   private final Quota quota = Quota.forReads();
 
   /** By site, oldest first. None is empty. */
@@ -82,7 +96,10 @@ final class Reads {
       return;
     }
     // A new site takes calls before this one has heard from it, and cannot be polled until then.
-    boolean missesASite = request instanceof Request.Lookup && site.listings.hasAnnouncedANewSite();
+    // It can spend only what a member gave it, which a balance hears of unless that one is lost.
+    boolean missesASite =
+        site.listings.hasAnnouncedANewSite()
+            && (request instanceof Request.Lookup || site.mayMissANewSitesRights());
     begin(ticket, new Read(request, site.uncutSites(), 0, !site.partitioned() && !missesASite));
     int others = site.uncutSites() & ~(1 << site.self);
     site.sendToAll(others == 0 ? 1 << site.self : others, new Poll(ticket, request));
@@ -91,14 +108,45 @@ final class Reads {
   private void begin(long ticket, Read read) {
     polling.put(ticket, read);
     quota.take(read.request.account());
+    watches.computeIfAbsent(read.request.account(), _ -> new Watch()).reads++;
+  }
+
+  /**
+   * A member that has given rights to a new site says that it has joined before it answers a poll.
+   * So the reads that still await some other site must ask the new ones too.
+   */
+  void onJoined(int sites) {
+    polling.forEach(
+        (ticket, read) -> {
+          if (read.awaitedSites != 1 << site.self) {
+            read.awaitedSites |= sites;
+            site.sendToAll(sites, new Poll(ticket, read.request));
+          }
+        });
+  }
+
+  void onBought(int from, Bought bought) {
+    Watch watch = watches.get(bought.account());
+    if (watch != null) {
+      watch.sold[from] += bought.units();
+    }
+  }
+
+  private Watch watchOf(Read read) {
+    return requireNonNull(watches.get(read.request.account()));
   }
 
   void onPoll(int from, Poll poll) {
     holdings.report(poll.account());
-    site.send(from, new Polled(poll.ticket(), site.streams.bulkEnd(from)));
+    site.send(
+        from, new Polled(poll.ticket(), site.streams.bulkEnd(from), holdings.held(poll.account())));
   }
 
   void onPolled(int from, Polled polled) {
+    Read read = polling.get(polled.ticket());
+    if (read != null) {
+      read.held.put(from, polled.held() - watchOf(read).sold[from]);
+    }
     var trail = new Trail(polled.ticket(), polled.bulkEnd(), site.nowMillis);
     if (!end(from, trail)) {
       trails.computeIfAbsent(from, _ -> new ArrayDeque<>()).add(trail);
@@ -159,6 +207,9 @@ final class Reads {
           read.request instanceof Request.Lookup lookup
               ? lookUp(lookup.id().key(), read.complete && !site.inheritedLately(lookup.account()))
               : balance(read));
+      if (--watchOf(read).reads == 0) {
+        watches.remove(read.request.account());
+      }
     }
   }
 
@@ -172,19 +223,29 @@ final class Reads {
 
   private Answer balance(Read read) {
     Book book = steward.read(read.request.account());
-    List<Long> held = read.complete ? allotCeiling(book) : heldAsReported(book, read.heardSites);
+    List<Long> held = read.complete ? allotCeiling(book, read) : heldAsReported(book, read);
     return new Answer.Balance(steward.purchased(book.account), held, read.complete);
   }
 
   /**
-   * The ceiling is what remains, and the columns say only where. They can exceed it, by a duplicate
-   * charged after its site was polled, and fall short of it, by a gift on its way between holders.
+   * A loan that was sent after the poll may still be on its way, and so is not the holder's yet.
    */
-  private List<Long> allotCeiling(Book book) {
-    long left = Math.max(0, book.ceiling());
+  private long heldAt(int holder, Book book, Read read) {
+    Long polled = read.held.get(holder);
+    return polled == null ? 0 : Math.min(book.out(holder), polled + watchOf(read).sold[holder]);
+  }
+
+  /**
+   * What remains is the ceiling, with the grants that nobody is known to have taken. Those and the
+   * loans on their way are listed under the steward, which sent them. The columns say only where
+   * the rest is. They can exceed it, by a duplicate charged after its site was polled, and fall
+   * short of it, by a gift on its way between holders.
+   */
+  private List<Long> allotCeiling(Book book, Read read) {
+    long left = Math.max(0, book.ceiling() + claims.untalliedUnits(book.account));
     List<Long> held = new ArrayList<>();
     for (int holder = 0; holder < book.sites(); holder++) {
-      held.add(Math.min(left, book.out(holder)));
+      held.add(Math.min(left, heldAt(holder, book, read)));
       left -= held.getLast();
     }
     held.set(site.self, held.get(site.self) + left);
@@ -196,11 +257,14 @@ final class Reads {
    * missing sites have spent, and an heir's lacks the lost steward's sums until the census adds
    * them.
    */
-  private List<Long> heldAsReported(Book book, int heardSites) {
+  private List<Long> heldAsReported(Book book, Read read) {
     List<Long> held = new ArrayList<>();
     for (int holder = 0; holder < book.sites(); holder++) {
       long pool = holder == site.self ? book.pool() : 0;
-      held.add((heardSites >> holder & 1) != 0 ? book.out(holder) + pool : Answer.Balance.UNKNOWN);
+      held.add(
+          (read.heardSites >> holder & 1) != 0
+              ? heldAt(holder, book, read) + pool
+              : Answer.Balance.UNKNOWN);
     }
     return held;
   }
@@ -212,6 +276,13 @@ final class Reads {
           Read read = entry.getValue();
           read.request.encode(out.count(entry.getKey()));
           out.count(read.awaitedSites).count(read.heardSites).flag(read.complete);
+          out.all(read.held.entrySet(), held -> out.count(held.getKey()).word(held.getValue()));
+        });
+    out.all(
+        watches.entrySet(),
+        entry -> {
+          entry.getKey().encode(out);
+          Arrays.stream(entry.getValue().sold, 0, site.topology.size()).forEach(out::word);
         });
     out.all(
         trails.entrySet(),
@@ -224,10 +295,19 @@ final class Reads {
 
   void load(Decoder in) {
     in.repeat(
-        () ->
-            begin(
-                in.count(),
-                new Read(Request.decode(in), (int) in.count(), (int) in.count(), in.flag())));
+        () -> {
+          long ticket = in.count();
+          var read = new Read(Request.decode(in), (int) in.count(), (int) in.count(), in.flag());
+          in.repeat(() -> read.held.put(in.below(Topology.MAX_SITES), in.word()));
+          begin(ticket, read);
+        });
+    in.repeat(
+        () -> {
+          Watch watch = requireNonNull(watches.get(Key.decode(in)));
+          for (int seller = 0; seller < site.topology.size(); seller++) {
+            watch.sold[seller] = in.word();
+          }
+        });
     in.repeat(
         () ->
             trails.put(

@@ -234,10 +234,16 @@ final class Redemptions {
 
   /**
    * An own ID may be retried at any site. Were it paid from units that the steward has yet to hear
-   * of, the retry could get there first and be told that the balance is too small.
+   * of, the retry could get there first and be told that the balance is too small. And a balance
+   * would miss any ID that was paid so at a site of which the steward does not know.
    */
   private boolean outrunsItsPurchase(Redeem request) {
-    long unheard = request.id().minted() ? 0 : purchases.unheardUnits(request.account());
+    long unheard = purchases.unheardUnits(request.account());
+    if (unheard > 0
+        && request.id().minted()
+        && !site.mayBeUnknownTo(site.topology.stewardOf(request.account()))) {
+      return false;
+    }
     return unheard > 0 && holdings.held(request.account()) - unheard < request.units();
   }
 

@@ -160,6 +160,9 @@ public final class Streams {
       if (message instanceof Message.Charged || message instanceof Message.Taken) {
         outboxes[index].nextHoldsAPayment();
       }
+      if (!(message instanceof Message.Dated)) {
+        outboxes[index].nextHoldsNews();
+      }
       writtenLanes |= 1L << index;
       urgentMessages[to] += index == index(to, Lane.URGENT) ? 1 : 0;
       hurriedSites |= message instanceof Message.Leisurely ? 0 : 1 << to;
@@ -175,7 +178,7 @@ public final class Streams {
   /** The cursor that the site will have once it has applied every ID sent to it so far. */
   long bulkEnd(int to) {
     seal(index(to, Lane.BULK));
-    return outbox(to, Lane.BULK).end();
+    return outbox(to, Lane.BULK).newsEnd();
   }
 
   /** A steward and the holder at its own site talk like any others, only at once. */

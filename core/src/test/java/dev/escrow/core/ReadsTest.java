@@ -127,6 +127,9 @@ class ReadsTest {
     private final List<Write> redemptions = new ArrayList<>();
     private final List<Read> reads = new ArrayList<>();
 
+    /** What each complete balance called redeemed, and how many redemptions had been sent. */
+    private final List<Map.Entry<Long, Integer>> redeemedByReads = new ArrayList<>();
+
     Run(int seed) {
       this.seed = seed;
       random = new SplittableRandom(seed);
@@ -141,6 +144,10 @@ class ReadsTest {
       sites.runUntilQuiet();
       checkAnswered();
       assertThat(reads).as("unanswered, with seed %d", seed).isEmpty();
+      for (var read : redeemedByReads) {
+        long charged = sum(costs(redemptions.subList(0, read.getValue()), Pending::isYes));
+        assertThat(read.getKey()).as("seed %d", seed).isLessThanOrEqualTo(charged);
+      }
     }
 
     private void act(int step, int at, int dice) {
@@ -184,6 +191,7 @@ class ReadsTest {
     private void checkAnswered() {
       for (Read read : reads) {
         if (read.pending.answer instanceof Answer.Balance balance && balance.complete()) {
+          redeemedByReads.add(Map.entry(redeemed(balance), redemptions.size()));
           assertThat(balance.purchased()).as("seed %d", seed).isGreaterThanOrEqualTo(read.bought);
           assertThat(redeemed(balance))
               .as("seed %d", seed)

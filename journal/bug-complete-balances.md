@@ -1,0 +1,16 @@
+# A complete balance said what was not so
+
+**How it showed.** With no fault, a balance listed 250 units at a site that held 25, because a loan was on its way there. A grant that a cut then undid was read as redeemed. And a yes at a site that was joining was missing.
+
+**The causes.** The balance was the steward's book, in which a loan is the holder's and a grant is spent from the moment that they leave. And it polled only the sites that the steward knew when the read began.
+
+**The fix** (`Reads`).
+- A holder's reply to the poll says what it holds. The balance lists that, with its later sales and less what it has since reported or returned. The rest is listed under the steward, which sent the loans and grants that are on their way.
+- A site that joins during a read is polled too. Whoever gave it rights has told the steward of it before answering the poll.
+  A new site no longer spends a purchase of its own before the steward has heard of it, and while a lost site may have given it rights, no balance is complete.
+
+**An attempt that failed.** Calling every balance incomplete while a listed site has yet to speak is simpler, but would last for the whole of a rolling restart.
+
+**Tests.** The first three of `CompleteBalanceTest` failed before. `ReadsTest.inAnyOrder` now also holds each balance to the calls that were charged in the end.
+
+**What it cost.** A few bytes in `Polled`. A gift between two holders that is still on its way when a cut has just healed is listed under the steward, and not under its giver; the totals are right.
