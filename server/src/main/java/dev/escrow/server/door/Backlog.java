@@ -28,6 +28,10 @@ final class Backlog {
     drained = waitedNanos < DRAINED_NANOS;
   }
 
+  boolean isDrained() {
+    return drained;
+  }
+
   boolean turnsAway(long waitedNanos, long nowNanos) {
     return !drained && waitedNanos > STALE_NANOS && nowNanos - queuedSinceNanos > STANDING_NANOS;
   }

@@ -29,6 +29,10 @@ final class Laps {
     return backlog.turnsAway(nowNanos - startNanos, nowNanos);
   }
 
+  boolean areShort() {
+    return backlog.isDrained();
+  }
+
   private void start(long nowNanos) {
     timing = true;
     startNanos = nowNanos;

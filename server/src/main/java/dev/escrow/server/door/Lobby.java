@@ -216,6 +216,11 @@ public final class Lobby {
       return tickets.open();
     }
 
+    /** Whether the session's thread has been reading its sockets promptly. */
+    public boolean threadKeepsUp() {
+      return laps.areShort();
+    }
+
     /** About how much memory it keeps for its calls. */
     public long heldBytes() {
       return tickets.heldBytes();

@@ -37,7 +37,9 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private final LongConsumer charge;
   private final Lobby.Session session;
   private final ReplyBatches.Writer replies;
-  private long leastAgeNanos = Long.MAX_VALUE;
+  private final Distance distance;
+  private boolean heldBack;
+  private long heldBackUntilNanos;
   private long chargedBytes;
   private boolean requested;
   private boolean pinged;
@@ -57,6 +59,8 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     this.out = out;
     this.session = lobby.open(thread, this);
     this.replies = new ReplyBatches.Writer(lobby.view().site(), lobby.view().number());
+    this.distance = new Distance(lobby.nanos());
+    this.heldBackUntilNanos = lobby.nanos();
   }
 
   void start(Runnable onEnd) {
@@ -141,14 +145,13 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     flush();
   }
 
-  /** The least age yet seen is put down to distance, so a far caller is not taken for a queue. */
   private long queuedNanos(CallBatch batch, long nowNanos) {
     if (!batch.hasSentNodeNanos()) {
       return 0;
     }
     long ageNanos = Math.max(0, nowNanos - batch.getSentNodeNanos());
-    leastAgeNanos = Math.min(leastAgeNanos, ageNanos);
-    return ageNanos - leastAgeNanos;
+    boolean heldUp = !session.threadKeepsUp() || nowNanos - heldBackUntilNanos < ageNanos;
+    return distance.queuedNanos(ageNanos, heldUp, nowNanos);
   }
 
   private void answerPing() {
@@ -192,8 +195,14 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
       ended = true;
       out.onCompleted();
     } else if (!requested && session.openCalls() < MAX_OPEN_CALLS && out.isReady()) {
+      if (heldBack) {
+        heldBack = false;
+        heldBackUntilNanos = lobby.nanos();
+      }
       requested = true;
       out.request(1);
+    } else if (!requested) {
+      heldBack = true;
     }
   }
 
