@@ -136,3 +136,11 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} runs out within 30 days"
           action: Delete tls/NAME.pem, run `escrow init DIR`, copy the new pair over and restart it.
+
+      - alert: EscrowTokenExpiring
+        # Lower the figure if callers renew short-lived tokens by themselves.
+        expr: escrow_token_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A token in use at {{ $labels.instance }} runs out within 30 days"
+          action: Delete tokens/ROLE and run `escrow init DIR`, or use `escrow token issue`, and give callers the new token.

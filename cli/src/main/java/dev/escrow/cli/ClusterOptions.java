@@ -2,6 +2,7 @@ package dev.escrow.cli;
 
 import dev.escrow.bench.demo.DemoFile;
 import dev.escrow.client.EscrowClient;
+import dev.escrow.server.config.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Where the cluster is: the running demo, unless addresses are given. */
@@ -42,6 +44,8 @@ final class ClusterOptions {
       paramLabel = "SECONDS",
       description = "How long to keep trying (default: 10).")
   double timeoutSeconds = 10;
+
+  @Mixin ClearText clearText = new ClearText();
 
   Duration timeout() {
     if (!(timeoutSeconds > 0 && timeoutSeconds <= 86_400)) {
@@ -84,6 +88,8 @@ final class ClusterOptions {
       client.tls(Path.of(demoAuthority));
     } else if (tls) {
       client.tls();
+    } else {
+      clearText.check(nodes(siteName).stream().map(Address::parse).toList());
     }
     return client.build();
   }

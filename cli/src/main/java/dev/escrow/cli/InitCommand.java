@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Make a cluster file, certificates, token keys and a token for each role.",
       "Unless told to revoke, it replaces no key or token. Run it again, without --site, to make what is missing: the certificate"
-          + " of a node added to the file, or one deleted so as to renew it."
+          + " of a node added to the file, or a certificate or token that was deleted so as to renew it."
     },
     footer = {
       "",
@@ -186,16 +186,29 @@ final class InitCommand implements Callable<Void> {
     return sites;
   }
 
+  /** Nodes hold the keys too, so those are never made anew beside tokens that they have signed. */
   private void makeTokens() {
     Path keys = dir.resolve("token-keys.json");
-    if (Files.exists(keys)) {
-      return;
+    if (!Files.exists(keys)) {
+      if (Files.exists(dir.resolve("tokens"))) {
+        throw new SetupException("put " + keys + " back; every node has a copy");
+      }
+      Keyring.fresh().write(keys);
     }
-    Keyring keyring = Keyring.fresh();
+    Keyring keyring = Keyring.read(keys);
     for (Role role : Role.values()) {
-      var grant = new Access.Granted(EnumSet.of(role), null, Instant.now().plus(TOKEN_LIFE));
-      SecretFiles.write(dir.resolve("tokens").resolve(role.text()), keyring.issue(grant));
+      if (!Files.exists(tokenFile(role))) {
+        issue(keyring, role);
+      }
     }
-    keyring.write(keys);
+  }
+
+  private void issue(Keyring keyring, Role role) {
+    var grant = new Access.Granted(EnumSet.of(role), null, Instant.now().plus(TOKEN_LIFE));
+    SecretFiles.write(tokenFile(role), keyring.issue(grant));
+  }
+
+  private Path tokenFile(Role role) {
+    return dir.resolve("tokens").resolve(role.text());
   }
 }

@@ -32,6 +32,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** An operator's way to every site, over HTTP: the running demo, unless a cluster file is given. */
@@ -57,6 +58,8 @@ final class Operator {
 
   @Option(names = "--ca", paramLabel = "PEM", description = "Use TLS, trusting only this file.")
   @Nullable Path authorities;
+
+  @Mixin ClearText clearText = new ClearText();
 
   private final Map<String, List<URI>> nodesBySite = new LinkedHashMap<>();
   private HttpClient client = HttpClient.newHttpClient();
@@ -109,6 +112,10 @@ final class Operator {
                 .toList());
       }
       token = token == null ? System.getenv("ESCROW_TOKEN") : token;
+      if (authorities == null && token != null) {
+        ClusterFile file = clusterFile();
+        clearText.check(file.nodeIds().stream().map(node -> file.member(node).http()).toList());
+      }
     }
     if (authorities != null) {
       client = HttpClient.newBuilder().sslContext(Tls.trusting(authorities)).build();

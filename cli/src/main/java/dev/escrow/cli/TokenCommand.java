@@ -63,8 +63,11 @@ final class TokenCommand {
       footer = {"", "Example:", "  ./escrow token revoke prod/token-keys.json \"$(cat leaked)\""})
   void revoke(
       @Parameters(paramLabel = "FILE", description = KEYS) Path keys,
-      @Parameters(paramLabel = "TOKEN", description = "The token, or its jti.") String token) {
-    Keyring.read(keys).revoking(token.strip()).write(keys);
+      @Parameters(paramLabel = "TOKEN", description = "The token, or its jti.") String token,
+      @Option(names = "--jti", description = "Take TOKEN for a jti, whatever its form.")
+          boolean isId) {
+    Keyring before = Keyring.read(keys);
+    (isId ? before.revokingId(token.strip()) : before.revoking(token.strip())).write(keys);
     System.out.println("Revoked. Now copy " + keys + " to every node.");
   }
 

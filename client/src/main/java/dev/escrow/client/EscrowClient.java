@@ -13,6 +13,7 @@ import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.TlsChannelCredentials;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -245,9 +246,20 @@ public final class EscrowClient implements AutoCloseable {
         if (!ADDRESS.matcher(address).matches()) {
           throw new IllegalArgumentException("an address is host:port, not '" + address + "'");
         }
+        checkHostAndPort(address);
       }
       this.site = site;
       this.addresses = List.copyOf(addresses);
+    }
+
+    /** gRPC would object only on dialling the node, which may be at any later time. */
+    private static void checkHostAndPort(String address) {
+      URI parsed = URI.create("//" + address);
+      if (parsed.getHost() == null || parsed.getPort() > 65_535) {
+        throw new IllegalArgumentException(
+            "'%s' has no valid host name and port; a name is letters, digits, '-' and '.', with no '_'"
+                .formatted(address));
+      }
     }
 
     /** The bearer token that every call carries. White space round it is ignored. */

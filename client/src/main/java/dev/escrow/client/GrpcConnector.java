@@ -31,6 +31,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class GrpcConnector implements Connector {
   private static final int CONGESTED_BYTES = 4 << 20;
+  private static final int BATCHES_ASKED_FOR = 1 << 20;
 
   private final List<String> addresses;
   private final ChannelCredentials credentials;
@@ -56,9 +57,14 @@ final class GrpcConnector implements Connector {
         channel.newCall(
             EscrowGrpc.getExchangeMethod(),
             CallOptions.DEFAULT.withExecutor(clientThread).withOnReadyThreshold(CONGESTED_BYTES));
-    call.start(new Inbound(listener), headers());
-    call.request(Integer.MAX_VALUE);
+    start(call, headers(), listener);
     return new Outbound(channel, call);
+  }
+
+  /** Each reply that is taken is asked for anew, since any number asked for once would run out. */
+  static void start(ClientCall<CallBatch, ReplyBatch> call, Metadata headers, Listener listener) {
+    call.start(new Inbound(call, listener), headers);
+    call.request(BATCHES_ASKED_FOR);
   }
 
   CompletableFuture<StatusResponse> status(int node, Duration timeout) {
@@ -125,14 +131,17 @@ final class GrpcConnector implements Connector {
   }
 
   private static final class Inbound extends ClientCall.Listener<ReplyBatch> {
+    private final ClientCall<CallBatch, ReplyBatch> call;
     private final Listener listener;
 
-    Inbound(Listener listener) {
+    Inbound(ClientCall<CallBatch, ReplyBatch> call, Listener listener) {
+      this.call = call;
       this.listener = listener;
     }
 
     @Override
     public void onMessage(ReplyBatch batch) {
+      call.request(1);
       listener.hint(ReplyBatches.hint(batch));
       ReplyBatches.read(batch, listener::reply);
     }

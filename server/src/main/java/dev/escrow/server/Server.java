@@ -27,6 +27,7 @@ import dev.escrow.server.security.Guard;
 import dev.escrow.server.security.Tls;
 import io.netty.channel.EventLoopGroup;
 import java.lang.management.ManagementFactory;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -237,6 +238,11 @@ public final class Server {
         () -> ManagementFactory.getRuntimeMXBean().getStartTime() / 1e3);
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     metrics.watchTotal("process_cpu_seconds_total", () -> system.getProcessCpuTime() / 1e9);
+    metrics.watch(
+        "escrow_token_expiry_timestamp_seconds",
+        "When the first token runs out, of those that were used here in the last day.",
+        () -> guard.soonestExpiry().orElse(Instant.MAX).getEpochSecond());
+    metrics.watchTotal("escrow_expired_token_refusals_total", guard::expiredRefusals);
     if (tls != null) {
       metrics.watch(
           "escrow_certificate_expiry_timestamp_seconds",

@@ -14,6 +14,7 @@ public final class Editions {
   private final NodeId self;
   private ClusterFile current;
   private long seenModifiedMillis;
+  private String lastComplaint = "";
 
   public Editions(Path path, ClusterFile current, NodeId self) {
     this.path = path;
@@ -21,20 +22,28 @@ public final class Editions {
     this.self = self;
   }
 
-  /** The file, if it has been written since the last call and can be used. */
+  /**
+   * The file, if it has been written since it was last taken up and can be used. One that cannot is
+   * tried again at each call, since a new owner or mode mends a file without changing its time.
+   */
   public Optional<ClusterFile> next() {
     long modifiedMillis = path.toFile().lastModified();
     if (modifiedMillis == seenModifiedMillis) {
       return Optional.empty();
     }
-    seenModifiedMillis = modifiedMillis;
     try {
       ClusterFile edited = ClusterFile.read(path);
       current.checkSuccessor(edited, self);
       current = edited;
+      seenModifiedMillis = modifiedMillis;
+      lastComplaint = "";
       return Optional.of(edited);
     } catch (SetupException e) {
-      LOG.error("Mend {}; the last good one stays in use. {}", path, e.getMessage());
+      String complaint = String.valueOf(e.getMessage());
+      if (!complaint.equals(lastComplaint)) {
+        lastComplaint = complaint;
+        LOG.error("Mend {}; the last good one stays in use. {}", path, complaint);
+      }
       return Optional.empty();
     }
   }

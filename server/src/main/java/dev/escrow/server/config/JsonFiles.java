@@ -67,7 +67,7 @@ public final class JsonFiles {
       case UnrecognizedPropertyException unknown ->
           "unknown member; the known ones are " + unknown.getKnownPropertyIds();
       case MismatchedInputException _ -> "a value is missing or of the wrong type";
-      default -> "not JSON: " + e.getOriginalMessage().lines().findFirst().orElse("");
+      default -> "not JSON"; // The parser's own words may quote a secret.
     };
   }
 

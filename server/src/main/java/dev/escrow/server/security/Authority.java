@@ -60,6 +60,10 @@ public final class Authority {
   public static void certify(Path folder, ClusterFile file) {
     try {
       if (!Files.exists(folder.resolve(CERTIFICATE_FILE))) {
+        if (Files.exists(folder.resolve(KEY_FILE)) || Files.exists(folder.resolve(NODES_FILE))) {
+          throw new SetupException(
+              "put " + CERTIFICATE_FILE + " back in " + folder + "; every node has a copy");
+        }
         found(folder);
       }
       Path list = folder.resolve(NODES_FILE);

@@ -3,21 +3,29 @@ package dev.escrow.server.security;
 import dev.escrow.server.config.SetupException;
 import dev.escrow.server.machine.ConnectionLimit;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Checks callers' tokens against a file of keys, which may change while the node runs. */
 public final class Guard {
+  private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
   private static final String SCHEME = "Bearer ";
+  private static final Duration NOTE_GAP = Duration.ofMinutes(1);
   private static final Access MISSING = new Access.Denied("send 'Authorization: Bearer <token>'");
   private static final Access EXPIRED = new Access.Denied("this token has expired");
   private static final Access EARLY = new Access.Denied("this token is not valid yet: see its nbf");
 
   private final @Nullable Path file;
   private final InstantSource clock;
+  private final Expiries expiries = new Expiries();
+  private final LongAdder expiredRefusals = new LongAdder();
   private volatile @Nullable Keyring keyring;
   private volatile @Nullable String trouble;
 
@@ -40,11 +48,18 @@ public final class Guard {
       }
       trouble = null;
     } catch (SetupException e) {
-      trouble = "Mend the token keys; the last good ones stay in use. " + e.getMessage();
+      String mistake = String.valueOf(e.getMessage());
+      if (!mistake.equals(trouble)) {
+        LOG.error("Cannot use the token keys: {}", mistake);
+      }
+      trouble = mistake;
     }
   }
 
-  /** A valid token that lets its bearer spend nothing, for the node to try its own door with. */
+  /**
+   * A valid token that lets its bearer spend nothing, for the node to try its own door with. It is
+   * for no account, so it does not count as in use.
+   */
   public String tokenForNoAccount() {
     Keyring current = keyring;
     var grant = new Access.Granted(Set.of(Role.REDEEM), Set.of(), clock.instant().plusSeconds(60));
@@ -55,8 +70,21 @@ public final class Guard {
     return file != null;
   }
 
+  /** Any token can read an alarm, so it says nothing of what a broken file holds. */
   public Optional<String> alarm() {
-    return Optional.ofNullable(trouble);
+    return trouble == null
+        ? Optional.empty()
+        : Optional.of("Mend the token keys; the last good ones stay in use. The log says more.");
+  }
+
+  /** When the first of the tokens runs out that callers have used here in the last day. */
+  public Optional<Instant> soonestExpiry() {
+    return expiries.soonest(clock.instant());
+  }
+
+  /** How many calls and streams have been refused here for a token that had expired. */
+  public long expiredRefusals() {
+    return expiredRefusals.sum();
   }
 
   public Checker newChecker() {
@@ -70,13 +98,16 @@ public final class Guard {
     private String lastHeader = "";
     private @Nullable Keyring lastKeyring;
     private Access lastAccess = MISSING;
+    private Instant noteAfter = Instant.MIN;
 
     private Checker() {}
 
     /** If the token is good, the connection counts as that token's for as long as it stays so. */
     public Access check(@Nullable String authorization, ConnectionLimit.Place place) {
       Access access = check(authorization);
-      if (access instanceof Access.Granted grant) {
+      if (access.equals(EXPIRED)) {
+        expiredRefusals.increment();
+      } else if (access instanceof Access.Granted grant) {
         place.show(grant.id(), () -> check(authorization) instanceof Access.Granted);
       }
       return access;
@@ -96,8 +127,17 @@ public final class Guard {
         lastAccess = current.verify(authorization.substring(SCHEME.length()).strip());
         lastHeader = authorization;
         lastKeyring = current;
+        noteAfter = Instant.MIN;
       }
-      return lastAccess instanceof Access.Granted grant ? at(clock.instant(), grant) : lastAccess;
+      if (!(lastAccess instanceof Access.Granted grant)) {
+        return lastAccess;
+      }
+      Instant now = clock.instant();
+      if (now.isAfter(noteAfter) && !Set.of().equals(grant.accounts())) {
+        noteAfter = now.plus(NOTE_GAP);
+        expiries.noteUse(grant.expiry(), now);
+      }
+      return at(now, grant);
     }
 
     private static Access at(Instant now, Access.Granted grant) {

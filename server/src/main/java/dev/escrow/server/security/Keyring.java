@@ -29,6 +29,7 @@ import java.util.TreeSet;
  */
 public record Keyring(List<Key> keys, SortedSet<String> revoked) {
   private static final int MIN_SECRET_LENGTH = 32;
+  private static final String ISSUED_ID = "[0-9a-f]{16}";
 
   /** The HMAC key is the secret's UTF-8, as most JWT libraries take it. */
   public record Key(String id, String secret) {
@@ -82,14 +83,22 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
     return new Keyring(rest, revoked);
   }
 
-  /** Takes a token, or just its {@code jti}. */
+  /** Takes a token that one of these keys has signed, or the {@code jti} of one issued here. */
   public Keyring revoking(String token) {
-    var more = new TreeSet<>(revoked);
-    try {
-      more.add(token.contains(".") ? JWT.decode(token).getId() : token);
-    } catch (RuntimeException e) {
-      throw new SetupException("that is neither a token nor a token's ID");
+    if (token.matches(ISSUED_ID)) {
+      return revokingId(token);
     }
+    if (new Keyring(keys, new TreeSet<>()).verify(token) instanceof Access.Granted grant) {
+      return revokingId(grant.id());
+    }
+    throw new SetupException(
+        "that is neither a token of these keys nor the jti of one that escrow issued;"
+            + " for a file, give \"$(cat FILE)\", and for another issuer's jti, add --jti");
+  }
+
+  public Keyring revokingId(String id) {
+    var more = new TreeSet<>(revoked);
+    more.add(id);
     return new Keyring(keys, more);
   }
 
