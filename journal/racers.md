@@ -71,3 +71,4 @@ waited for two rounds of borrowing, which now overlap, and 9 from an `id_reused`
 If the first charge has yet to reach the steward, and the balance *with that charge left out* is too small for the new amount, the answer is `insufficient`
 and not `id_reused`. It is true, and `wrong_refusal` does not count it: we read a retry as the same ID for no more units. To rule it out, the steward would
 have to hear from every site before each refusal, by way of the call for help so as to be in time. We put that at 2 to 3 bytes a request in `churn`, and did not build it.
+It has since been [cured in another way](bug-insufficient-for-a-reused-id.md).

@@ -42,5 +42,4 @@ and a checkpoint that could not be loaded, none of which the simulator's seeds h
 clock deadline does not survive a wrong clock. Each hop states the deadline on the *receiver's*
 monotonic clock, from the last reading that it sent. The reading is stale, so the deadline errs early.
 
-**Limits.** An ID [sent again for more units](racers.md#an-id-sent-again-for-more-units) can be told `insufficient` rather than `id_reused`.
-Two later entries amend this one: [late duplicates](bug-late-duplicates.md), and [IDs from the future](bug-ids-from-the-future.md), which replaces the choice in the table.
+**Limits.** Later entries amend this one: [an ID sent again for more units](bug-insufficient-for-a-reused-id.md), [late duplicates](bug-late-duplicates.md), and [IDs from the future](bug-ids-from-the-future.md), which replaces the choice in the table.

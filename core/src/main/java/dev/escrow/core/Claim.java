@@ -87,6 +87,14 @@ final class Claim {
     return rivals.isEmpty() ? 0 : rivals.values().iterator().next();
   }
 
+  /**
+   * Whether its ID could have been charged for fewer units than are asked for. No ceiling shows
+   * that, whereas an unreported charge of as many units keeps the ceiling high enough.
+   */
+  boolean mayExceedAnEarlierCharge() {
+    return !minted && (units > 1 || !rivals.isEmpty());
+  }
+
   /** What its grant adds to the cost of the payments made so far. */
   long beyondPayments() {
     return units - paid;
@@ -95,6 +103,11 @@ final class Claim {
   /** By how much the account's ceiling falls short of it. */
   long lacking(long ceiling) {
     return units - (ceiling - boughtTooLate);
+  }
+
+  /** Whether that ceiling is too low for it, or for one of its rivals. */
+  boolean isBeyond(long ceiling) {
+    return lacking(ceiling) > 0 || rivals.values().stream().anyMatch(other -> other > ceiling);
   }
 
   void save(Encoder out) {

@@ -356,10 +356,12 @@ final class Steward {
     int depth = reviewingAll ? Integer.MAX_VALUE : Line.FRONT;
     List<Claim> passedOver = new ArrayList<>();
     long gathering;
+    boolean draining;
     int newRacers = 0;
     boolean again;
     do {
       gathering = 0;
+      draining = false;
       passedOver.clear();
       long arrivals = line.arrivals();
       long ceiling = book.ceiling();
@@ -379,7 +381,11 @@ final class Steward {
           notCut -= claim.units;
           continue;
         }
-        if (heardFromEverySite() && !site.mayMissANewSitesRights()) {
+        // Only once all that remains is in the pool can no site have an unreported charge.
+        boolean mayBeReused = claim.mayExceedAnEarlierCharge();
+        if (heardFromEverySite()
+            && !site.mayMissANewSitesRights()
+            && (!mayBeReused || book.ceiling() <= book.pool())) {
           claims.refuseTheBeaten(claim, book.ceiling());
           if (claim.closed) {
             continue;
@@ -391,6 +397,7 @@ final class Steward {
           continue;
         }
         passedOver.add(claim);
+        draining |= mayBeReused && !site.partitioned() && claim.isBeyond(book.ceiling());
         long wanted = awaitsConfirmation(claim, book.ceiling()) ? claim.rivalUnits() : claim.units;
         if (wanted > 0 && wanted <= reachable) {
           gathering = Units.addWants(gathering, wanted);
@@ -409,6 +416,7 @@ final class Steward {
       newRacers |= line.newAskers;
     }
     line.newAskers = 0;
+    gathering = draining ? Units.PLENTY : gathering;
     recall(book, line, gathering - book.pool());
     announce(book.account, newRacers);
     return gathering;

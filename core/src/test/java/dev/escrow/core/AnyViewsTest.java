@@ -223,9 +223,7 @@ class AnyViewsTest {
       long left = bought - spent.values().stream().mapToLong(units -> units).sum();
       assertThat(left).as("%s", call).isLessThan(call.units);
       if (yeses(Request.Purchase.class).noneMatch(o -> o.withoutSteward)) {
-        assertThat(same)
-            .as("%s", call)
-            .noneMatch(o -> o.answered < call.sent && o.units >= call.units);
+        assertThat(same).as("%s", call).noneMatch(o -> o.answered < call.sent);
       }
     }
   }

@@ -39,11 +39,7 @@ final class WrongRefusal {
   }
 
   private void insufficient(Attempt attempt) {
-    // To ask for more than was charged is no retry. It would cost more, so the balance judges it.
-    long units = attempt.call().units();
-    Attempt yes =
-        attempt.request.earliest(
-            a -> a.isYes() && a.call().units() >= units && a.endedBefore(attempt));
+    Attempt yes = attempt.request.earliest(a -> a.isYes() && a.endedBefore(attempt));
     if (yes != null && past.couldHaveHeard(yes, attempt)) {
       wrong(attempt, "a retry of a charged ID was told insufficient");
     } else {
