@@ -64,7 +64,7 @@ final class Charges implements Shelf.Charges {
   private Workspace workspace;
   private Runs runs;
   private Table active;
-  private Ring<Table> sealed;
+  private List<Table> sealed;
   private long sealedCapacity;
 
   /** The last table that was written. Requests that wait for rights look their keys up again. */
@@ -87,7 +87,7 @@ final class Charges implements Shelf.Charges {
     workspace = fresh;
     runs = new Runs(fresh, filters);
     active = new Table(Math.min(FIRST_TABLE_CHARGES, maxTableCharges));
-    sealed = new Ring<>();
+    sealed = new ArrayList<>();
     sealedCapacity = 0;
     written = null;
     spare = null;
@@ -237,6 +237,7 @@ final class Charges implements Shelf.Charges {
       // A snapshot that is still being written needs all that was remembered when it was asked for.
       if (awaited == null) {
         runs.forgetBefore(second);
+        dropForgottenTables();
       }
     }
   }
@@ -304,12 +305,46 @@ final class Charges implements Shelf.Charges {
     Table full = active;
     sealed.add(full);
     sealedCapacity += full.capacity();
-    int capacity = Math.min(maxTableCharges, full.capacity() * (full.isFull() ? TABLE_GROWTH : 1));
+    int capacity = Math.min(maxTableCharges, capacityAfter(full));
     active = spare != null && spare.capacity() >= capacity ? spare : new Table(capacity);
     active.startAt(full.endPut(), full.digest());
     spare = null;
     if (sealed.size() == 1) {
       writeOldestSealed();
+    }
+  }
+
+  /**
+   * Each window seals a table, however few charges it had, and a node that replays a quiet night
+   * seals hundreds before it has written one. So tables shrink as they grow.
+   */
+  private static int capacityAfter(Table last) {
+    if (last.isFull()) {
+      return last.capacity() * TABLE_GROWTH;
+    }
+    int smaller = last.capacity() / TABLE_GROWTH;
+    return last.size() < smaller / 2 ? Math.max(FIRST_TABLE_CHARGES, smaller) : last.capacity();
+  }
+
+  /**
+   * A log may span many retention periods, and is replayed faster than its tables can be written.
+   * The oldest of them stays, since it is being written.
+   */
+  private void dropForgottenTables() {
+    int end = 1;
+    for (int i = 1; i < sealed.size(); i++) {
+      Table table = sealed.get(i);
+      if (table.hasPuts()) {
+        if (table.extent().lastSecond() >= horizonSecond) {
+          break;
+        }
+        end = i + 1;
+      }
+    }
+    if (end > 1) {
+      List<Table> forgotten = sealed.subList(1, end);
+      sealedCapacity -= forgotten.stream().mapToLong(Table::capacity).sum();
+      forgotten.clear();
     }
   }
 

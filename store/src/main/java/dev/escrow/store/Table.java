@@ -63,6 +63,10 @@ final class Table {
     return capacity;
   }
 
+  int size() {
+    return size;
+  }
+
   /** Has an empty table continue a history of so many puts, with this {@link Extent#digest}. */
   void startAt(long puts, long digestSoFar) {
     firstPut = puts;

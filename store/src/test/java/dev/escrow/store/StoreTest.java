@@ -89,6 +89,27 @@ class StoreTest {
     }
   }
 
+  /** As when a node replays the log of some quiet months, in which each charge ends a window. */
+  @Test
+  void tablesThatAreForgottenBeforeTheirTurnAreNotKept() {
+    int keptSeconds = 500;
+    int seconds = 20_000;
+    rig.charges().keepFor(keptSeconds);
+    for (int second = 0; second <= seconds; second++) {
+      rig.charges().put(key(second), new Charge(1, 0, second));
+      rig.charges().forgetBefore(Math.max(0, second - keptSeconds));
+    }
+    assertThat(rig.store().congested()).isFalse();
+
+    rig.checkpoint("saved", List.of());
+    rig.losePower();
+    rig.restore("saved");
+    for (int second = 0; second <= seconds; second++) {
+      Charge expected = second < seconds - keptSeconds ? null : new Charge(1, 0, second);
+      assertEquals(expected, rig.charges().get(key(second)));
+    }
+  }
+
   @Test
   void filtersFarOverTheirBudgetStillGiveRightAnswers() {
     var tight = new Rig(1, new Store.Settings(1024, 12_000, 1024, 0));
