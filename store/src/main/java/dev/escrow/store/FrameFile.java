@@ -178,9 +178,26 @@ final class FrameFile {
     if (length < 0 || length > Math.min(size - position, Integer.MAX_VALUE) - HEADER_BYTES) {
       throw damaged(position, "a frame overruns the file");
     }
+    if (length > STEP_BYTES) {
+      checkInSteps(position, header);
+    }
     byte[] payload = new byte[length];
     read(position, length).get(payload);
     return payload;
+  }
+
+  /** A damaged length may be gigabytes, so it gets no memory until the checksum bears it out. */
+  private void checkInSteps(long position, ByteBuffer header) {
+    CRC32C crc = startChecksum();
+    long end = position + HEADER_BYTES + header.getInt(LENGTH_AT);
+    ByteBuffer step = buffer(STEP_BYTES);
+    for (long at = position + VERSION_AT; at < end; at += STEP_BYTES) {
+      fill(at, step.clear().limit((int) Math.min(STEP_BYTES, end - at)));
+      crc.update(step.rewind());
+    }
+    if (header.getInt(0) != endChecksum(crc, position)) {
+      throw damaged(position, "the checksum is wrong");
+    }
   }
 
   /** The payload of a frame whose length is known, in one read. */
@@ -285,9 +302,18 @@ final class FrameFile {
   }
 
   private int checksum(long position, ByteBuffer bytes, int start, int frameBytes) {
+    CRC32C crc = startChecksum();
+    crc.update(bytes.slice(start + VERSION_AT, frameBytes - VERSION_AT));
+    return endChecksum(crc, position);
+  }
+
+  private CRC32C startChecksum() {
     var crc = new CRC32C();
     crc.update(nameBytes);
-    crc.update(bytes.slice(start + VERSION_AT, frameBytes - VERSION_AT));
+    return crc;
+  }
+
+  private static int endChecksum(CRC32C crc, long position) {
     return (int) crc.getValue() ^ Long.hashCode(position);
   }
 
