@@ -6,9 +6,15 @@ import dev.escrow.host.Disk;
 import dev.escrow.host.Host;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,7 +130,8 @@ final class Checkpoints {
    */
   boolean restore(Members founders) {
     discardUnsealed();
-    deleteInBackground(host.disk().list(Segment.ARCHIVE));
+    List<String> archive = host.disk().list(Segment.ARCHIVE);
+    deleteInBackground(() -> archive);
     boolean damaged = restoreLatest(founders);
     loansByPeer.clear();
     inDoubt = false;
@@ -134,7 +141,7 @@ final class Checkpoints {
 
   /** What a crash left half made may be why there is no room to make it again. */
   private void discardUnsealed() {
-    List<String> paths = host.disk().list(FOLDER);
+    Set<String> paths = new LinkedHashSet<>(host.disk().list(FOLDER));
     paths.forEach(path -> lastNumber = Math.max(lastNumber, Files.numberOf(FOLDER, path)));
     paths.stream()
         .filter(path -> !paths.contains(folder(Files.numberOf(FOLDER, path)) + MANIFEST))
@@ -168,7 +175,7 @@ final class Checkpoints {
     } catch (UncheckedIOException unreadable) {
       throw new MalformedException(unreadable.toString());
     }
-    if (!partsOf(number).containsAll(manifest.parts())) {
+    if (!new HashSet<>(partsOf(number)).containsAll(manifest.parts())) {
       throw new MalformedException("a file is missing or has the wrong size");
     }
     machine.restore(folder(number));
@@ -246,13 +253,23 @@ final class Checkpoints {
         folder(number),
         () -> {
           restUntilTick = ticks + Math.min(MAX_REST_TICKS, REST_PER_SAVING * (ticks - startTick));
-          var saved = new Checkpoint(number, new Manifest(position, membership, partsOf(number)));
-          if (verifies) {
-            machine.verify(folder(number), _ -> true, sound -> verified(saved, sound));
-          } else {
-            seal(number, saved.manifest(), () -> adopt(saved), this::endFolder);
-          }
+          Files.inBackground(
+              host,
+              () -> new Checkpoint(number, new Manifest(position, membership, partsOf(number))),
+              saved -> conclude(saved, verifies),
+              failure -> {
+                LOG.error("{} cannot save a checkpoint: {}", host.self(), failure.getMessage());
+                endFolder();
+              });
         });
+  }
+
+  private void conclude(Checkpoint saved, boolean verifies) {
+    if (verifies) {
+      machine.verify(folder(saved.number()), _ -> true, sound -> verified(saved, sound));
+    } else {
+      seal(saved.number(), saved.manifest(), () -> adopt(saved), this::endFolder);
+    }
   }
 
   private void verified(Checkpoint saved, boolean sound) {
@@ -387,17 +404,20 @@ final class Checkpoints {
       kept.add(loan.checkpoint().number());
       trimIndex = Math.min(trimIndex, loan.afterIndex());
     }
-    List<String> unused = segments.releaseThrough(trimIndex, maxIntervalBytes, archiveBytes());
-    for (String path : host.disk().list(FOLDER)) {
-      if (!kept.contains(Files.numberOf(FOLDER, path))) {
-        unused.add(path);
-      }
-    }
-    deleteInBackground(unused);
+    List<String> log = segments.releaseThrough(trimIndex, maxIntervalBytes, archiveBytes());
+    long lastBegun = lastNumber;
+    LongPredicate unused = number -> number <= lastBegun && !kept.contains(number);
+    deleteInBackground(() -> Stream.concat(log.stream(), filesOf(unused)).toList());
   }
 
-  private void deleteInBackground(List<String> paths) {
-    host.loop().offload(() -> paths.forEach(host.disk()::delete), () -> {});
+  /** A checkpoint has a file for every few megabytes of a cut's backlog, so this can be slow. */
+  private Stream<String> filesOf(LongPredicate checkpoints) {
+    return host.disk().list(FOLDER).stream()
+        .filter(path -> checkpoints.test(Files.numberOf(FOLDER, path)));
+  }
+
+  private void deleteInBackground(Supplier<List<String>> paths) {
+    host.loop().offload(() -> paths.get().forEach(host.disk()::delete), () -> {});
   }
 
   /**

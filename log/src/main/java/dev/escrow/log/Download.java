@@ -10,6 +10,7 @@ import dev.escrow.log.Manifest.Part;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,8 +34,8 @@ final class Download {
   private final List<Part> parts;
   private final @Nullable Checkpoint own;
 
-  /** The parts that this node's own checkpoint has too. */
-  private final Set<Part> held;
+  /** The parts that this node's own checkpoint has too, by name. */
+  private final Map<String, Part> held = new LinkedHashMap<>();
 
   /** How much of each of the other parts an earlier attempt has saved. */
   private final Map<Part, Long> resumedBytes = new HashMap<>();
@@ -47,17 +48,20 @@ final class Download {
     this.machine = machine;
     this.own = own;
     parts = manifest.parts();
-    held =
-        (own == null ? List.<Part>of() : own.manifest().parts())
-            .stream()
-                .filter(mine -> machine.isNamedUniquely(mine.name()) && parts.contains(mine))
-                .collect(toSet());
+    Map<String, Part> offered = new HashMap<>();
+    parts.forEach(each -> offered.put(each.name(), each));
+    (own == null ? List.<Part>of() : own.manifest().parts())
+        .stream()
+            .filter(mine -> machine.isNamedUniquely(mine.name()))
+            .filter(mine -> mine.equals(offered.get(mine.name())))
+            .forEach(mine -> held.put(mine.name(), mine));
     for (String path : host.disk().list(INCOMING)) {
-      parts.stream()
-          .filter(wanted -> path.equals(INCOMING + wanted.name()) && !held.contains(wanted))
-          .findFirst()
-          .ifPresentOrElse(
-              begun -> resumedBytes.put(begun, syncedBytes(path)), () -> host.disk().delete(path));
+      Part begun = offered.get(path.substring(INCOMING.length()));
+      if (begun != null && isFetched(begun.name())) {
+        resumedBytes.put(begun, syncedBytes(path));
+      } else {
+        host.disk().delete(path);
+      }
     }
     moveTo(0);
   }
@@ -76,7 +80,7 @@ final class Download {
 
   long missingBytes() {
     return parts.stream()
-        .filter(wanted -> !held.contains(wanted))
+        .filter(wanted -> isFetched(wanted.name()))
         .mapToLong(wanted -> wanted.bytes() - resumedBytes.getOrDefault(wanted, 0L))
         .sum();
   }
@@ -90,18 +94,18 @@ final class Download {
       return 0;
     }
     Set<String> savedNames = own.manifest().parts().stream().map(Part::name).collect(toSet());
-    long heldBytes = held.stream().mapToLong(Part::bytes).sum();
+    long heldBytes = held.values().stream().mapToLong(Part::bytes).sum();
     return own.manifest().bytes() - heldBytes + machine.workingBytesExcept(savedNames);
   }
 
   /** Keeps the files that are of use, for a node that is about to delete its own checkpoint. */
   void keepHeldFiles() {
-    held.forEach(mine -> host.disk().link(ownPath(mine), INCOMING + mine.name()));
+    held.values().forEach(mine -> host.disk().link(ownPath(mine), INCOMING + mine.name()));
   }
 
   /** Whether the file comes from a peer, and so has yet to be verified. */
   boolean isFetched(String name) {
-    return held.stream().noneMatch(mine -> mine.name().equals(name));
+    return !held.containsKey(name);
   }
 
   /** The number of the part to fetch next. */
@@ -119,7 +123,7 @@ final class Download {
 
   private void moveTo(int next) {
     part = next;
-    while (!isComplete() && held.contains(parts.get(part))) {
+    while (!isComplete() && !isFetched(parts.get(part).name())) {
       part++;
     }
     offset = isComplete() ? 0 : resumedBytes.getOrDefault(parts.get(part), 0L);
@@ -171,7 +175,7 @@ final class Download {
   void linkInto(String folder) {
     for (Part each : parts) {
       if (machine.isNamedUniquely(each.name())) {
-        String existing = held.contains(each) ? ownPath(each) : INCOMING + each.name();
+        String existing = isFetched(each.name()) ? INCOMING + each.name() : ownPath(each);
         host.disk().link(existing, folder + "/" + each.name());
       }
     }

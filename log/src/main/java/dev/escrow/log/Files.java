@@ -11,10 +11,12 @@ import java.util.Locale;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** Small conveniences over {@link Disk}. */
 final class Files {
   private static final int DIGITS = 12;
+  private static final Pattern NUMBER = Pattern.compile("\\d{12}");
 
   private Files() {}
 
@@ -26,7 +28,7 @@ final class Files {
   /** The number in a path that starts with a {@link #numbered} name, or 0. */
   static long numberOf(String prefix, String path) {
     String rest = path.substring(prefix.length());
-    return rest.matches("\\d{12}.*") ? Long.parseLong(rest.substring(0, DIGITS)) : 0;
+    return NUMBER.matcher(rest).lookingAt() ? Long.parseLong(rest.substring(0, DIGITS)) : 0;
   }
 
   static byte[] read(Disk.File file, long offset, long length) {

@@ -5,14 +5,17 @@ import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** What a checkpoint consists of, and where in the log it was taken. */
 record Manifest(Position position, Membership membership, List<Part> parts) {
   /** A file, named relative to the checkpoint's folder. */
   record Part(String name, long bytes) {
+    private static final Pattern STEP = Pattern.compile("\\w[\\w.-]*");
+
     Part {
       // The name may come from another node, and must not lead out of the folder.
-      if (!Arrays.stream(name.split("/", -1)).allMatch(step -> step.matches("\\w[\\w.-]*"))) {
+      if (!Arrays.stream(name.split("/", -1)).allMatch(STEP.asMatchPredicate())) {
         throw new MalformedException("a checkpoint cannot hold a file named " + name);
       }
     }

@@ -17,7 +17,6 @@ final class Checkpoint {
   private final Runnable done;
   private final FrameFile imageFile;
   private final FrameFile tailsFile;
-  private final Manifest.Writer manifest = new Manifest.Writer();
   private final List<SpillingSpool.Snapshot> spools = new ArrayList<>();
   private final List<FrameFile> held = new ArrayList<>();
   private final Charges.Snapshot[] charges = new Charges.Snapshot[IdKind.ALL.size()];
@@ -35,7 +34,7 @@ final class Checkpoint {
   void save(List<Charges> liveCharges, Collection<SpillingSpool> liveSpools, Image image) {
     for (SpillingSpool spool : liveSpools) {
       SpillingSpool.Snapshot snapshot = spool.snapshot();
-      snapshot.blocks().forEach(block -> hold(block.file()));
+      snapshot.spans().forEach(span -> hold(span.file()));
       spools.add(snapshot);
     }
     saveTails(0);
@@ -97,12 +96,20 @@ final class Checkpoint {
   }
 
   private void partSaved() {
-    if (--partsLeft > 0) {
-      return;
+    if (--partsLeft == 0) {
+      workspace.compute(this::describe, this::publish);
     }
+  }
+
+  private Manifest.Writer describe() {
+    var manifest = new Manifest.Writer();
     Arrays.stream(charges).forEach(snapshot -> snapshot.save(manifest));
     manifest.out().all(spools, spool -> spool.save(manifest));
     manifest.file(imageFile);
+    return manifest;
+  }
+
+  private void publish(Manifest.Writer manifest) {
     manifest.publish(
         workspace,
         folder,

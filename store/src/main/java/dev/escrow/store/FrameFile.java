@@ -3,6 +3,7 @@ package dev.escrow.store;
 import static dev.escrow.core.Invariants.check;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.host.Disk;
@@ -10,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One task at a time adds frames, on or off the loop. Once flushed, any thread may read them.
  * Users are counted on the loop, the maker being the first, and the file goes with the last.
+ *
+ * <p>A backlog can have more files than a process may hold open. So a file may be {@linkplain
+ * #close closed}, and is then opened for each use, by one thread at a time.
  */
 final class FrameFile {
   static final int HEADER_BYTES = 9;
@@ -30,7 +35,7 @@ final class FrameFile {
   /** They write in smaller steps, so that none keeps a core for long or needs a huge buffer. */
   static final int STEP_BYTES = 256 << 10;
 
-  private static final byte VERSION = 3;
+  private static final byte VERSION = 4;
   private static final int VERSION_AT = 4;
   private static final int LENGTH_AT = 5;
 
@@ -40,7 +45,7 @@ final class FrameFile {
   private final String path;
 
   /** The checkpoint's name for a restored file, until there is room for it to have its own. */
-  private @Nullable String borrowedPath;
+  private volatile @Nullable String borrowedPath;
 
   private Disk.@Nullable File handle;
   private ByteBuffer unflushed = buffer(0);
@@ -111,7 +116,7 @@ final class FrameFile {
         });
   }
 
-  /** Writes the whole file at once and on the loop, if there is room, and does not sync it. */
+  /** Writes the whole file at once and on the loop, if there is room, and closes it unsynced. */
   boolean finishInHaste() {
     if (!workspace.writeNow(this::writeUnflushed)) {
       return false;
@@ -119,6 +124,7 @@ final class FrameFile {
     size = endOfUnflushed();
     unflushed = buffer(0);
     unsynced = true;
+    close();
     return true;
   }
 
@@ -129,14 +135,47 @@ final class FrameFile {
   void sync(Runnable done) {
     unsynced = false;
     syncedBytes = size;
-    handle().sync(workspace.unlessAbandoned(done));
+    Runnable then = workspace.unlessAbandoned(done);
+    if (handle != null) {
+      handle.sync(then);
+      return;
+    }
+    Disk.File reopened = workspace.disk().open(path);
+    reopened.sync(
+        () -> {
+          reopened.close();
+          then.run();
+        });
+  }
+
+  void open() {
+    if (handle == null) {
+      handle = workspace.disk().open(requireNonNullElse(borrowedPath, path));
+    }
+  }
+
+  void close() {
+    if (handle != null) {
+      handle.close();
+      handle = null;
+    }
+  }
+
+  private <T> T whileOpen(Supplier<T> use) {
+    if (handle != null) {
+      return use.get();
+    }
+    open();
+    try {
+      return use.get();
+    } finally {
+      close();
+    }
   }
 
   private void writeUnflushed() {
-    if (handle == null) {
-      handle = workspace.disk().open(path);
-    }
-    handle.write(size, unflushed.duplicate().flip());
+    open();
+    handle().write(size, unflushed.duplicate().flip());
   }
 
   /** The last flush. */
@@ -155,12 +194,22 @@ final class FrameFile {
     workspace.disk().link(path, folder + name);
   }
 
-  /** Makes this the file of the same name in the folder. */
+  /** Makes this the file of the same name in the folder, closed. */
   void linkFrom(String folder) {
     borrowedPath = folder + name;
-    handle = workspace.disk().open(borrowedPath);
-    size = handle.size();
+    measure();
     workspace.writeNow(this::takeOwnPath);
+  }
+
+  /** A closed file that is read where it lies, and that no workspace counts or deletes. */
+  static FrameFile inPlace(Workspace workspace, String folder, String name) {
+    var file = new FrameFile(workspace, name, folder + name);
+    file.measure();
+    return file;
+  }
+
+  private void measure() {
+    size = whileOpen(() -> handle().size());
   }
 
   private void takeOwnPath() {
@@ -172,6 +221,10 @@ final class FrameFile {
 
   /** The payload of the frame at this position. */
   byte[] read(long position) {
+    return whileOpen(() -> readOfAnyLength(position));
+  }
+
+  private byte[] readOfAnyLength(long position) {
     ByteBuffer header = buffer(HEADER_BYTES);
     fill(position, header);
     int length = header.getInt(LENGTH_AT);
@@ -228,11 +281,14 @@ final class FrameFile {
 
   /** Checks the frames that begin in so many bytes from one on, and returns where the last ends. */
   long scrub(long start, long bytes) {
-    long position = start;
-    while (position < Math.min(size, start + bytes)) {
-      position += HEADER_BYTES + read(position).length;
-    }
-    return position;
+    return whileOpen(
+        () -> {
+          long position = start;
+          while (position < Math.min(size, start + bytes)) {
+            position += HEADER_BYTES + read(position).length;
+          }
+          return position;
+        });
   }
 
   void requireSize(long expected) {
@@ -280,10 +336,8 @@ final class FrameFile {
   }
 
   void closeAndDelete() {
-    if (handle != null) {
-      handle.close();
-      workspace.disk().delete(path);
-    }
+    close();
+    workspace.disk().delete(path);
   }
 
   MalformedException damaged(long position, String problem) {
@@ -319,7 +373,7 @@ final class FrameFile {
 
   private Disk.File handle() {
     if (handle == null) {
-      throw new IllegalStateException("broken invariant: only flushed files are read");
+      throw new IllegalStateException("broken invariant: only open files are used");
     }
     return handle;
   }

@@ -3,11 +3,15 @@ package dev.escrow.store;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.host.Disk;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * The file that lists a checkpoint's other files, with their sizes, and says what they hold: the
@@ -20,6 +24,13 @@ final class Manifest {
 
   private static String prefixOf(String folder) {
     return folder.endsWith("/") ? folder : folder + "/";
+  }
+
+  /** A checkpoint's files where they lie. This works off the loop. */
+  static List<FrameFile> filesIn(Workspace workspace, String folder) {
+    String prefix = prefixOf(folder);
+    return new Reader(workspace.disk(), prefix, name -> FrameFile.inPlace(workspace, prefix, name))
+        .files();
   }
 
   static final class Writer {
@@ -36,16 +47,19 @@ final class Manifest {
 
     /** Puts the manifest and the files that it mentions into the folder, durably. */
     void publish(Workspace workspace, String folder, Runnable done) {
-      for (FrameFile file : numbers.keySet()) {
+      publish(workspace, folder, numbers.keySet().iterator(), done);
+    }
+
+    private void publish(
+        Workspace workspace, String folder, Iterator<FrameFile> unchecked, Runnable done) {
+      while (unchecked.hasNext()) {
+        FrameFile file = unchecked.next();
         if (file.isUnsynced()) {
-          file.sync(() -> publish(workspace, folder, done));
+          file.sync(() -> publish(workspace, folder, unchecked, done));
           return;
         }
       }
       FrameFile manifest = workspace.createNamed(NAME);
-      var list = new Encoder();
-      list.all(List.copyOf(numbers.keySet()), file -> list.text(file.name()).count(file.size()));
-      manifest.add(list.blob(out.take()).take());
       Runnable linkAll =
           () -> {
             numbers.keySet().forEach(file -> file.linkInto(prefixOf(folder)));
@@ -56,29 +70,45 @@ final class Manifest {
             manifest.release();
             workspace.disk().syncNames(done);
           };
-      manifest.finish(() -> workspace.write(linkAll, syncNames));
+      workspace.compute(
+          () -> manifest.add(encode()),
+          _ -> manifest.finish(() -> workspace.write(linkAll, syncNames)));
+    }
+
+    private byte[] encode() {
+      var list = new Encoder();
+      list.all(numbers.keySet(), file -> list.text(file.name()).count(file.size()));
+      return list.blob(out.take()).take();
     }
   }
 
   static final class Reader {
-    private final Workspace workspace;
     private final String prefix;
     private final Set<String> present;
+    private final Function<String, FrameFile> fileNamed;
     private final List<FrameFile> files = new ArrayList<>();
     private final Decoder in;
 
-    Reader(Workspace workspace, String folder) {
-      this.workspace = workspace;
-      prefix = prefixOf(folder);
-      present = Set.copyOf(workspace.disk().list(prefix));
-      try {
-        var list = new Decoder(adopt(NAME).read(0));
-        list.repeat(() -> adopt(list.text()).requireSize(list.count()));
-        in = new Decoder(list.blob());
-      } catch (MalformedException damage) {
-        release();
-        throw damage;
-      }
+    private Reader(Disk disk, String prefix, Function<String, FrameFile> fileNamed) {
+      this.prefix = prefix;
+      this.fileNamed = fileNamed;
+      present = new HashSet<>(disk.list(prefix));
+      var list = new Decoder(add(NAME).read(0));
+      list.repeat(() -> add(list.text()).requireSize(list.count()));
+      in = new Decoder(list.blob());
+    }
+
+    /** Makes the checkpoint's files the workspace's own, with the reader as their first user. */
+    static Reader adopting(Workspace workspace, String folder) {
+      String prefix = prefixOf(folder);
+      return new Reader(
+          workspace.disk(),
+          prefix,
+          name -> {
+            FrameFile file = workspace.createNamed(name);
+            file.linkFrom(prefix);
+            return file;
+          });
     }
 
     Decoder in() {
@@ -98,14 +128,12 @@ final class Manifest {
       files.forEach(FrameFile::release);
     }
 
-    private FrameFile adopt(String name) {
+    private FrameFile add(String name) {
       if (!present.contains(prefix + name)) {
         throw new MalformedException(prefix + name + " is missing");
       }
-      FrameFile file = workspace.createNamed(name);
-      files.add(file);
-      file.linkFrom(prefix);
-      return file;
+      files.add(fileNamed.apply(name));
+      return files.getLast();
     }
   }
 }

@@ -166,6 +166,7 @@ final class Run {
     }
     file.requireSize(endOf(shape, partitions.getLast()));
     file.retain();
+    file.open();
     return new Run(file, extent, partitions);
   }
 }

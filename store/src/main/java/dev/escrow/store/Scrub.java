@@ -1,6 +1,7 @@
 package dev.escrow.store;
 
 import dev.escrow.core.bytes.MalformedException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -25,35 +26,28 @@ final class Scrub {
   }
 
   void start() {
-    try {
-      step(new Manifest.Reader(workspace, folder), 0, 0);
-    } catch (MalformedException damage) {
-      workspace.loop().execute(() -> fail(damage));
-    }
+    workspace.compute(
+        () -> Manifest.filesIn(workspace, folder), files -> step(files, 0, 0), this::fail);
   }
 
-  private void step(Manifest.Reader manifest, int number, long position) {
-    if (number == manifest.files().size()) {
-      manifest.release();
+  private void step(List<FrameFile> files, int number, long position) {
+    if (number == files.size()) {
       workspace.clearSuspicion();
       sound.accept(true);
       return;
     }
-    FrameFile file = manifest.files().get(number);
+    FrameFile file = files.get(number);
     boolean chosen = chosenNames.test(file.name());
     workspace.compute(
         () -> chosen ? file.scrub(position, STEP_BYTES) : file.size(),
         end -> {
           if (end < file.size()) {
-            step(manifest, number, end);
+            step(files, number, end);
           } else {
-            step(manifest, number + 1, 0);
+            step(files, number + 1, 0);
           }
         },
-        damage -> {
-          manifest.release();
-          fail(damage);
-        });
+        this::fail);
   }
 
   private void fail(MalformedException damage) {

@@ -12,6 +12,9 @@ import java.util.List;
 /**
  * A spool whose older records lie in blocks on disk, and whose tail is in memory. One that is
  * trimmed promptly is all tail. A tail that outgrows its allowance is written to a new file.
+ *
+ * <p>A cut of days leaves millions of blocks in tens of thousands of files. So those files are kept
+ * closed, and each lists its own blocks.
  */
 final class SpillingSpool implements Shelf.Spool {
   private static final int BLOCK_BYTES = 64 << 10;
@@ -22,25 +25,28 @@ final class SpillingSpool implements Shelf.Spool {
   /** What the heap spends on an array and a reference to it. */
   private static final int RECORD_OVERHEAD_BYTES = 24;
 
-  /** One frame, with the records from {@code start} up to {@code end}. */
-  record Block(FrameFile file, long position, long start, long end) {}
+  /**
+   * The records from {@code start} up to {@code end}, in blocks of one frame each. Their index is
+   * the frame after them, which has each one's position and number of records.
+   */
+  record Span(FrameFile file, long indexPosition, long start, long end) {}
 
-  /** A spool at one moment. Its first block may begin before its start. */
-  record Snapshot(int number, long start, long end, List<Block> blocks, List<byte[]> tail) {
-    /** Moves one flush's worth of the tail into blocks. */
+  /** A spool at one moment. Its first span may begin before its start. */
+  record Snapshot(int number, long start, long end, List<Span> spans, List<byte[]> tail) {
+    /** Moves one flush's worth of the tail into a span. */
     Snapshot withSomeTailIn(FrameFile file) {
       List<byte[]> moved = firstRecords(tail, FrameFile.STEP_BYTES);
-      List<Block> all = new ArrayList<>(blocks);
-      all.addAll(pack(moved, end - tail.size(), file));
+      List<Span> all = new ArrayList<>(spans);
+      all.add(pack(moved, end - tail.size(), file));
       return new Snapshot(number, start, end, all, tail.subList(moved.size(), tail.size()));
     }
 
     void save(Manifest.Writer manifest) {
       Encoder out = manifest.out();
-      out.word(number).count(start).count(blocks.size());
-      for (Block block : blocks) {
-        manifest.file(block.file());
-        out.count(block.position()).count(block.start()).count(block.end() - block.start());
+      out.word(number).count(start).count(spans.size());
+      for (Span span : spans) {
+        manifest.file(span.file());
+        out.count(span.indexPosition()).count(span.start()).count(span.end() - span.start());
       }
     }
   }
@@ -56,7 +62,7 @@ final class SpillingSpool implements Shelf.Spool {
   private final int spoolNumber;
   private final int allowanceBytes;
   private Workspace workspace;
-  private Ring<Block> blocks = new Ring<>();
+  private Ring<Span> spans = new Ring<>();
   private Ring<byte[]> tail = new Ring<>();
   private long tailBytes;
   private long start;
@@ -101,7 +107,7 @@ final class SpillingSpool implements Shelf.Spool {
       return tail.get((int) (number - tailStart()));
     }
     if (!lastRead.holds(number)) {
-      OpenBlock wanted = readBefore.holds(number) ? readBefore : open(blockOf(number));
+      OpenBlock wanted = readBefore.holds(number) ? readBefore : openBlockOf(number);
       readBefore = lastRead;
       lastRead = wanted;
     }
@@ -112,20 +118,20 @@ final class SpillingSpool implements Shelf.Spool {
   public void trim(long number) {
     check(number >= start && number <= end, "a trim lies between the start and the end");
     start = number;
-    while (!blocks.isEmpty() && blocks.getFirst().end() <= number) {
-      blocks.removeFirst().file().release();
+    while (!spans.isEmpty() && spans.getFirst().end() <= number) {
+      spans.removeFirst().file().release();
     }
     dropTailBefore(number);
   }
 
   Snapshot snapshot() {
-    return new Snapshot(spoolNumber, start, end, List.copyOf(blocks), List.copyOf(tail));
+    return new Snapshot(spoolNumber, start, end, List.copyOf(spans), List.copyOf(tail));
   }
 
   /** Empties the spool. Its files went with the workspace that it had. */
   void reset(Workspace fresh) {
     workspace = fresh;
-    blocks = new Ring<>();
+    spans = new Ring<>();
     tail = new Ring<>();
     tailBytes = 0;
     start = 0;
@@ -144,12 +150,12 @@ final class SpillingSpool implements Shelf.Spool {
       FrameFile file = manifest.file();
       long position = in.count();
       long first = in.count();
-      var block = new Block(file, position, first, first + in.below(Integer.MAX_VALUE));
-      if (block.end() <= end || (blocks.isEmpty() ? first > end : first != end)) {
-        throw new MalformedException("the blocks of spool " + spoolNumber + " do not join up");
+      var span = new Span(file, position, first, first + in.below(Integer.MAX_VALUE));
+      if (span.end() <= end || (spans.isEmpty() ? first > end : first != end)) {
+        throw new MalformedException("the spans of spool " + spoolNumber + " do not join up");
       }
-      keep(block);
-      end = block.end();
+      keep(span);
+      end = span.end();
     }
   }
 
@@ -166,6 +172,7 @@ final class SpillingSpool implements Shelf.Spool {
         packed ->
             file.finish(
                 () -> {
+                  file.close();
                   replaceTail(packed);
                   file.release();
                   spilling = false;
@@ -176,25 +183,27 @@ final class SpillingSpool implements Shelf.Spool {
   /** Takes in all the records of the spill that it overtakes, whose file then goes unused. */
   private void spillInHaste() {
     FrameFile file = workspace.create("spool");
-    List<Block> packed = pack(firstRecords(tail, maxTailBytes()), tailStart(), file);
+    Span packed = pack(firstRecords(tail, maxTailBytes()), tailStart(), file);
     if (file.finishInHaste()) {
       replaceTail(packed);
     }
     file.release();
   }
 
-  private void replaceTail(List<Block> packed) {
-    packed.stream().filter(block -> block.end() > tailStart()).forEach(this::keep);
-    dropTailBefore(packed.getLast().end());
+  private void replaceTail(Span packed) {
+    if (packed.end() > tailStart()) {
+      keep(packed);
+      dropTailBefore(packed.end());
+    }
   }
 
   private long maxTailBytes() {
     return (long) MAX_ALLOWANCES * allowanceBytes;
   }
 
-  private void keep(Block block) {
-    block.file().retain();
-    blocks.add(block);
+  private void keep(Span span) {
+    span.file().retain();
+    spans.add(span);
   }
 
   /** A copy of the fewest records that reach the weight, or of them all. */
@@ -207,44 +216,54 @@ final class SpillingSpool implements Shelf.Spool {
     return first;
   }
 
-  private static List<Block> pack(List<byte[]> records, long firstNumber, FrameFile file) {
-    List<Block> packed = new ArrayList<>();
-    var out = new Encoder();
+  private static Span pack(List<byte[]> records, long firstNumber, FrameFile file) {
+    var index = new Encoder();
+    var block = new Encoder();
     for (int next = 0; next < records.size(); ) {
       int first = next;
-      while (next < records.size() && out.size() < BLOCK_BYTES) {
-        out.blob(records.get(next++));
+      while (next < records.size() && block.size() < BLOCK_BYTES) {
+        block.blob(records.get(next++));
       }
-      packed.add(new Block(file, file.add(out.take()), firstNumber + first, firstNumber + next));
+      index.count(file.add(block.take())).count(next - first);
     }
-    return packed;
+    return new Span(file, file.add(index.take()), firstNumber, firstNumber + records.size());
   }
 
-  private OpenBlock open(Block block) {
+  private OpenBlock openBlockOf(long number) {
+    Span span = spanOf(number);
     try {
-      var in = new Decoder(block.file().read(block.position()));
+      var index = new Decoder(span.file().read(span.indexPosition()));
+      long position;
+      long first;
+      long next = span.start();
+      do {
+        position = index.count();
+        first = next;
+        next += index.below(Integer.MAX_VALUE);
+      } while (next <= number);
+      var block = new Decoder(span.file().read(position));
       List<byte[]> records = new ArrayList<>();
-      for (long number = block.start(); number < block.end(); number++) {
-        records.add(in.blob());
+      while (first + records.size() < next) {
+        records.add(block.blob());
       }
-      return new OpenBlock(block.start(), records);
+      return new OpenBlock(first, records);
     } catch (MalformedException damage) {
       throw workspace.fatal(damage);
     }
   }
 
-  private Block blockOf(long number) {
+  private Span spanOf(long number) {
     int low = 0;
-    int high = blocks.size() - 1;
+    int high = spans.size() - 1;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (blocks.get(middle).end() <= number) {
+      if (spans.get(middle).end() <= number) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return blocks.get(low);
+    return spans.get(low);
   }
 
   private void dropTailBefore(long number) {

@@ -207,7 +207,7 @@ public final class Store {
   }
 
   private Iterator<byte[]> load(String folder) {
-    var manifest = new Manifest.Reader(workspace, folder);
+    var manifest = Manifest.Reader.adopting(workspace, folder);
     chargesByKind.forEach(charges -> charges.load(manifest));
     manifest.in().all(() -> loadSpool(manifest));
     FrameFile image = manifest.file();

@@ -86,7 +86,7 @@ final class Incarnation implements Loop, Network {
     schedule(
         random.nextLong(MAX_OFFLOAD_STEP_NANOS),
         () -> {
-          work.run();
+          machine.disk().runInBackground(work);
           schedule(random.nextLong(MAX_OFFLOAD_STEP_NANOS), then);
         });
   }

@@ -37,6 +37,11 @@ public final class MemoryDisk implements Disk {
   private long lastSyncEndsNanos;
   private int powerCycle;
 
+  private boolean inBackground;
+  private long namesUsedOnLoop;
+  private long readsOnLoop;
+  private int openFiles;
+
   MemoryDisk(World world, SplittableRandom random, Supplier<Incarnation> process) {
     this.world = world;
     this.random = random;
@@ -90,6 +95,39 @@ public final class MemoryDisk implements Disk {
     return usedBytes;
   }
 
+  /** How many files have been opened and not closed, by any of the machine's processes. */
+  public int openFiles() {
+    return openFiles;
+  }
+
+  /** How many names the loop has waited to open, list or change. That takes no simulated time. */
+  public long namesUsedOnLoop() {
+    return namesUsedOnLoop;
+  }
+
+  /** Nor do these reads. */
+  public long readsOnLoop() {
+    return readsOnLoop;
+  }
+
+  /** Like {@link #list}, for a test, whose looking should not be counted. */
+  public List<String> pathsUnder(String prefix) {
+    return names.tailMap(prefix).keySet().stream().takeWhile(p -> p.startsWith(prefix)).toList();
+  }
+
+  void runInBackground(Runnable work) {
+    inBackground = true;
+    try {
+      work.run();
+    } finally {
+      inBackground = false;
+    }
+  }
+
+  private void useNames(int count) {
+    namesUsedOnLoop += inBackground ? 0 : count;
+  }
+
   /** How much of the file a loss of power is sure to leave. */
   public int syncedSize(String path) {
     Inode inode = syncedNames.get(path);
@@ -140,12 +178,16 @@ public final class MemoryDisk implements Disk {
   @Override
   public File open(String path) {
     if (!names.containsKey(path)) bind(path, new Inode(new Pages()));
+    useNames(1);
+    openFiles++;
     return new OpenFile(path, existing(path));
   }
 
   @Override
   public List<String> list(String prefix) {
-    return names.tailMap(prefix).keySet().stream().takeWhile(p -> p.startsWith(prefix)).toList();
+    List<String> paths = pathsUnder(prefix);
+    useNames(paths.size());
+    return paths;
   }
 
   @Override
@@ -251,6 +293,7 @@ public final class MemoryDisk implements Disk {
 
   private void changeNames(Consumer<Map<String, Inode>> change) {
     if (nameChangesUntilCrash > 0 && --nameChangesUntilCrash == 0) throw new Crash();
+    useNames(1);
     change.accept(names);
     unsyncedNameChanges.add(change);
     nameChanges++;
@@ -291,6 +334,7 @@ public final class MemoryDisk implements Disk {
     @Override
     public void read(long position, ByteBuffer into) {
       if (position + into.remaining() > size()) throw failure(path + " ends too early");
+      readsOnLoop += inBackground ? 0 : 1;
       inode.read(position, into);
     }
 
@@ -322,6 +366,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public void close() {
+      openFiles -= closed ? 0 : 1;
       closed = true;
     }
 

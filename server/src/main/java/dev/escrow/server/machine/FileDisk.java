@@ -58,8 +58,9 @@ public final class FileDisk implements Disk {
         create(file, () -> FileChannel.open(file, Set.of(CREATE, READ, WRITE), OwnerOnly.FILE)));
   }
 
+  /** It takes no lock, since a long listing in the background would hold up the loop. */
   @Override
-  public synchronized List<String> list(String prefix) {
+  public List<String> list(String prefix) {
     var paths = new ArrayList<String>();
     collect(prefix.substring(0, prefix.lastIndexOf('/') + 1), prefix, paths);
     return paths.stream().sorted().toList();
@@ -78,6 +79,8 @@ public final class FileDisk implements Disk {
           paths.add(path);
         }
       }
+    } catch (NoSuchFileException _) {
+      // The folder has just gone with its last file.
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
