@@ -8,14 +8,12 @@ import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,25 +57,35 @@ final class Census {
     static final Stage[] ALL = values();
   }
 
-  /**
-   * One visit to each position of a list that may grow meanwhile. A visit returns how many items it
-   * dealt with.
-   */
-  private record Pass(long start, LongSupplier end, LongToIntFunction visit) {
-    static Pass ofSingles(LongSupplier end, LongConsumer visit) {
-      return new Pass(
-          0,
-          end,
-          position -> {
-            visit.accept(position);
-            return 1;
-          });
+  /** One visit to each position of a list that may grow meanwhile. */
+  private record Pass(LongSupplier end, LongConsumer visit) {}
+
+  /** A record of the outbox for a fenced site. */
+  private record Place(int fencedSite, Lane lane, long record) {
+    /** Its outbox's place among all, in the order in which they are recounted. */
+    int pass() {
+      return fencedSite * Lane.ALL.size() + lane.ordinal();
+    }
+
+    boolean isIn(Unsettled records) {
+      Frame frame = records.frame();
+      return records.fencedSite() == fencedSite
+          && frame.lane() == lane
+          && frame.first() <= record
+          && record < frame.end();
     }
   }
 
   // The items that are visited in one lap of the links, and in one that found a queue.
   private static final int BATCH = 8_000;
   private static final int QUEUED_BATCH = 500;
+
+  /** An entry's share of the recount, which is about 750 IDs. */
+  private static final int RECOUNT_BYTES = 16 << 10;
+
+  // The recount waits while a member has yet to confirm so many records, of a kilobyte at most.
+  private static final int RECOUNT_WINDOW = 1024;
+  private static final int RECOUNT_WINDOW_ON_FULL_DISKS = 64;
 
   private final Site site;
   private final Holdings holdings;
@@ -124,19 +132,6 @@ final class Census {
     closing = List.of(over(steward.books, losses::close), overNames(this::nameToHeir));
   }
 
-  private List<Pass> recounting() {
-    List<Pass> passes = new ArrayList<>();
-    for (int rest = missedSites(); rest != 0; rest &= rest - 1) {
-      int lost = Integer.numberOfTrailingZeros(rest);
-      for (Lane lane : Lane.ALL) {
-        Outbox outbox = site.streams.outbox(lost, lane);
-        passes.add(
-            new Pass(outbox.firstUnsettled(), outbox::end, record -> recount(lost, lane, record)));
-      }
-    }
-    return passes;
-  }
-
   /** The fenced sites that must still count as cut off. */
   int missedSites() {
     return site.topology.roster().fenced() & ~writtenOff;
@@ -180,9 +175,13 @@ final class Census {
   }
 
   /** Runs before an entry's messages, when this site has none in flight to itself. */
-  void advance() {
+  void advance(@Nullable Unsettled unsettled) {
     if (!site.counting) {
       return;
+    }
+    if (ids.haveEnded(site.fencedMillis / 1000)) {
+      // No round could recount these any more, and the census may be waiting for their space.
+      site.streams.dropWhatWaitsForFencedSites();
     }
     Stage stage = ownStep().stage();
     boolean memberIsCut = (site.view.cut() & site.topology.roster().members()) != 0;
@@ -198,18 +197,18 @@ final class Census {
     } else if (allReached(stage)) {
       site.strict = true;
       Stage next = Stage.ALL[stage.ordinal() + 1];
-      if (workTowards(next)) {
+      if (workTowards(next, unsettled)) {
         announce(next);
       }
     }
   }
 
   /** Does one entry's share of a stage's work, and tells whether all of it is done. */
-  private boolean workTowards(Stage stage) {
+  private boolean workTowards(Stage stage, @Nullable Unsettled unsettled) {
     return switch (stage) {
       case CALLED, CONNECTED, BEGUN, COMPARED -> true;
       case COUNTED -> site.congestion.lapIsOver() && sweep(counting);
-      case RECOUNTED -> site.congestion.lapIsOver() && sweep(recounting());
+      case RECOUNTED -> recount(unsettled);
       case CLOSED -> site.congestion.lapIsOver() && closeMoreBooks();
     };
   }
@@ -273,9 +272,9 @@ final class Census {
     int left = site.congestion.queued() ? QUEUED_BATCH : BATCH;
     while (left > 0 && pass < passes.size()) {
       Pass current = passes.get(pass);
-      position = Math.max(position, current.start);
       if (position < current.end.getAsLong()) {
-        left -= Math.max(1, current.visit.applyAsInt(position++));
+        current.visit.accept(position++);
+        left--;
       } else {
         pass++;
         position = 0;
@@ -285,19 +284,74 @@ final class Census {
   }
 
   private static Pass over(Table table, Consumer<Key> visit) {
-    return Pass.ofSingles(table::size, row -> visit.accept(table.key((int) row)));
+    return new Pass(table::size, row -> visit.accept(table.key((int) row)));
   }
 
   private Pass overNames(Consumer<Names.Name> visit) {
-    return Pass.ofSingles(names::size, position -> visit.accept(names.get(position)));
+    return new Pass(names::size, position -> visit.accept(names.get(position)));
   }
 
-  /** The other payment of a duplicate may have been settled, so only its own site knows of it. */
-  private int recount(int lost, Lane lane, long record) {
-    int members = site.topology.roster().members();
-    List<Payment> payments = site.streams.paymentsIn(lost, lane, record);
-    payments.forEach(payment -> ifPaidHere(payment, ours -> site.sendToAll(members, ours)));
-    return payments.size();
+  /**
+   * Each payment that is recounted goes to every member. So the recount keeps pace with the slowest
+   * of them, or it would copy the whole backlog into every outbox.
+   */
+  @Nullable Unsettled nextUnsettled(boolean disksFull) {
+    boolean due = site.counting && ownStep().stage() == Stage.COUNTED && allReached(Stage.COUNTED);
+    Place next = due ? nextToRecount() : null;
+    if (next == null
+        || longestBulkLane() >= (disksFull ? RECOUNT_WINDOW_ON_FULL_DISKS : RECOUNT_WINDOW)) {
+      return null;
+    }
+    Outbox outbox = site.streams.outbox(next.fencedSite, next.lane);
+    return new Unsettled(next.fencedSite, outbox.frame(next.record, RECOUNT_BYTES));
+  }
+
+  private long longestBulkLane() {
+    Roster roster = site.topology.roster();
+    return IntStream.range(0, roster.size())
+        .filter(roster::has)
+        .mapToObj(member -> site.streams.outbox(member, Lane.BULK))
+        .mapToLong(outbox -> outbox.end() - outbox.start())
+        .max()
+        .orElse(0);
+  }
+
+  private @Nullable Place nextToRecount() {
+    for (int rest = missedSites(); rest != 0; rest &= rest - 1) {
+      int fenced = Integer.numberOfTrailingZeros(rest);
+      for (Lane lane : Lane.ALL) {
+        Outbox outbox = site.streams.outbox(fenced, lane);
+        var place = new Place(fenced, lane, outbox.firstUnsettled());
+        if (place.pass() == pass && place.record < position) {
+          place = new Place(fenced, lane, position);
+        }
+        if (place.pass() >= pass && place.record < outbox.end()) {
+          return place;
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Tells whether the recount is over. The other payment of a duplicate may have been settled, so
+   * only its own site knows of it, and every member is told.
+   */
+  private boolean recount(@Nullable Unsettled unsettled) {
+    Place next = nextToRecount();
+    if (next != null && unsettled != null && next.isIn(unsettled)) {
+      int members = site.topology.roster().members();
+      Frame frame = unsettled.frame();
+      for (long number = next.record; number < frame.end(); number++) {
+        byte[] record = frame.records().get((int) (number - frame.first()));
+        for (Payment payment : site.streams.paymentsIn(next.fencedSite, next.lane, record)) {
+          ifPaidHere(payment, ours -> site.sendToAll(members, ours));
+        }
+      }
+      pass = next.pass();
+      position = frame.end();
+    }
+    return nextToRecount() == null;
   }
 
   /**

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param disksFull whether the site lacks the space to remember more of its callers' IDs
  * @param agreedDigest what a majority of the replicas has as its {@link Ledger#digest}
  * @param departures news for {@link Ledger#departedFrom}, by site
+ * @param unsettled what {@link Ledger#nextUnsettled} gave a little earlier
  */
 public record Entry(
     long elapsedMillis,
@@ -34,9 +35,12 @@ public record Entry(
     List<Request> requests,
     boolean disksFull,
     @Nullable Digest agreedDigest,
-    Map<Integer, Long> departures) {
+    Map<Integer, Long> departures,
+    @Nullable Unsettled unsettled) {
 
-  /** An entry that says nothing of the replicas' disks, digests or departures. */
+  /**
+   * An entry that says nothing of the replicas' disks and digests, or of departures or a census.
+   */
   public Entry(
       long elapsedMillis,
       long wallMillis,
@@ -59,7 +63,8 @@ public record Entry(
         requests,
         false,
         null,
-        Map.of());
+        Map.of(),
+        null);
   }
 
   public Encoder encode(Encoder out) {
@@ -74,7 +79,12 @@ public record Entry(
     if (agreedDigest != null) {
       agreedDigest.encode(out);
     }
-    return out.all(departures.entrySet(), news -> out.count(news.getKey()).bits(news.getValue()));
+    out.all(departures.entrySet(), news -> out.count(news.getKey()).bits(news.getValue()));
+    out.flag(unsettled != null);
+    if (unsettled != null) {
+      unsettled.encode(out);
+    }
+    return out;
   }
 
   public static Entry decode(Decoder in) {
@@ -91,7 +101,8 @@ public record Entry(
         decodeRequests(in),
         in.flag(),
         in.flag() ? Digest.decode(in) : null,
-        decodeDepartures(in));
+        decodeDepartures(in),
+        in.flag() ? Unsettled.decode(in) : null);
   }
 
   /** Consecutive requests for one account, such as a job array's, name it only once. */

@@ -16,7 +16,7 @@ public final class EntryIds {
   public EntryIds(List<Frame> frames, List<Request> requests) {
     redemptions = new ArrayList<>(requests.size());
     for (Frame frame : frames) {
-      frame.records().forEach(record -> MessageCodec.skim(record, this::add));
+      frame.records().forEach(record -> MessageCodec.skim(record, m -> add(frame.from(), m)));
     }
     for (Request request : requests) {
       RequestId id = request.id();
@@ -26,12 +26,28 @@ public final class EntryIds {
     }
   }
 
+  public static EntryIds of(Entry entry) {
+    var ids = new EntryIds(entry.frames(), entry.requests());
+    Unsettled unsettled = entry.unsettled();
+    if (unsettled != null) {
+      ids.addAll(of(unsettled));
+    }
+    return ids;
+  }
+
+  public static EntryIds of(Unsettled unsettled) {
+    return new EntryIds(List.of(unsettled.frame()), List.of());
+  }
+
   public void addAll(EntryIds more) {
     redemptions.addAll(more.redemptions);
     purchases.addAll(more.purchases);
   }
 
-  private void add(Message message) {
+  private void add(int from, Message message) {
+    if (message instanceof Message.Recounted payment) {
+      redemptions.add(RequestIds.payerKey(payment.id(), from));
+    }
     if (message instanceof Message.Payment payment) {
       redemptions.add(payment.id());
     } else if (message instanceof Message.Ask ask && !ask.minted()) {

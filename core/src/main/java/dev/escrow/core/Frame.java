@@ -76,6 +76,14 @@ public record Frame(int from, Lane lane, long first, List<byte[]> records, int c
         in.below(Topology.MAX_SITES), Lane.decode(in), in.count(), in.all(in::blob), in.checksum());
   }
 
+  /** Whether it holds a marker of a census. */
+  public boolean holdsAMarker() {
+    boolean[] found = {false};
+    records.forEach(
+        record -> MessageCodec.skim(record, m -> found[0] |= m instanceof Message.Step));
+    return found[0];
+  }
+
   /**
    * Whether a caller may be waiting for any of it. It throws a {@link MalformedException} now, so
    * that a bad record never reaches the receiver's log.

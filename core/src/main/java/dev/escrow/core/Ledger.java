@@ -45,6 +45,7 @@ import dev.escrow.core.bytes.Encoder;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One site's replicated state, a pure function of its log's entries.
@@ -163,7 +164,7 @@ public final class Ledger {
     site.backpressure.measure();
     previews.advance();
     estates.bequests.beginEntry();
-    census.advance();
+    census.advance(entry.unsettled());
     steward.beginEntry();
     asks.beginEntry();
     entry.frames().forEach(this::receive);
@@ -480,6 +481,11 @@ public final class Ledger {
   /** Whether a change of the roster is still being settled, so that losses are not final. */
   public boolean isCounting() {
     return site.counting;
+  }
+
+  /** What the next entry should carry for a census to go on, if anything. */
+  public @Nullable Unsettled nextUnsettled(boolean disksFull) {
+    return stopped() ? null : census.nextUnsettled(disksFull);
   }
 
   /** Whether this site has sales or duplicates to tell its heir of that are in no stream yet. */

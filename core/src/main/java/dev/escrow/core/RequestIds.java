@@ -130,6 +130,11 @@ final class RequestIds {
     return sites;
   }
 
+  /** Whether every ID that was charged by then has ended, for good. */
+  boolean haveEnded(long second) {
+    return second < endedSecond;
+  }
+
   /** The record that answers a caller who sends the ID to this site. */
   @Nullable Charge charge(RequestId id) {
     Charge charge = charges.get(id.key());
@@ -263,7 +268,7 @@ final class RequestIds {
     return List.of(laterKey(id), payerKey(id, first.site()));
   }
 
-  private static Key payerKey(Key id, int payer) {
+  static Key payerKey(Key id, int payer) {
     return new Key(Long.rotateLeft(id.high(), payer + 1), ~id.low());
   }
 

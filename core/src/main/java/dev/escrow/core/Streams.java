@@ -54,9 +54,8 @@ public final class Streams {
     roster = changed;
   }
 
-  List<Message.Payment> paymentsIn(int to, Lane lane, long record) {
-    return codecs[index(to, lane)].paymentsIn(
-        outbox(to, lane).frame(record, 0).records().getFirst());
+  List<Message.Payment> paymentsIn(int to, Lane lane, byte[] record) {
+    return codecs[index(to, lane)].paymentsIn(record);
   }
 
   void dropWhatWaitsForFencedSites() {

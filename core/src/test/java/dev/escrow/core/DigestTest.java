@@ -104,7 +104,8 @@ class DigestTest {
             List.of(requests),
             false,
             agreed,
-            Map.of());
+            Map.of(),
+            null);
     return Entry.decode(new Decoder(entry.encode(new Encoder()).take()));
   }
 }

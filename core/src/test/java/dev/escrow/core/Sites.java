@@ -279,6 +279,11 @@ final class Sites {
           confirm(link / count(), link % count(), Lane.URGENT);
         }
       }
+      for (int site = 0; site < count(); site++) {
+        while (ledger(site).nextUnsettled(disksFull) != null) {
+          apply(site, 0, List.of(), List.of(), List.of()); // As its leader would at once.
+        }
+      }
       idleRounds = recordsSent() == before ? idleRounds + 1 : 0;
     }
   }
@@ -330,7 +335,8 @@ final class Sites {
             requests,
             disksFull,
             null,
-            Map.of());
+            Map.of(),
+            ledger(site).nextUnsettled(disksFull));
     ledger(site).apply(Entry.decode(new Decoder(entry.encode(new Encoder()).take())));
   }
 }

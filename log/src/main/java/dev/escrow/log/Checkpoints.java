@@ -428,7 +428,7 @@ final class Checkpoints {
    * and its changing size would make a full site take and refuse them by turns.
    */
   private long archiveBytes() {
-    long neededBytes = reserveBytes + DiskSpace.ALL.length * marginBytes();
+    long neededBytes = reserveBytes + DiskSpace.MARGINS * marginBytes();
     long surplusBytes = segments.archivedBytes() + host.disk().freeBytes() - neededBytes;
     long wantedBytes = latest == null ? 0 : latest.manifest().bytes() / CHECKPOINT_PER_ARCHIVE;
     return Math.clamp(

@@ -15,11 +15,20 @@ public enum DiskSpace {
   LOW,
   /** At least one margin is free. The site takes no request IDs from other sites either. */
   VERY_LOW,
-  /** Less than a margin is free. The site's entries only advance its clock or free space. */
-  CRITICAL;
+  /**
+   * At least half a margin is free. The site's entries only advance its clock, or serve a census,
+   * whose end may free space.
+   */
+  CRITICAL,
+  /** Less is free. The site's entries only advance its clock. */
+  EXHAUSTED;
 
   static final DiskSpace[] ALL = values();
 
+  /** The margins that a disk needs in order to be {@link #AMPLE}, and one to work in. */
+  static final int MARGINS = 4;
+
+  /** The level of a disk that is not {@link #EXHAUSTED}. */
   static DiskSpace of(long freeMargins) {
     return ALL[CRITICAL.ordinal() - Math.clamp(freeMargins, 0, CRITICAL.ordinal())];
   }

@@ -142,7 +142,7 @@ final class Followers {
     int[] counts = new int[DiskSpace.ALL.length];
     for (int node : replica.members().nodes()) {
       DiskSpace space = node == self ? own : get(node).space;
-      if (healthy(node) || (heardLately(node) && space == DiskSpace.CRITICAL)) {
+      if (healthy(node) || (heardLately(node) && !space.isBetterThan(DiskSpace.CRITICAL))) {
         counts[space.ordinal()]++;
       }
     }

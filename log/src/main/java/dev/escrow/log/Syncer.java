@@ -28,6 +28,7 @@ final class Syncer {
   private long tookNanos;
   private long marginBytes = 1;
   private long spareBytes = Long.MAX_VALUE;
+  private long creditBytes;
   private boolean syncing;
   private boolean writeFailed;
   private boolean belowReserve;
@@ -112,8 +113,13 @@ final class Syncer {
     return writeFailed ? 0 : spareBytes / marginBytes;
   }
 
+  /**
+   * A census fills the log faster than it is trimmed, so the last level allows nothing for that.
+   */
   DiskSpace space() {
-    return DiskSpace.of(freeMargins());
+    DiskSpace level = DiskSpace.of(freeMargins());
+    boolean exhausted = writeFailed || spareBytes - creditBytes < marginBytes / 2;
+    return level == DiskSpace.CRITICAL && exhausted ? DiskSpace.EXHAUSTED : level;
   }
 
   /**
@@ -123,10 +129,10 @@ final class Syncer {
    */
   void checkRoom(long wantedMarginBytes, long trimmableBytes) {
     long freeBytes = host.disk().freeBytes();
-    long levelBytes = (host.disk().totalBytes() - reserveBytes) / DiskSpace.ALL.length;
+    long levelBytes = (host.disk().totalBytes() - reserveBytes) / DiskSpace.MARGINS;
     marginBytes = Math.clamp(levelBytes, 1, wantedMarginBytes);
     belowReserve = freeBytes < reserveBytes;
-    long creditBytes = belowReserve ? 0 : Math.min(trimmableBytes, marginBytes - marginBytes / 4);
+    creditBytes = belowReserve ? 0 : Math.min(trimmableBytes, marginBytes - marginBytes / 4);
     spareBytes = freeBytes - reserveBytes + creditBytes;
     if (writeFailed) {
       writeFailed = false;

@@ -6,7 +6,9 @@ import dev.escrow.core.Answer;
 import dev.escrow.core.EntryIds;
 import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
+import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
+import dev.escrow.core.Unsettled;
 import dev.escrow.host.Loop;
 import dev.escrow.log.DiskSpace;
 import dev.escrow.store.Store;
@@ -36,13 +38,18 @@ final class Drafts {
   private static final int ENTRIES_AHEAD = 4;
 
   /** The contents of the next entry, with what the store holds for their IDs. */
-  record Draft(List<Attempt> attempts, List<Frame> frames, IdPrefetch prefetch) {}
+  record Draft(
+      List<Attempt> attempts,
+      List<Frame> frames,
+      @Nullable Unsettled unsettled,
+      IdPrefetch prefetch) {}
 
   private final Store store;
   private final Attempts attempts;
   private final Inbox inbox;
   private final EntrySize size;
   private final BulkLookups bulk;
+  private final RecountLookups recount;
   private final ArrayDeque<Attempt> fresh = new ArrayDeque<>();
   private final ArrayDeque<Attempt> overdue = new ArrayDeque<>();
 
@@ -55,10 +62,11 @@ final class Drafts {
   private Behind behind = Behind.NONE;
 
   /**
-   * @param onBulkReady called when IDs of the backlog have been looked up
+   * @param onBulkReady called when IDs of the backlog or of a census have been looked up
    */
   Drafts(
       Loop loop,
+      Ledger ledger,
       Store store,
       Attempts attempts,
       Inbox inbox,
@@ -69,6 +77,7 @@ final class Drafts {
     this.inbox = inbox;
     this.size = size;
     bulk = new BulkLookups(loop, store, inbox, onBulkReady);
+    recount = new RecountLookups(ledger, store, onBulkReady);
   }
 
   /** Queues the attempt, or turns it away. */
@@ -106,6 +115,16 @@ final class Drafts {
     bulk.fill(ENTRIES_AHEAD * size.backlogBeside(0));
   }
 
+  /** Follows the applying of a draft's entry, which may let a census go on. */
+  void applied(Draft draft) {
+    if (draft.unsettled != null) {
+      recount.applied();
+    }
+    if (space != DiskSpace.EXHAUSTED) {
+      recount.lookAhead(disksAreFull());
+    }
+  }
+
   /**
    * The age of the oldest request that the last entry had no room for. Waiting for the next entry
    * does not count, or slow disks would pass for too many callers.
@@ -117,7 +136,12 @@ final class Drafts {
 
   /** Whether something should have an entry now. */
   boolean pressing() {
-    return lookingUp || ready != null || queued() > 0 || bulk.readyIds() > 0 || inbox.pressing();
+    return lookingUp
+        || ready != null
+        || queued() > 0
+        || bulk.readyIds() > 0
+        || recount.isReady()
+        || inbox.pressing();
   }
 
   boolean isLookingUp() {
@@ -136,15 +160,17 @@ final class Drafts {
    * Takes in less as the disks fill. Frames that are not taken stay in their senders' outboxes, so
    * nothing is lost.
    *
-   * @param counting whether a census is under way. It cannot end without the bulk lane, and only
-   *     its end drops a fenced site's outboxes
+   * @param counting whether a census is under way. It cannot end without both lanes, and its end
+   *     drops a fenced site's outboxes, so the last of the space is kept for it
    */
   void watchSpace(DiskSpace majoritySpace, boolean counting) {
     space = majoritySpace;
-    DiskSpace bulkLimit = counting ? DiskSpace.CRITICAL : DiskSpace.VERY_LOW;
-    inbox.setPaused(Lane.BULK, !space.isBetterThan(bulkLimit));
-    inbox.setPaused(Lane.URGENT, space == DiskSpace.CRITICAL);
-    if (space == DiskSpace.CRITICAL) {
+    boolean census = space == DiskSpace.CRITICAL && !counting ? inbox.holdsAMarker() : counting;
+    inbox.setPaused(
+        Lane.BULK, !space.isBetterThan(counting ? DiskSpace.EXHAUSTED : DiskSpace.VERY_LOW));
+    inbox.setPaused(
+        Lane.URGENT, !space.isBetterThan(census ? DiskSpace.EXHAUSTED : DiskSpace.CRITICAL));
+    if (!space.isBetterThan(DiskSpace.CRITICAL)) {
       for (ArrayDeque<Attempt> queue : List.of(fresh, overdue)) {
         List<Attempt> turnedAway = queue.stream().filter(this::lacksSpaceFor).toList();
         queue.removeIf(this::lacksSpaceFor);
@@ -155,7 +181,7 @@ final class Drafts {
 
   /** A fence is taken, since it drops the lost site's outboxes, which may have filled the disks. */
   private boolean lacksSpaceFor(Attempt attempt) {
-    return space == DiskSpace.CRITICAL && !(attempt.request instanceof Request.Fence);
+    return !space.isBetterThan(DiskSpace.CRITICAL) && !(attempt.request instanceof Request.Fence);
   }
 
   void forgetExpired() {
@@ -182,6 +208,10 @@ final class Drafts {
     List<IdPrefetch> prefetches = new ArrayList<>();
     bulk.take(room, lookedUp, prefetches);
     lookAhead();
+    RecountLookups.Part part = recount.take();
+    if (part != null) {
+      prefetches.add(part.prefetch());
+    }
     List<Frame> frames =
         bulk.isEmpty() ? inbox.takeFrames(size.requests()) : inbox.takeUrgent(size.requests());
     var ids = new EntryIds(frames, batch.stream().map(attempt -> attempt.request).toList());
@@ -195,7 +225,7 @@ final class Drafts {
         prefetch -> {
           prefetches.forEach(prefetch::add);
           lookingUp = false;
-          ready = new Draft(batch, frames, prefetch);
+          ready = new Draft(batch, frames, part == null ? null : part.records(), prefetch);
           onReady.run();
         });
   }

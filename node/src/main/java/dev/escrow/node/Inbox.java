@@ -34,6 +34,9 @@ final class Inbox {
   private final Set<Lane> paused = EnumSet.noneOf(Lane.class);
   private boolean hurried;
 
+  /** So many of the urgent lane's first frames are known to hold no marker. */
+  private int unmarkedFrames;
+
   Inbox(int self, int sites, Ledger ledger) {
     this.self = self;
     this.ledger = ledger;
@@ -73,6 +76,7 @@ final class Inbox {
   /** A stopped ledger drops the frames in its entries, so their senders must send them again. */
   void forgetFrames() {
     lanes.forEach(ArrayDeque::clear);
+    unmarkedFrames = 0;
     Arrays.stream(queuedEnds).forEach(ends -> Arrays.fill(ends, 0));
   }
 
@@ -89,6 +93,15 @@ final class Inbox {
     } else {
       paused.remove(lane);
     }
+  }
+
+  /** Whether a census's marker waits in the urgent lane. Each frame is read only once for this. */
+  boolean holdsAMarker() {
+    ArrayDeque<Frame> urgent = lanes.get(Lane.URGENT.ordinal());
+    unmarkedFrames +=
+        (int)
+            urgent.stream().skip(unmarkedFrames).takeWhile(frame -> !frame.holdsAMarker()).count();
+    return unmarkedFrames < urgent.size();
   }
 
   private int takeable(Lane lane) {
@@ -129,6 +142,7 @@ final class Inbox {
   /** Takes what an entry with room for so many requests may hold of the urgent lane. */
   List<Frame> takeUrgent(int requests) {
     List<Frame> frames = take(Lane.URGENT, requests * URGENT_BYTES_PER_REQUEST);
+    unmarkedFrames = Math.max(0, unmarkedFrames - frames.size());
     hurried = isDueAtTick();
     return frames;
   }

@@ -114,7 +114,7 @@ final class Leader {
     term = log.term();
     entryGap = new EntryGap(loop, cluster.members().get(self).size());
     inbox = new Inbox(self, sites, ledger);
-    drafts = new Drafts(loop, store, attempts, inbox, entrySize, this::proposeSoon);
+    drafts = new Drafts(loop, ledger, store, attempts, inbox, entrySize, this::proposeSoon);
     ticketing = new Ticketing(ledger, attempts, recent, this::enqueue);
     sightings = new Sightings(ledger.view());
     links =
@@ -371,7 +371,8 @@ final class Leader {
             requests,
             drafts.disksAreFull(),
             replicas.takeAgreedDigest(),
-            links.departuresUnknownTo(ledger));
+            links.departuresUnknownTo(ledger),
+            ready.unsettled());
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
     inFlight.add(new Proposal(entry, ready, batch));
@@ -394,6 +395,7 @@ final class Leader {
       inbox.forgetFrames();
     }
     challenges.committed();
+    drafts.applied(proposal.draft);
     entrySize.applied(
         proposal.attempts.size() + Inbox.idsIn(proposal.draft.frames()), loop.nanos() - startNanos);
     attempts.flush();

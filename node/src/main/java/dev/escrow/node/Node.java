@@ -569,7 +569,7 @@ public final class Node {
 
     private void follow(Decoder in) {
       Entry entry = Entry.decode(in);
-      IdPrefetch.decode(new EntryIds(entry.frames(), entry.requests()), in).prime(store);
+      IdPrefetch.decode(EntryIds.of(entry), in).prime(store);
       long errorMinutes = MILLISECONDS.toMinutes(entry.wallMillis() - loop.wallMillis());
       if (Math.abs(errorMinutes) > FarLeader.MAX_CLOCK_ERROR_MINUTES && serving()) {
         clockAlarm.raise(

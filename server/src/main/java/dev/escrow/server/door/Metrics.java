@@ -203,7 +203,7 @@ public final class Metrics {
             (double) status.progress().appliedIndex()),
         gauge(
             "escrow_disk_shortage_level",
-            "0 if this node's disk has ample space, and up to 3 as it fills.",
+            "0 if this node's disk has ample space, and up to 4 as it fills.",
             status.progress().ownSpace().ordinal()),
         gauge(
             "escrow_site_disk_shortage_level",

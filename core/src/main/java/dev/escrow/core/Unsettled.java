@@ -1,0 +1,42 @@
+package dev.escrow.core;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Some records of an outbox for a fenced site, whose payments a {@link Census} must recount. They
+ * pass through the log, so that only the leader reads them and looks their IDs up, and it does that
+ * beforehand. Records that are not next when their entry is applied are ignored.
+ */
+public record Unsettled(int fencedSite, Frame frame) {
+  /**
+   * These records, with those left blank that name none of the IDs. Most of a long cut's IDs have
+   * been forgotten, and need no room in the log.
+   */
+  public Unsettled about(Set<Key> ids) {
+    List<byte[]> records =
+        frame.records().stream().map(record -> names(record, ids) ? record : new byte[0]).toList();
+    return new Unsettled(
+        fencedSite,
+        new Frame(frame.from(), frame.lane(), frame.first(), records, frame.checksum()));
+  }
+
+  private static boolean names(byte[] record, Set<Key> ids) {
+    boolean[] found = {false};
+    MessageCodec.skim(
+        record,
+        message ->
+            found[0] |= message instanceof Message.Payment payment && ids.contains(payment.id()));
+    return found[0];
+  }
+
+  void encode(Encoder out) {
+    frame.encode(out.count(fencedSite));
+  }
+
+  static Unsettled decode(Decoder in) {
+    return new Unsettled(in.below(Topology.MAX_SITES), Frame.decode(in));
+  }
+}
