@@ -31,6 +31,8 @@ Now a tail of 16 MiB is written on the loop, unsynced, which holds back whatever
 The 2 GB then pass through a heap of 600 MB. Reading those 10 million records back took 2.2 s, from
 the page cache on a busy machine.
 
+A backlog's files are [kept closed](bug-long-backlog.md), and each lists its own blocks.
+
 **Tests.** `RandomHistoryTest` holds the store to plain collections through checkpoints, restores,
 full disks and losses of power. It caught each of six planted bugs within 20 seeds: no file sync, no
 name sync, forgetting during a checkpoint, the older of two charges winning a merge, results heard

@@ -1,0 +1,26 @@
+# A fence stalled the surviving sites, and could fill their disks for good
+
+**How it showed.** A site charged a million own IDs while its steward was down, and the steward was fenced.
+1. Local redemptions on real nodes went from 2 ms to a median of 3.9 s, with 29 elections in a minute.
+2. With disks near level 1, the site was below its reserve 960 ms after the fence, and never recovered.
+3. At level 3 the fence freed nothing, and no site could say `insufficient` again.
+
+**Causes.**
+1. The census looked up 8,000 IDs of the lost steward's backlog in each entry, on every replica's loop.
+2. It sent each to every member in the bulk lane, and paced itself by the urgent lane. So it copied the backlog into every outbox.
+3. Level 3 took no messages, and only the end of the census dropped the backlog.
+
+**Fixes.**
+1. The leader reads the next 16 KiB of the backlog, looks their IDs up in the background, and puts both into an entry (`Unsettled`, `RecountLookups`).
+   Followers read neither the backlog nor the IDs. Records whose IDs have all been forgotten go into the log blank.
+2. The recount waits while any member has yet to confirm 1,024 records, or 64 if the site's own disks are short.
+3. Level 3 takes messages during a census, and from the moment that a census's marker arrives. A new level 4 stops that while half a margin is still free.
+   A retention period after the fence no round could recount the backlog, so it is dropped whether or not the census has ended. Even a site at level 4 thus recovers by itself.
+
+**Attempts that failed.** Level 4 first counted log that will be trimmed as free, as the other levels do. The census's own entries then took the site below its reserve.
+And while forgotten IDs went through the log in full, they kept a site at level 4.
+
+**Tests.** Both cases of `RecountTest`, and `TightDisksTest`'s `aFenceFreesDisksThatAreAtTheLastLevel` and `aFenceFreesDisksThatHaveNoRoomEvenForItsCensus`.
+
+**Cost.** Entries and the log's reports change format. A recounted ID takes about 40 bytes of its site's log, by our estimate, and the recount moves at most a megabyte in each round trip to the farthest member.
+An heir that has no room for the recounted IDs holds the census up until older ones expire.
