@@ -36,6 +36,9 @@ public final class RaftLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
   static final long TICK_NANOS = 25_000_000;
 
+  /** The version of the log's files. */
+  public static final int FORMAT = Seal.VERSION;
+
   /** A removed node has this long to learn of its removal, and to pass on its last calls. */
   private static final long DRAIN_TICKS = 400;
 

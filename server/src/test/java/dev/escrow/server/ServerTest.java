@@ -14,14 +14,19 @@ import dev.escrow.server.config.SetupException;
 import dev.escrow.server.machine.DataFolder;
 import dev.escrow.server.machine.FileDisk;
 import dev.escrow.server.machine.NettyLoop;
+import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerTest {
   private final ClusterFile file = Clusters.of(2);
@@ -68,6 +73,40 @@ class ServerTest {
     assertThat(data.resolve("owner.json")).hasContent(owner);
     assertThat(owner).doesNotContain("secret");
     DataFolder.claim(data, Clusters.of(2), SELF).close(); // Addresses may change.
+  }
+
+  /** The earliest releases wrote no format into the label. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", \"format\": \"rules 5, log 1, store 3\""})
+  void aFolderOfAnotherReleaseIsRefusedAndLeftAsItIs(String format) throws Exception {
+    DataFolder.claim(data, file, SELF).close();
+    Path label = data.resolve("owner.json");
+    String older = Files.readString(label).replaceAll(",\\s*\"format\" : \"[^\"]*\"", format);
+    Files.writeString(label, older);
+    Files.writeString(data.resolve("owner.copy.json"), older);
+    for (String name : List.of("log/000000000001", "checkpoints/000000000001/x", "store/1/x")) {
+      Path path = data.resolve("state").resolve(name);
+      Files.createDirectories(path.getParent());
+      Files.writeString(path, "what this release would take for damage");
+    }
+    Map<Path, String> before = contents();
+
+    assertRefused(file, SELF, "belongs to another release");
+    assertThat(contents()).isEqualTo(before);
+
+    Files.writeString(label, "damaged");
+    assertRefused(file, SELF, "start the release that wrote it");
+  }
+
+  private Map<Path, String> contents() throws IOException {
+    Map<Path, String> contents = new HashMap<>();
+    try (Stream<Path> paths = Files.walk(data)) {
+      for (Path path : paths.toList()) {
+        String text = Files.isDirectory(path) ? "" : Files.readString(path);
+        contents.put(path, Files.getLastModifiedTime(path) + text);
+      }
+    }
+    return contents;
   }
 
   @Test

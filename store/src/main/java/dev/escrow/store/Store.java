@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * links to them.
  */
 public final class Store {
+  /** The version of the store's files. */
+  public static final int FORMAT = FrameFile.VERSION;
+
   /**
    * Sizes. They change speed and memory but never an answer, so nodes need not agree on them.
    *

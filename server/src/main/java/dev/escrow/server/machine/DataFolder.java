@@ -3,12 +3,16 @@ package dev.escrow.server.machine;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.escrow.core.Rules;
 import dev.escrow.host.NodeId;
+import dev.escrow.log.RaftLog;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.JsonFiles;
 import dev.escrow.server.config.OwnerOnly;
 import dev.escrow.server.config.SetupException;
+import dev.escrow.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -16,15 +20,21 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's folder, held by one process at a time and bound for life to one node of one cluster. A
- * node that ran on another's data would vote twice, or spend another site's rights.
+ * node that ran on another's data would vote twice, or spend another site's rights. One that read
+ * another release's files could take them for damage, and replace them.
  */
 public final class DataFolder implements AutoCloseable {
   private static final String STATE = "state";
+
+  private static final String FORMAT =
+      "rules %d, log %d, store %d".formatted(Rules.VERSION, RaftLog.FORMAT, Store.FORMAT);
 
   private final Path folder;
   private final FileChannel lock;
@@ -34,23 +44,37 @@ public final class DataFolder implements AutoCloseable {
     this.lock = lock;
   }
 
-  /** Whose data this is. The digest covers the secret, which is not kept here. */
+  /**
+   * Whose data this is.
+   *
+   * @param digest covers the secret, which is not kept here
+   * @param format of the files, which the earliest releases did not state
+   */
   record Owner(
-      String node, NodeId position, List<String> sites, List<String> stewards, String digest) {
+      String node,
+      NodeId position,
+      List<String> sites,
+      List<String> stewards,
+      String digest,
+      @Nullable String format) {
     static Owner of(ClusterFile file, NodeId self) {
       List<String> sites = file.topology().sites();
       List<String> stewards = file.topology().stewards().stream().map(sites::get).toList();
-      return new Owner(file.member(self).name(), self, sites, stewards, file.identityUpTo(0));
+      return new Owner(
+          file.member(self).name(), self, sites, stewards, file.identityUpTo(0), FORMAT);
     }
 
     /** Sites may have been added since. */
     boolean succeeds(Owner saved) {
       List<String> older = sites.subList(0, Math.min(sites.size(), saved.sites.size()));
-      return saved.equals(new Owner(node, position, older, stewards, digest));
+      return saved.equals(new Owner(node, position, older, stewards, digest, format));
     }
 
     String differenceFrom(Owner saved) {
-      if (!node.equals(saved.node)) {
+      if (!FORMAT.equals(saved.format)) {
+        return "another release, whose format (%s) is not this one's (%s); nothing in it has been changed, so start the release that wrote it"
+            .formatted(requireNonNullElse(saved.format, "not stated"), FORMAT);
+      } else if (!node.equals(saved.node)) {
         return "node " + saved.node + ", not " + node;
       } else if (!sites.equals(saved.sites)) {
         return "a cluster with the sites " + saved.sites + ", not " + sites;
@@ -124,8 +148,9 @@ public final class DataFolder implements AutoCloseable {
     List<Path> copies = List.of(label, folder.resolve("owner.copy.json"));
     List<Path> unsound = copies.stream().filter(copy -> !names(copy, owner::equals)).toList();
     if (copies.stream().noneMatch(copy -> names(copy, owner::succeeds))) {
-      if (Files.exists(label)) {
-        Owner saved = JsonFiles.read(label, Owner.class);
+      Optional<Path> other = copies.stream().filter(copy -> names(copy, _ -> true)).findFirst();
+      if (other.isPresent() || Files.exists(label)) {
+        Owner saved = JsonFiles.read(other.orElse(label), Owner.class);
         throw new SetupException(
             "the data folder " + folder + " belongs to " + owner.differenceFrom(saved));
       } else if (Files.exists(state())) {
