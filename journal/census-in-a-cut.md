@@ -24,7 +24,7 @@ Leaving strict mode needed three precautions. `CensusTest` has a story for each,
 - A site's reply to another's recount can overtake its own charge for the same ID, and the duplicate is then both returned and written off.
   So the recount has a stage of its own, and recounts from an earlier round get no reply.
 
-**Costs.** There are seven markers where there were four, and two more wait for every member, at about a one-way trip each. A cut discards the progress of a census.
+**Costs.** There are seven markers where there were four, and two more wait for every member, at about a one-way trip each. A cut discards the progress of a census, [unless cuts keep doing so](bug-recurring-cuts.md).
 Sites stay strict through a silence that is not yet a proven cut, since a lossy link would otherwise restart the census for ever.
 
 ## The join

@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>No site is strict while a member is cut off. The census cannot end then, the sites need each
  * other's gifts, and charges would pile up in the urgent lane. So a site that sees a cut starts a
- * new <em>round</em>, which waits until every member is connected and then counts afresh.
+ * new <em>round</em>, which waits until every member is connected and then counts afresh. Cuts that
+ * kept coming would thus keep it from ever ending. So once it has lost over a minute's work, a site
+ * sits a cut out for as long as it has lost beyond that.
  *
  * <p>The members also tell a lost steward's heir of the {@link Payments} that it had not settled.
  *
@@ -87,6 +89,8 @@ final class Census {
   private static final int RECOUNT_WINDOW = 1024;
   private static final int RECOUNT_WINDOW_ON_FULL_DISKS = 64;
 
+  private static final long LOSABLE_MILLIS = 60_000;
+
   private final Site site;
   private final Holdings holdings;
   private final Steward steward;
@@ -104,6 +108,11 @@ final class Census {
   private int writtenOff;
 
   private long round;
+
+  // When this round began to count, when it last saw every member, and what earlier ones took.
+  private long begunMillis;
+  private long connectedMillis;
+  private long lostMillis;
 
   // How far this stage's sweep has come.
   private int pass;
@@ -155,6 +164,9 @@ final class Census {
    * to be strict, or that has not heard of a fence. So in those cases the marker takes both lanes.
    */
   private void call() {
+    if (site.counting && ownStep().stage() != Stage.CALLED) {
+      lostMillis += site.nowMillis - begunMillis;
+    }
     announce(Stage.CALLED);
     if (site.strict || missedSites() != 0) {
       forEachOther(other -> site.streams.send(other, Lane.BULK, ownStep()));
@@ -185,15 +197,21 @@ final class Census {
     }
     Stage stage = ownStep().stage();
     boolean memberIsCut = (site.view.cut() & site.topology.roster().members()) != 0;
+    if (!memberIsCut) {
+      connectedMillis = site.nowMillis;
+    }
     if (stage == Stage.CALLED) {
       if (!memberIsCut) {
+        begunMillis = site.nowMillis;
         announce(Stage.CONNECTED);
       }
     } else if (stage == Stage.CLOSED && allReached(stage)) {
       end();
     } else if (memberIsCut) {
-      round++;
-      call();
+      if (site.nowMillis - connectedMillis >= lostMillis - LOSABLE_MILLIS) {
+        round++;
+        call();
+      }
     } else if (allReached(stage)) {
       site.strict = true;
       Stage next = Stage.ALL[stage.ordinal() + 1];
@@ -224,6 +242,7 @@ final class Census {
   private void end() {
     site.counting = false;
     site.strict = false;
+    lostMillis = 0;
     writtenOff = site.topology.roster().fenced();
     losses.endCensus();
     steward.reviewAll(); // Refusals may have waited for the census.
@@ -398,6 +417,7 @@ final class Census {
   void save(Encoder out) {
     out.flag(site.counting).flag(site.strict).count(writtenOff);
     out.count(round).count(pass).count(position);
+    out.count(begunMillis).count(connectedMillis).count(lostMillis);
     for (Step step : steps) {
       out.flag(step != null);
       if (step != null) {
@@ -413,6 +433,9 @@ final class Census {
     round = in.count();
     pass = (int) in.count();
     position = in.count();
+    begunMillis = in.count();
+    connectedMillis = in.count();
+    lostMillis = in.count();
     Arrays.setAll(steps, _ -> in.flag() ? Step.decode(in) : null);
   }
 }

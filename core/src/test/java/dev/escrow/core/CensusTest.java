@@ -80,6 +80,30 @@ class CensusTest {
         .containsExactly(new Loss("acme", BOUGHT - 30, 0));
   }
 
+  /** Each trip stands for ten seconds of a large census, and a cut follows every third. */
+  @Test
+  void aCensusEndsThoughCutsRecurFasterThanItTakes() {
+    buyAt(WEST, 500);
+    sites.isolate(STEWARD);
+    sites.send(HEIR, new Request.Fence(STEWARD, false));
+    for (int cuts = 0; sites.ledger(HEIR).isCounting(); cuts++) {
+      assertThat(cuts).as("cuts").isLessThan(20);
+      for (int trip = 0; trip < 3; trip++) {
+        deliverEachLinkOnce();
+        sites.elapse(10_000);
+      }
+      sites.cutOff(1 << STEWARD | 1 << EAST);
+      sites.send(WEST, redeem("job" + cuts, 1));
+      sites.elapse(20_000);
+      sites.isolate(STEWARD);
+    }
+    sites.runUntilSettled();
+
+    assertThat(sites.ledger(HEIR).writtenOff(0).losses())
+        .containsExactly(new Loss("acme", BOUGHT, 0));
+    assertThat(sites.settle(EAST, redeem("too much", 500))).isEqualTo(Answer.No.INSUFFICIENT);
+  }
+
   @Test
   void aCutAtAnyStageOfACensusKeepsChargesOutOfTheUrgentLaneAndLetsSitesLend() {
     buyAt(WEST, 50_000);

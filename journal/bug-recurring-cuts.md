@@ -1,0 +1,12 @@
+# Cuts that recurred faster than a census kept it from ever ending
+
+**How it showed.** Each cut of a member started the census again, and a million accounts take about two minutes. So with a link that failed every minute,
+no site could say `insufficient` after a fence. `CensusTest.aCensusEndsThoughCutsRecurFasterThanItTakes` plays that, and fails without the fix.
+
+**Cause.** A site leaves its round at once in a cut, so that it can [lend to its neighbours](census-in-a-cut.md). The count is exact only if every site was strict throughout, so nothing of that round can be kept.
+
+**Fix.** A site adds up the time of the rounds that its census has lost. It stays in its round during a cut for as long as that sum exceeds a minute, with the census standing still.
+The time that it waits in vain is added too, so its patience at least doubles, and the census outlasts any cuts of bounded length. The first cuts of a census are treated as before.
+
+**Cost.** While it sits a cut out, a site gives no gifts and puts its charges in the urgent lane. A neighbour may then be told `cut_off` although this site had rights, and the lane is longer after the heal.
+That lasts no longer than the census had already lost. The checkpoint's format changes. The bug was found by reading, and the case has not been run on real processes.
