@@ -11,7 +11,7 @@ was a read on the one thread of every replica, which stopped a site of 4 GiB nod
 | Option | Verdict |
 |---|---|
 | Every replica reads ahead, and delays applying until it has (argued) | Each of 20 disks makes the same reads, and a restarted node cannot replay its log until its filters are loaded |
-| **The leader reads, and logs its findings** | Chosen. Followers, replay and catching up read nothing. Committed history never changes, so old findings stay true, and a replica adds only the charges made since. The price is that followers trust the leader's store |
+| **The leader reads, and logs its findings** | Chosen. Followers, replay and catching up read nothing. Committed history never changes, so old findings stay true, and a replica adds only the charges made since. The price is that followers [partly trust](bug-wrong-stored-ids.md) the leader's store |
 | Followers each hold a slice of the filters, and the leader asks them | [Built and measured](routed-slices.md) at `340361c`. It divides the memory by the number of slices, so 4 GiB would do. With 10 slices the simulated median wait rose from 10.9 to 17.6 ms and the leader's messages from 795 to 3,550 a second, which is 18% more of a one-core leader. One slice's owner being down costs more reads than a disk can make |
 
 The wait of callers comes before the size of machines in what the customer cares about, so the slices lost.

@@ -66,6 +66,7 @@ final class Charges implements Shelf.Charges {
   private Table active;
   private List<Table> sealed;
   private long sealedCapacity;
+  private Histories histories;
 
   /** The last table that was written. Requests that wait for rights look their keys up again. */
   private @Nullable Table written;
@@ -89,6 +90,7 @@ final class Charges implements Shelf.Charges {
     active = new Table(Math.min(FIRST_TABLE_CHARGES, maxTableCharges));
     sealed = new ArrayList<>();
     sealedCapacity = 0;
+    histories = new Histories();
     written = null;
     spare = null;
     awaited = null;
@@ -129,7 +131,7 @@ final class Charges implements Shelf.Charges {
 
   /** Looks the keys up without making the loop wait. It may answer at once. */
   void find(List<Key> keys, Consumer<Findings> done) {
-    var findings = new Findings(active.endPut(), new LinkedHashMap<>());
+    var findings = new Findings(active.endPut(), noteHistory(), new LinkedHashMap<>());
     List<Key> older = new ArrayList<>(keys.size());
     for (int i = 0; i < keys.size(); i++) {
       if (i % KEYS_AHEAD == 0) {
@@ -167,14 +169,22 @@ final class Charges implements Shelf.Charges {
    * would have left the processor's caches again before their turn.
    */
   void prime(List<Key> keys, Findings findings) {
-    // With more puts, the leader or this replica has diverged, and the digests halt the wrong one.
-    if (keys.isEmpty() || findings.puts() > active.endPut()) {
+    noteHistory();
+    // If either has diverged, this replica goes by its own charges, and the digests halt the wrong
+    // one.
+    if (keys.isEmpty() || findings.puts() > active.endPut() || histories.contradict(findings)) {
       return;
     }
     while (unprimed != null) {
       primeNext(unprimed);
     }
     unprimed = new Unprimed(keys, 0, findings);
+  }
+
+  private int noteHistory() {
+    int history = Long.hashCode(active.digest() + horizonSecond);
+    histories.note(active.endPut(), history);
+    return history;
   }
 
   private void primeNext(Unprimed rest) {

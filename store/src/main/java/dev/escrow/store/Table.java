@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * holds a charge's number and a few bits of its key, so a miss and the put after it share one cache
  * line of the index and look at nothing else. Slots follow the order of keys and probes do not
  * wrap, so the index is already sorted but for neighbours.
+ *
+ * <p>A bit that flips here would be written under a good checksum, and copied to other nodes. So
+ * the table sums its charges as they are put, and again as they are written.
  */
 final class Table {
   private static final int NUMBER_MASK = (1 << 22) - 1;
@@ -44,6 +47,7 @@ final class Table {
   private long firstPut;
   private long endPut;
   private long digest;
+  private long sum;
   private long firstSecond;
   private long lastSecond;
 
@@ -124,7 +128,21 @@ final class Table {
     endPut++;
     long stamp = Cursor.stamp(charge.second(), charge.site());
     digest = mix(mix(mix(digest, key.high()), charge.units()), stamp << 27 ^ (int) key.low());
-    set(slotOf(key), key, 0, charge);
+    int slot = slotOf(key);
+    if (index[slot] != EMPTY) {
+      sum -= termOf(pageOf(index[slot]), wordOf(index[slot]));
+    }
+    set(slot, key, 0, charge);
+    sum += termOf(pageOf(index[slot]), wordOf(index[slot]));
+  }
+
+  /** What a record adds to the sum, which is nothing if it was only cached. */
+  private static long termOf(long[] words, int at) {
+    long hash =
+        mix(
+            mix(mix(mix(0, words[at + HIGH]), words[at + LOW]), words[at + UNITS]),
+            words[at + STAMP]);
+    return words[at + LOW] < CACHED ? hash : 0;
   }
 
   private static long mix(long digest, long word) {
@@ -161,6 +179,7 @@ final class Table {
     }
     Arrays.fill(index, EMPTY);
     size = 0;
+    sum = 0;
     return this;
   }
 
@@ -208,17 +227,23 @@ final class Table {
     private int count;
     private int next;
     private int slot;
+    private long sumSoFar;
 
     @Override
     boolean advance() {
       while (next == count) {
         if (slot == index.length) {
+          if (sumSoFar != sum) {
+            throw new IllegalStateException(
+                "request IDs have changed in memory; check this machine's memory");
+          }
           return false;
         }
         gatherStretch();
         sortStretch();
       }
       int at = order[next++];
+      sumSoFar += termOf(copies, at);
       high = copies[at + HIGH];
       low = (int) copies[at + LOW];
       units = copies[at + UNITS];
