@@ -13,14 +13,17 @@
 **Fixes.**
 1. The leader reads the next 16 KiB of the backlog, looks their IDs up in the background, and puts both into an entry (`Unsettled`, `RecountLookups`).
    Followers read neither the backlog nor the IDs. Records whose IDs have all been forgotten go into the log blank.
+   A spool that is read in order, as that backlog and the accounts' names are, is read eight blocks ahead in the background. So a loop still waits for the first few blocks of each.
 2. The recount waits while any member has yet to confirm 1,024 records, or 64 if the site's own disks are short.
 3. Level 3 takes messages during a census, and from the moment that a census's marker arrives. A new level 4 stops that while half a margin is still free.
    A retention period after the fence no round could recount the backlog, so it is dropped whether or not the census has ended. Even a site at level 4 thus recovers by itself.
+   Level 3 also takes the urgent lane at a steward that keeps IDs only because it has not heard from the other sites.
 
 **Attempts that failed.** Level 4 first counted log that will be trimmed as free, as the other levels do. The census's own entries then took the site below its reserve.
 And while forgotten IDs went through the log in full, they kept a site at level 4.
 
-**Tests.** Both cases of `RecountTest`, and `TightDisksTest`'s `aFenceFreesDisksThatAreAtTheLastLevel` and `aFenceFreesDisksThatHaveNoRoomEvenForItsCensus`.
+**Tests.** Both cases of `RecountTest`; `TightDisksTest`'s `aFenceFreesDisksThatAreAtTheLastLevel`, `aFenceFreesDisksThatHaveNoRoomEvenForItsCensus` and `aStewardThatTakesNoMessagesStillForgetsItsIds`;
+and `StoreTest.aSpoolThatIsReadInOrderMakesTheLoopWaitOnlyAtFirst`.
 
 **Cost.** Entries and the log's reports change format. A recounted ID takes about 40 bytes of its site's log, by our estimate, and the recount moves at most a megabyte in each round trip to the farthest member.
 An heir that has no room for the recounted IDs holds the census up until older ones expire.

@@ -1,6 +1,6 @@
 # A site whose disks fill gives up work in steps
 
-**Decision.** Each node tells its leader how much disk it has free, as one of four levels (`DiskSpace`). The site acts on the best level that a working majority has.
+**Decision.** Each node tells its leader how much disk it has free, as one of five levels (`DiskSpace`). The site acts on the best level that a working majority has.
 It first turns away callers' new IDs, then leaves other sites' IDs with their senders, and at last commits only entries that advance its clock.
 All of that happens above the reserve at which a node takes no entries. [The operator's view](../docs/operating.md#when-disks-fill).
 
@@ -33,7 +33,6 @@ It also refused calls only as they arrived, so one that was already queued when 
 
 ## What remains
 
-- The margins do not count the store's merges. A merge leaves at least half of the free space, and its inputs are freed by the next checkpoint.
-  So a merge can turn callers away for some seconds, and one that begins with under twice the reserve free could take a node below the reserve.
+- A merge's inputs are freed only by the next checkpoint, and [its output counts as used from the start](bug-merge-room.md). So on a tight disk a merge can turn callers away while it runs.
 - A steward that leaves IDs with their senders for a whole retention period can miss a duplicate, just as in a cut of that length.
 - Clients retry a 429 until their deadline, and at the first two levels each retry passes through the log.

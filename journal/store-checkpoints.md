@@ -9,10 +9,10 @@ gigabyte (argued, not compared).
 **Damage.** A restore reads all of a checkpoint up to 256 MiB. Of a larger one it checks the sizes,
 filters, fences and image, because reading 60 GB would keep a node away for minutes. A page found bad
 later stops the node and leaves a mark, and the next restore then reads everything and refuses the
-checkpoint. We first thought of truncating the bad file, but it may be the last copy. Nothing scrubs
-by the clock, so a page that is never read can be bad unnoticed.
+checkpoint. We first thought of truncating the bad file, but it may be the last copy. A page that nobody
+asks for is found by [a slow patrol](bug-unread-rot.md), within hours.
 
-We thought that harmless, until an independent review copied such a page to a wiped node: one retry then
+We thought a bad page harmless meanwhile, until an independent review copied such a page to a wiped node: one retry then
 stopped two nodes of three for good. So **every copy is read in full** (`Scrub`), off the loop and before
 the node gives up its own state. Its source, told of damage, saves a new checkpoint and scrubs that. If
 that is bad too, the damage is in a run that all its checkpoints share, so it reloads with the mark set and

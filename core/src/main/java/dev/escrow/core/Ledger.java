@@ -483,6 +483,11 @@ public final class Ledger {
     return site.counting;
   }
 
+  /** Whether this steward could forget IDs if it heard from the sites that may yet repeat them. */
+  public boolean keepsIdsForOthers() {
+    return redemptionIds.keptFor() != 0;
+  }
+
   /** What the next entry should carry for a census to go on, if anything. */
   public @Nullable Unsettled nextUnsettled(boolean disksFull) {
     return stopped() ? null : census.nextUnsettled(disksFull);

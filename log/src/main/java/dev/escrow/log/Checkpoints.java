@@ -56,6 +56,12 @@ final class Checkpoints {
    */
   private static final int RECLAIM_EVERY_TICKS = 400;
 
+  /**
+   * Only a restart reads the latest image and the log after it. So even an idle node supersedes
+   * them twice a day, before they can have rotted on many disks.
+   */
+  private static final int REFRESH_EVERY_TICKS = 12 * 3600 * 40;
+
   /** The log on disk grows to about this many intervals before a checkpoint trims it. */
   private static final int INTERVALS_PER_MARGIN = 3;
 
@@ -89,6 +95,7 @@ final class Checkpoints {
   private long ticks;
   private long restUntilTick;
   private long nextReclaimTick;
+  private long nextRefreshTick = REFRESH_EVERY_TICKS;
   private long imageBytes;
   private boolean filling;
   private boolean inDoubt;
@@ -224,12 +231,11 @@ final class Checkpoints {
     if (loanEnded || (!roomToSave && segments.archivedBytes() > 0)) {
       discardUnused();
     }
-    boolean reclaims =
-        DiskSpace.of(freeMargins - 1) != DiskSpace.AMPLE
-            && now >= nextReclaimTick
-            && replica.committed().index()
-                > (latest == null ? Position.ORIGIN.index() : latest.index());
-    boolean due = inDoubt || ((bytesUntilDue <= 0 || reclaims) && now >= restUntilTick);
+    boolean outdated =
+        replica.committed().index() > (latest == null ? Position.ORIGIN.index() : latest.index());
+    boolean reclaims = DiskSpace.of(freeMargins - 1) != DiskSpace.AMPLE && now >= nextReclaimTick;
+    boolean wanted = bytesUntilDue <= 0 || (outdated && (reclaims || now >= nextRefreshTick));
+    boolean due = inDoubt || (wanted && now >= restUntilTick);
     if (due && roomToSave && !filling) {
       save();
     }
@@ -248,6 +254,7 @@ final class Checkpoints {
     long startTick = ticks;
     boolean verifies = inDoubt;
     nextReclaimTick = ticks + RECLAIM_EVERY_TICKS;
+    nextRefreshTick = ticks + REFRESH_EVERY_TICKS;
     postpone();
     machine.checkpoint(
         folder(number),

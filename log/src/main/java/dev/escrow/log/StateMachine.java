@@ -42,6 +42,9 @@ public interface StateMachine {
   /** The size of the machine's working files, other than those that have one of these names. */
   long workingBytesExcept(Set<String> names);
 
+  /** The room on the disk that work under way will still take, even if no entry is applied. */
+  long promisedBytes();
+
   /**
    * Whether too much of what has been applied still waits in memory to be written. The node takes
    * no more entries meanwhile, so that a slow disk cannot exhaust its memory.

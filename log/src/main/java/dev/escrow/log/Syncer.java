@@ -133,7 +133,7 @@ final class Syncer {
     marginBytes = Math.clamp(levelBytes, 1, wantedMarginBytes);
     belowReserve = freeBytes < reserveBytes;
     creditBytes = belowReserve ? 0 : Math.min(trimmableBytes, marginBytes - marginBytes / 4);
-    spareBytes = freeBytes - reserveBytes + creditBytes;
+    spareBytes = freeBytes - reserveBytes - machine.promisedBytes() + creditBytes;
     if (writeFailed) {
       writeFailed = false;
       flush();

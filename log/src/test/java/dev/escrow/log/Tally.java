@@ -111,6 +111,11 @@ final class Tally implements StateMachine {
   }
 
   @Override
+  public long promisedBytes() {
+    return 0;
+  }
+
+  @Override
   public boolean congested() {
     return congested;
   }

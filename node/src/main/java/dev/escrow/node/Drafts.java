@@ -44,6 +44,7 @@ final class Drafts {
       @Nullable Unsettled unsettled,
       IdPrefetch prefetch) {}
 
+  private final Ledger ledger;
   private final Store store;
   private final Attempts attempts;
   private final Inbox inbox;
@@ -72,6 +73,7 @@ final class Drafts {
       Inbox inbox,
       EntrySize size,
       Runnable onBulkReady) {
+    this.ledger = ledger;
     this.store = store;
     this.attempts = attempts;
     this.inbox = inbox;
@@ -160,16 +162,18 @@ final class Drafts {
    * Takes in less as the disks fill. Frames that are not taken stay in their senders' outboxes, so
    * nothing is lost.
    *
-   * @param counting whether a census is under way. It cannot end without both lanes, and its end
-   *     drops a fenced site's outboxes, so the last of the space is kept for it
+   * <p>The last of the space is kept for what frees space. A census needs both lanes, and its end
+   * drops a fenced site's outboxes. A steward needs the urgent lane in order to forget IDs.
    */
-  void watchSpace(DiskSpace majoritySpace, boolean counting) {
+  void watchSpace(DiskSpace majoritySpace) {
     space = majoritySpace;
-    boolean census = space == DiskSpace.CRITICAL && !counting ? inbox.holdsAMarker() : counting;
+    boolean counting = ledger.isCounting();
+    boolean freesSpace =
+        space == DiskSpace.CRITICAL
+            && (counting || ledger.keepsIdsForOthers() || inbox.holdsAMarker());
     inbox.setPaused(
         Lane.BULK, !space.isBetterThan(counting ? DiskSpace.EXHAUSTED : DiskSpace.VERY_LOW));
-    inbox.setPaused(
-        Lane.URGENT, !space.isBetterThan(census ? DiskSpace.EXHAUSTED : DiskSpace.CRITICAL));
+    inbox.setPaused(Lane.URGENT, !space.isBetterThan(DiskSpace.CRITICAL) && !freesSpace);
     if (!space.isBetterThan(DiskSpace.CRITICAL)) {
       for (ArrayDeque<Attempt> queue : List.of(fresh, overdue)) {
         List<Attempt> turnedAway = queue.stream().filter(this::lacksSpaceFor).toList();

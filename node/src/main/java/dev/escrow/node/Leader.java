@@ -246,7 +246,7 @@ final class Leader {
     links.tick(now, backed && !ledger.stopped(), overdueNanos);
     challenges.tick(now);
     sightings.saw(view());
-    drafts.watchSpace(log.majoritySpace(), ledger.isCounting());
+    drafts.watchSpace(log.majoritySpace());
     replicas.tick(now);
     handOverIfLookupIsSlow(now);
     ticketing.forgetExpired();

@@ -611,6 +611,11 @@ public final class Node {
     }
 
     @Override
+    public long promisedBytes() {
+      return store.promisedBytes();
+    }
+
+    @Override
     public boolean congested() {
       return store.congested();
     }

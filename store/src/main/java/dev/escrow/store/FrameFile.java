@@ -52,6 +52,7 @@ final class FrameFile {
   private volatile long size;
   private long syncedBytes;
   private boolean unsynced;
+  private boolean finished;
   private int users = 1;
 
   FrameFile(Workspace workspace, String name, String path) {
@@ -124,8 +125,13 @@ final class FrameFile {
     size = endOfUnflushed();
     unflushed = buffer(0);
     unsynced = true;
+    finished = true;
     close();
     return true;
+  }
+
+  boolean isFinished() {
+    return finished;
   }
 
   boolean isUnsynced() {
@@ -183,6 +189,7 @@ final class FrameFile {
     write(
         () -> {
           unflushed = buffer(0);
+          finished = true;
           sync(done);
         });
   }
@@ -210,6 +217,15 @@ final class FrameFile {
 
   private void measure() {
     size = whileOpen(() -> handle().size());
+    finished = true;
+  }
+
+  /** The same bytes under a handle of their own, which outlasts this file until it is closed. */
+  FrameFile reopened() {
+    var copy = new FrameFile(workspace, name, requireNonNullElse(borrowedPath, path));
+    copy.size = size;
+    copy.open();
+    return copy;
   }
 
   private void takeOwnPath() {

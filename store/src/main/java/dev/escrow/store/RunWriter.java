@@ -62,9 +62,11 @@ final class RunWriter {
     check(chargesLeft, "no run is empty");
   }
 
-  static void write(Workspace workspace, Order order, Consumer<Run> done) {
+  /** Returns the file that it has begun. */
+  static FrameFile write(Workspace workspace, Order order, Consumer<Run> done) {
     FrameFile file = workspace.createNamed(order.extent.fileName());
     workspace.compute(() -> new RunWriter(workspace, file, order), writer -> writer.step(done));
+    return file;
   }
 
   private void step(Consumer<Run> done) {

@@ -135,7 +135,6 @@ final class Runs {
         "merged runs hold consecutive puts");
     levelIsMerging[level] = true;
     beingMerged.addAll(inputs);
-    workspace.addMergingBytes(bytesOf(inputs));
     int planes = filters.planesAfterMerge(inputs, Shape.of(extent.puts()));
     long durationNanos = SECONDS.toNanos(extent.lastSecond() - extent.firstSecond()) / MERGE_SPEED;
     Consumer<Run> usePart =
@@ -145,20 +144,22 @@ final class Runs {
         };
     var order =
         new RunWriter.Order(extent, () -> new MergeCursor(inputs), planes, durationNanos, usePart);
-    RunWriter.write(
-        workspace,
-        order,
-        merged -> {
-          int first = oldestFirst.indexOf(inputs.getFirst());
-          oldestFirst.subList(first, first + inputs.size()).clear();
-          oldestFirst.add(first, merged);
-          partlyMerged.remove(level);
-          levelIsMerging[level] = false;
-          inputs.forEach(beingMerged::remove);
-          workspace.addMergingBytes(-bytesOf(inputs));
-          discard(inputs);
-          filters.add(List.of(merged));
-          tidy();
-        });
+    FrameFile output =
+        RunWriter.write(
+            workspace,
+            order,
+            merged -> {
+              int first = oldestFirst.indexOf(inputs.getFirst());
+              oldestFirst.subList(first, first + inputs.size()).clear();
+              oldestFirst.add(first, merged);
+              partlyMerged.remove(level);
+              levelIsMerging[level] = false;
+              inputs.forEach(beingMerged::remove);
+              workspace.endMerge(merged.file());
+              discard(inputs);
+              filters.add(List.of(merged));
+              tidy();
+            });
+    workspace.beginMerge(output, bytesOf(inputs));
   }
 }

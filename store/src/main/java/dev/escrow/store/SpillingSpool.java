@@ -6,6 +6,7 @@ import dev.escrow.core.Shelf;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,6 +22,9 @@ final class SpillingSpool implements Shelf.Spool {
 
   /** A tail this far ahead of the disk makes the loop wait for it, so that memory stays bounded. */
   private static final int MAX_ALLOWANCES = 4;
+
+  /** More than an entry of a census reads at once. */
+  private static final int BLOCKS_AHEAD = 8;
 
   /** What the heap spends on an array and a reference to it. */
   private static final int RECORD_OVERHEAD_BYTES = 24;
@@ -55,7 +59,11 @@ final class SpillingSpool implements Shelf.Spool {
     static final OpenBlock NONE = new OpenBlock(0, List.of());
 
     boolean holds(long number) {
-      return number >= start && number - start < records.size();
+      return number >= start && number < end();
+    }
+
+    long end() {
+      return start + records.size();
     }
   }
 
@@ -72,6 +80,12 @@ final class SpillingSpool implements Shelf.Spool {
   // Two, since a stream is read both where it sends and where it waits for an acknowledgement.
   private OpenBlock lastRead = OpenBlock.NONE;
   private OpenBlock readBefore = OpenBlock.NONE;
+
+  /** The blocks that the foremost reader will want next, read in the background. */
+  private final ArrayDeque<OpenBlock> ahead = new ArrayDeque<>();
+
+  private long aheadEnd;
+  private boolean readingAhead;
 
   SpillingSpool(int spoolNumber, Workspace workspace, int allowanceBytes) {
     this.spoolNumber = spoolNumber;
@@ -122,6 +136,7 @@ final class SpillingSpool implements Shelf.Spool {
       spans.removeFirst().file().release();
     }
     dropTailBefore(number);
+    dropAheadBefore(number);
   }
 
   Snapshot snapshot() {
@@ -139,6 +154,9 @@ final class SpillingSpool implements Shelf.Spool {
     spilling = false;
     lastRead = OpenBlock.NONE;
     readBefore = OpenBlock.NONE;
+    ahead.clear();
+    aheadEnd = 0;
+    readingAhead = false;
   }
 
   /** Reads what {@link Snapshot#save} wrote after the spool's number. */
@@ -230,26 +248,75 @@ final class SpillingSpool implements Shelf.Spool {
   }
 
   private OpenBlock openBlockOf(long number) {
-    Span span = spanOf(number);
-    try {
-      var index = new Decoder(span.file().read(span.indexPosition()));
-      long position;
-      long first;
-      long next = span.start();
-      do {
-        position = index.count();
-        first = next;
-        next += index.below(Integer.MAX_VALUE);
-      } while (next <= number);
-      var block = new Decoder(span.file().read(position));
-      List<byte[]> records = new ArrayList<>();
-      while (first + records.size() < next) {
-        records.add(block.blob());
+    dropAheadBefore(number);
+    OpenBlock block;
+    if (!ahead.isEmpty() && ahead.getFirst().holds(number)) {
+      block = ahead.removeFirst();
+    } else {
+      Span span = spanOf(number);
+      try {
+        block = readBlock(span.file(), span, number);
+      } catch (MalformedException damage) {
+        throw workspace.fatal(damage);
       }
-      return new OpenBlock(first, records);
-    } catch (MalformedException damage) {
-      throw workspace.fatal(damage);
+      // Unless this reader trails another, it has overtaken the blocks or has started again.
+      if (number >= aheadEnd || number == start) {
+        ahead.clear();
+        aheadEnd = block.end();
+      }
     }
+    readAhead();
+    return block;
+  }
+
+  private void dropAheadBefore(long number) {
+    while (!ahead.isEmpty() && ahead.getFirst().end() <= number) {
+      ahead.removeFirst();
+    }
+  }
+
+  private void readAhead() {
+    long next = aheadEnd;
+    if (readingAhead || ahead.size() >= BLOCKS_AHEAD || next < start || next >= tailStart()) {
+      return;
+    }
+    readingAhead = true;
+    Span span = spanOf(next);
+    FrameFile own = span.file().reopened();
+    workspace.read(
+        () -> {
+          try {
+            return readBlock(own, span, next);
+          } finally {
+            own.close();
+          }
+        },
+        block -> {
+          readingAhead = false;
+          if (aheadEnd == next) {
+            ahead.add(block);
+            aheadEnd = block.end();
+          }
+          readAhead();
+        });
+  }
+
+  private static OpenBlock readBlock(FrameFile file, Span span, long number) {
+    var index = new Decoder(file.read(span.indexPosition()));
+    long position;
+    long first;
+    long next = span.start();
+    do {
+      position = index.count();
+      first = next;
+      next += index.below(Integer.MAX_VALUE);
+    } while (next <= number);
+    var block = new Decoder(file.read(position));
+    List<byte[]> records = new ArrayList<>();
+    while (first + records.size() < next) {
+      records.add(block.blob());
+    }
+    return new OpenBlock(first, records);
   }
 
   private Span spanOf(long number) {

@@ -144,6 +144,11 @@ public final class Store {
     return workspace.bytesExcept(names);
   }
 
+  /** What the merges that are under way have yet to write. */
+  public long promisedBytes() {
+    return workspace.promisedBytes();
+  }
+
   /** The time is the ledger's. */
   public Usage usage(long nowSecond, long freeDiskBytes) {
     Charges redemptions = chargesByKind.get(IdKind.REDEMPTION.ordinal());
@@ -198,6 +203,7 @@ public final class Store {
    */
   public Iterator<byte[]> restore(@Nullable String folder) {
     workspace = workspace.startAfresh();
+    new Patrol(workspace).scheduleRound();
     filters = new Filters(workspace, settings.filterBytes());
     chargesByKind.forEach(charges -> charges.reset(workspace, filters));
     spools.values().forEach(spool -> spool.reset(workspace));

@@ -6,9 +6,11 @@ import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.host.Disk;
 import dev.escrow.host.Loop;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -36,8 +38,8 @@ final class Workspace {
   private final LongSupplier keptFreeBytes;
   private final int generation;
   private final Set<FrameFile> files = new LinkedHashSet<>();
+  private final Map<FrameFile, Long> expectedBytesByMerge = new HashMap<>();
   private long filesMade;
-  private long mergingBytes;
   private int worksInFlight;
   private boolean abandoned;
   private boolean diskRefuses;
@@ -63,16 +65,36 @@ final class Workspace {
 
   /** The free space that neither the log nor a merge that is under way may need. */
   long spareBytes() {
-    return disk.freeBytes() - keptFreeBytes.getAsLong() - mergingBytes;
+    return disk.freeBytes() - keptFreeBytes.getAsLong() - promisedBytes();
+  }
+
+  /** What the merges that are under way have yet to write. */
+  long promisedBytes() {
+    return expectedBytesByMerge.entrySet().stream()
+        .mapToLong(merge -> Math.max(0, merge.getValue() - merge.getKey().size()))
+        .sum();
   }
 
   long bytesExcept(Set<String> names) {
     return files.stream().filter(f -> !names.contains(f.name())).mapToLong(FrameFile::size).sum();
   }
 
-  /** Sets room aside for a merge's output. A negative amount gives it back. */
-  void addMergingBytes(long bytes) {
-    mergingBytes += bytes;
+  /** Sets room aside for a merge's output. */
+  void beginMerge(FrameFile output, long expectedBytes) {
+    expectedBytesByMerge.put(output, expectedBytes);
+  }
+
+  void endMerge(FrameFile output) {
+    expectedBytesByMerge.remove(output);
+  }
+
+  /** The files that are complete, and so can be read through. */
+  List<FrameFile> finishedFiles() {
+    return files.stream().filter(FrameFile::isFinished).toList();
+  }
+
+  boolean uses(FrameFile file) {
+    return files.contains(file);
   }
 
   /** Abandons this workspace, removes all working files, and returns an empty one. */

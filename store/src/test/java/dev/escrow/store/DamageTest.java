@@ -10,11 +10,14 @@ import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.host.Host;
 import dev.escrow.host.NodeId;
 import dev.escrow.world.NodeFailedException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fuzzes all that the store reads from its disk. */
 class DamageTest {
@@ -94,6 +97,22 @@ class DamageTest {
       assertThat(rig.workingFiles("damaged")).isEmpty();
     }
     assertThat(foundLate).isGreaterThan(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"charges", "spool"})
+  void damageThatNobodyReadsIsFoundWithinADay(String kind) {
+    var rig = new Rig(1, TRUSTING);
+    rig.charges().put(new Key(1, 1), new Charge(1, 0, 0));
+    rig.shelf().spool(0).append(new byte[3000]);
+    rig.checkpoint("saved", List.of());
+    rig.world.runFor(Duration.ofDays(2));
+    rig.disk.corrupt(rig.workingFiles(kind).getFirst(), 100);
+
+    assertThatThrownBy(() -> rig.world.runFor(Duration.ofDays(1)))
+        .isInstanceOf(NodeFailedException.class)
+        .hasRootCauseInstanceOf(MalformedException.class);
+    assertThat(rig.workingFiles("damaged")).as("the mark for the next restore").isNotEmpty();
   }
 
   @Test

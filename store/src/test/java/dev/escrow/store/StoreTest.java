@@ -152,6 +152,27 @@ class StoreTest {
     assertThat(rig.disk.usedBytes()).isZero();
   }
 
+  /** As a census reads its site's backlog and its accounts' names, once in each round. */
+  @Test
+  void aSpoolThatIsReadInOrderMakesTheLoopWaitOnlyAtFirst() {
+    Shelf.Spool spool = shelf.spool(0);
+    int records = 200_000;
+    for (int i = 0; i < records; i++) {
+      spool.append(new byte[] {(byte) i, 2, 3, 4, 5, 6, 7, 8, 9});
+    }
+    rig.settle();
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(spool.read(0)).startsWith(0);
+      long before = rig.disk.readsOnLoop();
+      for (int i = 0; i < records; i++) {
+        rig.world.runFor(Duration.ofMillis(i % 8000 == 0 ? 20 : 0));
+        assertEquals((byte) i, spool.read(i)[0]);
+      }
+      assertThat(rig.disk.readsOnLoop()).isEqualTo(before);
+    }
+  }
+
   @Test
   void aTailFarAheadOfTheDiskIsWrittenAtOnceAndStillSurvivesInACheckpoint() {
     for (int i = 0; i < 400; i++) {
