@@ -1,5 +1,7 @@
 package dev.escrow.server.peer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
@@ -17,6 +19,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,7 @@ final class Dialer {
   private final SiteSizes sizes;
   private final NettyLoop loop;
   private final Complaints complaints;
+  private final BiConsumer<NodeId, SiteSizes.Report> sizesHearer;
   private final long run;
   private ClusterFile file;
   private long serial;
@@ -52,7 +56,8 @@ final class Dialer {
       Seals seals,
       SiteSizes sizes,
       NettyLoop loop,
-      Complaints complaints) {
+      Complaints complaints,
+      BiConsumer<NodeId, SiteSizes.Report> sizesHearer) {
     this.file = file;
     this.self = self;
     this.tls = tls;
@@ -60,6 +65,7 @@ final class Dialer {
     this.sizes = sizes;
     this.loop = loop;
     this.complaints = complaints;
+    this.sizesHearer = sizesHearer;
     this.run = loop.random().nextLong();
   }
 
@@ -128,9 +134,20 @@ final class Dialer {
                     "another node answered, or its certificate is revoked");
                 // It may have been restored from an image, and the greeting tells it so.
                 greet(socket, to, bulk, roundTripMillis);
-                socket.flush().close();
+                socket.flush();
+                if (!bulk && tls.provesNewerKey(handler, file, to)) {
+                  closeAfterSizes(socket, to, roundTripMillis);
+                } else {
+                  socket.close();
+                }
               }
             });
+  }
+
+  /** This node may be the one that was restored, and the answer to its greeting tells it so. */
+  private void closeAfterSizes(Channel socket, NodeId peer, int roundTripMillis) {
+    listen(socket, new SizesReader(report -> sizesHearer.accept(peer, report)));
+    loop.schedule(MILLISECONDS.toNanos(roundTripMillis + CONNECT_MILLIS), socket::close);
   }
 
   void greet(Channel socket, NodeId to, boolean bulk, int roundTripMillis) {

@@ -76,7 +76,7 @@ public final class PeerNetwork implements Network {
     this.keys = new PairKeys(self, this::secretSharedWith);
     this.seals = new Seals(self, keys, Instant.now());
     this.sizes = new SiteSizes(self.site());
-    this.dialer = new Dialer(file, self, tls, seals, sizes, loop, complaints);
+    this.dialer = new Dialer(file, self, tls, seals, sizes, loop, complaints, this::hearSizes);
     this.datagrams = new Datagrams(loop, seals, this::deliverDatagram);
   }
 
@@ -316,6 +316,11 @@ public final class PeerNetwork implements Network {
         ByteBuf report = socket.alloc().ioBuffer();
         Frames.write(report, Frames.SIZES, sizes.reportFor(from, file).encode());
         socket.writeAndFlush(report);
+      }
+      if (!proven
+          && tls != null
+          && tls.provesNewerKey(socket.pipeline().get(SslHandler.class), file, from)) {
+        hearSizes(from, claim.sizes());
       }
       require(proven, "its certificate is revoked, or is not that of " + file.member(from).name());
       noteConnected(socket, from);

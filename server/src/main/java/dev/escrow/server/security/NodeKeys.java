@@ -8,6 +8,7 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * connection for that, which matters for a node that starts while its site is cut off.
  */
 final class NodeKeys {
-  record Listed(PublicKey key, SecretKey sharedSecret) {}
+  record Listed(PublicKey key, Instant validFrom, SecretKey sharedSecret) {}
 
   private final Path path;
   private final PrivateKey ownKey;
@@ -42,10 +43,16 @@ final class NodeKeys {
   /** The keys in such a file, by the URIs of their nodes. */
   static Map<String, PublicKey> in(Path path) {
     Map<String, PublicKey> keys = new HashMap<>();
-    for (X509Certificate certificate : Pem.certificates(path)) {
-      Tls.uriIn(certificate).ifPresent(uri -> keys.put(uri, certificate.getPublicKey()));
-    }
+    certificatesIn(path).forEach((uri, certificate) -> keys.put(uri, certificate.getPublicKey()));
     return keys;
+  }
+
+  private static Map<String, X509Certificate> certificatesIn(Path path) {
+    Map<String, X509Certificate> certificates = new HashMap<>();
+    for (X509Certificate certificate : Pem.certificates(path)) {
+      Tls.uriIn(certificate).ifPresent(uri -> certificates.put(uri, certificate));
+    }
+    return certificates;
   }
 
   @Nullable Listed find(String uri) {
@@ -71,9 +78,9 @@ final class NodeKeys {
       byte[] content = Files.readAllBytes(path);
       if (byUri.isEmpty() || !Arrays.equals(content, lastContent)) {
         Map<String, Listed> latest = new HashMap<>();
-        for (var node : in(path).entrySet()) {
+        for (var node : certificatesIn(path).entrySet()) {
           Listed known = byUri.get(node.getKey());
-          boolean same = known != null && known.key.equals(node.getValue());
+          boolean same = known != null && known.key.equals(node.getValue().getPublicKey());
           latest.put(node.getKey(), same ? known : agreeWith(node.getValue()));
         }
         byUri = latest;
@@ -84,10 +91,14 @@ final class NodeKeys {
     }
   }
 
-  private Listed agreeWith(PublicKey peer) throws GeneralSecurityException {
+  private Listed agreeWith(X509Certificate certificate) throws GeneralSecurityException {
+    PublicKey peer = certificate.getPublicKey();
     var agreement = KeyAgreement.getInstance("ECDH");
     agreement.init(ownKey);
     agreement.doPhase(peer, /* lastPhase= */ true);
-    return new Listed(peer, new SecretKeySpec(agreement.generateSecret(), "Generic"));
+    return new Listed(
+        peer,
+        certificate.getNotBefore().toInstant(),
+        new SecretKeySpec(agreement.generateSecret(), "Generic"));
   }
 }

@@ -179,6 +179,23 @@ public final class Tls {
     }
   }
 
+  /**
+   * Whether the other end holds a certificate for the peer that was issued after the listed one, so
+   * that this node's list is stale. A revoked certificate is older than its replacement.
+   */
+  public boolean provesNewerKey(SslHandler handler, ClusterFile file, NodeId peer) {
+    String uri = uri(file, peer);
+    NodeKeys.Listed listed = nodes.find(uri);
+    try {
+      var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+      return listed != null
+          && uriIn(certificate).equals(Optional.of(uri))
+          && certificate.getNotBefore().toInstant().isAfter(listed.validFrom());
+    } catch (SSLPeerUnverifiedException e) {
+      return false;
+    }
+  }
+
   private static String uriPrefix(ClusterFile file, int site) {
     return "spiffe://escrow/" + file.sites().get(site).name() + "/";
   }

@@ -28,7 +28,9 @@ class LinkTest {
         var loop = new NettyLoop(failures::add)) {
       ClusterFile file = withPeerAt(new Address("localhost", peer.getLocalPort()));
       var seals = new Seals(SELF, new PairKeys(SELF, _ -> null), Instant.now());
-      var dialer = new Dialer(file, SELF, null, seals, new SiteSizes(0), loop, new Complaints());
+      var dialer =
+          new Dialer(
+              file, SELF, null, seals, new SiteSizes(0), loop, new Complaints(), (_, _) -> {});
       var link = new Link(PEER, /* bulk= */ false, dialer, loop, _ -> {});
       peer.setSoTimeout(1);
 

@@ -251,6 +251,45 @@ class PeerNetworkTest {
     new Peer(withIad(2), restored, oldKeys).awaitReport(new SiteSize(4, 0));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredNodeHearsOfItsSitesSizeFromAGatewayWithANewKey(boolean restoredNodeDials)
+      throws InterruptedException {
+    Tls oldKeys = tls(IAD_1);
+    revokeASecondLater(FRA_0);
+    new Peer(restoredNodeDials ? withoutTheAddressOfIad1() : file, FRA_0, tls(FRA_0));
+    ClusterFile oldFile = restoredNodeDials ? withIad(2) : withoutTheAddressOfFra0(withIad(2));
+
+    new Peer(oldFile, IAD_1, oldKeys).awaitReport(new SiteSize(4, 0));
+  }
+
+  @Test
+  void aRevokedKeyIsNotBelievedAboutTheSizeOfASite() throws InterruptedException {
+    Tls stolen = tls(FRA_0);
+    revokeASecondLater(FRA_0);
+    Peer receiver = new Peer(withIad(2), IAD_0, tls(IAD_0));
+
+    new Peer(file, FRA_0, stolen);
+
+    await("refusals", () -> receiver.counter("escrow_peer_refused_connections_total") >= 4);
+    assertThat(receiver.loop.call(receiver.network::reportedSize)).isEqualTo(SiteSize.UNKNOWN);
+  }
+
+  /** Certificates are dated to the second. */
+  private void revokeASecondLater(NodeId node) throws InterruptedException {
+    Thread.sleep(1100);
+    Authority.revoke(folder, file, node);
+  }
+
+  @Test
+  void aRestoredNodeThatIsRetiredHearsOfItsSitesSizeFromANodeThatItDoesNotKnow() {
+    Peer restored = new Peer(withIad(2), IAD_0, tls(IAD_0));
+
+    new Peer(withIad(4, "iad-0", "iad-1"), IAD_3, tls(IAD_3)).reportJoined(4);
+
+    restored.awaitReport(new SiteSize(4, 4));
+  }
+
   @Test
   void aRetiredNodeIsNotBelievedAboutTheSizeOfItsSite() {
     Peer receiver = new Peer(withIad(2, "iad-1"), IAD_0, null);
@@ -542,6 +581,13 @@ class PeerNetworkTest {
     var nodes = new ArrayList<>(file.sites().getFirst().nodes());
     nodes.set(1, Clusters.of(2).member(IAD_1));
     return withIad(nodes, List.of());
+  }
+
+  private static ClusterFile withoutTheAddressOfFra0(ClusterFile known) {
+    var nodes = new ArrayList<>(known.sites().getLast().nodes());
+    nodes.set(0, Clusters.of(1).member(FRA_0));
+    var sites = List.of(known.sites().getFirst(), new ClusterFile.Site("fra", nodes));
+    return new ClusterFile(known.secret(), null, null, null, sites);
   }
 
   private ClusterFile withIad(List<ClusterFile.Member> nodes, List<String> retired) {
