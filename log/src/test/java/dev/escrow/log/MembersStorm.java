@@ -23,6 +23,8 @@ final class MembersStorm extends Storm {
 
   MembersStorm(long seed) {
     super(seed, SPARE_MACHINES);
+    site.found();
+    site.losePower(site.founders);
   }
 
   @Override
@@ -71,7 +73,8 @@ final class MembersStorm extends Storm {
   private void edit() {
     List<Integer> nodes = new ArrayList<>(Site.range(0, machines));
     Collections.shuffle(nodes, random);
-    int size = random.nextInt(site.founders.size(), machines + 1);
+    int least = site.founders.size();
+    int size = random.nextInt(4) == 0 ? random.nextInt(least, machines + 1) : least;
     Set<Integer> members = new TreeSet<>(nodes.subList(0, size));
     for (int node : members) {
       if (!site.wanted().contains(node) && random.nextBoolean()) {
@@ -79,6 +82,7 @@ final class MembersStorm extends Storm {
       }
     }
     site.want(members);
+    pass(random.nextInt(1000));
   }
 
   /** A minority of the fewest members that are ever wanted. */

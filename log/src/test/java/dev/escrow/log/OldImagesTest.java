@@ -57,6 +57,7 @@ class OldImagesTest {
     site.awaitEntries(400);
 
     assertThat(members(site)).isEqualTo(Site.range(1, 8));
+    assertThat(site.outgrown()).contains(new Outgrown(List.of(0, 1, 2), 1));
   }
 
   @Test
