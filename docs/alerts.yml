@@ -95,7 +95,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The request IDs of {{ $labels.instance }} are outgrowing its memory"
-          action: Run `escrow size`. Add memory, or shorten retention_s.
+          action: Run `escrow size`. Add memory, to one node at a time.
 
       - alert: EscrowSlowAnswers
         expr: >-

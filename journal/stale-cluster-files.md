@@ -3,6 +3,8 @@
 **Decision.** Every connection between nodes opens by saying how large the sender knows the receiver's site to be. A node completes no roll call in its first 3 s,
 or while a peer lists more of its site's nodes than it does. It stops serving when it hears of a member that neither its file nor its log names (`StaleFileCheck`, `SiteSizes`).
 
+A minority of the members can [no longer start a site by itself](bug-old-images-overspend.md), so this now guards against retired machines that come back, and tells restored nodes why they wait.
+
 **Problem.** A real site grew from 3 nodes to 7, and the first 3 were then restored from images that held the old cluster file. Their [roll call](voting-after-restart.md) covered
 only themselves, and they refused the other four as strangers. The site had two leaders, 200 units were redeemed of 100, and there was no alarm.
 Nothing on a restored machine can show that it is old, so the knowledge must come from a peer.
@@ -31,5 +33,5 @@ that the file does not know. A retired node is named in every current file, so i
 
 A report is also sent to a peer whose key is refused, since a restored node may hold a key that has been revoked since. At first only a retired peer was told, and the others never found out.
 
-**Tests.** `OldImagesIT` restores 2 of 5 real nodes, once beside the running three and once while those are down. `PeerNetworkTest` covers the path through another site.
+**Tests.** `OldImagesIT` restores two real founders, of which one is retired, once beside the four newer nodes and once while those are down. `PeerNetworkTest` covers the path through another site.
 The simulator has no cluster files and no handshakes, so its seeds do not cover this. [The operating guide](../docs/operating.md#machine-images) lists what cannot be caught.
