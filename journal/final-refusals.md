@@ -1,5 +1,7 @@
 # Making a refusal final
 
+This is the first design. The promise to wait and the resend have since been [replaced by a question to the caller's node](bug-charged-after-hanging-up.md).
+
 **Decision.** A forwarded redemption says until when its caller is sure to be waiting. If a refusal or a lookup of its ID entered the deciding
 site's log after that time, the attempt is *stale*, and the ledger does not charge it. The node that took the call sends it again if the caller still waits.
 

@@ -24,4 +24,4 @@ Earlier the leader searched the last second's entries for the same *request*. Th
 Of seeds 1 to 2,400, 4 failed on `late` with that and 2 fail now; 69 and 63 have a late answer that is no proven limit. A follower also takes a yes from a leader
 that has just gone, since the news of a handover can overtake the last answers.
 
-**What is left.** A second copy that replays over a second after the first was sent gets `unavailable`, and so does one that was [stale](final-refusals.md) and took a new number. The next retry replays.
+**What is left.** A second copy that replays over a second after the first was sent gets `unavailable`. The next retry replays.

@@ -35,7 +35,7 @@ public sealed interface Answer {
     NOT_SUSPENDED,
     /**
      * The redemption was not charged, because a refusal or a lookup of its ID overtook it on its
-     * way to the log. The node that took the call sends it again if its caller is still waiting.
+     * way to the log. The leader enters it again if its caller is still waiting.
      */
     STALE,
     /** Nothing is known yet, and the caller should ask again. */

@@ -62,7 +62,7 @@ final class Asks {
     this.holdings = holdings;
   }
 
-  /** A {@code stale} ask would not be charged if it were granted, so it is never bound. */
+  /** A {@code stale} ask may have to decline its grant, so it is not bound. */
   void ask(long ticket, Redeem request, boolean stale) {
     Key account = request.account();
     Open open = byAccount.computeIfAbsent(account, _ -> new Open());
@@ -77,8 +77,16 @@ final class Asks {
     newestTicket = ticket;
     holdings.report(account);
     RequestId id = request.id();
-    tellSteward(account, new Ask(account, ticket, id.key(), id.minted(), request.units(), stale));
+    tellSteward(account, new Ask(account, ticket, id.key(), id.minted(), request.units()));
     helpWanted.merge(account, request.units(), Units::addWants);
+  }
+
+  /** The ask is stale no longer. It may have missed the news of a race. */
+  void renew(long ticket, Key account) {
+    requireNonNull(byAccount.get(account)).hopeful.add(ticket);
+    if (raced.containsKey(account)) {
+      bindOpenAsks(account, /* evenHopeless= */ false);
+    }
   }
 
   /** The steward is gathering the account's units for another site. */
@@ -100,6 +108,10 @@ final class Asks {
 
   private void race(Key account, boolean evenHopeless) {
     raced.putLast(account, site.nowMillis);
+    bindOpenAsks(account, evenHopeless);
+  }
+
+  private void bindOpenAsks(Key account, boolean evenHopeless) {
     Open open = byAccount.get(account);
     // In a partition no balance is called too small, so there is no loser to vouch for.
     if (open != null && !site.partitioned() && site.stewardReach(account) == Reach.UP) {

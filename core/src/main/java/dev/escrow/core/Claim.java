@@ -45,9 +45,6 @@ final class Claim {
   /** Whether the sites that could beat it have been told of the race. */
   boolean announced;
 
-  /** Whether some ask was not stale. A stale attempt would decline a grant, so none is made. */
-  boolean chargeable;
-
   /** Whether some asker has promised not to withdraw. */
   boolean bound;
 
@@ -120,8 +117,7 @@ final class Claim {
         .count(paid)
         .count(boughtTooLate)
         .flag(announced)
-        .flag(bound)
-        .flag(chargeable);
+        .flag(bound);
     out.all(askers, asker -> out.count(asker.site).count(asker.ticket));
     out.all(
         rivals.entrySet(),
@@ -135,7 +131,6 @@ final class Claim {
     claim.boughtTooLate = in.count();
     claim.announced = in.flag();
     claim.bound = in.flag();
-    claim.chargeable = in.flag();
     Supplier<Asker> asker = () -> new Asker(in.below(Topology.MAX_SITES), in.count());
     in.all(asker).forEach(claim::addAsker);
     in.repeat(() -> claim.rivals.put(asker.get(), in.count()));

@@ -112,7 +112,6 @@ final class Claims {
     }
     if (claim.units == ask.units()) {
       claim.addAsker(asker);
-      claim.chargeable |= !ask.stale();
       bringForward(claim, dueMillis);
       claim.boughtTooLate = 0;
       byAsker.put(asker, claim);
@@ -336,8 +335,7 @@ final class Claims {
         (rival, units) -> {
           byAsker.remove(rival);
           onAsk(
-              rival.site(),
-              new Ask(claim.account, rival.ticket(), claim.id, claim.minted, units, false));
+              rival.site(), new Ask(claim.account, rival.ticket(), claim.id, claim.minted, units));
         });
   }
 

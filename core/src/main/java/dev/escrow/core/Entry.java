@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param agreedDigest what a majority of the replicas has as its {@link Ledger#digest}
  * @param departures news for {@link Ledger#departedFrom}, by site
  * @param unsettled what {@link Ledger#nextUnsettled} gave a little earlier
+ * @param confirmations whether the callers of stale redemptions still wait
  */
 public record Entry(
     long elapsedMillis,
@@ -36,7 +37,40 @@ public record Entry(
     boolean disksFull,
     @Nullable Digest agreedDigest,
     Map<Integer, Long> departures,
-    @Nullable Unsettled unsettled) {
+    @Nullable Unsettled unsettled,
+    List<Confirmation> confirmations) {
+
+  /** An entry without confirmations. */
+  public Entry(
+      long elapsedMillis,
+      long wallMillis,
+      View view,
+      boolean wasAway,
+      Objections.News objections,
+      Topology.@Nullable Timing timing,
+      List<Receipt> receipts,
+      List<Frame> frames,
+      List<Request> requests,
+      boolean disksFull,
+      @Nullable Digest agreedDigest,
+      Map<Integer, Long> departures,
+      @Nullable Unsettled unsettled) {
+    this(
+        elapsedMillis,
+        wallMillis,
+        view,
+        wasAway,
+        objections,
+        timing,
+        receipts,
+        frames,
+        requests,
+        disksFull,
+        agreedDigest,
+        departures,
+        unsettled,
+        List.of());
+  }
 
   /**
    * An entry that says nothing of the replicas' disks and digests, or of departures or a census.
@@ -84,7 +118,7 @@ public record Entry(
     if (unsettled != null) {
       unsettled.encode(out);
     }
-    return out;
+    return out.all(confirmations, confirmation -> confirmation.encode(out));
   }
 
   public static Entry decode(Decoder in) {
@@ -102,7 +136,8 @@ public record Entry(
         in.flag(),
         in.flag() ? Digest.decode(in) : null,
         decodeDepartures(in),
-        in.flag() ? Unsettled.decode(in) : null);
+        in.flag() ? Unsettled.decode(in) : null,
+        in.all(() -> Confirmation.decode(in)));
   }
 
   /** Consecutive requests for one account, such as a job array's, name it only once. */

@@ -167,6 +167,7 @@ public final class Ledger {
     census.advance(entry.unsettled());
     steward.beginEntry();
     asks.beginEntry();
+    entry.confirmations().forEach(redemptions::onConfirmation);
     entry.frames().forEach(this::receive);
     reads.followTrails();
     Lookahead.over(
@@ -382,10 +383,7 @@ public final class Ledger {
       case Grant m -> redemptions.onGrant(from, m);
       case Refuse m -> redemptions.onRefuse(m);
       case Heard m -> purchases.acknowledge(m.id());
-      case Poll m -> {
-        redemptions.onPoll(m);
-        reads.onPoll(from, m);
-      }
+      case Poll m -> reads.onPoll(from, m, redemptions.onPoll(m));
       case Polled m -> reads.onPolled(from, m);
       case Ping _ -> site.send(from, new Pong());
       case Trace _ -> {}
@@ -442,6 +440,11 @@ public final class Ledger {
         : redemptions.isParked(ticket, request);
   }
 
+  /** Whether the ticket is that of a parked redemption that needs a {@link Confirmation}. */
+  public boolean isParkedAsStale(long ticket) {
+    return redemptions.isParkedAsStale(ticket);
+  }
+
   /**
    * How long the ledger may go without an entry. Its clock advances only with entries, so even an
    * idle ledger needs a few in each retention period in order to forget IDs.
@@ -454,6 +457,7 @@ public final class Ledger {
     return (steward.wantsTicks()
             || reads.wantsTicks()
             || previews.wantsTicks()
+            || redemptions.wantsTicks()
             || site.counting
             || estates.bequests.areDue())
         && !stopped();

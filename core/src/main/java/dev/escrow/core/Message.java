@@ -41,8 +41,7 @@ sealed interface Message {
   record Report(Key account, long change, long spentUnnamed, long requests)
       implements About, Leisurely {}
 
-  record Ask(Key account, long ticket, Key id, boolean minted, long units, boolean stale)
-      implements About {}
+  record Ask(Key account, long ticket, Key id, boolean minted, long units) implements About {}
 
   /** The holder has said yes on the strength of an open {@link Grant}. */
   record Confirm(long ticket) implements Message {}
@@ -66,8 +65,12 @@ sealed interface Message {
   /** A minted purchase. Its rights start at the site that decided it. */
   record Bought(Key account, Key id, String name, long units) implements About {}
 
-  /** The reply to a {@link Poll}, with how long the holder's bulk lane then was, and its rights. */
-  record Polled(long ticket, long bulkEnd, long held) implements Message {}
+  /**
+   * The reply to a {@link Poll}, with how long the holder's bulk lane then was, and its rights.
+   *
+   * @param undecided whether the holder may yet charge the ID that the poll asked about
+   */
+  record Polled(long ticket, long bulkEnd, long held, boolean undecided) implements Message {}
 
   record Pong() implements Message {}
 

@@ -130,16 +130,14 @@ final class MessageCodec {
       case Charged m -> m.id().encode(begin(0, m).count(m.units()));
       case Taken m -> m.id().encode(begin(26, m).count(m.units()));
       case Report m -> encodeReport(m);
-      case Ask m ->
-          m.id()
-              .encode(
-                  begin(2, m).count(m.ticket()).flag(m.minted()).count(m.units()).flag(m.stale()));
+      case Ask m -> m.id().encode(begin(2, m).count(m.ticket()).flag(m.minted()).count(m.units()));
       case Confirm m -> out.tag(3).count(m.ticket());
       case Withdraw m -> out.tag(4).count(m.ticket());
       case Return m -> encodeReturn(m);
       case Offer m -> begin(6, m).count(m.units()).count(m.pledges());
       case Bought m -> m.id().encode(begin(7, m).text(m.name()).count(m.units()));
-      case Polled m -> out.tag(8).count(m.ticket()).count(m.bulkEnd()).count(m.held());
+      case Polled m ->
+          out.tag(8).count(m.ticket()).count(m.bulkEnd()).count(m.held()).flag(m.undecided());
       case Pong _ -> out.tag(9);
       case Lend m -> begin(10, m).count(m.units());
       case Recall m -> {
@@ -331,8 +329,7 @@ final class MessageCodec {
         long ticket = in.count();
         boolean minted = in.flag();
         long units = Units.decodePositive(in);
-        boolean stale = in.flag();
-        yield new Ask(named(account), ticket, Key.decode(in), minted, units, stale);
+        yield new Ask(named(account), ticket, Key.decode(in), minted, units);
       }
       case 3 -> new Confirm(in.count());
       case 4 -> new Withdraw(in.count());
@@ -346,7 +343,7 @@ final class MessageCodec {
         long units = Units.decodePositive(in);
         yield new Bought(named(account), Key.decode(in), name, units);
       }
-      case 8 -> new Polled(in.count(), in.count(), in.count());
+      case 8 -> new Polled(in.count(), in.count(), in.count(), in.flag());
       case 9 -> new Pong();
       case 10 -> new Lend(named(account), in.count());
       case 11 -> new Recall(named(account), in.count());

@@ -136,16 +136,19 @@ final class Reads {
     return requireNonNull(watches.get(read.request.account()));
   }
 
-  void onPoll(int from, Poll poll) {
+  void onPoll(int from, Poll poll, boolean undecided) {
     holdings.report(poll.account());
     site.send(
-        from, new Polled(poll.ticket(), site.streams.bulkEnd(from), holdings.held(poll.account())));
+        from,
+        new Polled(
+            poll.ticket(), site.streams.bulkEnd(from), holdings.held(poll.account()), undecided));
   }
 
   void onPolled(int from, Polled polled) {
     Read read = polling.get(polled.ticket());
     if (read != null) {
       read.held.put(from, polled.held() - watchOf(read).sold[from]);
+      read.complete &= !polled.undecided();
     }
     var trail = new Trail(polled.ticket(), polled.bulkEnd(), site.nowMillis);
     if (!end(from, trail)) {

@@ -16,6 +16,9 @@ import java.util.TreeMap;
  * <p>The memory is bounded in time and in size, and forgetting never permits a charge: a forgotten
  * refusal counts against every ID instead. One that is forgotten early, for lack of room, counts
  * only against a group of accounts, so that one tenant's flood of refusals delays few others.
+ *
+ * <p>An attempt that was turned back comes again if its caller still waits. Until then its ID is
+ * <em>expected</em>, and a lookup is undecided, or frequent lookups could turn it back for ever.
  */
 final class RecentRefusals {
   /** Far longer than a redemption takes to reach the log over any link that works. */
@@ -25,14 +28,22 @@ final class RecentRefusals {
   private static final int ACCOUNT_GROUPS = 256;
   private static final long ANY_UNITS = 0;
 
+  /** How long an attempt has to come again, if its caller is at this site or at another. */
+  private static final long NEAR_RETURN_MILLIS = 100;
+
+  private static final long FAR_RETURN_MILLIS = 1_000;
+
   /**
    * The refused call was sent no later than {@code millis}.
    *
-   * @param attempt the {@link Redeem#attempt} that was refused, if only one was, and otherwise 0
+   * @param copy the {@link Redeem#copy} that was refused, if only one was, and otherwise 0
    */
-  private record Refusal(int group, long units, long millis, long attempt) {}
+  private record Refusal(int group, long units, long millis, long copy) {}
 
   private final SequencedMap<Key, Refusal> byId = new LinkedHashMap<>();
+
+  /** Until when each ID is expected. */
+  private final SequencedMap<Key, Long> expected = new LinkedHashMap<>();
 
   /** Every refusal that was forgotten for its age was of a call sent before this time. */
   private long expiredBeforeMillis;
@@ -42,14 +53,26 @@ final class RecentRefusals {
 
   /** Notes the refusal of a redemption that entered the log at that time. */
   void addRefusal(Redeem request, long enteredMillis) {
+    Key id = request.id().key();
     add(
-        request.id().key(),
-        new Refusal(groupOf(request.account()), request.units(), enteredMillis, request.attempt()));
+        id,
+        new Refusal(groupOf(request.account()), request.units(), enteredMillis, request.copy()));
+    expected.remove(id);
   }
 
   /** Notes a lookup. Its "not charged" covers any number of units. */
   void addLookup(Key account, Key id, long nowMillis) {
     add(id, new Refusal(groupOf(account), ANY_UNITS, nowMillis, 0));
+  }
+
+  /** Notes that the redemption has been turned back as stale. */
+  void expect(Redeem request, long nowMillis) {
+    long returnMillis = request.forwarded() ? FAR_RETURN_MILLIS : NEAR_RETURN_MILLIS;
+    expected.putLast(request.id().key(), nowMillis + returnMillis);
+  }
+
+  boolean expects(Key id, long nowMillis) {
+    return nowMillis < expected.getOrDefault(id, 0L);
   }
 
   private void add(Key id, Refusal refusal) {
@@ -59,13 +82,10 @@ final class RecentRefusals {
 
   private static Refusal covering(Refusal one, Refusal other) {
     long units = one.units == other.units ? one.units : ANY_UNITS;
-    long attempt = one.attempt == other.attempt ? one.attempt : 0;
-    return new Refusal(one.group, units, Math.max(one.millis, other.millis), attempt);
+    return new Refusal(one.group, units, Math.max(one.millis, other.millis), 0);
   }
 
-  /**
-   * Whether another call that covers this redemption may have been sent since then, and refused.
-   */
+  /** Whether a call that covers this redemption may have been sent since then, and refused. */
   boolean anySince(Redeem request, long millis) {
     long evictedMillis = evictedBeforeMillis.getOrDefault(groupOf(request.account()), 0L);
     if (Math.max(0, millis) < Math.max(expiredBeforeMillis, evictedMillis)) {
@@ -74,7 +94,7 @@ final class RecentRefusals {
     Refusal refusal = byId.isEmpty() ? null : byId.get(request.id().key());
     return refusal != null
         && refusal.millis >= millis
-        && !request.isCopyOf(refusal.attempt)
+        && !request.replaces(refusal.copy)
         && (refusal.units == ANY_UNITS || refusal.units == request.units());
   }
 
@@ -86,6 +106,10 @@ final class RecentRefusals {
     while (byId.size() > MAX_KEPT) {
       Refusal oldest = byId.pollFirstEntry().getValue();
       evictedBeforeMillis.merge(oldest.group, oldest.millis + 1, Math::max);
+    }
+    while (!expected.isEmpty()
+        && (expected.firstEntry().getValue() <= nowMillis || expected.size() > MAX_KEPT)) {
+      expected.pollFirstEntry();
     }
   }
 
@@ -100,8 +124,9 @@ final class RecentRefusals {
     for (Map.Entry<Key, Refusal> entry : byId.entrySet()) {
       Refusal refusal = entry.getValue();
       entry.getKey().encode(out);
-      out.count(refusal.group).count(refusal.units).count(refusal.millis).count(refusal.attempt);
+      out.count(refusal.group).count(refusal.units).count(refusal.millis).signed(refusal.copy);
     }
+    out.all(expected.entrySet(), entry -> entry.getKey().encode(out.count(entry.getValue())));
   }
 
   void load(Decoder in) {
@@ -111,6 +136,11 @@ final class RecentRefusals {
         () ->
             byId.put(
                 Key.decode(in),
-                new Refusal(in.below(ACCOUNT_GROUPS), in.count(), in.count(), in.count())));
+                new Refusal(in.below(ACCOUNT_GROUPS), in.count(), in.count(), in.signed())));
+    in.repeat(
+        () -> {
+          long untilMillis = in.count();
+          expected.put(Key.decode(in), untilMillis);
+        });
   }
 }

@@ -37,8 +37,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A refusal, or a lookup's "not charged", is final for the attempts that their callers had given
  * up on by then. Such an attempt can reach the log after the call that was refused, so one that may
- * have been overtaken is <em>stale</em>. It is refused or replayed like any other, but where it
- * would be charged it is answered {@link No#STALE}.
+ * have been overtaken is <em>stale</em>. It is refused or replayed like any other, but not charged.
+ * If it is parked, a {@link Confirmation} that its caller still waits can renew it, and its grant
+ * is {@linkplain HeldVerdicts held} for that. Otherwise it is turned back with {@link No#STALE}.
+ * Two copies of one attempt are treated like two attempts, so the refusal of either is final for
+ * the other, unless that one {@linkplain Redeem#replaces replaces} it.
  */
 final class Redemptions {
   /** One account gets at most half of this room, which lasts a hot one almost a second. */
@@ -58,9 +61,16 @@ final class Redemptions {
    */
   private static final long PATIENCE_MILLIS = 50;
 
+  /** How long a grant is held for a confirmation, which takes a round trip. */
+  private static final long HOLD_MILLIS = 1_000;
+
   private record Attempt(long ticket, Redeem request, long sinceMillis, boolean stale) {
     Key id() {
       return request.id().key();
+    }
+
+    long awaitedMillis() {
+      return sinceMillis - request.ageMillis();
     }
 
     void save(Encoder out) {
@@ -83,6 +93,7 @@ final class Redemptions {
   private final Reads reads;
   private final LateRefusals lateRefusals;
   private final RecentRefusals recentRefusals = new RecentRefusals();
+  private final HeldVerdicts held = new HeldVerdicts();
 
   private final Map<Long, Attempt> parked = new LinkedHashMap<>();
   private final Map<Key, List<Attempt>> parkedById = new HashMap<>();
@@ -105,7 +116,9 @@ final class Redemptions {
   }
 
   void redeem(long ticket, Redeem request, boolean disksFull) {
-    Attempt attempt = new Attempt(ticket, request, site.nowMillis, isStale(request));
+    boolean stale =
+        request.ageMillis() > 0 && isStale(ticket, request, site.nowMillis - request.ageMillis());
+    Attempt attempt = new Attempt(ticket, request, site.nowMillis, stale);
     Answer answer = disksFull ? answerWithoutSpace(request) : answerAtOnce(attempt);
     if (answer != null) {
       answer(attempt, answer);
@@ -126,15 +139,41 @@ final class Redemptions {
    * Whether a call that was sent after the caller gave up on this one may be ahead of it in the
    * log, and has been refused or may yet be.
    */
-  private boolean isStale(Redeem request) {
-    if (request.ageMillis() == 0) {
-      return false;
-    }
-    long awaitedMillis = site.nowMillis - request.ageMillis();
+  private boolean isStale(long ticket, Redeem request, long awaitedMillis) {
     return recentRefusals.anySince(request, awaitedMillis)
         || hasParkedTwin(
-            request,
-            twin -> twin.sinceMillis >= awaitedMillis && !request.isCopyOf(twin.request.attempt()));
+            request, twin -> twin.ticket < ticket && twin.sinceMillis >= awaitedMillis);
+  }
+
+  void onConfirmation(Confirmation news) {
+    Attempt attempt = parked.get(news.ticket());
+    if (attempt == null || !attempt.stale) {
+      return;
+    }
+    if (news.waiting()) {
+      renewUnlessStale(attempt, site.nowMillis - news.ageMillis());
+      return;
+    }
+    abandon(attempt, No.UNDECIDED);
+    // Or each of an impatient caller's retries could leave the next one stale.
+    for (Attempt twin : List.copyOf(parkedById.getOrDefault(attempt.id(), List.of()))) {
+      if (twin.stale) {
+        renewUnlessStale(twin, twin.awaitedMillis());
+      }
+    }
+  }
+
+  private void renewUnlessStale(Attempt attempt, long awaitedMillis) {
+    if (isStale(attempt.ticket, attempt.request, awaitedMillis)) {
+      return;
+    }
+    var renewed = new Attempt(attempt.ticket, attempt.request, attempt.sinceMillis, false);
+    parked.put(attempt.ticket, renewed);
+    List<Attempt> sameId = requireNonNull(parkedById.get(attempt.id()));
+    sameId.set(sameId.indexOf(attempt), renewed);
+    if (!borrowing(attempt)) {
+      asks.renew(attempt.ticket, attempt.request.account());
+    }
   }
 
   /** Whether such an attempt with the same ID and units is parked. */
@@ -146,6 +185,9 @@ final class Redemptions {
 
   /** A refusal is given only if no earlier attempt can still be charged, and is then remembered. */
   private void answer(Attempt attempt, Answer answer) {
+    if (answer == No.STALE) {
+      recentRefusals.expect(attempt.request, site.nowMillis);
+    }
     if (answer != No.INSUFFICIENT && answer != No.CUT_OFF) {
       site.answer(attempt.ticket, answer);
     } else if (hasParkedTwin(attempt.request, a -> a.ticket < attempt.ticket && !a.stale)) {
@@ -166,6 +208,9 @@ final class Redemptions {
     Redeem request = attempt.request;
     Key id = request.id().key();
     Answer answer = answerLocally(attempt, parked.isEmpty() || !parkedById.containsKey(id));
+    if (answer == No.STALE && request.forwarded() && !site.partitioned()) {
+      answer = null; // Others could spend these rights before it came again, but not its grant.
+    }
     if (answer == null && site.partitioned()) {
       boolean inDoubt = site.stewardReach(request.account()) == Reach.CUT && isBound(id);
       answer = inDoubt ? keepPromiseLocally(attempt) : lateRefusals.take(request);
@@ -263,6 +308,11 @@ final class Redemptions {
     return attempt != null && attempt.request.withAge(0, 0).equals(request);
   }
 
+  boolean isParkedAsStale(long ticket) {
+    Attempt attempt = parked.get(ticket);
+    return attempt != null && attempt.stale;
+  }
+
   /** What this site alone knows of an ID. */
   Answer lookUp(Request.Lookup lookup) {
     RequestId id = lookup.id();
@@ -270,7 +320,9 @@ final class Redemptions {
     if (charge != null) {
       return Answer.replay(charge, charge.units());
     }
-    if (!id.minted() || parkedById.containsKey(id.key())) {
+    if (!id.minted()
+        || parkedById.containsKey(id.key())
+        || recentRefusals.expects(id.key(), site.nowMillis)) {
       return No.UNDECIDED;
     }
     recentRefusals.addLookup(lookup.account(), id.key(), site.nowMillis);
@@ -278,9 +330,16 @@ final class Redemptions {
   }
 
   void onGrant(int steward, Grant grant) {
-    if (grant.open()) {
-      withdrawIfStale(grant.ticket());
+    Attempt attempt = parked.get(grant.ticket());
+    if (attempt != null && grant.open() && needsConfirmation(attempt)) {
+      hold(attempt, /* grant= */ true);
+      releaseVerdicts(attempt.request.account());
+    } else {
+      take(steward, grant);
     }
+  }
+
+  private void take(int steward, Grant grant) {
     Attempt attempt = unpark(grant.ticket());
     if (attempt == null) {
       if (grant.open()) {
@@ -310,11 +369,37 @@ final class Redemptions {
   }
 
   /** A stale attempt may take a grant only as the replay of another attempt's charge. */
-  private void withdrawIfStale(long ticket) {
-    Attempt attempt = parked.get(ticket);
-    if (attempt != null && attempt.stale && ids.charge(attempt.request.id()) == null) {
-      abandon(attempt, No.STALE);
+  private boolean needsConfirmation(Attempt attempt) {
+    return attempt.stale && ids.charge(attempt.request.id()) == null;
+  }
+
+  private void hold(Attempt attempt, boolean grant) {
+    var verdict = new HeldVerdicts.Verdict(attempt.ticket, grant, site.nowMillis);
+    held.hold(attempt.request.account(), verdict);
+  }
+
+  /** A census counts on every grant being taken or declined at once. */
+  private void releaseVerdicts(Key account) {
+    boolean behindAGrant = false;
+    for (HeldVerdicts.Verdict verdict : held.of(account)) {
+      Attempt attempt = parked.get(verdict.ticket());
+      if (attempt == null || (behindAGrant && !verdict.grant())) {
+        continue;
+      }
+      if (!verdict.grant()) {
+        takeRefusal(attempt, No.INSUFFICIENT);
+      } else if (!needsConfirmation(attempt)) {
+        take(site.topology.stewardOf(account), new Grant(attempt.ticket, site.self, true));
+      } else if (site.counting || site.nowMillis - verdict.sinceMillis() > HOLD_MILLIS) {
+        abandon(attempt, No.STALE);
+      } else {
+        behindAGrant = true;
+      }
     }
+  }
+
+  boolean wantsTicks() {
+    return !held.isEmpty();
   }
 
   void onRefuse(Refuse refusal) {
@@ -322,17 +407,25 @@ final class Redemptions {
     if (attempt == null) {
       return;
     }
+    if (refusal.reason() == No.INSUFFICIENT && held.hasAnyFor(attempt.request.account())) {
+      hold(attempt, /* grant= */ false);
+    } else {
+      takeRefusal(attempt, refusal.reason());
+    }
+  }
+
+  private void takeRefusal(Attempt attempt, No reason) {
     Redeem request = attempt.request;
-    asks.refused(attempt.ticket, request, refusal.reason());
+    asks.refused(attempt.ticket, request, reason);
     boolean unfounded =
-        switch (refusal.reason()) {
+        switch (reason) {
           // The steward may see a cut that this site does not, and cannot be sure what is here.
           case CUT_OFF ->
               !site.partitioned() || reads.heldHere(request.account()) >= request.units();
           case INSUFFICIENT -> asks.mayRestOnDeclinedGrant(attempt.ticket);
           default -> false;
         };
-    refuse(attempt, unfounded ? No.UNDECIDED : refusal.reason());
+    refuse(attempt, unfounded ? No.UNDECIDED : reason);
   }
 
   private void refuse(Attempt attempt, No reason) {
@@ -341,7 +434,7 @@ final class Redemptions {
     Redeem request = attempt.request;
     // One that was forwarded has spent its caller's patience on the way.
     boolean late = request.forwarded() || site.nowMillis - attempt.sinceMillis > PATIENCE_MILLIS;
-    if (!late || !site.partitioned() || reason == No.UNDECIDED || reason == No.STALE) {
+    if (!late || !site.partitioned() || reason == No.UNDECIDED) {
       return;
     }
     No lasting = reason == No.ID_REUSED ? reason : No.CUT_OFF;
@@ -365,6 +458,9 @@ final class Redemptions {
     if (!borrowing(attempt)) {
       asks.withdraw(attempt.ticket, attempt.request);
     }
+    if (held.remove(attempt.request.account(), attempt.ticket)) {
+      asks.declineGrant();
+    }
     unpark(attempt.ticket);
     answer(attempt, reason);
   }
@@ -374,10 +470,15 @@ final class Redemptions {
     return borrowing != null && borrowing.tickets.contains(attempt.ticket);
   }
 
-  /** The steward's poll may be for a lookup, and what that calls uncharged must stay so. */
-  void onPoll(Poll poll) {
+  /**
+   * The steward's poll may be for a lookup, and what that calls uncharged must stay so.
+   *
+   * @return whether the lookup must not say that, because a stale attempt may yet be renewed
+   */
+  boolean onPoll(Poll poll) {
     Key account = poll.account();
-    if (poll.id() != null) {
+    boolean expected = poll.id() != null && awaitsItsCaller(poll.id());
+    if (poll.id() != null && !expected) {
       recentRefusals.addLookup(account, poll.id(), site.nowMillis);
     }
     Borrowing borrowing = borrowings.get(account);
@@ -386,6 +487,12 @@ final class Redemptions {
           .forEach(ticket -> abandon(requireNonNull(parked.get(ticket)), No.UNDECIDED));
       changedBorrowings.add(account);
     }
+    return expected;
+  }
+
+  private boolean awaitsItsCaller(Key id) {
+    return recentRefusals.expects(id, site.nowMillis)
+        || parkedById.getOrDefault(id, List.of()).stream().anyMatch(Attempt::stale);
   }
 
   void onGift(int giver, Gift gift) {
@@ -397,10 +504,15 @@ final class Redemptions {
     }
   }
 
-  /** Even a bound ask ends when its steward is fenced, since no grant can come any more. */
+  /**
+   * Even a bound ask ends when its steward is fenced, since no grant can come any more. No grant is
+   * held into the census that follows.
+   */
   void giveUpOn(int stewards) {
     for (Attempt attempt : List.copyOf(parked.values())) {
-      if ((stewards >> site.topology.stewardOf(attempt.request.account()) & 1) != 0) {
+      Key account = attempt.request.account();
+      if ((stewards >> site.topology.stewardOf(account) & 1) != 0
+          || (attempt.stale && held.hasAnyFor(account))) {
         abandon(attempt, No.UNDECIDED);
       }
     }
@@ -439,7 +551,7 @@ final class Redemptions {
           Answer answer = isOverdue(attempt) ? No.UNDECIDED : answerLocally(attempt, true);
           if (answer != null) {
             unpark(ticket);
-            site.answer(ticket, answer);
+            answer(attempt, answer);
           } else if (noMoreWillCome.test(ticket)) {
             // The rights may be here, from a purchase that the steward has yet to hear of.
             boolean heldHere = holdings.held(account) >= attempt.request.units();
@@ -481,6 +593,9 @@ final class Redemptions {
 
   /** Borrows once for each account of the entry, instead of once for each request. */
   void flush() {
+    if (!held.isEmpty()) {
+      held.accounts().forEach(this::releaseVerdicts);
+    }
     changedBorrowings.forEach(account -> advance(account, requireNonNull(borrowings.get(account))));
     changedBorrowings.clear();
   }
@@ -506,6 +621,7 @@ final class Redemptions {
     Attempt attempt = parked.remove(ticket);
     if (attempt != null) {
       quota.release(attempt.request.account());
+      held.remove(attempt.request.account(), ticket);
       List<Attempt> sameId = requireNonNull(parkedById.get(attempt.id()));
       sameId.remove(attempt);
       if (sameId.isEmpty()) {
@@ -529,6 +645,7 @@ final class Redemptions {
         });
     lateRefusals.save(out);
     recentRefusals.save(out);
+    held.save(out);
   }
 
   void load(Decoder in) {
@@ -536,5 +653,6 @@ final class Redemptions {
     in.repeat(() -> borrowings.put(Key.decode(in), Borrowing.load(in)));
     lateRefusals.load(in);
     recentRefusals.load(in);
+    held.load(in);
   }
 }

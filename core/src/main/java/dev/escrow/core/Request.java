@@ -11,12 +11,12 @@ public sealed interface Request {
 
   /**
    * @param forwarded whether the caller asked another site
-   * @param ageMillis at most how long before its entry the caller may have been told to retry, or 0
-   *     if the caller is surely still waiting
-   * @param attempt with an age, a number that all copies of one attempt share, and otherwise 0
+   * @param ageMillis at most how long before its entry the caller may have given up on it, or 0 if
+   *     the caller is surely still waiting
+   * @param copy of a forwarded attempt, the number that its copies share: positive in the first,
+   *     and negative in one that is sent to a later leader. Otherwise 0
    */
-  record Redeem(
-      Key account, RequestId id, long units, boolean forwarded, long ageMillis, long attempt)
+  record Redeem(Key account, RequestId id, long units, boolean forwarded, long ageMillis, long copy)
       implements Request {
     public Redeem(Key account, RequestId id, long units) {
       this(account, id, units, false);
@@ -26,13 +26,14 @@ public sealed interface Request {
       this(account, id, units, forwarded, 0, 0);
     }
 
-    @Override
-    public Redeem withAge(long millis, long number) {
-      return new Redeem(account, id, units, forwarded, millis, number);
+    /** Whether it was sent in place of that copy, whose answer its sender then ignores. */
+    boolean replaces(long otherCopy) {
+      return copy < 0 && otherCopy == -copy;
     }
 
-    boolean isCopyOf(long number) {
-      return attempt != 0 && attempt == number;
+    @Override
+    public Redeem withAge(long millis, long copy) {
+      return new Redeem(account, id, units, forwarded, millis, forwarded ? copy : 0);
     }
   }
 
@@ -97,8 +98,11 @@ public sealed interface Request {
     };
   }
 
-  /** The same request with another {@link Redeem#ageMillis}. Only a redemption has one. */
-  default Request withAge(long millis, long attempt) {
+  /**
+   * The same request with another {@link Redeem#ageMillis} and {@link Redeem#copy}, if it is a
+   * redemption.
+   */
+  default Request withAge(long millis, long copy) {
     return this;
   }
 
@@ -118,11 +122,9 @@ public sealed interface Request {
 
   default void encodeWithoutAccount(Encoder out) {
     switch (this) {
-      case Redeem r when r.ageMillis == 0 ->
-          r.id.encode(out.tag(r.forwarded ? 5 : 0).count(r.units));
-      case Redeem r ->
-          r.id.encode(
-              out.tag(15).count(r.ageMillis).count(r.attempt).flag(r.forwarded).count(r.units));
+      case Redeem r when r.forwarded ->
+          r.id.encode(out.tag(5).count(r.units).count(r.ageMillis).signed(r.copy));
+      case Redeem r -> r.id.encode(out.tag(0).count(r.units).count(r.ageMillis));
       case Purchase p -> p.id.encode(out.tag(1).count(p.units).count(p.madeAt).text(p.name));
       case Lookup l -> l.id.encode(out.tag(2));
       case Balance _ -> out.tag(3);
@@ -144,14 +146,9 @@ public sealed interface Request {
     return switch (kind) {
       case 0, 5 -> {
         long units = Units.decodePositive(in);
-        yield new Redeem(account, RequestId.decode(in), units, kind == 5);
-      }
-      case 15 -> {
         long ageMillis = in.count();
-        long attempt = in.count();
-        boolean forwarded = in.flag();
-        long units = Units.decodePositive(in);
-        yield new Redeem(account, RequestId.decode(in), units, forwarded, ageMillis, attempt);
+        long copy = kind == 5 ? in.signed() : 0;
+        yield new Redeem(account, RequestId.decode(in), units, kind == 5, ageMillis, copy);
       }
       case 1 -> {
         long units = Units.decodePositive(in);

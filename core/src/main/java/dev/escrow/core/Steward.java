@@ -371,10 +371,6 @@ final class Steward {
           claim != null && passedOver.size() < depth;
           claim = line.after(claim)) {
         if (claim.units <= book.pool() - gathering) {
-          if (!claim.chargeable) {
-            claims.refuse(claim, No.STALE);
-            continue;
-          }
           claims.grant(book, claim);
           placement.granted(book, claim.askers.getFirst().site(), claim.units);
           reachable -= claim.units;

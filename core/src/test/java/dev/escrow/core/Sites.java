@@ -138,6 +138,10 @@ final class Sites {
     return answer;
   }
 
+  void confirm(int site, Confirmation confirmation) {
+    apply(site, 0, List.of(), List.of(), List.of(), List.of(confirmation));
+  }
+
   /** In one entry with all that waits for the site on the urgent lanes. */
   Pending sendBesideFrames(int site, Request request) {
     List<Frame> frames = new ArrayList<>();
@@ -322,6 +326,16 @@ final class Sites {
       List<Receipt> receipts,
       List<Frame> frames,
       List<Request> requests) {
+    apply(site, elapsedMillis, receipts, frames, requests, List.of());
+  }
+
+  private void apply(
+      int site,
+      long elapsedMillis,
+      List<Receipt> receipts,
+      List<Frame> frames,
+      List<Request> requests,
+      List<Confirmation> confirmations) {
     Entry entry =
         new Entry(
             elapsedMillis,
@@ -336,7 +350,8 @@ final class Sites {
             disksFull,
             null,
             Map.of(),
-            ledger(site).nextUnsettled(disksFull));
+            ledger(site).nextUnsettled(disksFull),
+            confirmations);
     ledger(site).apply(Entry.decode(new Decoder(entry.encode(new Encoder()).take())));
   }
 }

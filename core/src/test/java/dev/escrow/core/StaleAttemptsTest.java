@@ -15,6 +15,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A redemption that reaches the log after a later call for its ID was refused is not charged. */
 class StaleAttemptsTest {
@@ -22,6 +24,7 @@ class StaleAttemptsTest {
   private static final int EAST = 1;
   private static final Key ACME = Sites.key("acme");
   private static final Redeem JOB = new Redeem(ACME, own("job"), 10);
+  private static final Redeem ALL = new Redeem(ACME, own("all"), 1000);
 
   private final Sites sites = new Sites(3, 50, new EvenSplit());
 
@@ -43,12 +46,77 @@ class StaleAttemptsTest {
   }
 
   @Test
-  void theRefusalOfAnAttemptsOwnEarlierCopyDoesNotMakeItStale() {
-    assertThat(sites.settle(EAST, JOB.withAge(50, 7))).isEqualTo(No.INSUFFICIENT);
+  void theRefusalOfAnAttemptsFirstCopySparesOnlyTheCopyThatReplacesIt() {
+    var far = new Redeem(ACME, sites.minted("far", STEWARD), 10, true);
+    var resent = new Redeem(ACME, sites.minted("resent", STEWARD), 10, true);
+    assertThat(sites.settle(STEWARD, far.withAge(50, 7))).isEqualTo(No.INSUFFICIENT);
+    assertThat(sites.settle(STEWARD, resent.withAge(50, -9))).isEqualTo(No.INSUFFICIENT);
     buy(ACME, "order");
 
-    assertThat(sites.settle(EAST, JOB.withAge(500, 8))).isEqualTo(No.STALE);
-    assertThat(sites.settle(EAST, JOB.withAge(500, 7))).isInstanceOf(Yes.class);
+    assertThat(sites.send(STEWARD, far.withAge(500, -7)).answer).isInstanceOf(Yes.class);
+    assertThat(sites.send(STEWARD, resent.withAge(500, 9)).answer).isNull();
+    assertThat(sites.send(STEWARD, resent.withAge(500, -9)).answer).isNull();
+  }
+
+  @Test
+  void aGrantToAStaleAttemptIsTakenOnceItsCallerIsKnownToWait() {
+    long ticket = prepareARace();
+    Pending stale = sites.send(EAST, ALL.withAge(500, 0));
+    Pending loser = sites.send(EAST, new Redeem(ACME, own("loser"), 1000));
+    sites.runUntilQuiet();
+    sites.reload(EAST);
+    assertThat(stale.answer).isNull();
+    assertThat(loser.answer).isNull();
+
+    sites.confirm(EAST, new Confirmation(ticket, true, 500));
+    assertThat(stale.answer).as("after a confirmation from before the refusal").isNull();
+    sites.confirm(EAST, new Confirmation(ticket, true, 1));
+    assertThat(stale.answer).isEqualTo(new Yes(1000, EAST, false));
+    assertThat(loser.answer).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  void nobodyIsRefusedForAGrantWhoseCallerHasGone() {
+    long ticket = prepareARace();
+    Pending stale = sites.send(EAST, ALL.withAge(500, 0));
+    Pending rival = sites.send(EAST, new Redeem(ACME, own("rival"), 1000));
+    sites.runUntilQuiet();
+    sites.confirm(EAST, new Confirmation(ticket, false, 1));
+
+    assertThat(stale.answer).isEqualTo(No.UNDECIDED);
+    assertThat(rival.answer).isEqualTo(No.UNDECIDED);
+    assertThat(sites.settle(EAST, new Redeem(ACME, own("rival"), 1000))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void aGrantThatIsNeverConfirmedIsGivenBack() {
+    prepareARace();
+    Pending stale = sites.send(EAST, ALL.withAge(500, 0));
+    sites.runUntilQuiet();
+    sites.elapse(1_001);
+    sites.runUntilQuiet();
+
+    assertThat(stale.answer).isEqualTo(No.STALE);
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(1000);
+  }
+
+  @Test
+  void anImpatientCallersRetryIsChargedOnceTheAttemptBeforeItIsGivenUp() {
+    long ticket = prepareARace();
+    sites.send(EAST, ALL.withAge(500, 0));
+    Pending retry = sites.send(EAST, ALL.withAge(1, 0));
+    sites.confirm(EAST, new Confirmation(ticket, false, 1));
+    sites.runUntilQuiet();
+
+    assertThat(retry.answer).isEqualTo(new Yes(1000, EAST, false));
+  }
+
+  /** Has {@link #ALL} refused and then covered, and returns the next ticket. */
+  private long prepareARace() {
+    assertThat(sites.settle(EAST, ALL)).isEqualTo(No.INSUFFICIENT);
+    buy(ACME, "order");
+    sites.elapse(50);
+    return sites.ledger(EAST).nextTicket();
   }
 
   @Test
@@ -86,24 +154,30 @@ class StaleAttemptsTest {
         .isInstanceOf(Yes.class);
   }
 
-  @Test
-  void inAnyOrder() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inAnyOrder(boolean withConfirmations) {
     for (int seed = 0; seed < Integer.getInteger("seeds", 6_000); seed++) {
       try {
-        new Game(seed).play();
+        new Game(seed, withConfirmations).play();
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed, e);
       }
     }
   }
 
-  /** Redemptions take any time to reach their logs, and callers give up on them at once. */
+  /**
+   * Redemptions take any time to reach their logs, and callers give up on them at once, or else
+   * just after they are confirmed to wait.
+   */
   private static final class Game {
     private static final class Call {
       final Request request;
       final int site;
       final int sentStep;
       final long sentMillis;
+      int awaitedStep;
+      long ticket;
       @Nullable Pending pending;
 
       Call(Request request, int site, int sentStep, long sentMillis) {
@@ -111,6 +185,7 @@ class StaleAttemptsTest {
         this.site = site;
         this.sentStep = sentStep;
         this.sentMillis = sentMillis;
+        awaitedStep = sentStep;
       }
 
       @Nullable Answer answer() {
@@ -122,10 +197,12 @@ class StaleAttemptsTest {
     private final Sites sites;
     private final List<Call> calls = new ArrayList<>();
     private final List<Call> onTheirWay = new ArrayList<>();
+    private final boolean withConfirmations;
     private long bought;
     private int step;
 
-    Game(int seed) {
+    Game(int seed, boolean withConfirmations) {
+      this.withConfirmations = withConfirmations;
       random = new SplittableRandom(seed);
       sites = new Sites(3, random.nextBoolean() ? 250 : 50, new EvenSplit());
     }
@@ -134,11 +211,19 @@ class StaleAttemptsTest {
       int chances = 30 + random.nextInt(60);
       for (; step < 250; step++) {
         act(random.nextInt(3), random.nextInt(chances));
+        if (withConfirmations && random.nextInt(8) == 0) {
+          confirmOne();
+        }
       }
       sites.heal();
       sites.runUntilQuiet();
       sites.elapse(60);
       sites.runUntilQuiet();
+      // A grant that nobody confirms is given back, and may then go to the next stale attempt.
+      for (int i = 0; i < calls.size() && !parkedAsStale().isEmpty(); i++) {
+        sites.elapse(1_001);
+        sites.runUntilQuiet();
+      }
 
       Map<Key, Long> costs = new HashMap<>();
       for (Call call : calls) {
@@ -154,8 +239,22 @@ class StaleAttemptsTest {
       assertThat(sites.heldEverywhere(ACME)).isEqualTo(bought - spent);
     }
 
+    private List<Call> parkedAsStale() {
+      return calls.stream().filter(c -> sites.ledger(c.site).isParkedAsStale(c.ticket)).toList();
+    }
+
+    private void confirmOne() {
+      List<Call> stale = parkedAsStale();
+      if (!stale.isEmpty()) {
+        Call call = stale.get(random.nextInt(stale.size()));
+        boolean waiting = random.nextBoolean();
+        call.awaitedStep = waiting ? step : call.awaitedStep;
+        sites.confirm(call.site, new Confirmation(call.ticket, waiting, 1));
+      }
+    }
+
     private static boolean isFinalFor(Call later, Call earlier, Redeem attempt) {
-      if (later.sentStep <= earlier.sentStep || !attempt.id().equals(later.request.id())) {
+      if (later.sentStep <= earlier.awaitedStep || !attempt.id().equals(later.request.id())) {
         return false;
       }
       return later.request instanceof Redeem retry
@@ -186,6 +285,7 @@ class StaleAttemptsTest {
       } else if (dice < 17 && !onTheirWay.isEmpty()) {
         Call call = onTheirWay.remove(random.nextInt(onTheirWay.size()));
         Request aged = call.request.withAge(sites.wallMillis - call.sentMillis + 1, 0);
+        call.ticket = sites.ledger(call.site).nextTicket();
         call.pending = sites.sendBesideFrames(call.site, aged);
       } else if (dice < 19) {
         Call call = call(new Request.Lookup(ACME, id), id.minted() ? site : STEWARD);

@@ -5,6 +5,7 @@ import dev.escrow.api.Window;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Request;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One try at a request, waiting at this node for its answer. */
@@ -19,6 +20,9 @@ final class Attempt {
     default boolean isWaiting() {
       return true;
     }
+
+    /** See {@link Caller#confirmWaiting}. Over a network, no reply may ever come. */
+    void confirmWaiting(Attempt attempt, Consumer<Boolean> reply);
 
     /** Only a sender that may send the attempt again has a use for its ticket. */
     default void parked(long tag, long ticket) {}
@@ -53,17 +57,17 @@ final class Attempt {
   /** Since when its caller has waited, as far as this node knows. */
   long askedNanos;
 
-  /** Its caller is not told to retry before this, while a copy may be on its way to a log. */
-  private long awaitedNanos;
+  /** Its caller had not given up on it before this, but may have at any time since. */
+  long awaitedNanos;
+
+  /** Whether a copy may be charged although an earlier one was refused. */
+  boolean outlivesRefusals;
 
   /** The most that a slow link has added to a round trip while it waited. */
   long delayedNanos;
 
   /** Whether a copy may already be in some log. */
   boolean passedOn;
-
-  /** Whether this node has sent a copy to another site. */
-  boolean leftSite;
 
   /** From when on, if such a copy was for an earlier leader. */
   OptionalLong firstSentNanos = OptionalLong.empty();
@@ -83,9 +87,6 @@ final class Attempt {
   /** Whether an attempt that this one took the place of may have been charged. */
   private boolean followsUndecided;
 
-  /** Whether it stands for a resent one, whose first copy may be charged under another number. */
-  boolean followsResent;
-
   boolean done;
 
   Attempt(
@@ -100,7 +101,7 @@ final class Attempt {
     this.request = request;
     this.arrivedNanos = arrivedNanos;
     askedNanos = arrivedNanos;
-    awaitedNanos = arrivedNanos + Attempts.PARTITIONED_PATIENCE_NANOS;
+    awaitedNanos = arrivedNanos;
     this.deadlineNanos = deadlineNanos;
     this.source = source;
     this.origin = origin;
@@ -121,57 +122,29 @@ final class Attempt {
   }
 
   /**
-   * The attempt that takes this one's place when the node tries again for the same caller. After an
-   * undecided one it is like the caller's own retry, which may be answered with a replay.
+   * The attempt that takes this undecided one's place when the node tries again for the same
+   * caller. It is like the caller's own retry, which may be answered with a replay.
    */
-  Attempt successor(long nextNumber, long nowNanos, boolean undecided) {
+  Attempt successor(long nextNumber, long nowNanos) {
     var next = new Attempt(nextNumber, request, nowNanos, deadlineNanos, source, origin, tag);
     next.priority = priority;
     next.askedNanos = askedNanos;
-    next.awaitedNanos = awaitedNanos;
     next.awaitsDecision = awaitsDecision;
-    next.followsUndecided = followsUndecided || undecided;
-    next.followsResent = !undecided && isResent();
-    next.firstSentNanos = undecided ? OptionalLong.empty() : firstSentNanos;
+    next.followsUndecided = true;
     return next;
   }
 
-  /**
-   * The request as it enters the log now. Only the node that the caller asked can see that the
-   * caller still waits. The age is rounded up, since the ledger's clock has whole milliseconds.
-   */
+  /** The request as it enters the log now. */
   Request entering(long nowNanos) {
-    long ageNanos = nowNanos - awaitedNanos;
-    return source == Source.CALLER || ageNanos < 0
-        ? request
-        : request.withAge(ageNanos / Millis.toNanos(1) + 1, number);
+    return request.withAge(ageMillis(nowNanos), isResent() ? -number : number);
   }
 
-  /**
-   * Promises the deciding site that the caller waits for as long as a cut would allow. That site
-   * knows this node's clock only to within one trip, so on a long link a shorter promise would make
-   * more attempts seem stale.
-   */
-  void promiseToWaitUntilTheLastMoment() {
-    long untilNanos = askedNanos + Attempts.LAST_MOMENT_NANOS;
-    if (untilNanos - awaitedNanos > 0) {
-      awaitedNanos = untilNanos;
-    }
+  /** It is rounded up, since the ledger's clock has whole milliseconds. */
+  long ageMillis(long nowNanos) {
+    return Math.max(0, nowNanos - awaitedNanos) / Millis.toNanos(1) + 1;
   }
 
-  /**
-   * How much longer its caller must not be told to retry. A copy that may still be on its way has
-   * promised the deciding site that the caller waits until then.
-   */
-  long promisedNanos(long nowNanos) {
-    boolean onItsWay = request instanceof Request.Redeem && (leftSite || isResent());
-    return onItsWay ? awaitedNanos - nowNanos : 0;
-  }
-
-  Forwarded copy(long deadlineNanos, long theirClockAheadNanos, long nowNanos) {
-    if (source == Source.CALLER && !done && nowNanos - awaitedNanos > 0) {
-      awaitedNanos = nowNanos;
-    }
+  Forwarded copy(long deadlineNanos, long theirClockAheadNanos) {
     return new Forwarded(
         number,
         deadlineNanos + theirClockAheadNanos,
@@ -194,6 +167,12 @@ final class Attempt {
     if (next != null) {
       next.callSent();
     }
+  }
+
+  /** A copy leaves this node. See {@link Request.Redeem#copy}. */
+  void passOn() {
+    passedOn = true;
+    outlivesRefusals |= goesElsewhere && isResent();
   }
 
   /** The leader that it was passed on to has gone. */

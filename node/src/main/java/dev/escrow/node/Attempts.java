@@ -107,16 +107,10 @@ final class Attempts {
     drop(attempt);
     // An earlier copy may have been charged, so it is not known to be turned away.
     boolean turnedAway = answer == Answer.No.OVERLOADED || answer == Answer.No.DISKS_FULL;
-    boolean replay = answer instanceof Answer.Yes yes && yes.replayed();
-    boolean doubtful = turnedAway ? attempt.mayHaveCounted() : replay && attempt.followsResent;
-    Answer outcome = doubtful ? Answer.No.UNDECIDED : answer;
-    if (outcome == Answer.No.STALE && attempt.source == Attempt.Source.CALLER) {
-      start.accept(attempt.successor(nextNumber(), loop.nanos(), false));
-    } else if (outcome == Answer.No.UNDECIDED && mayRetry(attempt, RETRY_NANOS)) {
+    Answer outcome = turnedAway && attempt.mayHaveCounted() ? Answer.No.UNDECIDED : answer;
+    if (outcome == Answer.No.UNDECIDED && mayRetry(attempt, RETRY_NANOS)) {
       beginAwaiting(attempt);
       loop.schedule(RETRY_NANOS, () -> retry(attempt));
-    } else if (outcome == Answer.No.UNDECIDED && attempt.promisedNanos(loop.nanos()) > 0) {
-      loop.schedule(attempt.promisedNanos(loop.nanos()), () -> tell(attempt, outcome));
     } else {
       tell(attempt, outcome);
     }
@@ -144,12 +138,41 @@ final class Attempts {
   }
 
   private void retry(Attempt undecided) {
-    endAwaiting(undecided);
-    if (mayRetry(undecided, 0)) {
-      start.accept(undecided.successor(nextNumber(), loop.nanos(), true));
-    } else {
-      tell(undecided, Answer.No.UNDECIDED);
+    long askedNanos = loop.nanos();
+    undecided.origin.confirmWaiting(
+        undecided,
+        waiting -> {
+          endAwaiting(undecided);
+          if (waiting && mayRetry(undecided, 0)) {
+            Attempt next = undecided.successor(nextNumber(), loop.nanos());
+            next.awaitedNanos = askedNanos;
+            start.accept(next);
+          } else {
+            tell(undecided, Answer.No.UNDECIDED);
+          }
+        });
+  }
+
+  /**
+   * Finds out whether the attempt's caller still waits for it, and gives the attempt up if not.
+   *
+   * @param attempt null for one that this node no longer has
+   */
+  void confirmWaiting(@Nullable Attempt attempt, Consumer<Boolean> reply) {
+    if (attempt == null || attempt.done) {
+      reply.accept(false);
+      return;
     }
+    attempt.origin.confirmWaiting(
+        attempt,
+        waiting -> {
+          if (!waiting) {
+            answer(attempt, Answer.No.UNDECIDED);
+          }
+          attempt.outlivesRefusals |= waiting;
+          reply.accept(!attempt.done);
+        });
+    flushSoon(attempt.origin);
   }
 
   private void tell(Attempt attempt, Answer answer) {

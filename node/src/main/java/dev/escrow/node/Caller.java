@@ -1,6 +1,7 @@
 package dev.escrow.node;
 
 import dev.escrow.api.Reply;
+import java.util.function.Consumer;
 
 /** Where the replies to one connection's calls go. Its methods run on the node's loop. */
 public interface Caller {
@@ -13,5 +14,13 @@ public interface Caller {
   /** False once the caller may have gone, after which the node must not retry a call for it. */
   default boolean isWaiting() {
     return true;
+  }
+
+  /**
+   * Replies on the loop whether the caller still waits for this call. A yes must rest on all that
+   * had come from the caller when it was asked for, since it lets a refused ID be charged.
+   */
+  default void confirmWaiting(long tag, Consumer<Boolean> reply) {
+    reply.accept(isWaiting());
   }
 }

@@ -5,6 +5,7 @@ import dev.escrow.core.Answer;
 import dev.escrow.core.Request;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
 import java.util.OptionalLong;
 
 /**
@@ -12,8 +13,7 @@ import java.util.OptionalLong;
  *
  * @param number the same in every copy of the attempt
  * @param deadlineNanos on that leader's clock, so that it holds through a pause at either end
- * @param awaitedNanos on that clock, and never too late, until when its caller is sure to be
- *     waiting
+ * @param awaitedNanos on that clock, and never too late, see {@link Attempt#awaitedNanos}
  * @param firstSentNanos on that clock, and never too late, if an earlier leader had a copy
  * @param ticket under which an earlier copy was parked, or {@link Attempt#NO_TICKET}
  * @param awaitsDecision see {@link Attempt#awaitsDecision}
@@ -27,23 +27,29 @@ record Forwarded(
     boolean awaitsDecision,
     Priority priority,
     Request request) {
-  /** What comes back. */
+  /** What the two ends of a hop tell each other about a copy. */
   sealed interface News {
     long number();
 
     default void encode(Encoder out) {
+      out.count(number());
       switch (this) {
-        case Answered news -> news.answer.encode(out.count(number()).count(Attempt.NO_TICKET));
-        case Parked news -> out.count(number()).count(news.ticket);
+        case Answered news -> news.answer.encode(out.tag(0));
+        case Parked news -> out.tag(1).count(news.ticket);
+        case Doubted news -> out.tag(2).count(news.question);
+        case Confirmed news -> out.tag(3).flag(news.waiting);
       }
     }
 
     static News decode(Decoder in) {
       long number = in.count();
-      long ticket = in.count();
-      return ticket == Attempt.NO_TICKET
-          ? new Answered(number, Answer.decode(in))
-          : new Parked(number, ticket);
+      return switch (in.tag()) {
+        case 0 -> new Answered(number, Answer.decode(in));
+        case 1 -> new Parked(number, in.count());
+        case 2 -> new Doubted(number, in.count());
+        case 3 -> new Confirmed(number, in.flag());
+        default -> throw new MalformedException("unknown kind of news about a call");
+      };
     }
   }
 
@@ -51,6 +57,12 @@ record Forwarded(
 
   /** The answer will take a while. Should the leader change, the next can find it by the ticket. */
   record Parked(long number, long ticket) implements News {}
+
+  /** Asks whether the caller still waits: see {@link StaleAttempts}. */
+  record Doubted(long number, long question) implements News {}
+
+  /** The reply, under the question's number. It alone goes the same way as the copy. */
+  record Confirmed(long number, boolean waiting) implements News {}
 
   /** The same with its times on a clock that is so far behind. */
   Forwarded onClockBehindBy(long nanos) {

@@ -10,6 +10,8 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.log.ReplicatedLog;
 import dev.escrow.node.Forwarded.Answered;
+import dev.escrow.node.Forwarded.Confirmed;
+import dev.escrow.node.Forwarded.Doubted;
 import dev.escrow.node.Forwarded.News;
 import dev.escrow.node.Forwarded.Parked;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class Forwarding {
   private static final int ATTEMPTS = 1;
   private static final int ANSWERS = 2;
+  private static final int CONFIRMATIONS = 3;
   private static final int MAX_BATCH = 8192;
 
   /** A message costs the leader as much as dozens of calls, so more followers take turns. */
@@ -62,6 +65,7 @@ final class Forwarding {
   /** Those that were with an earlier leader, whose last answers may trail the news of its end. */
   private final Map<Long, Attempt> orphans = new HashMap<>();
 
+  private final List<News> confirmations = new ArrayList<>();
   private boolean flushScheduled;
   private long gapNanos;
   private long slotNanos;
@@ -72,6 +76,7 @@ final class Forwarding {
 
   // As the leader.
   private final Map<Integer, Follower> followers = new HashMap<>();
+  private final Questions questions;
   private final BitSet sendersThisTick = new BitSet();
   private int senders;
 
@@ -86,6 +91,7 @@ final class Forwarding {
     this.attempts = attempts;
     this.toLeader = toLeader;
     this.currentLeader = currentLeader;
+    questions = new Questions(attempts);
     flushedNanos = host.loop().nanos();
     unsent = new Throttle(attempts, flushedNanos);
   }
@@ -114,6 +120,7 @@ final class Forwarding {
       orphans.values().removeIf(attempt -> attempt.done);
     }
     unsent.forgetAnswered();
+    questions.forgetAnswered();
     flushSoon();
     senders = sendersThisTick.cardinality();
     sendersThisTick.clear();
@@ -155,9 +162,9 @@ final class Forwarding {
     unsent.release(
         now,
         attempt -> {
-          attempt.passedOn = true;
+          attempt.passOn();
           sent.put(attempt.number, attempt);
-          copies.add(attempt.copy(attempt.deadlineNanos, leaderAheadNanos, now));
+          copies.add(attempt.copy(attempt.deadlineNanos, leaderAheadNanos));
         });
     for (int first = 0; first < copies.size(); first += MAX_BATCH) {
       sendBatch(leader, copies.subList(first, Math.min(first + MAX_BATCH, copies.size())));
@@ -193,6 +200,13 @@ final class Forwarding {
           receiveLastAnswers(answers);
         }
       }
+      case CONFIRMATIONS -> {
+        for (News news : in.all(() -> News.decode(in))) {
+          if (news instanceof Confirmed confirmed) {
+            questions.receive(confirmed);
+          }
+        }
+      }
       default -> throw new MalformedException("unknown kind of message about calls");
     }
   }
@@ -220,16 +234,34 @@ final class Forwarding {
     attempts.noteQueue(behind);
     for (News news : answers) {
       Attempt attempt =
-          news instanceof Parked ? sent.get(news.number()) : sent.remove(news.number());
-      if (attempt != null) {
-        switch (news) {
-          case Answered answered -> attempts.answer(attempt, answered.answer());
-          case Parked parked -> attempt.ticket = parked.ticket();
-        }
+          news instanceof Answered ? sent.remove(news.number()) : sent.get(news.number());
+      if (news instanceof Doubted(long _, long question)) {
+        attempts.confirmWaiting(attempt, waiting -> confirm(new Confirmed(question, waiting)));
+      } else if (attempt != null && news instanceof Answered(long _, Answer answer)) {
+        attempts.answer(attempt, answer);
+      } else if (attempt != null && news instanceof Parked(long _, long ticket)) {
+        attempt.ticket = ticket;
       }
     }
     attempts.flush();
     flushSoon();
+  }
+
+  /** A later leader than the one that asked does not know the question, and ignores the reply. */
+  private void confirm(Confirmed reply) {
+    if (confirmations.isEmpty()) {
+      host.loop().execute(this::sendConfirmations);
+    }
+    confirmations.add(reply);
+  }
+
+  private void sendConfirmations() {
+    int leader = log.leader();
+    if (leader != ReplicatedLog.NOBODY && leader != host.self().number()) {
+      out.tag(CONFIRMATIONS).count(log.term());
+      send(leader, out.all(confirmations, news -> news.encode(out)));
+    }
+    confirmations.clear();
   }
 
   /**
@@ -247,12 +279,18 @@ final class Forwarding {
     }
   }
 
-  /** A refusal no longer holds, since the next copy may be charged. */
+  /**
+   * A refusal mostly makes the next copy stale, and then it holds. Any other answer but a yes
+   * leaves that copy free to be charged.
+   */
   private void receiveLastAnswers(List<News> answers) {
     for (News news : answers) {
       Attempt attempt = orphans.get(news.number());
-      if (attempt != null && news instanceof Answered(long _, Answer.Yes yes)) {
-        attempts.answer(attempt, yes);
+      if (attempt != null && news instanceof Answered(long _, Answer answer)) {
+        boolean refused = answer == Answer.No.INSUFFICIENT || answer == Answer.No.CUT_OFF;
+        if (answer instanceof Answer.Yes || (refused && !attempt.outlivesRefusals)) {
+          attempts.answer(attempt, answer);
+        }
       }
     }
   }
@@ -277,6 +315,11 @@ final class Forwarding {
     @Override
     public void answer(Attempt attempt, Answer answer) {
       answers.add(new Answered(attempt.tag, answer));
+    }
+
+    @Override
+    public void confirmWaiting(Attempt attempt, Consumer<Boolean> reply) {
+      answers.add(questions.ask(attempt, reply));
     }
 
     @Override

@@ -4,8 +4,13 @@ import dev.escrow.api.Call;
 
 /** Some calls of one caller, gathered on any one thread and then handed to the loop together. */
 public interface Intake {
-  /** Does what can be done for the call off the loop. */
-  void add(Call call, long deadlineNanos, long tag);
+  /**
+   * Does what can be done for the call off the loop.
+   *
+   * @param earliestNanos no later than the call reached this node's machine. Its caller may have
+   *     given up on it at any time since
+   */
+  void add(Call call, long earliestNanos, long deadlineNanos, long tag);
 
   /**
    * On the loop. Each call gets exactly one reply, and does not enter the log after its deadline.

@@ -63,6 +63,7 @@ final class Leader {
   private final Drafts drafts;
   private final Links links;
   private final Challenges challenges;
+  private final StaleAttempts stale;
   private final Ticketing ticketing;
   private final Sightings sightings;
   private final ReplicaComparison replicas;
@@ -115,7 +116,8 @@ final class Leader {
     entryGap = new EntryGap(loop, cluster.members().get(self).size());
     inbox = new Inbox(self, sites, ledger);
     drafts = new Drafts(loop, ledger, store, attempts, inbox, entrySize, this::proposeSoon);
-    ticketing = new Ticketing(ledger, attempts, recent, this::enqueue);
+    stale = new StaleAttempts(loop, ledger, attempts, this::enqueue, this::proposeSoon);
+    ticketing = new Ticketing(ledger, attempts, recent, stale, this::enqueue);
     sightings = new Sightings(ledger.view());
     links =
         new Links(
@@ -176,6 +178,7 @@ final class Leader {
     deposed = true;
     links.close();
     drafts.abandon();
+    stale.abandon();
     int successor = log.successor();
     if (successor != ReplicatedLog.NOBODY && isInGoodOrder()) {
       new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
@@ -249,6 +252,7 @@ final class Leader {
     drafts.watchSpace(log.majoritySpace());
     replicas.tick(now);
     handOverIfLookupIsSlow(now);
+    stale.tick(now);
     ticketing.forgetExpired();
     drafts.forgetExpired();
     long idleNanos = now - proposedNanos;
@@ -307,7 +311,10 @@ final class Leader {
   }
 
   private boolean pressing() {
-    return challenges.needAnEntry() || drafts.pressing() || sightings.needAnEntry(view());
+    return challenges.needAnEntry()
+        || stale.needAnEntry()
+        || drafts.pressing()
+        || sightings.needAnEntry(view());
   }
 
   private void proposeSoon() {
@@ -372,7 +379,8 @@ final class Leader {
             drafts.disksAreFull(),
             replicas.takeAgreedDigest(),
             links.departuresUnknownTo(ledger),
-            ready.unsettled());
+            ready.unsettled(),
+            stale.takeConfirmations(now));
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
     inFlight.add(new Proposal(entry, ready, batch));

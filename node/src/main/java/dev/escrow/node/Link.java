@@ -358,7 +358,7 @@ final class Link {
         roomBytes -= frames.getLast().wireBytes();
       }
     }
-    return calls.nextLoad(frames, roomBytes, leader.clockAheadNanos(), nowNanos);
+    return calls.nextLoad(frames, roomBytes, leader.clockAheadNanos());
   }
 
   private void send(Envelope.Kind kind, Load load, long nowNanos) {

@@ -181,9 +181,9 @@ public final class Node {
     return new Batch(caller);
   }
 
-  /** An {@link Intake} of one. */
+  /** An {@link Intake} of one call, which has just been made. */
   public void submit(Submission submission, long deadlineNanos, Caller caller, long tag) {
-    var offer = new Offer(submission, deadlineNanos, tag);
+    var offer = new Offer(submission, loop.nanos(), deadlineNanos, tag);
     submit(offer, new Replying(caller, this), loop.nanos(), loop.wallMillis());
   }
 
@@ -203,6 +203,7 @@ public final class Node {
                 Attempt.Source.CALLER,
                 origin,
                 offer.tag);
+        attempt.awaitedNanos = offer.earliestNanos;
         attempt.awaitsDecision = awaitsDecision;
         RequestId id = request.id();
         if (retry) {
@@ -351,9 +352,6 @@ public final class Node {
 
   private void admit(Attempt attempt) {
     attempt.goesElsewhere = attempt.request.decidedBy(ledger.topology(), site) != site;
-    if (attempt.goesElsewhere && attempt.source == Attempt.Source.CALLER && view().notUp() == 0) {
-      attempt.promiseToWaitUntilTheLastMoment();
-    }
     // Only the leader knows how long another site will take, and it times the attempt too.
     attempt.patient = leader == null && attempt.goesElsewhere;
     ticker.wake();
@@ -393,9 +391,8 @@ public final class Node {
   }
 
   /**
-   * Sends the callers' attempts to the new leader, so that an election costs them no retry. No
-   * first copy can enter a log after its second, since other sites too ignore a leader once they
-   * have heard the next.
+   * Sends the callers' attempts to the new leader, so that an election costs them no retry. A
+   * refusal that the caller is told makes any other copy {@linkplain StaleAttempts stale}.
    */
   private void reroute(List<Attempt> unanswered) {
     forwarding.forgetAll();
@@ -476,7 +473,7 @@ public final class Node {
     return new Ledger(cluster.topology(), site, placement, store.shelf(), new Listener());
   }
 
-  private record Offer(Submission submission, long deadlineNanos, long tag) {}
+  private record Offer(Submission submission, long earliestNanos, long deadlineNanos, long tag) {}
 
   private final class Batch implements Intake {
     private final Replying origin;
@@ -487,8 +484,8 @@ public final class Node {
     }
 
     @Override
-    public void add(Call call, long deadlineNanos, long tag) {
-      offers.add(new Offer(prepare(call), deadlineNanos, tag));
+    public void add(Call call, long earliestNanos, long deadlineNanos, long tag) {
+      offers.add(new Offer(prepare(call), earliestNanos, deadlineNanos, tag));
     }
 
     @Override
@@ -510,6 +507,11 @@ public final class Node {
     @Override
     public boolean isWaiting() {
       return caller.isWaiting();
+    }
+
+    @Override
+    public void confirmWaiting(Attempt attempt, Consumer<Boolean> reply) {
+      caller.confirmWaiting(attempt.tag, reply);
     }
 
     @Override

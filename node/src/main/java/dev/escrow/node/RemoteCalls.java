@@ -10,6 +10,8 @@ import dev.escrow.core.Request;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Forwarded.Answered;
+import dev.escrow.node.Forwarded.Confirmed;
+import dev.escrow.node.Forwarded.Doubted;
 import dev.escrow.node.Forwarded.News;
 import dev.escrow.node.Forwarded.Parked;
 import dev.escrow.node.Packet.Load;
@@ -23,14 +25,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Attempts that cross one link because the site at its far end must decide them.
  *
- * <p>The sender repeats each until it is answered. The receiver decides only the first copy, since
- * a second could be charged after the first's refusal, and gives later ones the same answer.
+ * <p>The sender repeats each until it is answered. The receiver decides only the first copy, and
+ * gives later ones the same answer.
  *
  * <p>The sender keeps to a {@link Throttle}, as the receiver's own followers do. Or a site that has
  * just come back would spend its time refusing the retries that the others pass on.
@@ -82,12 +85,14 @@ final class RemoteCalls implements Attempt.Origin {
 
   // Those that it receives.
   private final Map<Long, Received> received = new LinkedHashMap<>();
+  private final Questions questions;
   private final ArrayDeque<News> news = new ArrayDeque<>();
 
   RemoteCalls(Attempts attempts, Pacer pacer, long nowNanos) {
     throttle = new Throttle(attempts, nowNanos);
     this.attempts = attempts;
     this.pacer = pacer;
+    questions = new Questions(attempts);
   }
 
   void send(Attempt attempt, long rttNanos, long nowNanos) {
@@ -111,8 +116,7 @@ final class RemoteCalls implements Attempt.Origin {
   }
 
   private void dispatch(Attempt attempt, long nowNanos) {
-    attempt.passedOn = true;
-    attempt.leftSite = true;
+    attempt.passOn();
     sent.put(attempt.number, new Sent(attempt, nowNanos, 0));
     unsent.add(attempt);
     if (attempt.patient) {
@@ -151,15 +155,22 @@ final class RemoteCalls implements Attempt.Origin {
 
   private void receive(News news, long nowNanos) {
     Sent call = sent.get(news.number());
-    if (call == null) {
-      if (news instanceof Answered(long number, Answer answer)) {
-        inherited.replace(number, Optional.of(answer));
-      }
-      return;
-    }
-    Attempt attempt = call.attempt;
+    Attempt attempt = call == null ? null : call.attempt;
     switch (news) {
-      case Parked parked -> attempt.ticket = parked.ticket();
+      case Confirmed confirmed -> questions.receive(confirmed);
+      case Doubted(long number, long question) -> {
+        // One that the last leader here sent is yet to come, and the question will be repeated.
+        if (!inherited.containsKey(number)) {
+          attempts.confirmWaiting(attempt, waiting -> confirm(new Confirmed(question, waiting)));
+        }
+      }
+      case Parked parked -> {
+        if (attempt != null) {
+          attempt.ticket = parked.ticket();
+        }
+      }
+      case Answered(long number, Answer answer) when attempt == null ->
+          inherited.replace(number, Optional.of(answer));
       case Answered(long number, Answer answer) -> {
         sent.remove(number);
         if (attempt.done && !attempt.isRead() && answer != Answer.No.UNDECIDED) {
@@ -168,6 +179,11 @@ final class RemoteCalls implements Attempt.Origin {
         attempts.answer(attempt, answer);
       }
     }
+  }
+
+  private void confirm(Confirmed reply) {
+    news.add(reply);
+    pacer.hurry();
   }
 
   private void keep(Key id, Late late) {
@@ -225,7 +241,7 @@ final class RemoteCalls implements Attempt.Origin {
               .flag(call.attempt != null);
           if (call.attempt != null) {
             call.attempt.noteResent();
-            call.attempt.copy(call.attempt.deadlineNanos, -nowNanos, nowNanos).encode(out);
+            call.attempt.copy(call.attempt.deadlineNanos, -nowNanos).encode(out);
           } else {
             requireNonNull(call.answer).encode(out);
           }
@@ -281,6 +297,11 @@ final class RemoteCalls implements Attempt.Origin {
   }
 
   @Override
+  public void confirmWaiting(Attempt attempt, Consumer<Boolean> reply) {
+    news.add(questions.ask(attempt, reply));
+  }
+
+  @Override
   public void parked(long tag, long ticket) {
     news.add(new Parked(tag, ticket));
   }
@@ -294,13 +315,13 @@ final class RemoteCalls implements Attempt.Origin {
     return unsent.size() * CALL_BYTES + news.size() * NEWS_BYTES;
   }
 
-  Load nextLoad(List<Frame> frames, int roomBytes, long theirClockAheadNanos, long nowNanos) {
+  Load nextLoad(List<Frame> frames, int roomBytes, long theirClockAheadNanos) {
     List<News> answers = take(news, roomBytes / NEWS_BYTES);
     List<Forwarded> calls = new ArrayList<>();
     for (Attempt attempt : take(unsent, (roomBytes - answers.size() * NEWS_BYTES) / CALL_BYTES)) {
       long lifeNanos =
           Math.min(attempt.deadlineNanos - attempt.arrivedNanos, LONGEST_DEADLINE_NANOS);
-      calls.add(attempt.copy(attempt.arrivedNanos + lifeNanos, theirClockAheadNanos, nowNanos));
+      calls.add(attempt.copy(attempt.arrivedNanos + lifeNanos, theirClockAheadNanos));
     }
     return new Load(frames, calls, answers, attempts.behind());
   }
@@ -314,6 +335,7 @@ final class RemoteCalls implements Attempt.Origin {
   }
 
   void forgetOld(long nowNanos) {
+    questions.forgetAnswered();
     if (!inherited.isEmpty() && nowNanos - inheritedNanos > LONGEST_DEADLINE_NANOS) {
       inherited.clear();
     }

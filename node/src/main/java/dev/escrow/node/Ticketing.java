@@ -4,6 +4,7 @@ import dev.escrow.core.Answer;
 import dev.escrow.core.Entry;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ final class Ticketing {
   private final Ledger ledger;
   private final Attempts attempts;
   private final RecentCharges recent;
+  private final StaleAttempts stale;
   private final Consumer<Attempt> retry;
   private final long firstOwnTicket;
   private final Map<Long, Attempt> parked = new HashMap<>();
@@ -26,13 +28,20 @@ final class Ticketing {
 
   // Of the entry that is being applied.
   private List<Attempt> applying = List.of();
+  private final BitSet turnedBack = new BitSet();
   private long firstTicket;
   private boolean declaringCut;
 
-  Ticketing(Ledger ledger, Attempts attempts, RecentCharges recent, Consumer<Attempt> retry) {
+  Ticketing(
+      Ledger ledger,
+      Attempts attempts,
+      RecentCharges recent,
+      StaleAttempts stale,
+      Consumer<Attempt> retry) {
     this.ledger = ledger;
     this.attempts = attempts;
     this.recent = recent;
+    this.stale = stale;
     this.retry = retry;
     firstOwnTicket = ledger.nextTicket();
   }
@@ -45,12 +54,23 @@ final class Ticketing {
     declaringCut = (entry.view().cut() & ~ledger.view().cut()) != 0;
     ledger.apply(entry);
     for (int i = 0; i < batch.size(); i++) {
-      if (!batch.get(i).done) {
-        parked.put(firstTicket + i, batch.get(i));
-        attempts.parked(batch.get(i), firstTicket + i);
+      Attempt attempt = batch.get(i);
+      if (turnedBack.get(i)) {
+        stale.turnedBack(attempt);
+      } else if (!attempt.done) {
+        attempts.parked(attempt, firstTicket + i);
+        park(firstTicket + i, attempt);
       }
     }
     applying = List.of();
+    turnedBack.clear();
+  }
+
+  private void park(long ticket, Attempt attempt) {
+    parked.put(ticket, attempt);
+    if (ledger.isParkedAsStale(ticket)) {
+      stale.parked(attempt, ticket);
+    }
   }
 
   void answered(long ticket, Answer answer) {
@@ -59,10 +79,20 @@ final class Ticketing {
     if (attempt != null && ticket < firstTicket && wasWithdrawn(attempt, answer)) {
       attempt.ticket = Attempt.NO_TICKET;
       retry.accept(attempt);
+    } else if (ticket >= firstTicket && answer == Answer.No.STALE) {
+      turnedBack.set((int) (ticket - firstTicket));
     } else if (attempt != null) {
-      attempts.answer(attempt, recent.correct(attempt, answer));
+      deliver(attempt, answer);
     } else if (ticket < firstOwnTicket) {
       unclaimed.put(ticket, answer);
+    }
+  }
+
+  private void deliver(Attempt attempt, Answer answer) {
+    if (answer == Answer.No.STALE) {
+      stale.turnedBack(attempt);
+    } else {
+      attempts.answer(attempt, recent.correct(attempt, answer));
     }
   }
 
@@ -84,10 +114,10 @@ final class Ticketing {
       return false;
     }
     if (answer != null) {
-      attempts.answer(attempt, recent.correct(attempt, answer));
+      deliver(attempt, answer);
     } else {
       attempt.passedOn = true;
-      parked.put(attempt.ticket, attempt);
+      park(attempt.ticket, attempt);
     }
     return true;
   }

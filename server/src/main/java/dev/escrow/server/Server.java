@@ -107,6 +107,11 @@ public final class Server {
     HttpDoor.open(settings.member().http(), lobby, tls, doorThreads);
   }
 
+  /** For tests, which hold them up. */
+  EventLoopGroup doorThreads() {
+    return doorThreads;
+  }
+
   /** Takes up a file that has passed {@link ClusterFile#checkSuccessor}. */
   public void reconfigure(ClusterFile file) {
     loop.execute(

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * the account {@code held} gets nothing until it is released.
  */
 public final class ScriptedNode implements Backend, Orders {
-  record Seen(Call call, long timeLeftNanos, Caller caller) {}
+  record Seen(Call call, long earliestNanos, long timeLeftNanos, Caller caller, long tag) {}
 
   final Queue<Seen> seen = new ConcurrentLinkedQueue<>();
   final Queue<String> ordered = new ConcurrentLinkedQueue<>();
@@ -50,6 +51,13 @@ public final class ScriptedNode implements Backend, Orders {
     return seen.stream().map(Seen::call).toList();
   }
 
+  /** Asks the door whether the call's caller still waits. */
+  CompletableFuture<Boolean> confirmWaiting(Seen call) {
+    var waiting = new CompletableFuture<Boolean>();
+    loop.execute(() -> call.caller().confirmWaiting(call.tag(), waiting::complete));
+    return waiting;
+  }
+
   /** Answers the calls held so far, last first. */
   void release() {
     loop.execute(
@@ -64,8 +72,8 @@ public final class ScriptedNode implements Backend, Orders {
     List<Runnable> calls = new ArrayList<>();
     return new Intake() {
       @Override
-      public void add(Call call, long deadlineNanos, long tag) {
-        calls.add(prepare(call, deadlineNanos, caller, tag));
+      public void add(Call call, long earliestNanos, long deadlineNanos, long tag) {
+        calls.add(prepare(call, earliestNanos, deadlineNanos, caller, tag));
       }
 
       @Override
@@ -75,14 +83,15 @@ public final class ScriptedNode implements Backend, Orders {
     };
   }
 
-  private Runnable prepare(Call call, long deadlineNanos, Caller caller, long tag) {
+  private Runnable prepare(
+      Call call, long earliestNanos, long deadlineNanos, Caller caller, long tag) {
     Runnable answer =
         () -> {
           caller.reply(tag, reply(call));
           caller.flush();
         };
     return () -> {
-      seen.add(new Seen(call, deadlineNanos - loop.nanos(), caller));
+      seen.add(new Seen(call, earliestNanos, deadlineNanos - loop.nanos(), caller, tag));
       if (call.account().equals("held")) {
         held.add(answer);
       } else {

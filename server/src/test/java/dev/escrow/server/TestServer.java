@@ -17,13 +17,16 @@ import io.grpc.Metadata;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +73,21 @@ final class TestServer implements AutoCloseable {
 
   String token(Role role) {
     return keyring.issue(new Access.Granted(Set.of(role), null, Instant.now().plusSeconds(3600)));
+  }
+
+  /** Stops the doors' threads, as a pause of the process would, until the result is run. */
+  Runnable pauseDoors() {
+    var resumed = new CompletableFuture<Boolean>();
+    for (EventExecutor thread : server.doorThreads()) {
+      var paused = new CompletableFuture<Boolean>();
+      thread.execute(
+          () -> {
+            paused.complete(true);
+            resumed.orTimeout(30, TimeUnit.SECONDS).join();
+          });
+      paused.join();
+    }
+    return () -> resumed.complete(true);
   }
 
   RawHttp http() throws IOException {

@@ -91,7 +91,8 @@ final class ClientStream implements Connector.Connection {
       running.work().admitCalls(calls.size());
       Intake intake = running.node().intake(this);
       calls.forEach(
-          timed -> intake.add(timed.call(), sentNanos + timed.timeoutNanos(), timed.tag()));
+          timed ->
+              intake.add(timed.call(), sentNanos, sentNanos + timed.timeoutNanos(), timed.tag()));
       intake.submit();
     }
 

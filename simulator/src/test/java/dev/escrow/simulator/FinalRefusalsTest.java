@@ -7,15 +7,20 @@ import dev.escrow.api.Call;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Wires;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * After a refusal or a lookup's "not found", no attempt that was told "unavailable" before that
- * call was sent is charged. Attempts that their callers still wait for are not harmed by this.
+ * After a refusal or a lookup's "not found", no attempt that was told "unavailable", timed out or
+ * lost its connection before that call was sent is charged. Attempts that their callers still wait
+ * for are not harmed by this.
  */
 class FinalRefusalsTest {
   private static final List<String> SITES = List.of("iad", "ord", "sin");
@@ -81,13 +86,75 @@ class FinalRefusalsTest {
     Asked first = story.ask(follower, Call.redeem(ACCOUNT, id, 1));
     story.pass(5);
     slow.heal();
-    story.pass(145); // No node says "unavailable" sooner, for an attempt that is on its way.
-    story.cutPower(follower);
+    story.cutPower(follower); // To its caller, a broken connection means "unavailable".
     assertThat(first.isAnswered()).isFalse();
     lookUp(story, "iad", id).gets("not_found", 500);
     story.pass(3000);
 
     lookUp(story, "iad", id).gets("not_found", 500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 300, 5000})
+  void anAttemptThatWaitedAtAPausedNodeIsNotChargedAfterARefusal(int pauseMillis) {
+    var story = new Story(3, "iad");
+    NodeRef sleeper = story.follower("iad", 1);
+    story.cluster.setPaused(sleeper, true);
+    String id = story.ownId();
+    story.ask(sleeper, Call.redeem(ACCOUNT, id, 10), Duration.ofSeconds(10)).hangUp();
+    story.redeem("iad", id, 10).gets("insufficient", 50);
+    story.buy("iad", story.ownId(), 10).gets("yes", 50);
+    story.pass(pauseMillis);
+    story.cluster.setPaused(sleeper, false);
+    story.pass(3000);
+
+    lookUp(story, "iad", id).gets("not_found", 50);
+  }
+
+  @Test
+  void aFarAttemptWhoseCallerHungUpAtOnceIsNotChargedAfterALookupFoundNothing() {
+    var story = new Story(3, "iad", "fra");
+    story.buy("fra", story.mintedId("fra"), 1000).answer();
+    String id = story.mintedId("fra");
+    Asked first = story.ask(story.follower("iad", 1), Call.redeem(ACCOUNT, id, 1));
+    story.pass(10);
+    first.hangUp();
+    lookUp(story, "fra", id).gets("not_found", 20);
+    story.pass(3000);
+
+    lookUp(story, "fra", id).gets("not_found", 20);
+  }
+
+  /** Such an attempt reaches the node just as the retry after a top-up does, which must work. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "a plain HTTP request does not say when it was sent: see journal/bug-charged-after-hanging-up.md",
+      withExceptions = AssertionError.class)
+  void anUndatedAttemptThatAProxyHeldUntilAfterATopUpIsNotCharged() {
+    var story = new Story(3, "iad");
+    String id = story.ownId();
+    Runnable delivery = () -> story.redeem("iad", id, 10);
+    story.world.schedule(1_000_000_000, delivery);
+    story.pass(500); // Its caller has timed out.
+    story.redeem("iad", id, 10).answer();
+    story.buy("iad", story.ownId(), 10).answer();
+    story.pass(3000);
+
+    assertThat(lookUp(story, "iad", id).answer()).isEqualTo("not_found");
+  }
+
+  @Test
+  void aStreamOfLookupsDoesNotStarveAnOwnId() {
+    var story = new Story(3, "iad", "ord");
+    story.buy("iad", story.ownId(), 1000).answer();
+    story.pass(3000);
+    String id = story.ownId();
+    var _ = story.everyMilli(100, _ -> lookUp(story, "iad", id));
+    Asked waiting = story.ask(story.follower("ord", 1), Call.redeem(ACCOUNT, id, 1));
+    var _ = story.everyMilli(600, _ -> lookUp(story, "iad", id));
+
+    waiting.gets("yes", 100);
   }
 
   @Test
@@ -119,9 +186,18 @@ class FinalRefusalsTest {
   void noFaultGetsARefusedIdCharged() {
     int refused = 0;
     for (int seed = 0; seed < Integer.getInteger("seeds", 30); seed++) {
-      refused += new Game(seed).play();
+      refused += new Game(seed, /* impatient= */ false).play();
     }
     assertThat(refused).as("IDs that were refused after an unavailable").isGreaterThan(500);
+  }
+
+  @Test
+  void noFaultGetsARefusedIdChargedForACallerWhoHungUp() {
+    int refused = 0;
+    for (int seed = 0; seed < Integer.getInteger("seeds", 30); seed++) {
+      refused += new Game(seed, /* impatient= */ true).play();
+    }
+    assertThat(refused).as("IDs that were refused after a timeout").isGreaterThan(500);
   }
 
   private static Asked lookUp(Story story, String site, String id) {
@@ -130,7 +206,8 @@ class FinalRefusalsTest {
 
   /**
    * Each job has an account of its own. Its caller retries or looks up until it has a verdict, and
-   * after a refusal it buys enough units for any delayed attempt to be charged.
+   * after a refusal it buys enough units for any delayed attempt to be charged. An impatient caller
+   * hangs up on its first attempts at random, and its leaders hand over too.
    */
   private static final class Game {
     private static final int STEP_MILLIS = 10;
@@ -140,6 +217,7 @@ class FinalRefusalsTest {
       final int site;
       final boolean minted;
       @Nullable Asked open;
+      int hangUps;
       boolean wasUnavailable;
       boolean refused;
 
@@ -155,11 +233,13 @@ class FinalRefusalsTest {
     }
 
     private final int seed;
+    private final boolean impatient;
     private final SplittableRandom random;
     private final Story story = new Story(3, SITES.toArray(String[]::new));
     private final List<Job> jobs = new ArrayList<>();
 
-    Game(int seed) {
+    Game(int seed, boolean impatient) {
+      this.impatient = impatient;
       this.seed = seed;
       random = new SplittableRandom(seed);
     }
@@ -171,6 +251,9 @@ class FinalRefusalsTest {
           startJob();
           if (random.nextInt(40) == 0) {
             injectFault();
+          }
+          if (impatient && random.nextInt(100) == 0) {
+            story.passTheLead(anyNode());
           }
         }
         jobs.forEach(this::advance);
@@ -207,12 +290,19 @@ class FinalRefusalsTest {
 
     private void advance(Job job) {
       Asked open = job.open;
-      if (open == null || !open.isAnswered()) {
+      if (open == null) {
         return;
       }
+      if (!open.isAnswered()) {
+        if (!impatient || job.hangUps == 2 || random.nextInt(8) != 0) {
+          return;
+        }
+        job.hangUps++;
+        open.hangUp();
+      }
       job.open = null;
-      switch (open.answer()) {
-        case "unavailable", "overloaded" -> {
+      switch (open.isAnswered() ? open.answer() : "timeout") {
+        case "unavailable", "overloaded", "timeout" -> {
           job.wasUnavailable = true;
           job.open = random.nextInt(3) == 0 ? story.ask(anyNode(), job.lookup()) : redeem(job);
         }

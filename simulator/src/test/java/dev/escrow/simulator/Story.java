@@ -12,6 +12,7 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Caller;
 import dev.escrow.node.Cluster;
+import dev.escrow.node.Intake;
 import dev.escrow.node.Node;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.workload.model.Wan;
@@ -162,10 +163,11 @@ final class Story {
 
   Asked ask(NodeRef at, Call call, Duration timeout) {
     var running = requireNonNull(cluster.site(at.site()).get(at.node()).running());
-    Node node = running.node();
     var asked = new Asked();
-    long deadlineNanos = running.loop().nanos() + timeout.toNanos();
-    running.loop().execute(() -> node.submit(node.prepare(call), deadlineNanos, asked, 0));
+    long nowNanos = running.loop().nanos();
+    Intake intake = running.node().intake(asked);
+    intake.add(call, nowNanos, nowNanos + timeout.toNanos(), 0);
+    running.loop().execute(intake::submit);
     return asked;
   }
 
@@ -230,6 +232,12 @@ final class Story {
     var running = requireNonNull(cluster.site(leader.site()).get(leader.node()).running());
     Runnable stopSoon = () -> world.schedule(400_000_000, () -> cluster.stop(leader, false));
     running.loop().execute(() -> running.node().handOver(stopSoon));
+  }
+
+  /** If the node leads, it hands over and stays on as a follower. */
+  void passTheLead(NodeRef at) {
+    var running = requireNonNull(cluster.site(at.site()).get(at.node()).running());
+    running.loop().execute(() -> running.node().handOver(() -> {}));
   }
 
   Wires.Fault isolate(String site) {

@@ -2,12 +2,14 @@ package dev.escrow.server.door;
 
 import dev.escrow.api.Behind;
 import dev.escrow.api.Call;
+import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.host.Loop;
 import dev.escrow.node.Caller;
 import dev.escrow.node.Intake;
 import dev.escrow.node.Orders;
+import dev.escrow.server.machine.Arrivals;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Guard;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -122,6 +124,8 @@ public final class Lobby {
     private String token = "";
 
     private long waitedNanos;
+    private long earliestNanos;
+    private long timeoutLeadNanos;
 
     // Written on the loop.
     private volatile long crossingNanos;
@@ -133,6 +137,23 @@ public final class Lobby {
       this.thread = thread;
       this.listener = listener;
       laps = lapsByThread.computeIfAbsent(thread, _ -> new Laps(loop, thread));
+    }
+
+    /**
+     * The calls that are offered next reached this machine no sooner than that.
+     *
+     * @param timeoutLeadNanos by how much their caller's own timeouts may precede their deadlines,
+     *     if it does not hang up when they end
+     */
+    public void noteArrival(long earliestNanos, long timeoutLeadNanos) {
+      this.earliestNanos = earliestNanos;
+      this.timeoutLeadNanos = timeoutLeadNanos;
+    }
+
+    /** The same for calls in the bytes that are being read, whose caller hangs up to give up. */
+    public void noteArrival() {
+      long longAgoNanos = loop.nanos() - CallBatches.MAX_TIMEOUT_NANOS;
+      noteArrival(Arrivals.earliestNanos().orElse(longAgoNanos), 0);
     }
 
     /** For a caller who dates its calls: those offered next have waited this long to be read. */
@@ -154,7 +175,8 @@ public final class Lobby {
         return;
       }
       hotAccounts.notice(call, arrivedNanos);
-      intake.add(call, deadlineNanos, tickets.issue(tag, call.kind(), arrivedNanos));
+      int ticket = tickets.issue(tag, call.kind(), arrivedNanos, deadlineNanos - timeoutLeadNanos);
+      intake.add(call, earliestNanos, deadlineNanos, ticket);
       offered++;
     }
 
@@ -270,6 +292,17 @@ public final class Lobby {
       @Override
       public boolean isWaiting() {
         return !hungUp && !closed;
+      }
+
+      /** The news that the caller has hung up may still lie in its socket. */
+      @Override
+      public void confirmWaiting(long ticket, Consumer<Boolean> reply) {
+        Runnable look =
+            () -> {
+              boolean inTime = loop.nanos() - tickets.givenUpNanos((int) ticket) < 0;
+              loop.execute(() -> reply.accept(inTime && isWaiting()));
+            };
+        Arrivals.afterSweep(thread, look);
       }
 
       @Override

@@ -20,15 +20,17 @@ final class Tickets {
   private final IntArrayList free = new IntArrayList();
   private long[] tags = {};
   private long[] arrivedNanos = {};
+  private long[] givenUpNanos = {};
   private byte[] kinds = {};
 
-  int issue(long tag, Call.Kind kind, long nowNanos) {
+  int issue(long tag, Call.Kind kind, long nowNanos, long giveUpNanos) {
     if (free.isEmpty()) {
       grow();
     }
     int ticket = free.popInt();
     tags[ticket] = tag;
     arrivedNanos[ticket] = nowNanos;
+    givenUpNanos[ticket] = giveUpNanos;
     kinds[ticket] = (byte) kind.ordinal();
     return ticket;
   }
@@ -39,6 +41,11 @@ final class Tickets {
 
   long arrivedNanos(int ticket) {
     return arrivedNanos[ticket];
+  }
+
+  /** From then on, its caller may have stopped waiting without saying so. */
+  long givenUpNanos(int ticket) {
+    return givenUpNanos[ticket];
   }
 
   /** Returns the caller's tag. */
@@ -70,6 +77,7 @@ final class Tickets {
     }
     tags = Arrays.copyOf(tags, size);
     arrivedNanos = Arrays.copyOf(arrivedNanos, size);
+    givenUpNanos = Arrays.copyOf(givenUpNanos, size);
     kinds = Arrays.copyOf(kinds, size);
   }
 }

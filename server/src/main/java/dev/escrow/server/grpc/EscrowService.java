@@ -127,9 +127,8 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
             });
     long now = lobby.nanos();
     long deadlineNanos = now + timeoutNanos(Integer.toUnsignedLong(waitSeconds));
-    if (waitSeconds != 0) {
-      Context.current().addListener(_ -> session.hangUp(), Runnable::run);
-    }
+    Context.current().addListener(_ -> session.hangUp(), Runnable::run);
+    session.noteArrival();
     Call offered = waitSeconds == 0 ? call : call.awaitingDecision();
     session.offer(0, offered, Credentials.ACCESS.get().get(), now, deadlineNanos);
     session.submit();

@@ -13,9 +13,11 @@ import dev.escrow.api.v1.CallBatch;
 import dev.escrow.api.v1.ReplyBatch;
 import dev.escrow.server.door.Lobby;
 import dev.escrow.server.door.View;
+import dev.escrow.server.machine.Arrivals;
 import dev.escrow.server.security.Access;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.OptionalLong;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -41,6 +43,13 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private boolean heldBack;
   private long heldBackUntilNanos;
   private long chargedBytes;
+
+  /** The latest batch reached this machine no sooner. */
+  private long earliestNanos;
+
+  /** What was being read when the next batch was requested. */
+  private OptionalLong requestedAmid = OptionalLong.empty();
+
   private boolean requested;
   private boolean pinged;
   private boolean lastBatchRead;
@@ -61,6 +70,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     this.replies = new ReplyBatches.Writer(lobby.view().site(), lobby.view().number());
     this.distance = new Distance(lobby.nanos());
     this.heldBackUntilNanos = lobby.nanos();
+    earliestNanos = Arrivals.earliestNanos().orElse(lobby.nanos() - CallBatches.MAX_TIMEOUT_NANOS);
   }
 
   void start(Runnable onEnd) {
@@ -127,6 +137,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     }
     long now = lobby.nanos();
     session.noteWait(queuedNanos(batch, now), now);
+    noteArrival(batch, now);
     CallBatches.read(
         batch,
         now,
@@ -143,6 +154,19 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
         });
     session.submit();
     flush();
+  }
+
+  /** A batch that comes as soon as it is requested has been kept, perhaps as long as the last. */
+  private void noteArrival(CallBatch batch, long nowNanos) {
+    OptionalLong reading = Arrivals.earliestNanos();
+    if (!reading.equals(requestedAmid)) {
+      earliestNanos = reading.orElse(earliestNanos);
+    }
+    if (batch.hasSentNodeNanos() && batch.getSentNodeNanos() - nowNanos < 0) {
+      session.noteArrival(batch.getSentNodeNanos(), 0);
+    } else {
+      session.noteArrival(earliestNanos, nowNanos - earliestNanos);
+    }
   }
 
   private long queuedNanos(CallBatch batch, long nowNanos) {
@@ -200,6 +224,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
         heldBackUntilNanos = lobby.nanos();
       }
       requested = true;
+      requestedAmid = Arrivals.earliestNanos();
       out.request(1);
     } else if (!requested) {
       heldBack = true;

@@ -7,6 +7,7 @@ import dev.escrow.api.v1.EscrowGrpc;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.SetupException;
 import dev.escrow.server.door.Lobby;
+import dev.escrow.server.machine.Arrivals;
 import dev.escrow.server.machine.ConnectionLimit;
 import dev.escrow.server.machine.Sockets;
 import dev.escrow.server.security.Tls;
@@ -47,7 +48,7 @@ public final class GrpcDoor {
         NettyServerBuilder.forAddress(address.resolve())
             .bossEventLoopGroup(threads)
             .workerEventLoopGroup(threads)
-            .channelFactory(() -> Sockets.listening(limit))
+            .channelFactory(() -> Sockets.listening(Arrivals.before(limit)))
             .directExecutor()
             .sslContext(tls == null ? null : tls.grpc())
             .addTransportFilter(credentials)

@@ -190,6 +190,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       case Router.ToNode(Call call) -> {
         turn.purchase = call.kind() == Call.Kind.PURCHASE;
         turnByTag[tag] = turn;
+        session.noteArrival();
         long now = lobby.nanos();
         long waitNanos = RequestHeaders.waitNanos(head.headers().getAll(PREFER));
         if (waitNanos > 0) {

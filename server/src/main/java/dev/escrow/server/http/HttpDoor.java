@@ -2,6 +2,7 @@ package dev.escrow.server.http;
 
 import dev.escrow.server.config.Address;
 import dev.escrow.server.door.Lobby;
+import dev.escrow.server.machine.Arrivals;
 import dev.escrow.server.machine.ConnectionLimit;
 import dev.escrow.server.machine.Sockets;
 import dev.escrow.server.security.Tls;
@@ -25,7 +26,7 @@ public final class HttpDoor {
     Sockets.listen(
         address,
         threads,
-        limit,
+        Arrivals.before(limit),
         socket -> {
           socket.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
           if (tls != null) {

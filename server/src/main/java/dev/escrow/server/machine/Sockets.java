@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -56,21 +57,21 @@ public final class Sockets {
     return EPOLL ? new EpollDatagramChannel() : new NioDatagramChannel();
   }
 
-  public static ServerSocketChannel listening(ConnectionLimit limit) {
+  public static ServerSocketChannel listening(ChannelHandler gate) {
     ServerSocketChannel port =
         EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     port.config().setReuseAddress(true);
-    port.pipeline().addFirst(limit);
+    port.pipeline().addFirst(gate);
     return port;
   }
 
   /** Opens a port, and has {@code setUp} prepare each connection to it. Blocks until it is open. */
   public static Channel listen(
-      Address address, EventLoopGroup threads, ConnectionLimit limit, Consumer<Channel> setUp) {
+      Address address, EventLoopGroup threads, ChannelHandler gate, Consumer<Channel> setUp) {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(threads)
-            .channelFactory((ChannelFactory<ServerChannel>) () -> listening(limit))
+            .channelFactory((ChannelFactory<ServerChannel>) () -> listening(gate))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

@@ -19,7 +19,7 @@ final class Frames {
   /** A {@link SiteSizes.Report} that replaces the one in the first frame. */
   static final int SIZES = 14;
 
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   private Frames() {}
 

@@ -50,8 +50,8 @@ final class Bugs {
               "duplicate-returned-twice",
               "A withdrawn grant is refunded though its duplicate already was",
               "core/Claims",
-              "-claim.beyondPayments()",
-              "-claim.units",
+              "book.charge(-claim.beyondPayments(), 0)",
+              "book.charge(-claim.units, 0)",
               MADE),
           new Bug(
               "no-ceiling",

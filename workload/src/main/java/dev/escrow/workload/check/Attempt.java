@@ -115,12 +115,12 @@ public class Attempt {
   }
 
   /**
-   * Whether it was told {@code unavailable}, and a call sent after that has ruled out its charge. A
-   * lookup's 404 does so for every earlier attempt. A refusal does so for those that asked for the
-   * same units and, if the ID is the caller's own, asked at the same site.
+   * Whether it was told {@code unavailable} or timed out, and a call sent after that has ruled out
+   * its charge. A lookup's 404 does so for every earlier attempt. A refusal does so for those that
+   * asked for the same units and, if the ID is the caller's own, asked at the same site.
    */
   final boolean isRuledOut() {
-    return got(Code.UNAVAILABLE)
+    return (reply == null || got(Code.UNAVAILABLE))
         && request.earliest(later -> endedBefore(later) && later.rulesOut(this)) != null;
   }
 

@@ -79,9 +79,9 @@ class FinalRefusalTest {
   }
 
   @Test
-  void aRefusalDoesNotCoverAnAttemptThatGotNoReply() {
+  void aRefusalCoversAnAttemptThatGotNoReply() {
     h.redeem(5).at(FAR, 10_100).timesOut().at(FAR, 12_000).gets(CUT_OFF, 5).isFoundCharged(5);
-    h.failsOnce(Check.LATE);
+    assertThat(h.judge().violations()).isEqualTo(Map.of(Check.LATE, 1L, Check.CHARGED_TWICE, 1L));
   }
 
   @Test

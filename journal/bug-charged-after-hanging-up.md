@@ -1,0 +1,27 @@
+# An ID was charged after its caller had hung up and been refused
+
+**How it showed.** A caller timed out at a paused node, was told `insufficient` or 404 by another, and topped up. The first attempt was charged when the node woke.
+An independent check found 76 such IDs in 20 runs of ordinary pauses and kills.
+
+**Cause.** [A refusal was final](final-refusals.md) only for attempts that a node had told `unavailable`. A node took every caller to be waiting as it read the call, and promised the log that it would wait for 150 or 186 ms more.
+
+**Fix.** No caller is assumed to wait any more, and the promise is gone.
+- Every redemption carries the earliest time at which it can have reached its node. Each door thread goes round its sockets every 20 ms, and what it reads came after it last found that socket, or its port's queue of connections, empty (`Arrivals`).
+  The client library's batches carry their own date.
+- The ledger calls an attempt *stale* if a refusal or a lookup of its ID may have come since then (`RecentRefusals`), and does not charge it.
+- The leader asks the node that took the call whether the caller still waits (`StaleAttempts`). The door first reads what its sockets hold. It says yes only if the connection or call is open and, on a stream, the call's timeout cannot have ended.
+  A yes dates the attempt by the question. [A parked attempt keeps its place meanwhile](bug-stale-forward.md).
+
+**Tests.** `FinalRefusalsTest` has a paused node, a far attempt, a random game of callers who hang up, and again the broken connection that an earlier change had taken out. `PausedDoorsTest` has real sockets.
+The workloads' `charged_twice` no longer excuses an attempt that timed out.
+
+**Cost.** A byte for each redemption in the log, and a search of the recent refusals. Each door thread wakes 50 times a second. A retry within about 20 ms of its refusal, or a round trip if it is forwarded, waits for one question to its node.
+A caller that shuts its side of the connection after sending looks like one that has hung up, so if its attempt is stale it gets `unavailable`. The ledger's rules, the briefing and the peers' frames have new versions.
+
+**What went wrong first.** We took a port's queue for empty when a trip had accepted fewer than 16 connections, but Netty on epoll accepts one a trip. `PausedDoorsTest` found that.
+
+## What cannot be cured
+A proxy, or the network, may hold a plain HTTP request until its caller has timed out, been refused and topped up. The node then gets the same bytes, at the same time, as it would from a caller who retries after that top-up, and the contract requires that retry to work.
+No design can treat the two differently. We tried to refute this with a probe, since a closed socket answers `100 Continue` with a reset. But a proxy that holds the request acknowledges the probe itself. A token that each retry must carry would work, and is a date by another name, which plain callers do not send.
+The same holds for a caller that gives up while the network holds back the closing of its connection. The client library dates its attempts and waits out their deadlines, so it has neither limit.
+`FinalRefusalsTest.anUndatedAttemptThatAProxyHeldUntilAfterATopUpIsNotCharged` shows it, and is expected to fail.

@@ -1,0 +1,146 @@
+package dev.escrow.server.machine;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.ServerChannel;
+import java.util.OptionalLong;
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * Bounds how long what is read from a socket may have waited there: it came after the socket was
+ * last found empty. During a pause, calls wait unseen in buffers and in a port's queue of
+ * connections, while their callers give up on them.
+ *
+ * <p>A thread reads every socket that has anything before it runs a new timer. That leaves each
+ * empty, unless its reading is switched off or it has had its fill. A port may take just one
+ * connection on each trip, so only a trip without any shows that its queue is empty.
+ */
+public final class Arrivals extends ChannelDuplexHandler {
+  private static final long SWEEP_MILLIS = 20;
+
+  private static final ThreadLocal<Sweeps> SWEEPS = ThreadLocal.withInitial(Sweeps::new);
+
+  /** One thread's trips round its sockets. */
+  private static final class Sweeps {
+    boolean started;
+
+    /** The thread has been round since. */
+    long sweptNanos = System.nanoTime();
+
+    OptionalLong reading = OptionalLong.empty();
+
+    void sweep(ScheduledExecutorService thread) {
+      long beganNanos = System.nanoTime();
+      afterSweep(thread, () -> sweptNanos = beganNanos);
+      var _ = thread.schedule(() -> sweep(thread), SWEEP_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private long earliestNanos;
+
+  /** Whether anything may have been left in the socket, and as of when. */
+  private boolean leftSome;
+
+  private long leftNanos;
+  private int readsThisTrip;
+  private long trips;
+
+  /** Netty asks for more after each trip. Any other request ends a time without reading. */
+  private boolean expectsRequest;
+
+  private Arrivals(long earliestNanos) {
+    this.earliestNanos = earliestNanos;
+  }
+
+  /** For a port. It watches the port and each connection, and then the next handler has its say. */
+  public static ChannelHandler before(ChannelHandler next) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel port) {
+        port.pipeline().addFirst(new Arrivals(System.nanoTime()), next);
+      }
+    };
+  }
+
+  /** The earliest that the bytes can have arrived which this thread is now reading, if any. */
+  public static OptionalLong earliestNanos() {
+    return SWEEPS.get().reading;
+  }
+
+  /** Runs the task on the thread once that has made a whole trip round its sockets. */
+  public static void afterSweep(ScheduledExecutorService thread, Runnable task) {
+    // A timer that is set during a trip would run at the end of that one.
+    thread.execute(
+        () -> {
+          var _ = thread.schedule(task, 0, NANOSECONDS);
+        });
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    Sweeps sweeps = SWEEPS.get();
+    if (!sweeps.started) {
+      sweeps.started = true;
+      sweeps.sweep(context.executor());
+    }
+  }
+
+  @Override
+  public void read(ChannelHandlerContext context) {
+    if (!expectsRequest) {
+      leftSome = true;
+      leftNanos = System.nanoTime();
+    }
+    expectsRequest = false;
+    context.read();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    Sweeps sweeps = SWEEPS.get();
+    boolean fromSocket = !(message instanceof ByteBuf bytes) || bytes.isReadable();
+    if (fromSocket
+        && readsThisTrip++ == 0
+        && context.channel().config().isAutoRead()
+        && (!leftSome || sweeps.sweptNanos - leftNanos > 0)) {
+      earliestNanos = sweeps.sweptNanos;
+    }
+    if (message instanceof Channel connection) {
+      connection.pipeline().addFirst(new Arrivals(earliestNanos));
+    }
+    OptionalLong outer = sweeps.reading;
+    sweeps.reading = OptionalLong.of(earliestNanos);
+    try {
+      context.fireChannelRead(message);
+    } finally {
+      sweeps.reading = outer;
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    var config = context.channel().config();
+    if (readsThisTrip > 0) {
+      leftNanos = System.nanoTime();
+      if (context.channel() instanceof ServerChannel) {
+        leftSome = true;
+        long trip = ++trips;
+        afterSweep(context.executor(), () -> leftSome &= trips != trip || !config.isAutoRead());
+      } else {
+        MaxMessagesRecvByteBufAllocator buffers = config.getRecvByteBufAllocator();
+        leftSome = readsThisTrip >= buffers.maxMessagesPerRead();
+      }
+      readsThisTrip = 0;
+    }
+    context.fireChannelReadComplete();
+    expectsRequest = config.isAutoRead();
+  }
+}

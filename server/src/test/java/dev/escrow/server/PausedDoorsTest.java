@@ -1,0 +1,142 @@
+package dev.escrow.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.CallBatches;
+import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.EscrowGrpc;
+import dev.escrow.api.v1.RedeemRequest;
+import dev.escrow.server.ScriptedNode.Seen;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A call that has waited unread is dated no later than it arrived, and its caller is said to wait
+ * only if it does. A refusal that the caller got meanwhile is final because of those two.
+ */
+class PausedDoorsTest {
+  private static final long PAUSE_MILLIS = 200;
+
+  @AutoClose private final TestServer server;
+
+  PausedDoorsTest(@TempDir Path folder) {
+    server = TestServer.plain(folder);
+  }
+
+  @Test
+  void callsInALongQueueOfConnectionsAreDatedBeforeThePause() throws Exception {
+    List<RawHttp> callers = new ArrayList<>();
+    Runnable resume = server.pauseDoors();
+    long pausedNanos = System.nanoTime();
+    for (int i = 0; i < 100; i++) {
+      callers.add(server.http());
+      callers.getLast().send(redemption(callers.getLast()));
+    }
+    Thread.sleep(PAUSE_MILLIS);
+    resume.run();
+
+    assertThat(awaitCalls(100))
+        .map(seen -> seen.earliestNanos() - pausedNanos)
+        .allMatch(nanos -> nanos < 0);
+    for (RawHttp caller : callers) {
+      caller.close();
+    }
+  }
+
+  @Test
+  void callsThatAFullPipelineLeftUnreadKeepTheirDate() throws Exception {
+    try (RawHttp http = server.http()) {
+      http.send(redemption(http).repeat(256));
+      awaitCalls(256);
+      http.send(redemption(http));
+      Thread.sleep(PAUSE_MILLIS);
+      long sentNanos = System.nanoTime() - MILLISECONDS.toNanos(PAUSE_MILLIS / 2);
+      server.node.release();
+
+      assertThat(awaitCalls(257).getLast().earliestNanos() - sentNanos).isNegative();
+    }
+  }
+
+  @Test
+  void aCallOnAnIdleConnectionIsNotDatedByTheLastOne() throws Exception {
+    try (RawHttp http = server.http()) {
+      http.post("/v1/accounts/acme/redemptions", "job", "{\"units\": 1}");
+      long firstNanos = System.nanoTime();
+      Clusters.await(
+          "a later date",
+          () -> {
+            http.post("/v1/accounts/acme/redemptions", "job", "{\"units\": 1}");
+            return List.copyOf(server.node.seen).getLast().earliestNanos() - firstNanos > 0;
+          });
+    }
+  }
+
+  @Test
+  void aHangUpThatIsStillUnreadCounts() throws Exception {
+    RawHttp http = server.http();
+    http.send(redemption(http));
+    Seen call = awaitCalls(1).getFirst();
+    assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isTrue();
+
+    Runnable resume = server.pauseDoors();
+    http.close();
+    var waiting = server.node.confirmWaiting(call);
+    Thread.sleep(PAUSE_MILLIS);
+    resume.run();
+
+    assertThat(waiting.get(10, SECONDS)).isFalse();
+  }
+
+  @Test
+  void aGrpcCallWhoseDeadlinePassedInAPauseIsNotWaitedFor() throws Exception {
+    var stub = EscrowGrpc.newBlockingStub(server.grpc(server.admin));
+    var request = RedeemRequest.newBuilder().setId("job").setUnits(1);
+    stub.redeem(request.setAccount("acme").build());
+    Runnable resume = server.pauseDoors();
+    long pausedNanos = System.nanoTime();
+    assertThatThrownBy(
+            () -> stub.withDeadlineAfter(1, SECONDS).redeem(request.setAccount("held").build()))
+        .hasMessageContaining("DEADLINE_EXCEEDED");
+    Thread.sleep(PAUSE_MILLIS);
+    resume.run();
+
+    Seen call = awaitCalls(2).getLast();
+    assertThat(call.earliestNanos() - pausedNanos).isNegative();
+    assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isFalse();
+  }
+
+  @Test
+  void aCallInAnUndatedBatchIsNotWaitedForAfterItsOwnTimeout() throws Exception {
+    var stream = new TestStream(server.grpc(server.admin));
+    stream.send(List.of(Call.redeem("held", "patient", 1)));
+    Seen patient = awaitCalls(1).getFirst();
+    Runnable resume = server.pauseDoors();
+    long pausedNanos = System.nanoTime();
+    var call = CallBatches.toMessage(7, Call.redeem("held", "job", 1), SECONDS.toNanos(1));
+    stream.out.onNext(CallBatch.newBuilder().addCalls(call).build());
+    Thread.sleep(1_000);
+    resume.run();
+
+    Seen timedOut = awaitCalls(2).getLast();
+    assertThat(timedOut.earliestNanos() - pausedNanos).isNegative();
+    assertThat(server.node.confirmWaiting(timedOut).get(10, SECONDS)).isFalse();
+    assertThat(server.node.confirmWaiting(patient).get(10, SECONDS)).isTrue();
+  }
+
+  private static String redemption(RawHttp http) {
+    return http.posting("/v1/accounts/held/redemptions", "job", "{\"units\": 1}");
+  }
+
+  private List<Seen> awaitCalls(int count) {
+    Clusters.await("the calls", () -> server.node.seen.size() == count);
+    return List.copyOf(server.node.seen);
+  }
+}
