@@ -3,6 +3,7 @@ package dev.escrow.core;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -11,16 +12,22 @@ import java.util.TreeMap;
  * message cannot be taken back, so behind a longer queue every verdict would come after its caller
  * had gone, and the retries would keep the queue that long for ever.
  *
- * <p>A lane takes any burst until a message in it is late. From then on it may hold only what its
- * receiver has lately confirmed in the same time (Little's law), until nobody has been turned away
- * for a while.
+ * <p>A lane takes any burst until a message is late for waiting in its receiver's queue. From then
+ * on it may hold only what its receiver has lately confirmed in the time allowed (Little's law),
+ * until nobody has been turned away for a while. Receipts tell the queue from the distance.
  */
 final class Backpressure {
   /** A message that is unconfirmed for this long has made its caller late. */
   private static final long LATE_MILLIS = 450;
 
-  /** What a far site is allowed beyond its round trip, for heartbeats and commits. */
-  private static final long MARGIN_MILLIS = 150;
+  /** On a route that takes most of that time or more, this much of a queue is allowed. */
+  private static final long QUEUE_MILLIS = 150;
+
+  /** No route is allowed longer. */
+  private static final long STUCK_MILLIS = 2_000;
+
+  /** A lane that is stuck, wherever that is, takes no more than its receiver can soon work off. */
+  private static final int MOST_STUCK_MESSAGES = 20_000;
 
   /** Longer than the library's longest back-off, so that the limit outlasts the retries. */
   private static final long LIMIT_MILLIS = 2_000;
@@ -57,6 +64,10 @@ final class Backpressure {
       return queue.removeFirst();
     }
 
+    boolean firstEndsBy(long record) {
+      return !queue.isEmpty() && queue.getFirst().end <= record;
+    }
+
     boolean beginsBefore(long millis) {
       return !queue.isEmpty() && queue.getFirst().millis < millis;
     }
@@ -73,6 +84,11 @@ final class Backpressure {
   private static final class Flow {
     final Batches sent = new Batches();
     final Batches confirmed = new Batches();
+
+    /** How many records have reached the receiver, which may have yet to apply them. */
+    long arrived;
+
+    long allowedMillis = LATE_MILLIS;
     long limitedUntilMillis;
   }
 
@@ -86,24 +102,42 @@ final class Backpressure {
   }
 
   /** Follows an entry's receipts. What a cut holds up says nothing of the receiver's speed. */
-  void measure() {
-    flows.entrySet().removeIf(e -> site.view.of(e.getKey()) == Reach.CUT || settle(e));
+  void measure(List<Receipt> receipts) {
+    for (Receipt receipt : receipts) {
+      Flow flow = flows.get(receipt.from());
+      if (flow != null && receipt.lane() == Lane.URGENT) {
+        heed(flow, receipt);
+      }
+    }
+    flows.entrySet().removeIf(e -> site.view.of(e.getKey()) == Reach.CUT || age(e.getValue()));
   }
 
-  /** Returns whether nothing is left to remember. */
-  private boolean settle(Map.Entry<Integer, Flow> lane) {
-    Flow flow = lane.getValue();
-    long start = site.streams.outbox(lane.getKey(), Lane.URGENT).start();
-    while (!flow.sent.queue.isEmpty() && flow.sent.queue.getFirst().end <= start) {
+  private void heed(Flow flow, Receipt receipt) {
+    long arrived = receipt.received() + receipt.queued();
+    for (Batch batch : flow.sent.queue) {
+      if (batch.end > flow.arrived && batch.end <= arrived) {
+        long travelMillis = site.nowMillis - batch.millis;
+        flow.allowedMillis = Math.clamp(travelMillis + QUEUE_MILLIS, LATE_MILLIS, STUCK_MILLIS);
+      }
+    }
+    flow.arrived = arrived;
+    while (flow.sent.firstEndsBy(receipt.received())) {
       Batch batch = flow.sent.remove();
       flow.confirmed.add(new Batch(batch.messages, batch.end, site.nowMillis));
     }
-    long rttMillis = site.topology.rttMillis(site.self, lane.getKey());
-    long lateMillis = site.nowMillis - Math.max(LATE_MILLIS, rttMillis + MARGIN_MILLIS);
-    while (flow.confirmed.beginsBefore(lateMillis)) {
+    if (flow.sent.firstEndsBy(arrived)
+        && flow.sent.beginsBefore(site.nowMillis - flow.allowedMillis)) {
+      flow.limitedUntilMillis = site.nowMillis + LIMIT_MILLIS;
+    }
+  }
+
+  /** Returns whether nothing is left to remember. */
+  private boolean age(Flow flow) {
+    while (flow.confirmed.beginsBefore(site.nowMillis - flow.allowedMillis)) {
       flow.confirmed.remove();
     }
-    if (flow.sent.beginsBefore(lateMillis)) {
+    if (flow.sent.messages >= MOST_STUCK_MESSAGES
+        && flow.sent.beginsBefore(site.nowMillis - STUCK_MILLIS)) {
       flow.limitedUntilMillis = site.nowMillis + LIMIT_MILLIS;
     }
     return flow.sent.messages + flow.confirmed.messages == 0
@@ -150,9 +184,10 @@ final class Backpressure {
     out.all(
         flows.entrySet(),
         lane -> {
-          out.count(lane.getKey()).count(lane.getValue().limitedUntilMillis);
-          lane.getValue().sent.save(out);
-          lane.getValue().confirmed.save(out);
+          Flow flow = lane.getValue();
+          out.count(lane.getKey()).count(flow.arrived).count(flow.allowedMillis);
+          flow.sent.save(out.count(flow.limitedUntilMillis));
+          flow.confirmed.save(out);
         });
   }
 
@@ -161,6 +196,8 @@ final class Backpressure {
         () -> {
           Flow flow = new Flow();
           flows.put(in.below(Topology.MAX_SITES), flow);
+          flow.arrived = in.count();
+          flow.allowedMillis = in.count();
           flow.limitedUntilMillis = in.count();
           flow.sent.load(in);
           flow.confirmed.load(in);

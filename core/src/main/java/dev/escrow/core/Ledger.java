@@ -161,7 +161,7 @@ public final class Ledger {
     site.clocks.tell(entry.disksFull() ? redemptionIds.keptFor() : 0);
     site.listings.announce();
     site.congestion.measure();
-    site.backpressure.measure();
+    site.backpressure.measure(entry.receipts());
     previews.advance();
     estates.bequests.beginEntry();
     census.advance(entry.unsettled());

@@ -9,14 +9,30 @@ import dev.escrow.core.bytes.Encoder;
  * @param received how many of this site's records it has applied
  * @param checksum of those records
  * @param confirmed how many of its own records this site has told it are applied
+ * @param queued how many more of this site's records wait there to be applied
  */
-public record Receipt(int from, Lane lane, long received, int checksum, long confirmed) {
+public record Receipt(
+    int from, Lane lane, long received, int checksum, long confirmed, long queued) {
+  public Receipt(int from, Lane lane, long received, int checksum, long confirmed) {
+    this(from, lane, received, checksum, confirmed, 0);
+  }
+
   public void encode(Encoder out) {
-    out.count(from).count(lane.ordinal()).count(received).checksum(checksum).count(confirmed);
+    out.count(from)
+        .count(lane.ordinal())
+        .count(received)
+        .checksum(checksum)
+        .count(confirmed)
+        .count(queued);
   }
 
   public static Receipt decode(Decoder in) {
     return new Receipt(
-        in.below(Topology.MAX_SITES), Lane.decode(in), in.count(), in.checksum(), in.count());
+        in.below(Topology.MAX_SITES),
+        Lane.decode(in),
+        in.count(),
+        in.checksum(),
+        in.count(),
+        in.count());
   }
 }

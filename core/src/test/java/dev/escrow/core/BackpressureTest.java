@@ -31,7 +31,7 @@ class BackpressureTest {
   @Test
   void behindALateQueueCallsAreTurnedAwayAlsoAfterARestart() {
     redeem(HOT, 20_000);
-    sites.elapse(500);
+    waitInTheQueueAt(STEWARD);
     sites.reload(EAST);
     assertThat(redeem(HOT, 100)).allMatch(call -> call.answer == No.OVERLOADED);
   }
@@ -39,7 +39,7 @@ class BackpressureTest {
   @Test
   void theLaneThenHoldsWhatTheStewardHasLatelyTaken() {
     redeem(HOT, 5_000);
-    sites.elapse(500);
+    waitInTheQueueAt(STEWARD);
     sites.runUntilQuiet();
     sites.confirm(EAST, STEWARD, Lane.URGENT);
     assertThat(redeem(HOT, 20_000).stream().filter(call -> call.answer == null).count())
@@ -50,11 +50,31 @@ class BackpressureTest {
   @Test
   void burstsAreTakenAgainOnceTheOverloadHasPassed() {
     redeem(HOT, 5_000);
-    sites.elapse(500);
+    waitInTheQueueAt(STEWARD);
     sites.runUntilQuiet();
     sites.confirm(EAST, STEWARD, Lane.URGENT);
     sites.elapse(2_000);
     assertThat(redeem(HOT, 20_000)).allMatch(call -> call.answer == null);
+  }
+
+  @Test
+  void aLongerRouteIsNoQueue() {
+    for (int step = 0; step < 5; step++) {
+      assertThat(redeem(HOT, 5_000)).allMatch(call -> call.answer == null);
+      sites.elapse(1_200);
+      reportArrivalAt(STEWARD);
+      sites.elapse(40);
+      sites.runUntilQuiet();
+      sites.confirm(EAST, STEWARD, Lane.URGENT);
+    }
+  }
+
+  @Test
+  void aStewardThatTakesNothingLimitsItsLaneToo() {
+    redeem(HOT, 5_000);
+    sites.elapse(2_001);
+    assertThat(redeem(HOT, 15_000)).allMatch(call -> call.answer == null);
+    assertThat(redeem(HOT, 100)).allMatch(call -> call.answer == No.OVERLOADED);
   }
 
   @Test
@@ -71,12 +91,29 @@ class BackpressureTest {
     sites.isolate(STEWARD);
     sites.sendAll(
         EAST, Stream.generate(() -> redemption(Sites.key("idle-" + ids))).limit(5_000).toList());
-    sites.elapse(500);
+    waitInTheQueueAt(WEST);
     assertThat(redeem(HOT, 1).getFirst().answer).isEqualTo(No.OVERLOADED);
 
     sites.runUntilQuiet();
     sites.confirm(EAST, WEST, Lane.URGENT);
     assertThat(sites.settle(EAST, redemption(HOT))).isEqualTo(No.CUT_OFF);
+  }
+
+  private void waitInTheQueueAt(int receiver) {
+    sites.elapse(100);
+    reportArrivalAt(receiver);
+    sites.elapse(400);
+    reportArrivalAt(receiver);
+  }
+
+  /** A receipt says that all has arrived there, and nothing more has been applied. */
+  private void reportArrivalAt(int receiver) {
+    Streams theirs = sites.ledger(receiver).streams();
+    long received = theirs.cursor(EAST, Lane.URGENT);
+    long queued = sites.ledger(EAST).streams().outbox(receiver, Lane.URGENT).end() - received;
+    var receipt =
+        new Receipt(receiver, Lane.URGENT, received, theirs.checksum(EAST, Lane.URGENT), 0, queued);
+    sites.apply(EAST, 0, List.of(receipt), List.of(), List.of());
   }
 
   private List<Pending> redeem(Key account, int calls) {

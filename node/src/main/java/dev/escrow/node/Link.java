@@ -474,7 +474,13 @@ final class Link {
       sender.heard(position, echoedNanos, rttNanos(), nowNanos);
       echoedNanos.ifPresent(nanos -> resendIfLost(sender, packet, nanos, nowNanos));
       home.inbox.offer(
-          new Receipt(site, lane, position.received(), position.checksum(), position.confirmed()));
+          new Receipt(
+              site,
+              lane,
+              position.received(),
+              position.checksum(),
+              position.confirmed(),
+              position.queued()));
     }
   }
 
