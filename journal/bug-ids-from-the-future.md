@@ -11,6 +11,7 @@ With a retention period of 20 minutes, a site's clock that was half an hour out 
 - Age is judged by the median of the members' wall clocks, where that is up to an hour behind the site's own.
 
 **Tests.** `IdFromTheFutureTest` and `AdmittedLedgerLimitsTest.aClockThatWasOnce…` failed before. `RetentionTest` has the short periods.
+On real processes, `check/spot id_from_the_future slow_clock_with_short_retention wrong_clock_with_short_retention` now holds, and `clocks_days_ahead` still does.
 
 **What it cost.** Under a period of less than two hours, one early ID keeps all of a site's IDs on its disks for up to four hours more. An ID that was never charged may be accepted for up to an hour after its period, if the other sites' clocks are slow or their news is old.
 

@@ -17,11 +17,18 @@ stores a fresh copy of the few records that match, and forgets the rest (`Previe
 **What the random games found in the first version.** A grant that two sites took a day late overwrote the ID's record, and a third payment then counted again. So the urgent lane is not dated past an ask that is still open.
 An attempt that had waited a day for a gift was charged with that day's date; it now ends as `unavailable`. And a reading that was itself held up made all later dates too early.
 
+**The first version also returned too much.** If an ID's first use was reported only after its second, it was taken for a retry of that. So a date now bounds its payments from above too, while the sender's clock has lost no time,
+and the steward keeps the record of an ID's last use beside that of its present one.
+
 **Tests.** `LateDuplicatesTest`, `AdmittedLedgerLimitsTest.aRetryWithinTheRetentionPeriod…` and `TightDisksTest.aRetryAtAnotherSite…` failed before. `ExpiringIdsInAnyOrderTest` retries and reuses IDs across cuts,
 outages and full disks, and holds the books to the unit. `AnyViewsTest` now does so too in its games that last for days.
+On real processes, `check/spot duplicate_across_a_long_cut` now holds.
 
 **What it cost.**
 - **Disk and availability.** While any site is cut off or down, a steward's redemption IDs grow without expiring, from the third hour on by default. If its disks fill, it turns new IDs away until the heal, a fence or more space.
   Any design must keep the own IDs of that time somewhere. Ours keeps the minted ones too, since they share their files. A steward at the last level of shortage takes no messages at all, so it now needs space to be added.
-- Five small messages for each pair of sites and direction in each step, which is 22 minutes by default. The rules' version is 6.
+- A date for each site whenever a leader changes, and five small messages for each pair of sites and direction in each step, which is 22 minutes by default. The rules' version is 6.
 - A shorter `retention_s` takes effect only once every site has it.
+
+**What remains.** A record bears the time of its report, and the ID's period runs from then, as the guarantees say. So if the first use was reported late, a new use within a period of that report still counts as a retry,
+and costs nothing (`LateDuplicatesTest.anIdCountsAgainThoughBoth…`, which is expected to fail). So may one whose dates are in doubt, because a leader changed during a cut of over a period. A cure needs each record's own date in the store. It is not built.

@@ -7,7 +7,7 @@
 **The fix.** An own ID is replayed for an eighth more than the period, however long it is stored. And the [dates](bug-late-duplicates.md) that other sites put on their lanes show a returning site how long ago its last reading was,
 so the IDs from before that reading age by as much. The wall clock is still not trusted to drop an ID.
 
-**Tests.** `RetentionTest.anOwnIdIsNewSoonAfterAShortPeriod` and `ownIdsAgeWhileTheirSiteIsOff`. It cost nothing beyond those dates.
+**Tests.** `RetentionTest.anOwnIdIsNewSoonAfterAShortPeriod` and `ownIdsAgeWhileTheirSiteIsOff`. On real processes, `check/spot own_id_is_new_in_time` now holds. It cost nothing beyond those dates.
 
 **What remains.** The time off does not count for the IDs of the last 64th of a period before it, nor until the site has heard from another. If there is no other, or all were off, **no design can do better:**
 the site's disks and clocks are those of one that restarts at once with its wall clock far ahead, which must drop no ID. `RetentionTest.ownIdsAgeWhileTheOnlySiteIsOff` is expected to fail.

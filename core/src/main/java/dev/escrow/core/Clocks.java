@@ -18,6 +18,9 @@ import java.util.function.IntPredicate;
  * runs fast, so a date is never too late, however long it was held up and whatever the wall clocks
  * say. A steward judges a payment by its date, and forgets no ID that a payment may yet repeat.
  *
+ * <p>A date also bounds what follows it from above, as long as the sender's clock has lost no time.
+ * That tells a late report of an ID's earlier use from a retry of its present one.
+ *
  * <p>A ledger's clock stands still while its site is off. The others' dates then show how old its
  * IDs have grown meanwhile.
  */
@@ -26,6 +29,9 @@ final class Clocks {
 
   /** The error of a wall clock that must change no answer. */
   static final long WALL_ERROR_MILLIS = 60 * 60 * 1000;
+
+  /** No monotonic clock runs slow by more than one part in so many. */
+  private static final int SLOWEST_CLOCK = 1_000;
 
   /**
    * A moment on this ledger's clock, or later.
@@ -67,6 +73,14 @@ final class Clocks {
 
     /** The records before this second are known to match nothing more in its bulk lane. */
     long previewedSecond;
+
+    /** The last date in its bulk lane, and at most what this clock showed when that was written. */
+    Dated bulkDate = Dated.NEVER;
+
+    long bulkDateMillis;
+
+    /** Those of its payments that were recorded by this second may have been made much earlier. */
+    long lateUntilSecond = -1;
   }
 
   private final Site site;
@@ -87,6 +101,7 @@ final class Clocks {
   // These follow from each entry.
   private long wallMillis;
   private long agreedWallMillis;
+  private boolean lostTime;
   private Lane arrivingLane = Lane.URGENT;
 
   /**
@@ -123,7 +138,8 @@ final class Clocks {
 
   /** A new leader cannot tell how long ago the last entry was, nor can one that was stalled. */
   void mayHaveLostTime() {
-    steadySinceMillis = site.nowMillis + 1;
+    steadySinceMillis = Math.max(steadySinceMillis, site.nowMillis) + 1;
+    lostTime = true;
   }
 
   /** Follows the time of an entry. */
@@ -165,7 +181,10 @@ final class Clocks {
               sendClock(other, (wantsPreviewFrom >> other & 1) != 0);
             }
           });
+    } else if (lostTime) {
+      forEachOther(this::date);
     }
+    lostTime = false;
   }
 
   private void sendClock(int to, boolean wantsPreview) {
@@ -175,12 +194,11 @@ final class Clocks {
 
   private void date(int to) {
     Peer peer = peers[to];
-    if (peer.heardMillis >= 0) {
-      var date = new Dated(peer.readingMillis, site.nowMillis - peer.heardMillis);
-      site.streams.send(to, Lane.BULK, date);
-      if (!hasOverdueAsk.test(to)) {
-        site.streams.send(to, Lane.URGENT, date);
-      }
+    long elapsedMillis = peer.heardMillis < 0 ? 0 : site.nowMillis - peer.heardMillis;
+    var date = new Dated(peer.readingMillis, elapsedMillis, site.nowMillis, steadySinceMillis);
+    site.streams.send(to, Lane.BULK, date);
+    if (!hasOverdueAsk.test(to)) {
+      site.streams.send(to, Lane.URGENT, date);
     }
   }
 
@@ -188,6 +206,7 @@ final class Clocks {
     arrivingLane = frame.lane();
     if (peers[frame.from()].heardMillis < 0) {
       peers[frame.from()].heardMillis = site.nowMillis;
+      peers[frame.from()].bulkDateMillis = site.nowMillis;
     }
   }
 
@@ -210,12 +229,40 @@ final class Clocks {
   void onDated(int from, Dated dated) {
     Date date = dateOf(dated);
     peers[from].dates[arrivingLane.ordinal()] = date;
+    if (arrivingLane == Lane.BULK) {
+      boundFromAbove(peers[from], dated);
+    }
     long lostSeconds = date.second - site.nowSecond();
     if (lostSeconds > stepSeconds()
         && (date.surelySecond > outageSecond || lostSeconds > outageSeconds)) {
       outageSecond = date.surelySecond;
       outageSeconds = lostSeconds;
     }
+  }
+
+  /** While the peer's clock loses no time, a date that came promptly bounds all later ones. */
+  private void boundFromAbove(Peer peer, Dated dated) {
+    long passedMillis = dated.millis() - peer.bulkDate.millis();
+    long latestMillis = peer.bulkDateMillis + passedMillis + passedMillis / SLOWEST_CLOCK;
+    boolean steady = dated.steadySinceMillis() == peer.bulkDate.steadySinceMillis();
+    peer.bulkDateMillis = steady ? Math.min(latestMillis, site.nowMillis) : site.nowMillis;
+    peer.bulkDate = dated;
+  }
+
+  /** Notes that a payment by that site is being recorded, which may be long after it was made. */
+  void recording(int payer, boolean asItArrives) {
+    if (!asItArrives
+        || lapsedForArrival(payer) < lapsedFor(site.self, arrivingLane) - 2 * stepSeconds()) {
+      peers[payer].lateUntilSecond = site.nowSecond();
+    }
+  }
+
+  /** Whether the payment that is being received was surely over a period before that record's. */
+  boolean arrivalLongPrecedes(int from, Charge record) {
+    long latestSecond = peers[from].bulkDateMillis / 1000 + stepSeconds() + 1;
+    return arrivingLane == Lane.BULK
+        && record.second() > peers[record.site()].lateUntilSecond
+        && record.second() - 2 * stepSeconds() > latestSecond + retentionSeconds;
   }
 
   private Date dateOf(Dated dated) {
@@ -277,6 +324,7 @@ final class Clocks {
       Peer peer = peers[other];
       out.count(peer.retentionSeconds).signed(peer.wallLeadMillis).count(peer.readingMillis);
       out.signed(peer.heardMillis).signed(peer.previewedSecond);
+      peer.bulkDate.encode(out.count(peer.bulkDateMillis).signed(peer.lateUntilSecond));
       Arrays.stream(peer.dates).forEach(date -> date.encode(out));
     }
   }
@@ -295,6 +343,9 @@ final class Clocks {
       peer.readingMillis = in.count();
       peer.heardMillis = in.signed();
       peer.previewedSecond = in.signed();
+      peer.bulkDateMillis = in.count();
+      peer.lateUntilSecond = in.signed();
+      peer.bulkDate = Dated.decode(in);
       Arrays.setAll(peer.dates, _ -> Date.decode(in));
     }
   }

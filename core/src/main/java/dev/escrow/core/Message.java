@@ -220,14 +220,22 @@ sealed interface Message {
       boolean wantsPreview)
       implements Leisurely {}
 
-  /** What follows in this lane happened at least so long after the receiver's clock read that. */
-  record Dated(long readingMillis, long elapsedMillis) implements Leisurely {
+  /**
+   * What follows in this lane happened at least so long after the receiver's clock had that
+   * reading, and less than a step after the sender's showed {@code millis}.
+   *
+   * @param steadySinceMillis the sender's clock has lost no time since then
+   */
+  record Dated(long readingMillis, long elapsedMillis, long millis, long steadySinceMillis)
+      implements Leisurely {
+    static final Dated NEVER = new Dated(0, 0, 0, 0);
+
     void encode(Encoder out) {
-      out.count(readingMillis).count(elapsedMillis);
+      out.count(readingMillis).count(elapsedMillis).count(millis).count(steadySinceMillis);
     }
 
     static Dated decode(Decoder in) {
-      return new Dated(in.count(), in.count());
+      return new Dated(in.count(), in.count(), in.count(), in.count());
     }
   }
 

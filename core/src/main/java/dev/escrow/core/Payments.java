@@ -37,7 +37,8 @@ final class Payments {
       return 0; // It pays only for an ID of which it has no record, and has just made the first.
     }
     bequests.heardFrom(payer);
-    Key id = payment.id();
+    Key id = ids.useRepeatedBy(payer, payment.id());
+    site.clocks.recording(payer, true);
     long lapsedSecond = site.clocks.lapsedForArrival(payer);
     Charge earlier = ids.anywhere(id, lapsedSecond);
     // A site pays for an ID again only after the retention period.
@@ -45,10 +46,10 @@ final class Payments {
       ids.rememberAnywhere(id, payment.units(), payer, lapsedSecond);
       return 0;
     }
-    Voided smaller = new Voided(payment.account(), id, payer, payment.units());
+    Voided smaller = new Voided(payment.account(), payment.id(), payer, payment.units());
     if (payment.units() > earlier.units()) {
       ids.rememberAnywhere(id, payment.units(), payer, lapsedSecond);
-      smaller = new Voided(payment.account(), id, earlier.site(), earlier.units());
+      smaller = new Voided(payment.account(), payment.id(), earlier.site(), earlier.units());
     }
     makeVoid(smaller);
     return smaller.units();

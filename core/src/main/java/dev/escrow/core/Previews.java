@@ -27,7 +27,7 @@ final class Previews {
 
     final long end;
     long next;
-    Dated date = new Dated(0, 0);
+    Dated date = Dated.NEVER;
 
     Sweep(long askedMillis, long end, long next) {
       this.askedMillis = askedMillis;

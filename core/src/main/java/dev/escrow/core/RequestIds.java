@@ -193,7 +193,28 @@ final class RequestIds {
       openMark.oldestMillis = Math.min(openMark.oldestMillis, id.mintedMillis());
       openMark.newestMillis = Math.max(openMark.newestMillis, id.mintedMillis());
     }
+    if (!id.minted() && holders() != 0) {
+      setAsideEarlierUse(id.key());
+    }
     charges.put(id.key(), new Charge(units, chargedAt, site.nowSecond()));
+  }
+
+  /** An ID is being used anew, and reports of its last use may still be on their way. */
+  private void setAsideEarlierUse(Key id) {
+    Charge earlier = anywhere(id, 0);
+    if (earlier != null) {
+      charges.put(earlierKey(id), new Charge(earlier.units(), earlier.site(), site.nowSecond()));
+    }
+  }
+
+  /** The key of the use of this ID to which the payment that is being received belongs. */
+  Key useRepeatedBy(int payer, Key id) {
+    Charge first = charges.get(id);
+    return first != null && clocks.arrivalLongPrecedes(payer, first) ? earlierKey(id) : id;
+  }
+
+  private static Key earlierKey(Key id) {
+    return new Key(id.high() + 1, id.low());
   }
 
   /**
@@ -216,8 +237,18 @@ final class RequestIds {
 
   void rememberAnywhere(Key id, long units, int chargedAt, long lapsedSecond) {
     Charge first = charges.get(id);
-    Key key = first == null || first.second() < lapsedSecond ? id : laterKey(id);
-    charges.put(key, new Charge(units, chargedAt, site.nowSecond()));
+    boolean anew =
+        first == null
+            || first.second() < lapsedSecond
+            || (first.site() == chargedAt && laterCharge(id, first) == null);
+    if (anew && first != null) {
+      setAsideEarlierUse(id);
+    }
+    if (first != null && voided(id, chargedAt) != null) {
+      // That was a payment of an earlier use, though a backlog may bring both in one second.
+      charges.put(payerKey(id, chargedAt), new Charge(1, site.self, site.nowSecond()));
+    }
+    charges.put(anew ? id : laterKey(id), new Charge(units, chargedAt, site.nowSecond()));
   }
 
   /** Keeps the ID's records for another period, if a payment that is on its way repeats them. */
@@ -225,6 +256,7 @@ final class RequestIds {
     if (anywhere(id, lapsedSecond) != null) {
       Charge first = requireNonNull(charges.get(id));
       Charge later = laterCharge(id, first);
+      clocks.recording(first.site(), false);
       charges.put(id, new Charge(first.units(), first.site(), site.nowSecond()));
       if (later != null) {
         charges.put(laterKey(id), new Charge(later.units(), later.site(), site.nowSecond()));
@@ -235,7 +267,7 @@ final class RequestIds {
   /** The site's payment for the ID, if that is known to be {@linkplain Payments void}. */
   @Nullable Charge voided(Key id, int payer) {
     Charge payment = charges.get(payerKey(id, payer));
-    return payment == null || lapsed(payment) ? null : payment;
+    return payment == null || payment.site() != payer || lapsed(payment) ? null : payment;
   }
 
   void rememberVoided(Message.Voided payment) {

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 /**
  * Own IDs are retried at any site throughout their retention period, and used again long after it.
  * Meanwhile sites are cut off or switched off for days, lanes stall, disks fill and wall clocks
- * jump. Each use of an ID must cost exactly once.
+ * jump. Each use of an ID must cost once. Only one may cost nothing that began less than a period
+ * after the last was reported, or in a game in which sites go off.
  */
 class ExpiringIdsInAnyOrderTest {
   private static final int STEWARD = 0;
@@ -39,6 +40,7 @@ class ExpiringIdsInAnyOrderTest {
     int reportedHour = Integer.MAX_VALUE;
 
     boolean isFollowed;
+    boolean followsInDoubt;
 
     Use(RequestId id, long units, int firstHour) {
       this.id = id;
@@ -53,6 +55,7 @@ class ExpiringIdsInAnyOrderTest {
     private final boolean sitesGoOff;
     private final List<Use> uses = new ArrayList<>();
     private int hour;
+    private long mayPassForRetries;
     private boolean stewardIsFull;
 
     Game(SplittableRandom random) {
@@ -69,7 +72,7 @@ class ExpiringIdsInAnyOrderTest {
       settle();
 
       long cost = uses.stream().mapToLong(use -> use.units).sum();
-      assertThat(BOUGHT - sites.heldEverywhere(ACME)).isEqualTo(cost);
+      assertThat(BOUGHT - sites.heldEverywhere(ACME)).isBetween(cost - mayPassForRetries, cost);
     }
 
     private void act(int site) {
@@ -81,7 +84,7 @@ class ExpiringIdsInAnyOrderTest {
         case 4 -> sites.wallMillis += random.nextLong(-100, 100) * HOUR;
         case 5 -> interrupt(site);
         case 6, 7, 8, 9, 10, 11, 12, 13 -> passHours(1 + random.nextInt(8));
-        case 14, 15 -> begin(site, Sites.own("job" + uses.size()));
+        case 14, 15 -> begin(site, new Use(Sites.own("job" + uses.size()), anyUnits(), hour));
         case 16, 17, 18, 19, 20, 21, 22, 23, 24, 25 -> repeat(site);
         default -> deliver(site, random.nextInt(sites.count()));
       }
@@ -131,9 +134,13 @@ class ExpiringIdsInAnyOrderTest {
       uses.forEach(use -> use.reportedHour = Math.min(use.reportedHour, hour));
     }
 
-    private void begin(int site, RequestId id) {
-      uses.add(new Use(id, 1L + random.nextInt(1_000), hour));
-      send(site, uses.getLast());
+    private long anyUnits() {
+      return 1L + random.nextInt(1_000);
+    }
+
+    private void begin(int site, Use use) {
+      uses.add(use);
+      send(site, use);
     }
 
     private void repeat(int site) {
@@ -144,9 +151,13 @@ class ExpiringIdsInAnyOrderTest {
       if (hour - use.firstHour <= 24) {
         use.reportedHour = Integer.MAX_VALUE;
         send(site, use);
-      } else if (!sitesGoOff && !use.isFollowed && hour - 28 > use.reportedHour) {
+      } else if (!use.isFollowed && hour - use.firstHour > 24 + 28) {
         use.isFollowed = true;
-        begin(site, use.id);
+        boolean surelyNew = !sitesGoOff && !use.followsInDoubt && hour - 28 > use.reportedHour;
+        var next = new Use(use.id, surelyNew ? anyUnits() : use.units, hour);
+        next.followsInDoubt = !surelyNew;
+        mayPassForRetries += surelyNew ? 0 : next.units;
+        begin(site, next);
       }
     }
 
