@@ -59,6 +59,9 @@ final class Holdings {
   /** A steward tells its heir of its own spending only in lots of this many requests. */
   private static final long TALLY_REQUESTS = 16;
 
+  /** Whether the account may be near the most that it can buy: see {@link Headroom}. */
+  private static final int LARGE = 10;
+
   final Table table = new Table();
 
   private final Site site;
@@ -91,6 +94,14 @@ final class Holdings {
 
   long mintedTotal(Key account) {
     return table.findOrBlank(account).get(MINTED_TOTAL);
+  }
+
+  boolean isLarge(Key account) {
+    return table.findOrBlank(account).get(LARGE) != 0;
+  }
+
+  void markLarge(Key account) {
+    open(account).set(LARGE, 1);
   }
 
   void introduce(Key account) {

@@ -16,6 +16,8 @@ import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Holding;
+import dev.escrow.core.Message.Intent;
+import dev.escrow.core.Message.Intents;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Listed;
 import dev.escrow.core.Message.Offer;
@@ -33,6 +35,7 @@ import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Room;
 import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Taken;
@@ -73,6 +76,7 @@ public final class Ledger {
   private final Suspensions suspensions;
   private final Census census;
   private final Previews previews;
+  private final Headroom headroom;
   private final long[] departedBySite = new long[Topology.MAX_SITES];
   private Objections objections = Objections.NONE;
   private long entries;
@@ -103,6 +107,7 @@ public final class Ledger {
     losses = new Losses(site, holdings, steward, claims, estates, names);
     census = new Census(site, holdings, steward, estates, losses, names, redemptionIds);
     previews = new Previews(site);
+    headroom = new Headroom(site, purchaseIds, holdings, steward, purchases);
   }
 
   private Holdings holdings() {
@@ -241,6 +246,7 @@ public final class Ledger {
     redemptions.viewChanged();
     purchases.viewChanged();
     reads.viewChanged();
+    headroom.viewChanged();
   }
 
   private Answer fence(Request.Fence order) {
@@ -307,7 +313,7 @@ public final class Ledger {
     boolean ours = request.decidedBy(site.topology, site.self) == site.self;
     switch (request) {
       case Request.Redeem redeem when ours -> redemptions.redeem(ticket, redeem, disksFull);
-      case Request.Purchase purchase when ours -> purchases.purchase(ticket, purchase, disksFull);
+      case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);
       case Request.Credit credit when ours -> site.answer(ticket, losses.credit(credit));
       case Request.Fence fence -> site.answer(ticket, fence(fence));
       case Request.Reconcile order when ours -> site.answer(ticket, suspensions.reconcile(order));
@@ -387,6 +393,9 @@ public final class Ledger {
       case Polled m -> reads.onPolled(from, m);
       case Ping _ -> site.send(from, new Pong());
       case Trace _ -> {}
+      case Intent m -> headroom.onIntent(from, m);
+      case Intents m -> headroom.onIntents(from, m);
+      case Room m -> headroom.onRoom(m);
       case Clock m -> {
         site.clocks.onClock(from, m);
         previews.onClock(from, m);
@@ -436,7 +445,7 @@ public final class Ledger {
   /** Whether this write got that ticket, and has yet to be answered. */
   public boolean isParked(long ticket, Request request) {
     return request instanceof Request.Purchase purchase
-        ? purchases.isParked(ticket, purchase)
+        ? purchases.isParked(ticket, purchase) || headroom.isParked(ticket, purchase)
         : redemptions.isParked(ticket, request);
   }
 
@@ -570,6 +579,7 @@ public final class Ledger {
     site.listings.save(out);
     site.clocks.save(out);
     previews.save(out);
+    headroom.save(out);
     census.save(out);
     estates.save(out);
     suspensions.save(out);
@@ -622,6 +632,7 @@ public final class Ledger {
     site.listings.load(in);
     site.clocks.load(in);
     previews.load(in);
+    headroom.load(in);
     census.load(in);
     estates.load(in);
     suspensions.load(in);

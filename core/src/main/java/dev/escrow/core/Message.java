@@ -74,6 +74,9 @@ sealed interface Message {
 
   record Pong() implements Message {}
 
+  /** The reply to that seller's {@link Intent}: what the holder's waiting purchases may add. */
+  record Intents(Key account, int seller, long ticket, long units) implements About {}
+
   /** A payment of this ID and date waits in the bulk lane: see {@link Previews}. */
   record Preview(Key id, Dated date) implements Leisurely {}
 
@@ -179,6 +182,9 @@ sealed interface Message {
 
   record Heard(Key id) implements Message {}
 
+  /** Passes on a holder's {@link Intents}, with all that the account has purchased. */
+  record Room(long ticket, int holder, long purchased, long intended) implements Message {}
+
   /** Asks for a {@link Report} on behalf of a read. A lookup's poll names the ID. */
   record Poll(Key account, long ticket, @Nullable Key id) implements About {
     Poll(long ticket, Request read) {
@@ -201,6 +207,9 @@ sealed interface Message {
   record Ping() implements Message {}
 
   // From one holder to another.
+
+  /** The sender means to sell to an account that may be nearly full: see {@link Headroom}. */
+  record Intent(Key account, long ticket) implements About {}
 
   /** Says nothing, but is remembered: see {@link Site#leaveTrace}. */
   record Trace() implements Leisurely {}

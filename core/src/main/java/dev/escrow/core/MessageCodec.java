@@ -17,6 +17,8 @@ import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Holding;
+import dev.escrow.core.Message.Intent;
+import dev.escrow.core.Message.Intents;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Listed;
 import dev.escrow.core.Message.Offer;
@@ -34,6 +36,7 @@ import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Room;
 import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Taken;
@@ -64,8 +67,8 @@ final class MessageCodec {
   /** Kinds are few, so the rare messages that only a census needs share one. */
   private static final int CENSUS = 28;
 
-  /** So do those about time. */
-  private static final int TIME = 31;
+  /** So do those about time, and those about an account that is nearly full. */
+  private static final int RARE = 31;
 
   private static final int NONE_UNNAMED = 0;
   private static final int ALL_UNNAMED = 1;
@@ -172,19 +175,28 @@ final class MessageCodec {
       case Listed m -> out.tag(CENSUS).tag(6).count(m.sites());
       case Trace _ -> out.tag(29);
       case Clock m ->
-          out.tag(TIME)
+          out.tag(RARE)
               .tag(0)
               .count(m.millis())
               .count(m.steadySinceMillis())
               .signed(m.wallMillis())
               .count(m.retentionSeconds())
               .flag(m.wantsPreview());
-      case Dated m -> m.encode(out.tag(TIME).tag(1));
+      case Dated m -> m.encode(out.tag(RARE).tag(1));
       case Message.Preview m -> {
-        m.id().encode(out.tag(TIME).tag(2));
+        m.id().encode(out.tag(RARE).tag(2));
         m.date().encode(out);
       }
-      case Previewed m -> out.tag(TIME).tag(3).count(m.millis());
+      case Intent m -> begin(RARE, m).tag(4).count(m.ticket());
+      case Intents m -> begin(RARE, m).tag(5).count(m.seller()).count(m.ticket()).count(m.units());
+      case Room m ->
+          out.tag(RARE)
+              .tag(6)
+              .count(m.ticket())
+              .count(m.holder())
+              .count(m.purchased())
+              .count(m.intended());
+      case Previewed m -> out.tag(RARE).tag(3).count(m.millis());
     }
   }
 
@@ -367,7 +379,7 @@ final class MessageCodec {
       case 27 -> Bequest.decode(named(account), in);
       case CENSUS -> decodeCensus(account, in);
       case 29 -> new Trace();
-      case TIME -> decodeTime(in);
+      case RARE -> decodeRare(account, in);
       default -> throw new MalformedException("unknown kind of message");
     };
   }
@@ -394,13 +406,16 @@ final class MessageCodec {
     };
   }
 
-  private static Message decodeTime(Decoder in) {
+  private static Message decodeRare(@Nullable Key account, Decoder in) {
     return switch (in.tag()) {
       case 0 -> new Clock(in.count(), in.count(), in.signed(), in.count(), in.flag());
       case 1 -> Dated.decode(in);
       case 2 -> new Message.Preview(Key.decode(in), Dated.decode(in));
       case 3 -> new Previewed(in.count());
-      default -> throw new MalformedException("unknown kind of message about time");
+      case 4 -> new Intent(named(account), in.count());
+      case 5 -> new Intents(named(account), in.below(Topology.MAX_SITES), in.count(), in.count());
+      case 6 -> new Room(in.count(), in.below(Topology.MAX_SITES), in.count(), in.count());
+      default -> throw new MalformedException("unknown kind of rare message");
     };
   }
 

@@ -1,0 +1,166 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Message.Intent;
+import dev.escrow.core.Message.Intents;
+import dev.escrow.core.Message.Room;
+import dev.escrow.core.Request.Purchase;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Keeps an account's purchases at all sites together within {@link Units#MAX}.
+ *
+ * <p>Each site may sell a small share of that unasked, which no real account exhausts. Beyond it, a
+ * purchase waits until every site has answered its {@link Intent}, and from then on all of the
+ * account's purchases do. The answers go by way of the steward, behind their senders' sales, so
+ * they bring the whole total. A partitioned site must decide alone, by what it has sold itself.
+ */
+final class Headroom {
+  private static final long FREE_SHARE = Units.MAX / (2 * Topology.MAX_SITES);
+  private static final int SHARED_WAITING = 256;
+  private static final int MAX_WAITING = 1_024;
+
+  private static final class Waiting {
+    final Purchase request;
+    final boolean disksFull;
+    int awaitedSites;
+    long purchased;
+
+    /** What the other purchases that were waiting may add. */
+    long intended;
+
+    Waiting(Purchase request, boolean disksFull, int awaitedSites) {
+      this.request = request;
+      this.disksFull = disksFull;
+      this.awaitedSites = awaitedSites;
+    }
+  }
+
+  private final Site site;
+  private final RequestIds ids;
+  private final Holdings holdings;
+  private final Steward steward;
+  private final Purchases purchases;
+  private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
+  private final Quota quota = new Quota(SHARED_WAITING);
+
+  Headroom(Site site, RequestIds ids, Holdings holdings, Steward steward, Purchases purchases) {
+    this.site = site;
+    this.ids = ids;
+    this.holdings = holdings;
+    this.steward = steward;
+    this.purchases = purchases;
+  }
+
+  void purchase(long ticket, Purchase request, boolean disksFull) {
+    Key account = request.account();
+    long soFar = request.id().minted() ? holdings.mintedTotal(account) : steward.purchased(account);
+    boolean large = holdings.isLarge(account);
+    if ((!large && soFar + request.units() <= FREE_SHARE)
+        || soFar + request.units() > Units.MAX
+        || ids.settled(request.id(), request.units()) != null) {
+      purchases.purchase(ticket, request, disksFull);
+    } else if (waiting.values().stream().anyMatch(w -> w.request.id().equals(request.id()))) {
+      site.answer(ticket, No.UNDECIDED);
+    } else if (site.partitioned()) {
+      site.sendToAll(large ? 0 : site.topology.roster().members(), new Intent(account, ticket));
+      purchases.purchase(ticket, request, disksFull);
+    } else if (waiting.size() >= MAX_WAITING || !quota.hasRoomFor(account)) {
+      site.answer(ticket, No.OVERLOADED);
+    } else {
+      int members = site.topology.roster().members();
+      hold(ticket, new Waiting(request, disksFull, members));
+      site.sendToAll(members, new Intent(account, ticket));
+    }
+  }
+
+  private void hold(long ticket, Waiting purchase) {
+    waiting.put(ticket, purchase);
+    quota.take(purchase.request.account());
+  }
+
+  private void release(long ticket, Waiting purchase) {
+    waiting.remove(ticket);
+    quota.release(purchase.request.account());
+  }
+
+  void onIntent(int seller, Intent intent) {
+    Key account = intent.account();
+    holdings.markLarge(account);
+    long units = 0;
+    for (var other : waiting.entrySet()) {
+      boolean same = seller == site.self && other.getKey() == intent.ticket();
+      if (!same && other.getValue().request.account().equals(account)) {
+        units = Units.addWants(units, other.getValue().request.units());
+      }
+    }
+    site.send(
+        site.topology.stewardOf(account), new Intents(account, seller, intent.ticket(), units));
+  }
+
+  void onIntents(int holder, Intents news) {
+    long purchased = steward.purchased(news.account());
+    site.send(news.seller(), new Room(news.ticket(), holder, purchased, news.units()));
+  }
+
+  void onRoom(Room room) {
+    Waiting purchase = waiting.get(room.ticket());
+    if (purchase == null) {
+      return;
+    }
+    purchase.purchased = Math.max(purchase.purchased, room.purchased());
+    purchase.intended = Units.addWants(purchase.intended, room.intended());
+    purchase.awaitedSites &= ~(1 << room.holder());
+    if (purchase.awaitedSites != 0) {
+      return;
+    }
+    release(room.ticket(), purchase);
+    long spare = Units.MAX - purchase.purchased - purchase.request.units();
+    if (spare >= purchase.intended) {
+      purchases.purchase(room.ticket(), purchase.request, purchase.disksFull);
+    } else {
+      site.answer(room.ticket(), spare < 0 ? No.ACCOUNT_FULL : No.UNDECIDED);
+    }
+  }
+
+  /** In a partition the answers may never come, and a retry is decided without them. */
+  void viewChanged() {
+    if (site.partitioned()) {
+      for (var entry : List.copyOf(waiting.entrySet())) {
+        site.answer(entry.getKey(), No.UNDECIDED);
+        release(entry.getKey(), entry.getValue());
+      }
+    }
+  }
+
+  boolean isParked(long ticket, Purchase request) {
+    Waiting purchase = waiting.get(ticket);
+    return purchase != null && purchase.request.id().equals(request.id());
+  }
+
+  void save(Encoder out) {
+    out.all(
+        waiting.entrySet(),
+        entry -> {
+          Waiting purchase = entry.getValue();
+          purchase.request.encode(out.count(entry.getKey()));
+          out.flag(purchase.disksFull).count(purchase.awaitedSites);
+          out.count(purchase.purchased).count(purchase.intended);
+        });
+  }
+
+  void load(Decoder in) {
+    in.repeat(
+        () -> {
+          long ticket = in.count();
+          var purchase = new Waiting((Purchase) Request.decode(in), in.flag(), (int) in.count());
+          purchase.purchased = in.count();
+          purchase.intended = in.count();
+          hold(ticket, purchase);
+        });
+  }
+}

@@ -1,0 +1,82 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Sites.Pending;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** No account buys more than a JSON reader can count exactly, at whichever sites it buys. */
+class MostUnitsTest {
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+  private static final int WEST = 2;
+  private static final Key ACME = Sites.key("acme");
+
+  private static Request.Purchase order(Sites sites, String name, int site, long units) {
+    RequestId id = site == STEWARD ? own(name) : sites.minted(name, site);
+    return new Request.Purchase(ACME, "acme", id, units, site);
+  }
+
+  @Test
+  void aFullAccountBuysNothingMoreAtAnySite() {
+    var sites = new Sites(3, 50, new EvenSplit());
+    sites.settle(STEWARD, order(sites, "first", STEWARD, Units.MAX - 1));
+    Request last = order(sites, "last", WEST, 1);
+
+    assertThat(sites.settle(EAST, order(sites, "two", EAST, 2))).isEqualTo(No.ACCOUNT_FULL);
+    assertThat(sites.settle(WEST, last)).isEqualTo(new Answer.Yes(1, WEST, false));
+    assertThat(sites.settle(WEST, last)).isEqualTo(new Answer.Yes(1, WEST, true));
+    assertThat(sites.settle(EAST, order(sites, "one", EAST, 1))).isEqualTo(No.ACCOUNT_FULL);
+  }
+
+  @Test
+  void purchasesThatRaceStayWithinTheMostAndAreRefusedOnlyBeyondIt() {
+    for (int seed = 0; seed < 2_000; seed++) {
+      var random = new SplittableRandom(seed);
+      var sites = new Sites(3, 50, new EvenSplit());
+      List<Long> units = new ArrayList<>();
+      List<Pending> answers = new ArrayList<>();
+      for (int step = 0; step < 300; step++) {
+        int site = random.nextInt(3);
+        int dice = random.nextInt(30);
+        if (dice == 0) {
+          units.add(Units.MAX >> random.nextInt(9));
+          answers.add(sites.send(site, order(sites, "order" + step, site, units.getLast())));
+        } else if (dice == 1) {
+          sites.reload(site);
+        } else {
+          sites.deliver(site, random.nextInt(3), Lane.URGENT);
+        }
+      }
+      sites.runUntilQuiet();
+
+      long bought = sites.heldEverywhere(ACME);
+      assertThat(bought).as("seed %d", seed).isLessThanOrEqualTo(Units.MAX);
+      for (int i = 0; i < answers.size(); i++) {
+        assertThat(answers.get(i).answer).as("seed %d", seed).isNotNull();
+        if (answers.get(i).answer == No.ACCOUNT_FULL) {
+          assertThat(bought + units.get(i)).as("seed %d", seed).isGreaterThan(Units.MAX);
+        }
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each site must decide the purchase that names it, and cannot know of the other",
+      withExceptions = AssertionError.class)
+  void purchasesOnBothSidesOfACutStayWithinTheMost() {
+    var sites = new Sites(3, 50, new EvenSplit());
+    sites.cutOff(1 << EAST | 1 << WEST);
+    sites.send(EAST, order(sites, "east", EAST, Units.MAX));
+    sites.send(WEST, order(sites, "west", WEST, Units.MAX));
+
+    assertThat(sites.heldEverywhere(ACME)).isLessThanOrEqualTo(Units.MAX);
+  }
+}
