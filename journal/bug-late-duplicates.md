@@ -32,3 +32,6 @@ On real processes, `check/spot duplicate_across_a_long_cut` now holds.
 
 **What remains.** A record bears the time of its report, and the ID's period runs from then, as the guarantees say. So if the first use was reported late, a new use within a period of that report still counts as a retry,
 and costs nothing (`LateDuplicatesTest.anIdCountsAgainThoughBoth…`, which is expected to fail). So may one whose dates are in doubt, because a leader changed during a cut of over a period. A cure needs each record's own date in the store. It is not built.
+
+If a steward is lost and fenced only after an ID's period, a duplicate that it never heard of stays paid twice and unlisted, since the census compares only what the holders still remember
+(`LateDuplicatesTest.aDuplicateIsListedThough…`, also expected to fail). A cure would have every site keep its IDs while a steward is out of reach, and recount a backlog of any age. It is not built either.
