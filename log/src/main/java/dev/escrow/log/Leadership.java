@@ -137,6 +137,10 @@ final class Leadership {
     return followers.backedWithin(BACKED_TICKS);
   }
 
+  List<Integer> followersInTouch() {
+    return followers.members(followers::heardLately);
+  }
+
   int majorityOverdueTicks() {
     int ticks = 0;
     // The answers to the latest heartbeat may still be on their way.

@@ -255,6 +255,16 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public List<Integer> members() {
+    return replica.members().nodes();
+  }
+
+  @Override
+  public List<Integer> followersInTouch() {
+    return leadership == null ? List.of() : leadership.followersInTouch();
+  }
+
+  @Override
   public int highestMember() {
     return replica.members().and(replica.committedMembers()).nodes().getLast();
   }

@@ -91,6 +91,12 @@ public interface ReplicatedLog {
     SUSPENDED
   }
 
+  /** The members by this node's log, in order. */
+  List<Integer> members();
+
+  /** The other members that have answered lately, or none unless this node leads. */
+  List<Integer> followersInTouch();
+
   /** The highest number of a member in this node's log, committed or not. */
   int highestMember();
 

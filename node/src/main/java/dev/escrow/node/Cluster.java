@@ -17,8 +17,6 @@ public record Cluster(
     Topology topology, String secret, List<Integer> listedCounts, List<List<Integer>> members) {
   public static final int MAX_NODES_PER_SITE = 64;
 
-  private static final int SPOKESMEN = 5;
-
   /** A cluster from which no node has been retired. */
   public static Cluster of(Topology topology, String secret, List<Integer> nodeCounts) {
     return new Cluster(
@@ -44,18 +42,9 @@ public record Cluster(
     return members.stream().map(List::size).toList();
   }
 
-  /** The nodes through which a site is reached while its leader is unknown. */
+  /** The nodes of a site to which every node keeps a connection. */
   public List<Integer> gateways(int site) {
-    return first(Network.GATEWAYS, site);
-  }
-
-  /** The nodes that speak for a site while it has no leader. */
-  List<Integer> spokesmen(int site) {
-    return first(SPOKESMEN, site);
-  }
-
-  private List<Integer> first(int count, int site) {
     List<Integer> nodes = members.get(site);
-    return nodes.subList(0, Math.min(nodes.size(), count));
+    return nodes.subList(0, Math.min(nodes.size(), Network.GATEWAYS));
   }
 }

@@ -5,12 +5,15 @@ import dev.escrow.core.bytes.Encoder;
 import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
- * Who leads another site, what its clocks say, and so where to send what is meant for it. When that
- * is in doubt, packets also go to the site's other nodes, which pass them on.
+ * Who leads another site, what its clocks say, and so where to send what is meant for it.
+ *
+ * <p>Every packet goes straight there. While the site does not hear this one, copies also try other
+ * {@link Path paths}, through any follower at either end. Each leader says by which path it hears
+ * the other, and gets a copy of everything by that path until the straight one works again.
  */
 final class FarLeader {
   /** Long enough to open a connection to a new leader on the far side of the world. */
@@ -19,12 +22,17 @@ final class FarLeader {
   /** Each node that is tried costs both ends a handshake, which is worth many packets. */
   private static final long SCOUT_NANOS = Millis.toNanos(1_000);
 
+  /** Datagrams have this long to find a path before followers open connections to look for one. */
+  private static final long DATAGRAMS_FIRST_NANOS = Millis.toNanos(2_000);
+
   /** A packet whose trip is this much quicker than the last one's may have overtaken others. */
   private static final long OVERTAKING_NANOS = Millis.toNanos(20);
 
   static final long MAX_CLOCK_ERROR_MINUTES = 61;
 
   private final Network network;
+  private final Couriers couriers;
+  private final Supplier<List<Integer>> followers;
   private final int site;
   private Cluster cluster;
   private long reign = -1;
@@ -43,17 +51,41 @@ final class FarLeader {
   /** The count in its latest datagram, or 0 if a gap after it would show no loss. */
   private long datagrams;
 
-  /** When its latest datagram came straight to this node. */
+  /** The path by which it hears this node. */
+  private Path pathOut = Path.STRAIGHT;
+
+  private Path pathIn = Path.STRAIGHT;
+
+  /** When its latest packet came by that path. */
+  private long pathInNanos;
+
+  /** When its latest datagram came by that path. */
   private long datagramNanos;
+
+  /** When its latest datagram came by any path. */
+  private long anyDatagramNanos;
+
+  /** A path for connections that is being tried, and since when. */
+  private Path scouted = Path.STRAIGHT;
+
+  private long scoutedNanos;
+
+  /** When the site was last known to hear this node. */
+  private long heardNanos;
 
   private long clockAheadNanos;
   private long wallAheadMinutes;
-  private final long[] probes = new long[Channel.values().length];
+  private long probes;
   private long beacons;
 
-  FarLeader(Network network, Cluster cluster, int site, long nowNanos) {
-    introducedNanos = nowNanos;
-    datagramNanos = nowNanos;
+  /**
+   * @param followers those of this node that are in touch with it
+   */
+  FarLeader(Network network, Couriers couriers, Supplier<List<Integer>> followers, Cluster cluster, int site, long nowNanos) {
+    introducedNanos = pathInNanos = datagramNanos = anyDatagramNanos = heardNanos = nowNanos;
+    scoutedNanos = nowNanos - SCOUT_NANOS;
+    this.couriers = couriers;
+    this.followers = followers;
     this.network = network;
     this.cluster = cluster;
     this.site = site;
@@ -110,20 +142,37 @@ final class FarLeader {
     if (packet.clockNanos() - nowNanos - clockAheadNanos > OVERTAKING_NANOS) {
       datagrams = 0;
     }
+    pathOut = packet.pathIn();
     clockNanos = packet.clockNanos();
     clockAheadNanos = packet.clockNanos() - nowNanos;
     wallAheadMinutes = packet.wallMinutes() - wallMinutes;
   }
 
-  /** A connection carries both directions, so one that brings a packet can take the next back. */
-  void heardFirstHand(int from, Packet.Envelope.Kind kind, long nowNanos) {
-    met |= from == node && kind == Packet.Envelope.Kind.DIRECT;
-    datagramNanos = kind == Packet.Envelope.Kind.EXPRESS ? nowNanos : datagramNanos;
+  /** A path is kept until it falls silent or the straight one works. Datagrams choose it. */
+  void heardBy(Path path, boolean inDatagram, long nowNanos) {
+    // A connection carries both directions, so one that brings a packet can take the next back.
+    met |= !inDatagram && path.equals(Path.STRAIGHT);
+    if (inDatagram) {
+      anyDatagramNanos = nowNanos;
+    } else if (nowNanos - anyDatagramNanos < Reachability.SILENT_AFTER_NANOS) {
+      return;
+    }
+    if (path.equals(Path.STRAIGHT)
+        || path.equals(pathIn)
+        || nowNanos - pathInNanos >= Reachability.SILENT_AFTER_NANOS) {
+      pathIn = path;
+      pathInNanos = nowNanos;
+      datagramNanos = inDatagram ? nowNanos : datagramNanos;
+    }
+  }
+
+  Path pathIn() {
+    return pathIn;
   }
 
   /**
    * Whether its datagrams have long failed to reach this node. Beacons cannot show that, since they
-   * also come by way of this site's followers.
+   * also come by paths that carry nothing else.
    */
   boolean missesDatagrams(long nowNanos) {
     return !wasNewAt(nowNanos) && nowNanos - datagramNanos >= INTRODUCTION_NANOS;
@@ -160,37 +209,65 @@ final class FarLeader {
     return node;
   }
 
-  void send(Channel channel, byte[] packet, boolean siteIsUp, long nowNanos) {
+  /**
+   * @param heard whether the site is up, and hears this one without a third site's help
+   */
+  void send(Channel channel, byte[] packet, boolean heard, long nowNanos) {
     network.send(new NodeId(site, node), channel, packet);
+    heardNanos = heard ? nowNanos : heardNanos;
+    sendAside(pathOut, channel, packet);
     List<Integer> gateways = cluster.gateways(site);
     boolean needsNoIntroduction = isKnown() && (channel.isDatagram() || gateways.contains(node));
-    if (!met && wasNewAt(nowNanos) && !needsNoIntroduction) {
-      gateways.forEach(gateway -> sendToOther(gateway, channel, packet));
-    } else if (!siteIsUp || !isKnown()) {
-      // Both sites may have changed leaders, and the gateways may all be down.
-      List<Integer> nodes = new ArrayList<>(gateways);
-      nodes.add(inTurn(cluster.members().get(site), Math.floorDiv(nowNanos, SCOUT_NANOS)));
-      sendToOther(inTurn(nodes, ++probes[channel.ordinal()]), channel, packet);
+    boolean introduces = !met && wasNewAt(nowNanos) && !needsNoIntroduction;
+    if (introduces) {
+      gateways.forEach(gateway -> sendAside(new Path(Path.LEADER, gateway), channel, packet));
     }
+    // Either site may have changed its leader, and any node may be down or have lost its route.
+    if ((!heard || !isKnown()) && channel.isDatagram()) {
+      sendAside(new Path(anyExit(), couriers.anyEntrance(site)), channel, packet);
+    } else if ((!heard || !isKnown()) && !introduces) {
+      sendAside(nextPathOfConnections(gateways, nowNanos), channel, packet);
+    }
+  }
+
+  /** This node has connections to the gateways, but those may all be down. */
+  private Path nextPathOfConnections(List<Integer> gateways, long nowNanos) {
+    if (nowNanos - scoutedNanos >= SCOUT_NANOS) {
+      scoutedNanos = nowNanos;
+      int exit = nowNanos - heardNanos >= DATAGRAMS_FIRST_NANOS ? anyExit() : Path.LEADER;
+      scouted = new Path(exit, couriers.anyEntrance(site));
+    }
+    int turn = Math.floorMod(++probes, gateways.size() + 1);
+    return turn < gateways.size() ? new Path(Path.LEADER, gateways.get(turn)) : scouted;
   }
 
   /**
    * The site's other nodes take turns, so that the site still hears this one if its leader dies.
+   *
+   * @param inDoubt whether this node's own route there may have failed
    */
-  void sendBeaconToFollower(byte[] beacon) {
-    network.send(new NodeId(site, otherInTurn(++beacons)), Channel.BEACON, beacon);
+  void sendBeaconToFollower(byte[] beacon, boolean inDoubt) {
+    var to = new NodeId(site, otherInTurn(++beacons));
+    couriers.send(inDoubt ? anyExit() : Path.LEADER, to, Channel.BEACON, beacon);
   }
 
-  private void sendToOther(int other, Channel channel, byte[] packet) {
-    if (other != node) {
-      network.send(new NodeId(site, other), channel, packet);
+  private void sendAside(Path path, Channel channel, byte[] packet) {
+    int entrance = path.entrance() == Path.LEADER ? node : path.entrance();
+    if (entrance != node || couriers.isAnother(path.exit())) {
+      couriers.send(path.exit(), new NodeId(site, entrance), channel, packet);
     }
   }
 
+  private int anyExit() {
+    return couriers.anyExit(followers.get());
+  }
+
   private int otherInTurn(long turn) {
-    List<Integer> nodes = turn % 2 == 0 ? cluster.gateways(site) : cluster.members().get(site);
-    int other = inTurn(nodes, turn / 2);
-    return other == node && isKnown() ? inTurn(nodes, turn / 2 + 1) : other;
+    List<Integer> gateways = cluster.gateways(site);
+    int other = turn % 2 == 0 ? inTurn(gateways, turn / 2) : couriers.anyEntrance(site);
+    return other == node && isKnown()
+        ? inTurn(gateways, gateways.indexOf(node) + 1)
+        : other;
   }
 
   private static int inTurn(List<Integer> nodes, long turn) {

@@ -102,6 +102,7 @@ final class Leader {
       Attempts attempts,
       RecentCharges recent,
       Lookout lookout,
+      Couriers couriers,
       boolean afterAbsence) {
     this.host = host;
     this.log = log;
@@ -129,6 +130,8 @@ final class Leader {
             () -> departed,
             inbox,
             lookout,
+            couriers,
+            log::followersInTouch,
             afterAbsence ? allSilent() : ledger.view(),
             attempts,
             this::enqueue);
@@ -223,13 +226,13 @@ final class Leader {
     }
   }
 
-  void receive(NodeId from, Packet.Envelope envelope, Decoder packet) {
+  void receive(NodeId from, NodeId origin, Packet.Envelope envelope, Decoder packet) {
     noticeStall();
     switch (envelope.kind()) {
       case FENCED -> challenges.receiveFenced(envelope.from());
       case CHALLENGE -> challenges.receiveChallenge(envelope.from(), packet);
       case RESPONSE -> challenges.receiveResponse(envelope.from(), packet);
-      default -> links.receive(from, envelope, packet);
+      default -> links.receive(from, origin, envelope, packet);
     }
     drafts.lookAhead();
     if (inbox.pressing() || challenges.needAnEntry()) {

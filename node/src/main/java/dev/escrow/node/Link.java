@@ -22,6 +22,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The packets between this leader and one other site's: heartbeats, both lanes of the stream each
@@ -57,8 +58,9 @@ final class Link {
   private static final long AVOID_DATAGRAMS_NANOS = Millis.toNanos(60_000);
 
   /**
-   * Heartbeats also go on the connection while a round trip takes this long. If UDP were blocked,
-   * moving them there would take a round trip, and so long a silence would pass for a cut.
+   * While a round trip takes this long, heartbeats also go on the connection, and beacons by other
+   * paths. If UDP were blocked or a leader lost its route, moving them would take a round trip, and
+   * so long a silence would pass for a cut.
    */
   private static final long SLOW_ECHO_NANOS = Millis.toNanos(500);
 
@@ -90,6 +92,8 @@ final class Link {
       Attempts attempts,
       Consumer<Attempt> toLedger,
       IntFunction<Link> linkTo,
+      Couriers couriers,
+      Supplier<List<Integer>> followers,
       Authenticator authenticator,
       Encoder out) {}
 
@@ -139,7 +143,7 @@ final class Link {
     this.site = site;
     long now = home.host.loop().nanos();
     reachability = home.reachability;
-    leader = new FarLeader(home.host.network(), cluster, site, now);
+    leader = new FarLeader(home.host.network(), home.couriers, home.followers, cluster, site, now);
     pacer = new Pacer(home.host.loop(), this::send);
     lanes =
         Lane.ALL.stream()
@@ -247,11 +251,12 @@ final class Link {
     if (news || owesReceipt || heartbeatIsDue(nowNanos) || hasFullPacket(nowNanos)) {
       send(nowNanos);
     }
-    long pauseNanos = reach == Reach.UP ? FOLLOWERS_BEACON_NANOS : Pacer.HEARTBEAT_NANOS;
+    boolean inDoubt = reach != Reach.UP || echoIsSlow(nowNanos);
+    long pauseNanos = inDoubt ? Pacer.HEARTBEAT_NANOS : FOLLOWERS_BEACON_NANOS;
     if (home.reign.isBacked() && nowNanos - followersBeaconNanos >= pauseNanos) {
       followersBeaconNanos = nowNanos;
-      int informed = isTroubled(nowNanos) ? Beacon.NOBODY : leader.node();
-      leader.sendBeaconToFollower(beacon(informed, nowNanos));
+      int informed = inDoubt || isTroubled(nowNanos) ? Beacon.NOBODY : leader.node();
+      leader.sendBeaconToFollower(beacon(informed, nowNanos), inDoubt);
     }
   }
 
@@ -272,6 +277,10 @@ final class Link {
     int idBytes = nowNanos - idsDueNanos >= 0 ? bulk.waitingBytes(DATAGRAM_LOAD_BYTES) : 0;
     return reach != Reach.CUT
         && urgent.waitingBytes(DATAGRAM_LOAD_BYTES) + idBytes > DATAGRAM_LOAD_BYTES;
+  }
+
+  private boolean echoIsSlow(long nowNanos) {
+    return reachability.of(site).echoAgeNanos(nowNanos) >= SLOW_ECHO_NANOS;
   }
 
   private boolean isTroubled(long nowNanos) {
@@ -309,7 +318,7 @@ final class Link {
     boolean needed =
         relayed
             || unconfirmedNanos >= Reachability.SILENT_AFTER_NANOS
-            || reachability.of(site).echoAgeNanos(nowNanos) >= SLOW_ECHO_NANOS;
+            || echoIsSlow(nowNanos);
     if (nowNanos - connectionNanos >= (needed ? Pacer.HEARTBEAT_NANOS : KEEP_ALIVE_NANOS)) {
       send(Envelope.Kind.DIRECT, Load.NONE, nowNanos);
     }
@@ -373,6 +382,7 @@ final class Link {
             leader.connectionLagMillis(),
             inDatagram ? datagrams + load.weight() : 0,
             leader.missesDatagrams(nowNanos),
+            leader.pathIn(),
             wallMinutes(),
             home.reign.owns(reachability.hearing()),
             reachability.calmMillis(nowNanos),
@@ -390,7 +400,7 @@ final class Link {
     } else if (!inDatagram) {
       connectionNanos = nowNanos;
       transmit(kind, bytes, nowNanos);
-    } else if (bytes.length <= Network.MAX_DATAGRAM_BYTES) {
+    } else if (bytes.length <= Network.MAX_DATAGRAM_BYTES - Parcel.WRAPPING_BYTES) {
       datagrams = packet.datagrams();
       beaconNanos = nowNanos;
       transmit(kind, bytes, nowNanos);
@@ -401,7 +411,8 @@ final class Link {
 
   void transmit(Envelope.Kind kind, byte[] packet, long nowNanos) {
     Channel channel = kind == Envelope.Kind.EXPRESS ? Channel.EXPRESS : Channel.SITES;
-    leader.send(channel, packet, reach == Reach.UP, nowNanos);
+    boolean heard = reach == Reach.UP && Reachability.has(reachability.hearing().heardBy(), site);
+    leader.send(channel, packet, heard, nowNanos);
   }
 
   private long wallMinutes() {

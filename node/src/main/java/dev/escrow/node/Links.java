@@ -21,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * A leader's {@link Link} to each other site, and what it knows of them all together.
@@ -53,6 +54,8 @@ final class Links {
       LongSupplier departed,
       Inbox inbox,
       Lookout lookout,
+      Couriers couriers,
+      Supplier<List<Integer>> followers,
       View inherited,
       Attempts attempts,
       Consumer<Attempt> toLedger) {
@@ -79,6 +82,8 @@ final class Links {
             attempts,
             toLedger,
             links::get,
+            couriers,
+            followers,
             new Authenticator(host),
             new Encoder());
     for (int site = 0; site < topology.size(); site++) {
@@ -186,7 +191,10 @@ final class Links {
     return alarms;
   }
 
-  void receive(NodeId from, Envelope envelope, Decoder in) {
+  /**
+   * @param origin the node that sent it to this site, which may not be the one that passed it on
+   */
+  void receive(NodeId from, NodeId origin, Envelope envelope, Decoder in) {
     long now = host.loop().nanos();
     Link link = links.get(envelope.from());
     if (envelope.kind() == Envelope.Kind.ALIVE || envelope.kind() == Envelope.Kind.LEADERLESS) {
@@ -198,14 +206,17 @@ final class Links {
     }
     Packet packet = Packet.decode(in);
     if (packet.reign() >= link.leader.reign()) {
+      int exit = origin.number() == packet.leader() ? Path.LEADER : origin.number();
+      boolean firstHand = from.site() == link.site;
+      boolean passedOn = from.site() == self || (firstHand && exit != Path.LEADER);
       // Old copies prove nothing, such as those that a node passes on when it wakes from a pause.
-      if (link.leader.lagNanos(packet) < 0 || from.site() != self) {
+      if (link.leader.lagNanos(packet) < 0 || !passedOn) {
         reachability.of(link.site).heardBy(envelope.kind(), now);
       }
-      boolean firstHand = from.site() == link.site;
-      link.receive(packet, envelope.kind(), firstHand, now);
-      if (firstHand) {
-        link.leader.heardFirstHand(from.number(), envelope.kind(), now);
+      link.receive(packet, envelope.kind(), firstHand && !passedOn, now);
+      if (origin.site() == link.site && packet.leader() == link.leader.node()) {
+        var path = new Path(exit, firstHand ? Path.LEADER : from.number());
+        link.leader.heardBy(path, envelope.kind() == Envelope.Kind.EXPRESS, now);
       }
       if (link.reach() != Reach.UP) {
         // The log must learn that the link is up no later than it gets the link's frames.
@@ -232,7 +243,7 @@ final class Links {
       links
           .get(site)
           .leader
-          .send(Channel.SITES, packet, /* siteIsUp= */ false, host.loop().nanos());
+          .send(Channel.SITES, packet, /* heard= */ false, host.loop().nanos());
     }
   }
 

@@ -77,6 +77,7 @@ public final class Node {
   private final Attempts attempts;
   private final Forwarding forwarding;
   private final Lookout lookout;
+  private final Couriers couriers;
   private final Spokesman spokesman;
   private final Interregnum interregnum;
   private final Ticker ticker;
@@ -121,7 +122,8 @@ public final class Node {
     attempts = new Attempts(loop, this::admit);
     forwarding = new Forwarding(host, log, attempts, this::admit, this::leader);
     lookout = new Lookout(cluster.topology(), site, loop.random(), loop.nanos());
-    spokesman = new Spokesman(host, lookout);
+    couriers = new Couriers(host, this::cluster, other -> ledger().departedFrom(other));
+    spokesman = new Spokesman(host, lookout, couriers, log::members);
     interregnum = new Interregnum(loop);
     clockAlarm = new Alarm(loop);
     ticker = new Ticker(loop, counters, this::tick);
@@ -658,7 +660,7 @@ public final class Node {
     private Leader takeLead(@Nullable Briefing briefing) {
       boolean afterAbsence = loop.nanos() - ledNanos >= Reachability.AWAY_NANOS;
       var next =
-          new Leader(host, cluster, log, ledger, store, attempts, recent, lookout, afterAbsence);
+          new Leader(host, cluster, log, ledger, store, attempts, recent, lookout, couriers, afterAbsence);
       try {
         if (briefing != null) {
           next.takeBriefing(briefing);

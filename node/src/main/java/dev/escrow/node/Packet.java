@@ -22,6 +22,7 @@ import java.util.List;
  * @param datagrams how many it has sent to the receiver, with any that has a load counted twice. So
  *     a gap of two is more than the loss of one heartbeat, which holds nothing up.
  * @param missesDatagrams see {@link FarLeader#missesDatagrams}
+ * @param pathIn the path by which the receiver's packets have lately reached the sender
  * @param wallMinutes its wall clock, only for raising an alarm
  * @param calmMillis see {@link Reachability#calmMillis}
  * @param lanes how far it has got with each {@link Lane}
@@ -36,6 +37,7 @@ record Packet(
     int connectionLagMillis,
     long datagrams,
     boolean missesDatagrams,
+    Path pathIn,
     long wallMinutes,
     Hearing hearing,
     int calmMillis,
@@ -135,7 +137,9 @@ record Packet(
       EXPRESS,
       /** From a site that has stopped, to one that objects to it: see {@link Challenges}. */
       CHALLENGE,
-      RESPONSE
+      RESPONSE,
+      /** Between two nodes of one site: see {@link Parcel}. */
+      PARCEL
     }
 
     Encoder encode(Encoder out) {
@@ -156,8 +160,8 @@ record Packet(
         .count(echo)
         .count(connectionLagMillis)
         .count(datagrams)
-        .flag(missesDatagrams)
-        .signed(wallMinutes);
+        .flag(missesDatagrams);
+    pathIn.encode(out).signed(wallMinutes);
     hearing.encode(out);
     out.count(calmMillis);
     lanes.forEach(
@@ -180,6 +184,7 @@ record Packet(
         in.below(ECHO_MILLIS),
         in.count(),
         in.flag(),
+        Path.decode(in),
         in.signed(),
         Hearing.decode(in),
         in.below(Reachability.LONGEST_CALM_MILLIS + 1),

@@ -10,19 +10,28 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Speaks for a site that is between leaders, so that the others do not take an election for a cut.
  *
  * <p>A site without a majority is cut off, and the others must notice that as soon as any cut. So
- * the first few nodes ask who else has lost the leader, and speak only for a majority. An answer is
- * as old as its question, since either may have waited out a pause or a cut.
+ * the log's first few members ask who else has lost the leader, and speak only for a majority. An
+ * answer is as old as its question, since either may have waited out a pause or a cut. If none of
+ * those asks, the other members do so in turn.
  *
  * <p>A leader that is merely busy is doubted too, so all this must cost the other leaders no more
  * than its heartbeats did, or they are doubted next. So one spokesman soon speaks for all, at the
  * pace of heartbeats, and through one gateway at a time.
  */
 final class Spokesman {
+  private static final int FIRST_FEW = 5;
+
+  /** Any other member waits this long for an earlier one to ask, and a step more for each. */
+  private static final long STAND_IN_NANOS = Millis.toNanos(80);
+
+  private static final long STAND_IN_STEP_NANOS = Millis.toNanos(5);
+
   private static final long ASK_EVERY_NANOS = Millis.toNanos(40);
 
   /** A spokesman leaves it to another for this long after that one's last question. */
@@ -41,20 +50,35 @@ final class Spokesman {
   private final Host host;
   private final int site;
   private final Lookout lookout;
+  private final Couriers couriers;
+  private final Supplier<List<Integer>> members;
   private final Map<Integer, Long> presentNanos = new HashMap<>();
   private long remindedNanos;
   private long spokeNanos;
   private long deferredNanos;
+
+  /** When an earlier member last asked. */
+  private long precededNanos;
+
   private int turn;
 
-  Spokesman(Host host, Lookout lookout) {
+  Spokesman(Host host, Lookout lookout, Couriers couriers, Supplier<List<Integer>> members) {
     this.host = host;
+    this.couriers = couriers;
+    this.members = members;
     remindedNanos = host.loop().nanos();
     spokeNanos = remindedNanos - Pacer.FAST_HEARTBEAT_NANOS;
     deferredNanos = remindedNanos - DEFER_NANOS;
+    precededNanos = deferredNanos;
     turn = host.self().number();
     this.lookout = lookout;
     site = host.self().site();
+  }
+
+  /** The members that are the first to speak. */
+  List<Integer> firstFew() {
+    List<Integer> all = members.get();
+    return all.subList(0, Math.min(all.size(), FIRST_FEW));
   }
 
   /**
@@ -62,7 +86,9 @@ final class Spokesman {
    * on, since the first are gateways too.
    */
   void answer(int spokesman, long askedNanos, boolean speaks) {
-    if (speaks && spokesman > host.self().number()) {
+    if (spokesman < host.self().number()) {
+      precededNanos = host.loop().nanos();
+    } else if (speaks && firstFew().contains(spokesman)) {
       deferredNanos = host.loop().nanos();
     }
     send(site, List.of(spokesman), envelope(Envelope.Kind.ALIVE, site).word(askedNanos).take());
@@ -79,12 +105,14 @@ final class Spokesman {
   void keepVigil(Cluster cluster, long leaderlessNanos) {
     int self = host.self().number();
     long now = host.loop().nanos();
-    if (!cluster.spokesmen(site).contains(self)
+    List<Integer> members = this.members.get();
+    int rank = members.indexOf(self);
+    long unaskedNanos = Math.min(leaderlessNanos, now - precededNanos);
+    if ((rank >= FIRST_FEW && unaskedNanos < STAND_IN_NANOS + rank * STAND_IN_STEP_NANOS)
         || leaderlessNanos >= LONGEST_ELECTION_NANOS
         || now - deferredNanos < DEFER_NANOS) {
       return;
     }
-    List<Integer> members = cluster.members().get(site);
     if (ageNanos(self) >= ASK_EVERY_NANOS) {
       heardAnswer(self, now);
       boolean speaks = majorityAgeNanos(members) < 2 * ASK_EVERY_NANOS;
@@ -123,9 +151,21 @@ final class Spokesman {
       for (NodeId to : nextGateways(cluster)) {
         tell(to, Envelope.Kind.ALIVE);
         byte[] beacon = lookout.beaconFor(to.site(), Beacon.NOBODY, doubtNanos, now).encode();
-        host.network().send(to, Channel.BEACON, beacon);
+        if (turn % 2 == 0) {
+          host.network().send(to, Channel.BEACON, beacon);
+        } else {
+          // The gateways may be down, or this node may have lost its route.
+          var entrance = new NodeId(to.site(), couriers.anyEntrance(to.site()));
+          couriers.send(couriers.anyExit(othersPresent()), entrance, Channel.BEACON, beacon);
+        }
       }
     }
+  }
+
+  private List<Integer> othersPresent() {
+    return members.get().stream()
+        .filter(node -> node != host.self().number() && ageNanos(node) < GOOD_FOR_NANOS)
+        .toList();
   }
 
   /** One of each other site. They take turns, so that any one that is up is enough. */

@@ -110,7 +110,7 @@ final class Switchboard {
     // The first news of a heal must outlive the leader, or a spokesman would report the cut anew.
     if (log.leaderSilenceNanos() >= Node.LEADER_DOUBTED_NANOS
         || node.ledger().view().of(from.site()) == Reach.CUT) {
-      for (int other : node.cluster().spokesmen(site)) {
+      for (int other : spokesman.firstFew()) {
         if (other != host.self().number()) {
           host.network().send(new NodeId(site, other), Channel.BEACON, bytes);
         }
@@ -120,13 +120,41 @@ final class Switchboard {
 
   private void receiveDatagram(NodeId from, byte[] packet) {
     Decoder in = new Decoder(packet);
-    if (Envelope.decode(in, node.cluster().topology().size()).kind() == Envelope.Kind.EXPRESS) {
+    Envelope envelope = Envelope.decode(in, node.cluster().topology().size());
+    if (envelope.kind() == Envelope.Kind.EXPRESS) {
       receiveBeacon(from, in.blob());
       receivePacket(from, packet);
+    } else if (envelope.kind() == Envelope.Kind.PARCEL) {
+      receiveParcel(from, envelope, Parcel.decode(in));
+    }
+  }
+
+  private void receiveParcel(NodeId from, Envelope envelope, Parcel parcel) {
+    if (from.site() != site || (envelope.from() == site) == (envelope.to() == site)) {
+      throw new MalformedException("a parcel that is not on its way into or out of this site");
+    }
+    if (envelope.to() == site) {
+      receivePacket(from, new NodeId(envelope.from(), parcel.farNode()), parcel.message());
+    } else if (!ticker.justResumed()) {
+      var to = new NodeId(envelope.to(), parcel.farNode());
+      host.network().send(to, parcel.channel(), parcel.message());
     }
   }
 
   private void receivePacket(NodeId from, byte[] packet) {
+    Decoder in = new Decoder(packet);
+    Envelope envelope = Envelope.decode(in, node.cluster().topology().size());
+    if (envelope.kind() == Envelope.Kind.PARCEL) {
+      receiveParcel(from, envelope, Parcel.decode(in));
+    } else {
+      receivePacket(from, from, packet);
+    }
+  }
+
+  /**
+   * @param origin the node that sent it to this site, if that is known
+   */
+  private void receivePacket(NodeId from, NodeId origin, byte[] packet) {
     Decoder in = new Decoder(packet);
     Envelope envelope = Envelope.decode(in, node.cluster().topology().size());
     if (envelope.from() == site && from.site() == site) {
@@ -154,7 +182,7 @@ final class Switchboard {
     } else if (leader == null) {
       passToLeader(from, Channel.SITES, packet);
     } else if (envelope.to() == site) {
-      leader.receive(from, envelope, in);
+      leader.receive(from, origin, envelope, in);
     } else if (envelope.kind() == Envelope.Kind.RELAYED) {
       leader.links().relay(envelope, packet);
     }
@@ -183,7 +211,12 @@ final class Switchboard {
     if (to == ReplicatedLog.NOBODY || (to == host.self().number() && !node.leads())) {
       interregnum.hold(() -> passToLeader(from, channel, message));
     } else if (!node.leads() && (from.site() != site || to == log.successor())) {
-      host.network().send(new NodeId(site, to), channel, message);
+      boolean tellsOrigin = channel == Channel.SITES && from.site() != site;
+      byte[] passed =
+          tellsOrigin
+              ? new Parcel(from.number(), channel, message).encode(from.site(), site)
+              : message;
+      host.network().send(new NodeId(site, to), channel, passed);
     } else if (node.leads() && channel == Channel.SITES) {
       guarded(from, () -> receivePacket(from, message));
     }
