@@ -21,7 +21,7 @@ record Beacon(int from, int informed, long clockMillis, int doubtMillis, List<Re
   static final int OLDEST_MILLIS = 10_000;
 
   /** With more, a beacon would not fit in a datagram. */
-  static final int MAX_GAPS = 150;
+  static final int MAX_GAPS = 125;
 
   /**
    * What one site had heard of all the others. Those that it does not name were on time.
@@ -43,14 +43,15 @@ record Beacon(int from, int informed, long clockMillis, int doubtMillis, List<Re
    * @param silentMillis since the site's last beacon had come
    * @param lagMillis how much longer than usual that one took
    * @param misaddressed whether it may still have been sending to a leader that had gone
+   * @param connectedMillis for how much longer a packet on a connection shows that the link works
    */
-  record Gap(int site, int silentMillis, int lagMillis, boolean misaddressed) {
+  record Gap(int site, int silentMillis, int lagMillis, boolean misaddressed, int connectedMillis) {
     void encode(Encoder out) {
-      out.count(site).count(silentMillis).count(lagMillis).flag(misaddressed);
+      out.count(site).count(silentMillis).count(lagMillis).flag(misaddressed).count(connectedMillis);
     }
 
     static Gap decode(Decoder in) {
-      return new Gap(anySite(in), age(in), age(in), in.flag());
+      return new Gap(anySite(in), age(in), age(in), in.flag(), age(in));
     }
   }
 

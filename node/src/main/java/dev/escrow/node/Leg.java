@@ -31,6 +31,7 @@ final class Leg {
   private long sentNanos;
   private long arrivedNanos;
   private long addressedNanos;
+  private long connectedNanos;
 
   Leg(Witness end, long usualNanos, long neverNanos) {
     this.end = end;
@@ -38,6 +39,7 @@ final class Leg {
     sentNanos = neverNanos - usualNanos;
     arrivedNanos = neverNanos;
     addressedNanos = neverNanos;
+    connectedNanos = neverNanos;
   }
 
   /** A site's nodes each see only some beacons, so the latest that any has told of stands. */
@@ -53,6 +55,15 @@ final class Leg {
 
   boolean isMisaddressed(long nowNanos) {
     return end.lookedNanos(nowNanos) - addressedNanos < 0;
+  }
+
+  /** Until then it counts as working without beacons: see {@link Lookout#sawPacket}. */
+  void connectedUntil(long nanos) {
+    connectedNanos = later(connectedNanos, nanos);
+  }
+
+  long connectedForNanos(long nowNanos) {
+    return connectedNanos - end.lookedNanos(nowNanos);
   }
 
   long sentNanos() {
@@ -79,6 +90,9 @@ final class Leg {
 
   /** How long before that moment it was last known to be broken, if ever. */
   long sinceBrokenNanos(long momentNanos, long nowNanos) {
+    if (connectedForNanos(nowNanos) > 0) {
+      return Long.MAX_VALUE;
+    }
     long longestNanos = BROKEN_AFTER_NANOS + (isMisaddressed(nowNanos) ? MISADDRESSED_NANOS : 0);
     // What was sent after the last beacon, and until then, would have arrived.
     long untilNanos = earlier(momentNanos, sentNanos + silenceNanos(nowNanos) - longestNanos);

@@ -7,6 +7,7 @@ import dev.escrow.core.Topology;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Beacon.Gap;
 import dev.escrow.node.Beacon.Report;
+import dev.escrow.node.Packet.Envelope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -59,7 +60,11 @@ final class Lookout {
     /** How much longer than usual its beacons take. */
     long lagNanos;
 
+    /** When its latest datagram came, with a beacon or without. */
+    long datagramNanos;
+
     Site(long neverNanos) {
+      datagramNanos = neverNanos;
       madeNanos = neverNanos;
       cameNanos = neverNanos;
     }
@@ -125,6 +130,14 @@ final class Lookout {
     return waysIn.get(site).anyWorks(nowNanos) && waysOut.get(site).anyWorks(nowNanos);
   }
 
+  /** Whether beacons get to the site by way of that third, and not straight. */
+  boolean reachesOnlyThrough(int via, int site, long nowNanos) {
+    return legs[self][site].isOverdue(nowNanos)
+        && !legs[self][via].isOverdue(nowNanos)
+        && !legs[via][site].isOverdue(nowNanos)
+        && connects(site, nowNanos);
+  }
+
   /** How much longer than usual the site's beacons now take. */
   long lagNanos(int site) {
     return sites[site].lagNanos;
@@ -184,6 +197,24 @@ final class Lookout {
   }
 
   /**
+   * If a connection brings a packet after the site's datagrams have stopped, UDP may just have been
+   * blocked. Then for a while missing beacons prove nothing, here or at any site that is told.
+   */
+  void sawPacket(int site, Envelope.Kind kind, long nowNanos) {
+    if (site >= sites.length) {
+      return;
+    }
+    Leg leg = legs[site][self];
+    if (kind == Envelope.Kind.EXPRESS) {
+      sites[site].datagramNanos = nowNanos;
+    } else if ((kind == Envelope.Kind.DIRECT || kind == Envelope.Kind.ALIVE)
+        && nowNanos - sites[site].datagramNanos >= SILENT_AFTER_NANOS
+        && leg.isOverdue(nowNanos)) {
+      leg.connectedUntil(nowNanos + Leg.BROKEN_AFTER_NANOS);
+    }
+  }
+
+  /**
    * A packet came straight from the site, and echoed one of this node's. So the site knows who
    * leads here. The trip also bounds its lag, which would otherwise follow the clocks' drift, and
    * miss a change that came with a change of leader.
@@ -212,6 +243,9 @@ final class Lookout {
         long arrivedNanos = madeNanos - Millis.toNanos(gap.silentMillis());
         legs[gap.site()][by].crossed(arrivedNanos, Millis.toNanos(gap.lagMillis()));
         legs[gap.site()][by].misaddressedUntil(madeNanos + (gap.misaddressed() ? 1 : 0));
+        if (gap.connectedMillis() > 0) {
+          legs[gap.site()][by].connectedUntil(madeNanos + Millis.toNanos(gap.connectedMillis()));
+        }
       }
     }
     for (int from = 0; from < sites.length; from++) {
@@ -249,8 +283,7 @@ final class Lookout {
       Leg leg = legs[from][by];
       long silenceNanos = Math.min(leg.silenceNanos(nowNanos), longestNanos);
       if (from != by && silenceNanos + leg.lagNanos() > ON_TIME_NANOS) {
-        boolean misaddressed = leg.isMisaddressed(nowNanos);
-        gaps.add(new Gap(from, millis(silenceNanos), millis(leg.lagNanos()), misaddressed));
+        gaps.add(new Gap(from, millis(silenceNanos), millis(leg.lagNanos()), leg.isMisaddressed(nowNanos), millis(leg.connectedForNanos(nowNanos))));
       }
     }
     Leg.Witness witness = witness(by);

@@ -79,11 +79,6 @@ final class PeerLiveness {
   /** When the latest packet was sent that it is known to have got. */
   private long echoedNanos;
 
-  private long datagramNanos;
-
-  /** When its connection last brought a packet although its datagrams had stopped. */
-  private long connectionAloneNanos;
-
   /** When it was last up, or there was last a reason for it not to be. */
   private long stalledNanos;
 
@@ -109,8 +104,6 @@ final class PeerLiveness {
     this.site = site;
     this.rttNanos = rttNanos;
     brokeNanos = heardNanos = heardDirectNanos = echoedNanos = nowNanos - LONG_AGO_NANOS;
-    datagramNanos = nowNanos;
-    connectionAloneNanos = nowNanos - LONG_AGO_NANOS;
     if (site != self && inherited.up(site)) {
       // It is taken to stay up, and by the same route, until it has had time to find this leader.
       boolean direct = !lookout.hearsOnlyByDetour(site);
@@ -134,13 +127,6 @@ final class PeerLiveness {
 
   void heardBy(Envelope.Kind kind, long nowNanos) {
     heard(kind != Envelope.Kind.RELAYED, nowNanos);
-    if (kind == Envelope.Kind.EXPRESS) {
-      datagramNanos = nowNanos;
-    } else if ((kind == Envelope.Kind.DIRECT || kind == Envelope.Kind.ALIVE)
-        && nowNanos - datagramNanos >= SILENT_AFTER_NANOS
-        && !lookout.hears(site, nowNanos)) {
-      connectionAloneNanos = nowNanos;
-    }
   }
 
   boolean isHeard(long nowNanos) {
@@ -222,9 +208,6 @@ final class PeerLiveness {
 
   /** An overworked node loses beacons, and yet gets a packet there and back now and then. */
   private boolean hasProof(long nowNanos) {
-    if (!isLost() && nowNanos - connectionAloneNanos < Leg.BROKEN_AFTER_NANOS) {
-      return false; // UDP may just have been blocked, and then missing beacons prove nothing.
-    }
     boolean waited = isLost() || nowNanos - provenNanos >= UNDATED_NANOS;
     long byNanos = waited ? nowNanos : nowNanos - DECLARE_AFTER_NANOS;
     return nowNanos - graceEndNanos >= 0 && lookout.wasCut(site, echoedNanos, byNanos, nowNanos);
@@ -283,8 +266,7 @@ final class PeerLiveness {
             echoedNanos,
             stalledNanos,
             provenNanos,
-            graceEndNanos,
-            connectionAloneNanos)
+            graceEndNanos)
         .forEach(nanos -> out.signed(nanos - nowNanos));
     says.encode(out).flag(hadReports).flag(isLost());
     lostNanos.ifPresent(nanos -> out.signed(nanos - nowNanos));
@@ -297,7 +279,6 @@ final class PeerLiveness {
     stalledNanos = briefing.time();
     provenNanos = briefing.time();
     graceEndNanos = briefing.time();
-    connectionAloneNanos = briefing.time();
     says = Hearing.decode(briefing.in());
     hadReports = briefing.in().flag();
     lostNanos = briefing.in().flag() ? OptionalLong.of(briefing.time()) : OptionalLong.empty();

@@ -5,6 +5,7 @@ import dev.escrow.core.View;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Packet.Hearing;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
@@ -31,6 +32,7 @@ final class Reachability {
   private Hearing hearing = Hearing.NONE;
   private View view = View.CONNECTED;
   private int doubted;
+  private long updatedNanos;
 
   /** When a link to this site was last known to be broken. */
   private long brokeNanos;
@@ -83,6 +85,7 @@ final class Reachability {
   }
 
   void update(long nowNanos) {
+    updatedNanos = nowNanos;
     int direct = sitesWhere(peer -> peer.isHeardDirectly(nowNanos));
     int anyhow = sitesWhere(peer -> peer.isHeard(nowNanos));
     hearing =
@@ -147,13 +150,21 @@ final class Reachability {
 
   /** The nearest site that can pass packets on to this one, if it does not hear them directly. */
   int relayTo(int site) {
-    int best = NO_RELAY;
     if (has(hearing.heardBy(), site)) {
-      return best;
+      return NO_RELAY;
     }
+    int said =
+        nearest(site, via -> has(hearing.heardBy(), via) && has(peers[via].says.heardBy(), site));
+    // With two one-way cuts, the word that one relay works may need the other. Beacons need none.
+    return said != NO_RELAY
+        ? said
+        : nearest(site, via -> via != self && via != site && lookout.reachesOnlyThrough(via, site, updatedNanos));
+  }
+
+  private int nearest(int site, IntPredicate works) {
+    int best = NO_RELAY;
     for (int relay = 0; relay < peers.length; relay++) {
-      if (has(hearing.heardBy(), relay)
-          && has(peers[relay].says.heardBy(), site)
+      if (works.test(relay)
           && (best == NO_RELAY || rttNanos(relay, site) < rttNanos(best, site))) {
         best = relay;
       }

@@ -179,7 +179,12 @@ final class Switchboard {
       } else if (!passedOn) {
         spokesman.sayFenced(from);
       }
-    } else if (leader == null) {
+      return;
+    }
+    if (origin.site() != site && !ticker.justResumed()) {
+      lookout.sawPacket(origin.site(), envelope.kind(), host.loop().nanos());
+    }
+    if (leader == null) {
       passToLeader(from, Channel.SITES, packet);
     } else if (envelope.to() == site) {
       leader.receive(from, origin, envelope, in);
