@@ -28,6 +28,9 @@ final class FarLeader {
   /** A packet whose trip is this much quicker than the last one's may have overtaken others. */
   private static final long OVERTAKING_NANOS = Millis.toNanos(20);
 
+  /** A leader that has been replaced has lost its majority, and knows it, in far less time. */
+  private static final long OUTLIVED_NANOS = Millis.toNanos(2_000);
+
   static final long MAX_CLOCK_ERROR_MINUTES = 61;
 
   private final Network network;
@@ -119,6 +122,21 @@ final class FarLeader {
   /** Whether, at that time, the connection to it may not have been open yet. */
   boolean wasNewAt(long nanos) {
     return nanos - introducedNanos < INTRODUCTION_NANOS;
+  }
+
+  /**
+   * A site whose disks were changed may lead in a term that it has used before, on another clock.
+   * Then its packets pass for old ones. But no old one comes from a leader that has its majority
+   * and has heard this one since the newer fell silent.
+   *
+   * @param echoedNanos when the packet that this one echoes was sent
+   */
+  void forgetIfOutlivedBy(Packet packet, int self, long echoedNanos) {
+    if ((packet.reign() < reign || lagNanos(packet) > 0)
+        && Reachability.has(packet.hearing().anyhow(), self)
+        && echoedNanos - (clockNanos - clockAheadNanos) >= OUTLIVED_NANOS) {
+      reign = packet.reign() - 1;
+    }
   }
 
   /** How long before the site's latest packet this one left. */

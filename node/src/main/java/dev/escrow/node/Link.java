@@ -467,7 +467,7 @@ final class Link {
     }
   }
 
-  private OptionalLong echoedNanos(Packet packet, long nowNanos) {
+  OptionalLong echoedNanos(Packet packet, long nowNanos) {
     return packet.receiversReign() == home.reign.number()
         ? OptionalLong.of(nowNanos - packet.echoAgeNanos(nowNanos + home.reign.aheadNanos()))
         : OptionalLong.empty();

@@ -205,6 +205,8 @@ final class Links {
       var _ = in.blob(); // The node that got the datagram has read its beacon.
     }
     Packet packet = Packet.decode(in);
+    link.echoedNanos(packet, now)
+        .ifPresent(nanos -> link.leader.forgetIfOutlivedBy(packet, self, nanos));
     if (packet.reign() >= link.leader.reign()) {
       int exit = origin.number() == packet.leader() ? Path.LEADER : origin.number();
       boolean firstHand = from.site() == link.site;
