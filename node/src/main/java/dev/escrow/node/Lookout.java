@@ -35,6 +35,9 @@ final class Lookout {
   /** Two beacons whose trips seem to differ by more were timed by different nodes. */
   private static final long SAME_CLOCK_NANOS = Millis.toNanos(2_000);
 
+  /** Two clocks drift apart by less than this, so a lag that builds up no faster is not real. */
+  private static final long DRIFT_ONE_IN = 1_000;
+
   private static final Leg.Witness HERE =
       new Leg.Witness() {
         @Override
@@ -57,6 +60,9 @@ final class Lookout {
     /** From its clock to this node's, in its latest beacon. */
     long transitNanos;
 
+    /** When that beacon came. */
+    long beaconNanos;
+
     /** How much longer than usual its beacons take. */
     long lagNanos;
 
@@ -65,6 +71,7 @@ final class Lookout {
 
     Site(long neverNanos) {
       datagramNanos = neverNanos;
+      beaconNanos = neverNanos;
       madeNanos = neverNanos;
       cameNanos = neverNanos;
     }
@@ -181,6 +188,10 @@ final class Lookout {
     long transitNanos = nowNanos - Millis.toNanos(beacon.clockMillis());
     long slowerNanos = transitNanos - sender.transitNanos;
     sender.transitNanos = transitNanos;
+    if (sender.lagNanos < ON_TIME_NANOS) {
+      slowerNanos -= (nowNanos - sender.beaconNanos) / DRIFT_ONE_IN;
+    }
+    sender.beaconNanos = nowNanos;
     if (Math.abs(slowerNanos) < SAME_CLOCK_NANOS) {
       sender.lagNanos = Math.clamp(sender.lagNanos + slowerNanos, 0, SAME_CLOCK_NANOS);
     }
