@@ -21,6 +21,8 @@ public interface Network {
 
   long PULSE_NANOS = 50_000_000;
 
+  long BUSY_BEACON_NANOS = 200_000_000;
+
   /** Never blocks: what cannot be sent soon is dropped. The array must not change afterwards. */
   void send(NodeId to, Channel channel, byte[] message);
 
@@ -32,6 +34,12 @@ public interface Network {
    * empty message on {@link Channel#PULSE}, and goes on doing so at that pace.
    */
   void pulseWhileBusy(List<NodeId> nodes);
+
+  /**
+   * The same for nodes of other sites: whenever the loop has not repeated this call for {@link
+   * #BUSY_BEACON_NANOS}, they get this message on {@link Channel#BEACON} at that pace.
+   */
+  void beaconWhileBusy(List<NodeId> nodes, byte[] message);
 
   /**
    * A key that only this node and that one have, or null if that node is unknown or its certificate

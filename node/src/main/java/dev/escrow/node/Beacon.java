@@ -43,7 +43,7 @@ record Beacon(int from, int informed, long clockMillis, int doubtMillis, List<Re
    * @param silentMillis since the site's last beacon had come
    * @param lagMillis how much longer than usual that one took
    * @param misaddressed whether it may still have been sending to a leader that had gone
-   * @param connectedMillis for how much longer a packet on a connection shows that the link works
+   * @param connectedMillis for how much longer a connection or a busy node shows that the link works
    */
   record Gap(int site, int silentMillis, int lagMillis, boolean misaddressed, int connectedMillis) {
     void encode(Encoder out) {
@@ -53,6 +53,15 @@ record Beacon(int from, int informed, long clockMillis, int doubtMillis, List<Re
     static Gap decode(Decoder in) {
       return new Gap(anySite(in), age(in), age(in), in.flag(), age(in));
     }
+  }
+
+  /** What a node sends while its loop is too busy to: that it is there, and nothing more. */
+  static Beacon ofBusyNode(int site) {
+    return new Beacon(site, NOBODY, 0, 0, List.of());
+  }
+
+  boolean isOfBusyNode() {
+    return reports.isEmpty();
   }
 
   byte[] encode() {

@@ -3,6 +3,8 @@ package dev.escrow.node;
 import dev.escrow.host.Host;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
@@ -29,15 +31,24 @@ final class Couriers {
     random = new SplittableRandom(host.loop().nanos());
   }
 
-  /** Any node that may be a member of the site's log. A retired one is until it has departed. */
   int anyEntrance(int site) {
+    List<Integer> nodes = entrances(site);
+    return nodes.get(random.nextInt(nodes.size()));
+  }
+
+  List<NodeId> someEntrances(int site, int most) {
+    List<Integer> nodes = new ArrayList<>(entrances(site));
+    Collections.shuffle(nodes, random);
+    return nodes.stream().limit(most).map(node -> new NodeId(site, node)).toList();
+  }
+
+  /** Every node that may be a member of the site's log. A retired one is until it has departed. */
+  private List<Integer> entrances(int site) {
     Cluster file = cluster.get();
     long departed = departedFrom.applyAsLong(site);
-    List<Integer> nodes =
-        file.listed(site).stream()
-            .filter(node -> (departed >>> node & 1) == 0 || !file.hasRetired(new NodeId(site, node)))
-            .toList();
-    return nodes.get(random.nextInt(nodes.size()));
+    return file.listed(site).stream()
+        .filter(node -> (departed >>> node & 1) == 0 || !file.hasRetired(new NodeId(site, node)))
+        .toList();
   }
 
   /** This node or any of those others of its site. */

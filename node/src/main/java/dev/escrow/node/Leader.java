@@ -47,6 +47,11 @@ final class Leader {
   /** All of a site's nodes may be as slow, so each leads for this long before it hands over. */
   private static final long LEAST_TERM_NANOS = Millis.toNanos(5_000);
 
+  /** So many long stalls, with no time between them to meet another site, are no accident. */
+  private static final int CHRONIC_STALLS = 3;
+
+  private static final long STALLS_APART_NANOS = Millis.toNanos(1_000);
+
   private record Proposal(Entry entry, Drafts.Draft draft, List<Attempt> attempts) {}
 
   private final Host host;
@@ -87,6 +92,7 @@ final class Leader {
   private long ledgerClockNanos;
   private long runningNanos;
   private long resumedNanos;
+  private int longStallsInARow;
   private boolean proposalScheduled;
   private boolean deposed;
 
@@ -256,6 +262,7 @@ final class Leader {
     replicas.tick(now);
     handOverIfLookupIsSlow(now);
     stale.tick(now);
+    handOverIfStallsRecur(backed, now);
     ticketing.forgetExpired();
     drafts.forgetExpired();
     long idleNanos = now - proposedNanos;
@@ -298,6 +305,19 @@ final class Leader {
     }
   }
 
+  /** Its pulse would keep it in place, although after each it must meet the other sites anew. */
+  private void handOverIfStallsRecur(boolean backed, long nowNanos) {
+    int others = ledger.topology().roster().members() & ~(1 << self);
+    if (others == 0
+        || (backed && (others & ~view().notUp()) != 0)
+        || nowNanos - resumedNanos >= STALLS_APART_NANOS) {
+      longStallsInARow = 0;
+    } else if (longStallsInARow >= CHRONIC_STALLS && !log.followersInTouch().isEmpty()) {
+      longStallsInARow = 0;
+      log.handOver(() -> {});
+    }
+  }
+
   private long noticeStall() {
     long now = loop.nanos();
     long stalledNanos = now - runningNanos;
@@ -307,6 +327,7 @@ final class Leader {
       links.startOver(allSilent(), now);
       sightings.fellSilent();
       mayBeDeserted = true;
+      longStallsInARow++;
     } else if (stalledNanos >= STALL_NANOS) {
       links.reachability().excuse(stalledNanos, now);
     }

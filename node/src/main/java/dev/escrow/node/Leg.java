@@ -57,7 +57,7 @@ final class Leg {
     return end.lookedNanos(nowNanos) - addressedNanos < 0;
   }
 
-  /** Until then it counts as working without beacons: see {@link Lookout#sawPacket}. */
+  /** Something other than a leader's beacon has crossed it, so until then it is not broken. */
   void connectedUntil(long nanos) {
     connectedNanos = later(connectedNanos, nanos);
   }

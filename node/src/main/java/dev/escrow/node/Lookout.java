@@ -185,6 +185,10 @@ final class Lookout {
   void saw(Beacon beacon, long nowNanos) {
     Site sender = sites[beacon.from()];
     Leg leg = legs[beacon.from()][self];
+    if (beacon.isOfBusyNode()) {
+      leg.connectedUntil(nowNanos + Leg.BROKEN_AFTER_NANOS);
+      return;
+    }
     long transitNanos = nowNanos - Millis.toNanos(beacon.clockMillis());
     long slowerNanos = transitNanos - sender.transitNanos;
     sender.transitNanos = transitNanos;

@@ -415,6 +415,7 @@ public final class Node {
     hasServed |= serving();
     hasBeacons |= serving() && beaconsHavePassed();
     forwarding.tick();
+    spokesman.standBy(cluster.topology().size(), serving());
     if (leader != null) {
       leader.tick();
       if (!ledger.stopped()) {

@@ -47,12 +47,22 @@ final class Spokesman {
 
   private static final long REMIND_EVERY_NANOS = Millis.toNanos(2_000);
 
+  private static final long STAND_BY_EVERY_NANOS = Millis.toNanos(50);
+
+  /** How many nodes of each site hear from a busy node, and for how long they stay the same. */
+  private static final int LISTENERS = 3;
+
+  private static final long CHOOSE_EVERY_NANOS = Millis.toNanos(10_000);
+
   private final Host host;
   private final int site;
   private final Lookout lookout;
   private final Couriers couriers;
   private final Supplier<List<Integer>> members;
   private final Map<Integer, Long> presentNanos = new HashMap<>();
+  private final List<NodeId> listeners = new ArrayList<>();
+  private long choseNanos;
+  private long stoodByNanos;
   private long remindedNanos;
   private long spokeNanos;
   private long deferredNanos;
@@ -69,7 +79,7 @@ final class Spokesman {
     remindedNanos = host.loop().nanos();
     spokeNanos = remindedNanos - Pacer.FAST_HEARTBEAT_NANOS;
     deferredNanos = remindedNanos - DEFER_NANOS;
-    precededNanos = deferredNanos;
+    precededNanos = choseNanos = stoodByNanos = deferredNanos;
     turn = host.self().number();
     this.lookout = lookout;
     site = host.self().site();
@@ -124,6 +134,30 @@ final class Spokesman {
     } else if (leaderlessNanos < BRIDGE_NANOS) {
       nextGateways(cluster).forEach(to -> tell(to, Envelope.Kind.LEADERLESS));
     }
+  }
+
+  /**
+   * Runs on each tick. Overload is no cut, so if this node's loop stalls, a few nodes of each other
+   * site are told that it is still there. A node that does not serve could not end a cut.
+   */
+  void standBy(int sites, boolean serving) {
+    long now = host.loop().nanos();
+    if (now - stoodByNanos < STAND_BY_EVERY_NANOS) {
+      return;
+    }
+    stoodByNanos = now;
+    if (!serving) {
+      listeners.clear();
+    } else if (listeners.isEmpty() || now - choseNanos >= CHOOSE_EVERY_NANOS) {
+      choseNanos = now;
+      listeners.clear();
+      for (int other = 0; other < sites; other++) {
+        if (other != site) {
+          listeners.addAll(couriers.someEntrances(other, LISTENERS));
+        }
+      }
+    }
+    host.network().beaconWhileBusy(List.copyOf(listeners), Beacon.ofBusyNode(site).encode());
   }
 
   /** A site that hears this stops, so it is said only by a node whose log holds the fence. */

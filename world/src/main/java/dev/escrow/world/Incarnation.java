@@ -25,8 +25,8 @@ final class Incarnation implements Loop, Network {
   private final Processor processor;
   private final @Nullable Receiver[] receivers = new Receiver[Channel.values().length];
   private final List<Task> frozen = new ArrayList<>();
-  private List<NodeId> pulsed = List.of();
-  private long pulseOrders;
+  private final Pulse pulse = new Pulse(Channel.PULSE, PULSE_NANOS);
+  private final Pulse busyBeacon = new Pulse(Channel.BEACON, BUSY_BEACON_NANOS);
   private boolean paused;
   private boolean ended;
 
@@ -117,8 +117,12 @@ final class Incarnation implements Loop, Network {
 
   @Override
   public void pulseWhileBusy(List<NodeId> nodes) {
-    pulsed = nodes;
-    if (processor.charges()) pulseUnlessRenewed(++pulseOrders);
+    pulse.renew(nodes, new byte[0]);
+  }
+
+  @Override
+  public void beaconWhileBusy(List<NodeId> nodes, byte[] message) {
+    busyBeacon.renew(nodes, message);
   }
 
   @Override
@@ -131,31 +135,55 @@ final class Incarnation implements Loop, Network {
         .array();
   }
 
-  private void pulseUnlessRenewed(long order) {
-    world.schedule(
-        PULSE_NANOS,
-        () -> {
-          if (order == pulseOrders && !ended && !pulsed.isEmpty()) {
-            if (!paused && !processor.isStalled()) pulse();
-            pulseUnlessRenewed(order);
-          }
-        });
-  }
-
-  /** Another thread sends it, so it waits for no task. */
-  private void pulse() {
-    if (ended) return;
-    for (NodeId to : pulsed) {
-      world.wires().send(machine, to, Channel.PULSE, new byte[0], processor.sendDatagram(0));
-    }
-  }
-
   void overwork(long nanos) {
     pause();
-    for (long atNanos = PULSE_NANOS; atNanos < nanos; atNanos += PULSE_NANOS) {
-      world.schedule(atNanos, this::pulse);
-    }
+    pulse.beatFor(nanos);
+    busyBeacon.beatFor(nanos);
     world.schedule(nanos, this::resume);
+  }
+
+  /** What another thread sends for a busy loop, so that it waits for no task. */
+  private final class Pulse {
+    private final Channel channel;
+    private final long everyNanos;
+    private List<NodeId> nodes = List.of();
+    private byte[] message = {};
+    private long orders;
+
+    Pulse(Channel channel, long everyNanos) {
+      this.channel = channel;
+      this.everyNanos = everyNanos;
+    }
+
+    void renew(List<NodeId> nextNodes, byte[] nextMessage) {
+      nodes = nextNodes;
+      message = nextMessage;
+      if (processor.charges()) beatUnlessRenewed(++orders);
+    }
+
+    void beatFor(long nanos) {
+      for (long atNanos = everyNanos; atNanos < nanos; atNanos += everyNanos) {
+        world.schedule(atNanos, this::beat);
+      }
+    }
+
+    private void beatUnlessRenewed(long order) {
+      world.schedule(
+          everyNanos,
+          () -> {
+            if (order == orders && !ended && !nodes.isEmpty()) {
+              if (!paused && !processor.isStalled()) beat();
+              beatUnlessRenewed(order);
+            }
+          });
+    }
+
+    private void beat() {
+      if (ended) return;
+      for (NodeId to : nodes) {
+        world.wires().send(machine, to, channel, message, processor.sendDatagram(message.length));
+      }
+    }
   }
 
   void deliver(

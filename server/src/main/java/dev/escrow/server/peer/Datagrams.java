@@ -31,6 +31,7 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
   private final Receiver receiver;
   private final DatagramChannel socket = Sockets.datagrams();
   private final Pulse pulse;
+  private final Pulse busyBeacon;
   private final AddressBook addresses;
 
   interface Receiver {
@@ -42,7 +43,8 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
     this.loop = loop;
     this.receiver = receiver;
     addresses = new AddressBook(loop, Address::resolve);
-    pulse = new Pulse(seals);
+    pulse = new Pulse(seals, Channel.PULSE, Network.PULSE_NANOS);
+    busyBeacon = new Pulse(seals, Channel.BEACON, Network.BUSY_BEACON_NANOS);
   }
 
   void open(Address own) {
@@ -51,6 +53,7 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
     loop.thread().register(socket);
     socket.bind(own.resolve());
     socket.closeFuture().addListener(_ -> pulse.close());
+    socket.closeFuture().addListener(_ -> busyBeacon.close());
   }
 
   void learn(List<Address> peers) {
@@ -72,6 +75,15 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
   }
 
   void pulseWhileBusy(List<NodeId> peers, Function<NodeId, Address> addressOf) {
+    renew(pulse, peers, addressOf, new byte[0]);
+  }
+
+  void beaconWhileBusy(List<NodeId> peers, Function<NodeId, Address> addressOf, byte[] message) {
+    renew(busyBeacon, peers, addressOf, message);
+  }
+
+  private void renew(
+      Pulse speaker, List<NodeId> peers, Function<NodeId, Address> addressOf, byte[] message) {
     if (socket.isActive()) {
       List<Pulse.Target> targets = new ArrayList<>();
       for (NodeId peer : peers) {
@@ -80,7 +92,7 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
           targets.add(new Pulse.Target(peer, address));
         }
       }
-      pulse.renew(targets);
+      speaker.renew(targets, message);
     }
   }
 

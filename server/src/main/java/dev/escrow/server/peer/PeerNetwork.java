@@ -152,6 +152,12 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
+  public void beaconWhileBusy(List<NodeId> nodes, byte[] message) {
+    datagrams.beaconWhileBusy(
+        nodes.stream().filter(members::contains).toList(), to -> file.member(to).peer(), message);
+  }
+
+  @Override
   public byte @Nullable [] keySharedWith(NodeId peer) {
     PairKeys.Keys pair = keys.with(peer);
     return pair == null ? null : pair.relaying().getEncoded();

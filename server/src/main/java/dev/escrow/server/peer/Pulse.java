@@ -1,6 +1,5 @@
 package dev.escrow.server.peer;
 
-import static dev.escrow.host.Network.PULSE_NANOS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.escrow.host.Network.Channel;
@@ -19,24 +18,29 @@ import org.jspecify.annotations.Nullable;
 final class Pulse implements AutoCloseable {
   record Target(NodeId node, InetSocketAddress address) {}
 
-  private record Order(List<Target> targets, long givenNanos) {}
+  @SuppressWarnings("ArrayRecordComponent") // Orders are never compared.
+  private record Order(List<Target> targets, byte[] message, long givenNanos) {}
 
   private final Seals seals;
+  private final Channel channel;
+  private final long everyNanos;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("pulse").daemon().factory());
-  private volatile Order order = new Order(List.of(), 0);
+  private volatile Order order = new Order(List.of(), new byte[0], 0);
   private @Nullable Future<?> beating;
 
-  Pulse(Seals seals) {
+  Pulse(Seals seals, Channel channel, long everyNanos) {
+    this.channel = channel;
+    this.everyNanos = everyNanos;
     this.seals = seals;
   }
 
   /** On the loop. With no targets, the thread sleeps. */
-  void renew(List<Target> targets) {
-    order = new Order(targets, System.nanoTime());
+  void renew(List<Target> targets, byte[] message) {
+    order = new Order(targets, message, System.nanoTime());
     if (beating == null && !targets.isEmpty()) {
-      beating = thread.scheduleWithFixedDelay(this::beat, PULSE_NANOS, PULSE_NANOS, NANOSECONDS);
+      beating = thread.scheduleWithFixedDelay(this::beat, everyNanos, everyNanos, NANOSECONDS);
     } else if (beating != null && targets.isEmpty()) {
       beating.cancel(false);
       beating = null;
@@ -45,18 +49,18 @@ final class Pulse implements AutoCloseable {
 
   private void beat() {
     Order last = order;
-    if (System.nanoTime() - last.givenNanos < PULSE_NANOS) {
+    if (System.nanoTime() - last.givenNanos < everyNanos) {
       return;
     }
     try (var socket = DatagramChannel.open()) {
       for (Target target : last.targets) {
-        byte[] datagram = seals.seal(target.node, Channel.PULSE, new byte[0]);
+        byte[] datagram = seals.seal(target.node, channel, last.message);
         if (datagram != null) {
           socket.send(ByteBuffer.wrap(datagram), target.address);
         }
       }
     } catch (IOException _) {
-      // At worst the site holds an election that it could have done without.
+      // It is lost, as any datagram may be.
     }
   }
 

@@ -189,6 +189,9 @@ final class StoreBenchmark {
     public void pulseWhileBusy(List<NodeId> nodes) {}
 
     @Override
+    public void beaconWhileBusy(List<NodeId> nodes, byte[] message) {}
+
+    @Override
     public byte[] keySharedWith(NodeId peer) {
       throw new UnsupportedOperationException();
     }
