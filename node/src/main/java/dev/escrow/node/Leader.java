@@ -124,7 +124,7 @@ final class Leader {
     inbox = new Inbox(self, sites, ledger);
     drafts = new Drafts(loop, ledger, store, attempts, inbox, entrySize, this::proposeSoon);
     stale = new StaleAttempts(loop, ledger, attempts, this::enqueue, this::proposeSoon);
-    ticketing = new Ticketing(ledger, attempts, recent, stale, this::enqueue);
+    ticketing = new Ticketing(ledger, attempts, recent, stale, this::enqueue, this::cutIsInDoubt);
     sightings = new Sightings(ledger.view());
     links =
         new Links(
@@ -181,6 +181,10 @@ final class Leader {
   boolean mayBePartitioned() {
     return view().cut() != 0
         || links.reachability().mayBePartitioned(ledger.topology().roster().members());
+  }
+
+  private boolean cutIsInDoubt() {
+    return links.reachability().cutIsInDoubt(loop.nanos());
   }
 
   void depose() {
@@ -263,6 +267,7 @@ final class Leader {
     handOverIfLookupIsSlow(now);
     stale.tick(now);
     handOverIfStallsRecur(backed, now);
+    ticketing.settleEarlyRefusals(view().cut() != 0);
     ticketing.forgetExpired();
     drafts.forgetExpired();
     long idleNanos = now - proposedNanos;

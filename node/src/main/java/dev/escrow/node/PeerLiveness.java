@@ -1,6 +1,7 @@
 package dev.escrow.node;
 
 import static dev.escrow.node.Reachability.SILENT_AFTER_NANOS;
+import static dev.escrow.node.Reachability.earlier;
 import static dev.escrow.node.Reachability.has;
 import static dev.escrow.node.Reachability.later;
 
@@ -38,6 +39,15 @@ final class PeerLiveness {
    * time is waited out too, for the rare link that is silent for longer than it should be.
    */
   private static final long DECLARE_AFTER_NANOS = Millis.toNanos(950);
+
+  /**
+   * A call that comes a second into a cut is owed its verdict, but may wait 150 ms for it. So
+   * refusals are held for this long after the cut began, in case the link has only slowed.
+   */
+  private static final long REFUSE_AFTER_NANOS = Millis.toNanos(1_090);
+
+  /** That beginning is only estimated, so they are held no longer than this. */
+  private static final long LONGEST_DOUBT_NANOS = Millis.toNanos(150);
 
   /** A new leader has missed most beacons until now. It may wait for one, and then meet a step. */
   private static final long FIRST_LOOK_NANOS = Millis.toNanos(800);
@@ -91,6 +101,7 @@ final class PeerLiveness {
   /** When it was first cut, or this node away, since it was last up. */
   private OptionalLong lostNanos = OptionalLong.empty();
 
+  private long doubtEndNanos;
   private boolean up;
   private boolean hadReports = true;
   private boolean connected;
@@ -118,6 +129,7 @@ final class PeerLiveness {
     graceEndNanos = nowNanos + (wasCut ? Leg.BROKEN_AFTER_NANOS : FIRST_LOOK_NANOS);
     stalledNanos = wasCut && isBlind() ? nowNanos - LONGEST_STALL_NANOS : nowNanos;
     provenNanos = nowNanos;
+    doubtEndNanos = nowNanos;
   }
 
   void heard(boolean direct, long nanos) {
@@ -200,7 +212,7 @@ final class PeerLiveness {
     if (up || provenCut) {
       stalledNanos = nowNanos;
     }
-    if (up) {
+    if (up || (mayOnlyBeSlow(nowNanos) && !provenCut && isHeard(nowNanos))) {
       lostNanos = OptionalLong.empty();
     }
     return provenCut;
@@ -229,11 +241,19 @@ final class PeerLiveness {
       return false;
     }
     if (!isLost()) {
+      boolean wayOutWentFirst = isHeard(nowNanos) || !has(says.anyhow(), self);
+      long beganNanos = wayOutWentFirst ? echoedNanos : heardNanos - rttNanos / 2;
+      doubtEndNanos = earlier(beganNanos + REFUSE_AFTER_NANOS, nowNanos + LONGEST_DOUBT_NANOS);
       lostNanos = OptionalLong.of(nowNanos);
       says = Hearing.NONE;
     }
     provenNanos = nowNanos;
     return true;
+  }
+
+  /** Whether it was cut so lately that no caller is owed a refusal yet. */
+  boolean mayOnlyBeSlow(long nowNanos) {
+    return nowNanos - doubtEndNanos < 0;
   }
 
   private boolean isLost() {

@@ -140,6 +140,12 @@ final class Reachability {
     return (doubted & sites) != 0;
   }
 
+  /** Whether every cut, lifted or not, is so new that it may be a jump in delay. */
+  boolean cutIsInDoubt(long nowNanos) {
+    int fresh = sitesWhere(peer -> peer.mayOnlyBeSlow(nowNanos));
+    return fresh != 0 && (view.cut() & members.getAsInt() & ~fresh) == 0;
+  }
+
   View view() {
     return view;
   }

@@ -4,10 +4,12 @@ import dev.escrow.core.Answer;
 import dev.escrow.core.Entry;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -20,11 +22,15 @@ final class Ticketing {
   private final RecentCharges recent;
   private final StaleAttempts stale;
   private final Consumer<Attempt> retry;
+  private final BooleanSupplier cutIsInDoubt;
   private final long firstOwnTicket;
   private final Map<Long, Attempt> parked = new HashMap<>();
 
   /** Answers to what earlier leaders parked, until the attempts are sent here. */
   private final Map<Long, Answer> unclaimed = new HashMap<>();
+
+  /** Those that the ledger has refused as cut off, while the cut was in doubt. */
+  private final List<Attempt> refusedEarly = new ArrayList<>();
 
   // Of the entry that is being applied.
   private List<Attempt> applying = List.of();
@@ -37,7 +43,9 @@ final class Ticketing {
       Attempts attempts,
       RecentCharges recent,
       StaleAttempts stale,
-      Consumer<Attempt> retry) {
+      Consumer<Attempt> retry,
+      BooleanSupplier cutIsInDoubt) {
+    this.cutIsInDoubt = cutIsInDoubt;
     this.ledger = ledger;
     this.attempts = attempts;
     this.recent = recent;
@@ -81,6 +89,8 @@ final class Ticketing {
       retry.accept(attempt);
     } else if (ticket >= firstTicket && answer == Answer.No.STALE) {
       turnedBack.set((int) (ticket - firstTicket));
+    } else if (attempt != null && answer == Answer.No.CUT_OFF && cutIsInDoubt.getAsBoolean()) {
+      refusedEarly.add(attempt);
     } else if (attempt != null) {
       deliver(attempt, answer);
     } else if (ticket < firstOwnTicket) {
@@ -120,6 +130,17 @@ final class Ticketing {
       park(attempt.ticket, attempt);
     }
     return true;
+  }
+
+  /** Lets early refusals go once the doubt is over, or takes them back if there is no cut. */
+  void settleEarlyRefusals(boolean cut) {
+    if (!refusedEarly.isEmpty() && !(cut && cutIsInDoubt.getAsBoolean())) {
+      Answer answer = cut ? Answer.No.CUT_OFF : Answer.No.UNDECIDED;
+      List<Attempt> due = List.copyOf(refusedEarly);
+      refusedEarly.clear();
+      due.forEach(attempt -> deliver(attempt, answer));
+      attempts.flush();
+    }
   }
 
   /** Those that have run out of time have been told to retry. */
