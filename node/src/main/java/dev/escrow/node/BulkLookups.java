@@ -64,6 +64,11 @@ final class BulkLookups {
     }
   }
 
+  /** A backlog may begin with a small frame, and no lookup has shown lately what that costs. */
+  void expectBacklog() {
+    slow = true;
+  }
+
   private void finish(Part part, IdPrefetch found) {
     part.prefetch = found;
     slow = loop.nanos() - part.begunNanos >= SLOW_NANOS;

@@ -112,6 +112,11 @@ final class Drafts {
     return lastLookupNanos >= LONG_LOOKUP_NANOS || backlogFillsItsShare();
   }
 
+  /** See {@link BulkLookups#expectBacklog}. */
+  void expectBacklog() {
+    bulk.expectBacklog();
+  }
+
   /** Starts the lookups for frames that have come, or that there is now room for. */
   void lookAhead() {
     bulk.fill(ENTRIES_AHEAD * size.backlogBeside(0));

@@ -262,6 +262,9 @@ final class Leader {
     links.tick(now, backed && !ledger.stopped(), overdueNanos);
     challenges.tick(now);
     sightings.saw(view());
+    if (view().cut() != 0) {
+      drafts.expectBacklog();
+    }
     drafts.watchSpace(log.majoritySpace());
     replicas.tick(now);
     handOverIfLookupIsSlow(now);
