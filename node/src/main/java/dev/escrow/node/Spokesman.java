@@ -190,7 +190,9 @@ final class Spokesman {
         } else {
           // The gateways may be down, or this node may have lost its route.
           var entrance = new NodeId(to.site(), couriers.anyEntrance(to.site()));
-          couriers.send(couriers.anyExit(othersPresent()), entrance, Channel.BEACON, beacon);
+          int exit = couriers.anyExit(othersPresent());
+          couriers.send(exit, entrance, Channel.BEACON, beacon);
+          couriers.send(exit, entrance, Channel.EXPRESS, envelope(Envelope.Kind.ALIVE, to.site()).take());
         }
       }
     }

@@ -124,6 +124,8 @@ final class Switchboard {
     if (envelope.kind() == Envelope.Kind.EXPRESS) {
       receiveBeacon(from, in.blob());
       receivePacket(from, packet);
+    } else if (envelope.kind() == Envelope.Kind.ALIVE) {
+      receivePacket(from, packet);
     } else if (envelope.kind() == Envelope.Kind.PARCEL) {
       receiveParcel(from, envelope, Parcel.decode(in));
     }

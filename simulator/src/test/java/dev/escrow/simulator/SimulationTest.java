@@ -72,7 +72,7 @@ class SimulationTest {
 
   /**
    * Seed 7003178 found this. In most worlds no beacon crosses in the 6 ms between the heal and the
-   * delay.
+   * delay. Between sites of three nodes one of the connections nearly always shows the heal.
    */
   @Test
   void aHealThatAStepInDelayHidesCountsOnceItsNewsCanHaveCrossed() {
@@ -82,11 +82,13 @@ class SimulationTest {
     Wan wan = Story.NETWORK.only(List.of("ord", "pnq"));
 
     List<String> summaries = new ArrayList<>();
+    for (int nodes : List.of(3, 1)) {
     for (int seed = 1; seed <= 8; seed++) {
       var outcome =
-          (Outcome.Finished) new Simulation(CrowdedFaults.scenario(seed, wan, 3, faults)).run();
+          (Outcome.Finished) new Simulation(CrowdedFaults.scenario(seed, wan, nodes, faults)).run();
       assertThat(Seeds.judge(outcome)).as(outcome.reason()).isNotEqualTo(Seeds.Verdict.FAILED);
       summaries.add(outcome.report().summary());
+}
     }
 
     assertThat(summaries).anyMatch(summary -> summary.contains("heal_unheard"));

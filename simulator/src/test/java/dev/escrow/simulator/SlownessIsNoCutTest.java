@@ -1,0 +1,80 @@
+package dev.escrow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** "Slowness, overload and elections are not partitions." */
+class SlownessIsNoCutTest {
+  @ParameterizedTest
+  @ValueSource(longs = {900, 3_000, 8_000})
+  void aSiteWhoseFollowersAreBusyIsNotCutOff(long millis) {
+    var story = new Story(3, "iad", "fra");
+    story.overwork(story.follower("iad", 1), millis);
+    story.overwork(story.follower("iad", 2), millis);
+
+    assertThat(answersAtFra(story, millis + 2_000)).doesNotContain("cut_off");
+  }
+
+  @Test
+  void norAreTwoSitesWhoseOnlyRelayIsBusy() {
+    var story = new Story(1, "iad", "fra", "sin");
+    story.cutOneWay("iad", "fra");
+    story.cutOneWay("fra", "iad");
+    story.pass(2_000);
+    story.overwork(story.leader("sin"), 3_000);
+
+    assertThat(answersAtFra(story, 5_000)).doesNotContain("cut_off");
+  }
+
+  @Test
+  void aBusySiteThatIsCutOffIsStillCalledCutInTime() {
+    var story = new Story(1, "iad", "fra");
+    story.overwork(story.leader("iad"), 5_000);
+    story.pass(500);
+    story.isolate("iad");
+    story.pass(1_000);
+
+    story.redeem("fra", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Until a packet comes, this looks like a cut, whose verdict is due after 1.2 s",
+      withExceptions = AssertionError.class)
+  void aLinkThatGrowsSlowerByMoreThanACutsFirstSecondIsNoCut() {
+    var story = new Story(1, "iad", "fra");
+    story.delayOneWay("iad", "fra", 1_500);
+
+    assertThat(answersAtFra(story, 2_000)).doesNotContain("cut_off");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A loop that is busy for so long looks like one that hangs, whose site is down",
+      withExceptions = AssertionError.class)
+  void aSiteWhoseLoopsAreBusyForOverTenSecondsIsNotCutOff() {
+    var story = new Story(1, "iad", "fra");
+    story.overwork(story.leader("iad"), 12_000);
+
+    assertThat(answersAtFra(story, 12_000)).doesNotContain("cut_off");
+  }
+
+  private static List<String> answersAtFra(Story story, long millis) {
+    return story
+        .everyMilli(
+            (int) millis / 20,
+            _ -> {
+              story.pass(19);
+              return story.redeem("fra", story.ownId(), 1);
+            })
+        .stream()
+        .map(Story.Asked::answer)
+        .distinct()
+        .toList();
+  }
+}
