@@ -43,11 +43,16 @@ record Beacon(int from, int informed, long clockMillis, int doubtMillis, List<Re
    * @param silentMillis since the site's last beacon had come
    * @param lagMillis how much longer than usual that one took
    * @param misaddressed whether it may still have been sending to a leader that had gone
-   * @param connectedMillis for how much longer a connection or a busy node shows that the link works
+   * @param connectedMillis for how much longer a connection or a busy node shows that the link
+   *     works
    */
   record Gap(int site, int silentMillis, int lagMillis, boolean misaddressed, int connectedMillis) {
     void encode(Encoder out) {
-      out.count(site).count(silentMillis).count(lagMillis).flag(misaddressed).count(connectedMillis);
+      out.count(site)
+          .count(silentMillis)
+          .count(lagMillis)
+          .flag(misaddressed)
+          .count(connectedMillis);
     }
 
     static Gap decode(Decoder in) {

@@ -84,7 +84,13 @@ final class FarLeader {
   /**
    * @param followers those of this node that are in touch with it
    */
-  FarLeader(Network network, Couriers couriers, Supplier<List<Integer>> followers, Cluster cluster, int site, long nowNanos) {
+  FarLeader(
+      Network network,
+      Couriers couriers,
+      Supplier<List<Integer>> followers,
+      Cluster cluster,
+      int site,
+      long nowNanos) {
     introducedNanos = pathInNanos = datagramNanos = anyDatagramNanos = heardNanos = nowNanos;
     scoutedNanos = nowNanos - SCOUT_NANOS;
     this.couriers = couriers;
@@ -283,9 +289,7 @@ final class FarLeader {
   private int otherInTurn(long turn) {
     List<Integer> gateways = cluster.gateways(site);
     int other = turn % 2 == 0 ? inTurn(gateways, turn / 2) : couriers.anyEntrance(site);
-    return other == node && isKnown()
-        ? inTurn(gateways, gateways.indexOf(node) + 1)
-        : other;
+    return other == node && isKnown() ? inTurn(gateways, gateways.indexOf(node) + 1) : other;
   }
 
   private static int inTurn(List<Integer> nodes, long turn) {

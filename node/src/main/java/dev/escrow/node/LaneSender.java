@@ -20,9 +20,6 @@ final class LaneSender {
    */
   static final int FEW_BYTES = 32 << 10;
 
-  /** Random loss of even 30% hardly ever takes so many copies of one frame in a row. */
-  private static final int MAX_DATAGRAM_LOSSES = 8;
-
   private record Sent(long end, int bytes, Window.Flight flight, Channel channel, long nanos) {}
 
   private final Outbox outbox;
@@ -36,12 +33,6 @@ final class LaneSender {
   private int queuedBytes;
   private long next;
   private long taken;
-
-  /** How many round trips in a row have lost the next frame in a datagram. */
-  private int datagramLosses;
-
-  /** When the present one of those round trips began. */
-  private OptionalLong triedNanos = OptionalLong.empty();
 
   LaneSender(Outbox outbox, Window window) {
     this.outbox = outbox;
@@ -85,22 +76,7 @@ final class LaneSender {
     long spanNanos = inFlight.isEmpty() ? 0 : nowNanos - inFlight.getFirst().nanos;
     var flight = new Window.Flight(inFlightBytes, spanNanos, inFlight.isEmpty());
     inFlight.add(new Sent(next, bytes, flight, channel, nowNanos));
-    if (!channel.isDatagram()) {
-      forgetLosses();
-    } else if (triedNanos.isEmpty()) {
-      triedNanos = OptionalLong.of(nowNanos);
-    }
     return frame;
-  }
-
-  /** Whether later packets keep arriving where its datagrams do not, as when they are too long. */
-  boolean isStuckInDatagrams() {
-    return datagramLosses >= MAX_DATAGRAM_LOSSES;
-  }
-
-  private void forgetLosses() {
-    datagramLosses = 0;
-    triedNanos = OptionalLong.empty();
   }
 
   void heard(Packet.Position position, OptionalLong echoedNanos, long routeNanos, long nowNanos) {
@@ -108,14 +84,6 @@ final class LaneSender {
     taken = position.received() + position.queued();
     if (taken < takenBefore) {
       rewind(); // The far site has let go of frames that it had taken, as in a handover.
-    }
-    if (taken != takenBefore) {
-      forgetLosses();
-    } else if (triedNanos.isPresent()
-        && echoedNanos.isPresent()
-        && echoedNanos.getAsLong() - triedNanos.getAsLong() > 0) {
-      datagramLosses++;
-      triedNanos = OptionalLong.empty();
     }
     next = Math.max(next, taken);
     while (!inFlight.isEmpty() && inFlight.getFirst().end <= taken) {

@@ -15,6 +15,7 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.node.Packet.Envelope;
 import dev.escrow.node.Packet.Load;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -30,7 +31,8 @@ import java.util.function.Supplier;
  *
  * <p>What fits goes in one datagram, since a connection holds everything back behind one lost
  * packet and takes round trips to come back after a cut. The connection takes what does not fit,
- * what is relayed, and everything while datagrams are not known to arrive.
+ * what is relayed, and everything while datagrams are not known to arrive. While the connection is
+ * blocked, datagrams take everything, a little at a time.
  */
 final class Link {
   /** It leaves room for a packet's other fields and a usual beacon. */
@@ -54,8 +56,14 @@ final class Link {
   /** Loads leave the datagrams after this long without word that any arrive. */
   private static final long UNCONFIRMED_NANOS = Millis.toNanos(300);
 
-  /** Loads stay on the connection for this long once a lane has been stuck in datagrams. */
-  private static final long AVOID_DATAGRAMS_NANOS = Millis.toNanos(60_000);
+  /** Any datagram may have to go in a {@link Parcel}. */
+  private static final int DATAGRAM_BYTES = Network.MAX_DATAGRAM_BYTES - Parcel.WRAPPING_BYTES;
+
+  /** A piece of this size makes a datagram about as long as a heartbeat. */
+  private static final int SHORT_PIECE_BYTES = 100;
+
+  /** Nothing else holds back relayed packets that go in datagrams. This is 1 MB a second. */
+  private static final long RELAYED_NANOS_PER_BYTE = 1_000;
 
   /**
    * While a round trip takes this long, heartbeats also go on the connection, and beacons by other
@@ -99,6 +107,8 @@ final class Link {
 
   final int site;
   final FarLeader leader;
+  final LongDatagrams longDatagrams = new LongDatagrams();
+  final ConnectionWatch connection;
   private final Pacer pacer;
   private final Home home;
   private final Reachability reachability;
@@ -128,7 +138,7 @@ final class Link {
   /** The other site's latest {@link Packet#missesDatagrams}. */
   private boolean datagramsAreMissed;
 
-  private long avoidDatagramsUntilNanos;
+  private long relayedUntilNanos;
   private long datagrams;
   private long beaconNanos;
   private long followersBeaconNanos;
@@ -156,7 +166,8 @@ final class Link {
     followersBeaconNanos = now;
     connectionNanos = now - KEEP_ALIVE_NANOS;
     idsDueNanos = now;
-    avoidDatagramsUntilNanos = now;
+    relayedUntilNanos = now;
+    connection = new ConnectionWatch(now);
     troubleNanos = now - WARY_NANOS;
   }
 
@@ -235,11 +246,10 @@ final class Link {
         reach == Reach.UP
             ? Reachability.later(troubleNanos, reachability.of(site).brokeNanos)
             : nowNanos;
-    if (urgent.isStuckInDatagrams() || bulk.isStuckInDatagrams()) {
-      avoidDatagramsUntilNanos = nowNanos + AVOID_DATAGRAMS_NANOS;
+    if (reach != Reach.UP) {
+      connection.excuse(nowNanos);
     }
     if (reach == Reach.CUT) {
-      avoidDatagramsUntilNanos = nowNanos;
       lanes.forEach(LaneSender::startOver);
       early.addAll(calls.giveUp(nowNanos));
     }
@@ -307,25 +317,29 @@ final class Link {
     long unconfirmedNanos =
         datagramsAreMissed ? Long.MAX_VALUE : home.lookout.unconfirmedNanos(site, nowNanos);
     boolean relayed = relay != Reachability.NO_RELAY;
-    boolean datagramsArrive =
-        !relayed
-            && unconfirmedNanos < UNCONFIRMED_NANOS
-            && nowNanos - avoidDatagramsUntilNanos >= 0;
+    boolean datagramsArrive = !relayed && unconfirmedNanos < UNCONFIRMED_NANOS;
     boolean sent = reach != Reach.CUT && sendLoads(relayed, datagramsArrive, nowNanos);
     if (!sent || heartbeatIsDue(nowNanos)) {
       send(Envelope.Kind.EXPRESS, Load.NONE, nowNanos);
     }
+    if (!datagramsArrive || reach != Reach.UP) {
+      longDatagrams.startOver();
+    } else if (longDatagrams.takeProbe(nowNanos)) {
+      sendProbe(nowNanos);
+    }
     boolean needed =
-        relayed
-            || unconfirmedNanos >= Reachability.SILENT_AFTER_NANOS
-            || echoIsSlow(nowNanos);
+        relayed || unconfirmedNanos >= Reachability.SILENT_AFTER_NANOS || echoIsSlow(nowNanos);
     if (nowNanos - connectionNanos >= (needed ? Pacer.HEARTBEAT_NANOS : KEEP_ALIVE_NANOS)) {
       send(Envelope.Kind.DIRECT, Load.NONE, nowNanos);
     }
   }
 
   /** Returns whether there was anything to send. */
-  private boolean sendLoads(boolean relayed, boolean datagramsArrive, long nowNanos) {
+  private boolean sendLoads(boolean relayed, boolean heartbeatsArrive, long nowNanos) {
+    if (heartbeatsArrive && connection.isBlocked()) {
+      return sendLoadsWithoutConnection(nowNanos);
+    }
+    boolean datagramsArrive = heartbeatsArrive && !longDatagrams.areLost();
     boolean idsAreDue = nowNanos - idsDueNanos >= 0 || !datagramsArrive;
     if (datagramsArrive && isTroubled(nowNanos) && urgent.inFlightBytes() <= REPEATED_BYTES) {
       urgent.rewind();
@@ -337,13 +351,14 @@ final class Link {
       int idLimit = idsAreDue ? limit : DATAGRAM_LOAD_BYTES;
       boolean withIds = urgentBytes + bulk.waitingBytes(idLimit) <= idLimit;
       for (; hasMore(withIds); sent = true) {
-        send(Envelope.Kind.EXPRESS, nextLoad(Channel.EXPRESS, withIds, nowNanos), nowNanos);
+        send(
+            Envelope.Kind.EXPRESS, nextLoad(Channel.EXPRESS, sending(withIds), nowNanos), nowNanos);
       }
     }
     if (relayed || hasMore(idsAreDue)) {
       Envelope.Kind kind = relayed ? Envelope.Kind.RELAYED : Envelope.Kind.DIRECT;
       do {
-        send(kind, nextLoad(Channel.SITES, /* withIds= */ true, nowNanos), nowNanos);
+        send(kind, nextLoad(Channel.SITES, sending(/* withIds= */ true), nowNanos), nowNanos);
       } while (hasMore(/* withIds= */ true));
       idsDueNanos = nowNanos + (bulk.isDrained() ? GATHER_IDS_NANOS : 0);
       return true;
@@ -351,14 +366,31 @@ final class Link {
     return sent;
   }
 
+  private boolean sendLoadsWithoutConnection(long nowNanos) {
+    for (boolean sent = false; ; sent = true) {
+      List<LaneSender> open =
+          sending(/* withIds= */ true).stream()
+              .filter(lane -> lane.hasMore() && lane.inFlightBytes() < LaneSender.FEW_BYTES)
+              .toList();
+      if (open.isEmpty() && calls.waitingBytes() == 0) {
+        return sent;
+      }
+      send(Envelope.Kind.EXPRESS, nextLoad(Channel.EXPRESS, open, nowNanos), nowNanos);
+    }
+  }
+
+  private List<LaneSender> sending(boolean withIds) {
+    return withIds ? List.of(urgent, bulk) : List.of(urgent);
+  }
+
   private boolean hasMore(boolean withIds) {
     return urgent.hasMore() || calls.waitingBytes() > 0 || (withIds && bulk.hasMore());
   }
 
-  private Load nextLoad(Channel channel, boolean withIds, long nowNanos) {
+  private Load nextLoad(Channel channel, List<LaneSender> senders, long nowNanos) {
     int roomBytes = channel.isDatagram() ? DATAGRAM_LOAD_BYTES : CONNECTION_LOAD_BYTES;
     List<Frame> frames = new ArrayList<>();
-    for (LaneSender lane : withIds ? List.of(urgent, bulk) : List.of(urgent)) {
+    for (LaneSender lane : senders) {
       if (lane.hasMore()
           && (frames.isEmpty()
               || !channel.isDatagram()
@@ -370,47 +402,82 @@ final class Link {
     return calls.nextLoad(frames, roomBytes, leader.clockAheadNanos());
   }
 
-  private void send(Envelope.Kind kind, Load load, long nowNanos) {
-    boolean inDatagram = kind == Envelope.Kind.EXPRESS;
-    var packet =
-        new Packet(
-            home.reign.number(),
-            home.host.self().number(),
-            home.departed.getAsLong(),
-            nowNanos + home.reign.aheadNanos(),
-            leader.echo(),
-            leader.connectionLagMillis(),
-            inDatagram ? datagrams + load.weight() : 0,
-            leader.missesDatagrams(nowNanos),
-            leader.pathIn(),
-            wallMinutes(),
-            home.reign.owns(reachability.hearing()),
-            reachability.calmMillis(nowNanos),
-            List.of(home.inbox.position(site, Lane.BULK), home.inbox.position(site, Lane.URGENT)),
-            Math.max(0, leader.reign()),
-            load);
+  private Packet packet(Load load, long datagramCount, long nowNanos) {
+    return new Packet(
+        home.reign.number(),
+        home.host.self().number(),
+        home.departed.getAsLong(),
+        nowNanos + home.reign.aheadNanos(),
+        leader.echo(),
+        leader.connectionLagMillis(),
+        datagramCount,
+        leader.missesDatagrams(nowNanos),
+        longDatagrams.request(),
+        leader.pathIn(),
+        wallMinutes(),
+        home.reign.owns(reachability.hearing()),
+        reachability.calmMillis(nowNanos),
+        List.of(home.inbox.position(site, Lane.BULK), home.inbox.position(site, Lane.URGENT)),
+        Math.max(0, leader.reign()),
+        load);
+  }
+
+  private byte[] encode(Envelope.Kind kind, Packet packet, long nowNanos) {
     new Envelope(kind, home.host.self().site(), site).encode(home.out);
-    if (inDatagram) {
+    if (kind == Envelope.Kind.EXPRESS) {
       home.out.blob(home.reign.isBacked() ? beacon(Beacon.NOBODY, nowNanos) : new byte[0]);
     }
-    byte[] bytes = packet.encode(home.out);
+    return packet.encode(home.out);
+  }
+
+  private void sendProbe(long nowNanos) {
+    Packet packet = packet(Load.NONE, ++datagrams, nowNanos);
+    byte[] bytes = encode(Envelope.Kind.EXPRESS, packet, nowNanos);
+    transmit(Channel.EXPRESS, Arrays.copyOf(bytes, DATAGRAM_BYTES), nowNanos);
+  }
+
+  private void send(Envelope.Kind kind, Load load, long nowNanos) {
+    boolean inDatagram = kind == Envelope.Kind.EXPRESS;
+    Packet packet = packet(load, inDatagram ? datagrams + load.weight() : 0, nowNanos);
+    byte[] bytes = encode(kind, packet, nowNanos);
+    boolean fits = bytes.length <= DATAGRAM_BYTES && (load.isEmpty() || !longDatagrams.areLost());
     if (kind == Envelope.Kind.RELAYED) {
       byte[] tagged = home.authenticator.append(bytes, site, leader.listedNodes());
-      home.linkTo.apply(relay).transmit(kind, tagged, nowNanos);
+      home.linkTo.apply(relay).relay(tagged, nowNanos);
     } else if (!inDatagram) {
       connectionNanos = nowNanos;
-      transmit(kind, bytes, nowNanos);
-    } else if (bytes.length <= Network.MAX_DATAGRAM_BYTES - Parcel.WRAPPING_BYTES) {
+      transmit(Channel.SITES, bytes, nowNanos);
+    } else if (fits) {
       datagrams = packet.datagrams();
       beaconNanos = nowNanos;
-      transmit(kind, bytes, nowNanos);
+      transmit(Channel.EXPRESS, bytes, nowNanos);
+    } else if (connection.isBlocked()) {
+      datagrams = packet.datagrams();
+      transmitInPieces(bytes, nowNanos);
     } else {
       send(Envelope.Kind.DIRECT, load, nowNanos);
     }
   }
 
-  void transmit(Envelope.Kind kind, byte[] packet, long nowNanos) {
-    Channel channel = kind == Envelope.Kind.EXPRESS ? Channel.EXPRESS : Channel.SITES;
+  /** Sends a packet on one of the two legs of its detour. */
+  void relay(byte[] packet, long nowNanos) {
+    if (!connection.isBlocked()) {
+      transmit(Channel.SITES, packet, nowNanos);
+    } else if (relayedUntilNanos - nowNanos < Pacer.HEARTBEAT_NANOS) {
+      relayedUntilNanos =
+          Reachability.later(relayedUntilNanos, nowNanos) + packet.length * RELAYED_NANOS_PER_BYTE;
+      transmitInPieces(packet, nowNanos);
+    }
+  }
+
+  private void transmitInPieces(byte[] packet, long nowNanos) {
+    int pieceBytes = longDatagrams.areLost() ? SHORT_PIECE_BYTES : DATAGRAM_LOAD_BYTES;
+    for (byte[] piece : Pieces.of(packet, pieceBytes, home.host.self().site(), site)) {
+      transmit(Channel.EXPRESS, piece, nowNanos);
+    }
+  }
+
+  private void transmit(Channel channel, byte[] packet, long nowNanos) {
     boolean heard = reach == Reach.UP && Reachability.has(reachability.hearing().heardBy(), site);
     leader.send(channel, packet, heard, nowNanos);
   }
@@ -479,6 +546,8 @@ final class Link {
     PeerLiveness peer = reachability.of(site);
     peer.told(packet.hearing(), kind != Envelope.Kind.RELAYED, echoedNanos, nowNanos);
     peer.brokeNanos = nowNanos - rttNanos() / 2 - Millis.toNanos(packet.calmMillis());
+    longDatagrams.heard(packet.probeRequest(), echoedNanos);
+    echoedNanos.ifPresent(nanos -> watchConnection(packet, nanos, nowNanos));
     for (Lane lane : Lane.ALL) {
       Packet.Position position = packet.lanes().get(lane.ordinal());
       LaneSender sender = lanes.get(lane.ordinal());
@@ -492,6 +561,14 @@ final class Link {
               position.checksum(),
               position.confirmed(),
               position.queued()));
+    }
+  }
+
+  private void watchConnection(Packet packet, long echoedNanos, long nowNanos) {
+    boolean wasBlocked = connection.isBlocked();
+    connection.heard(echoedNanos, packet.connectionLagMillis(), nowNanos);
+    if (connection.isBlocked() && !wasBlocked) {
+      lanes.forEach(LaneSender::rewind);
     }
   }
 

@@ -181,6 +181,16 @@ final class Links {
       if (link.leader.wallClockIsFarOff()) {
         alarms.add("the clocks here and at " + other + " differ by over an hour; set them right");
       }
+      if (link.connection.isLongBlocked()) {
+        alarms.add(
+            "TCP does not get to "
+                + other
+                + ", so request IDs cross only slowly; open the peers' port for it");
+      }
+      if (link.longDatagrams.areLost()) {
+        alarms.add(
+            "UDP packets of 1,280 bytes do not get to " + other + "; raise the path's MTU to that");
+      }
       if (Reachability.has(reachability.view().blocked(), link.site)) {
         alarms.add(
             "UDP does not get to "
@@ -215,6 +225,9 @@ final class Links {
       if (link.leader.lagNanos(packet) < 0 || !passedOn) {
         reachability.of(link.site).heardBy(envelope.kind(), now);
       }
+      if (envelope.kind() == Envelope.Kind.EXPRESS && link.leader.lagNanos(packet) <= 0) {
+        link.longDatagrams.received(packet, /* isProbe= */ in.hasMore());
+      }
       link.receive(packet, envelope.kind(), firstHand && !passedOn, now);
       if (origin.site() == link.site && packet.leader() == link.leader.node()) {
         var path = new Path(exit, firstHand ? Path.LEADER : from.number());
@@ -242,14 +255,11 @@ final class Links {
   /** Sends a packet of {@link Challenges}, which may have to find the site's leader first. */
   void sendAside(int site, byte[] packet) {
     if (site < links.size()) {
-      links
-          .get(site)
-          .leader
-          .send(Channel.SITES, packet, /* heard= */ false, host.loop().nanos());
+      links.get(site).leader.send(Channel.SITES, packet, /* heard= */ false, host.loop().nanos());
     }
   }
 
   void relay(Envelope envelope, byte[] packet) {
-    links.get(envelope.to()).transmit(envelope.kind(), packet, host.loop().nanos());
+    links.get(envelope.to()).relay(packet, host.loop().nanos());
   }
 }

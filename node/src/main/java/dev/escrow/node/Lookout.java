@@ -298,7 +298,13 @@ final class Lookout {
       Leg leg = legs[from][by];
       long silenceNanos = Math.min(leg.silenceNanos(nowNanos), longestNanos);
       if (from != by && silenceNanos + leg.lagNanos() > ON_TIME_NANOS) {
-        gaps.add(new Gap(from, millis(silenceNanos), millis(leg.lagNanos()), leg.isMisaddressed(nowNanos), millis(leg.connectedForNanos(nowNanos))));
+        gaps.add(
+            new Gap(
+                from,
+                millis(silenceNanos),
+                millis(leg.lagNanos()),
+                leg.isMisaddressed(nowNanos),
+                millis(leg.connectedForNanos(nowNanos))));
       }
     }
     Leg.Witness witness = witness(by);

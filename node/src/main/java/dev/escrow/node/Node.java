@@ -661,7 +661,8 @@ public final class Node {
     private Leader takeLead(@Nullable Briefing briefing) {
       boolean afterAbsence = loop.nanos() - ledNanos >= Reachability.AWAY_NANOS;
       var next =
-          new Leader(host, cluster, log, ledger, store, attempts, recent, lookout, couriers, afterAbsence);
+          new Leader(
+              host, cluster, log, ledger, store, attempts, recent, lookout, couriers, afterAbsence);
       try {
         if (briefing != null) {
           next.takeBriefing(briefing);

@@ -22,6 +22,7 @@ import java.util.List;
  * @param datagrams how many it has sent to the receiver, with any that has a load counted twice. So
  *     a gap of two is more than the loss of one heartbeat, which holds nothing up.
  * @param missesDatagrams see {@link FarLeader#missesDatagrams}
+ * @param probeRequest see {@link LongDatagrams#request}
  * @param pathIn the path by which the receiver's packets have lately reached the sender
  * @param wallMinutes its wall clock, only for raising an alarm
  * @param calmMillis see {@link Reachability#calmMillis}
@@ -37,6 +38,7 @@ record Packet(
     int connectionLagMillis,
     long datagrams,
     boolean missesDatagrams,
+    int probeRequest,
     Path pathIn,
     long wallMinutes,
     Hearing hearing,
@@ -51,9 +53,13 @@ record Packet(
   record Load(List<Frame> frames, List<Forwarded> calls, List<News> answers, Behind behind) {
     static final Load NONE = new Load(List.of(), List.of(), List.of(), Behind.NONE);
 
+    boolean isEmpty() {
+      return frames.isEmpty() && calls.isEmpty() && answers.isEmpty();
+    }
+
     /** See {@link Packet#datagrams}. */
     int weight() {
-      return frames.isEmpty() && calls.isEmpty() && answers.isEmpty() ? 1 : 2;
+      return isEmpty() ? 1 : 2;
     }
 
     void encode(Encoder out) {
@@ -133,13 +139,18 @@ record Packet(
       FENCED,
       /** From a leader that has just been replaced to its successor: see {@link Briefing}. */
       BRIEFING,
-      /** Direct, in a datagram. A {@link Beacon} comes before the packet, or an empty blob. */
+      /**
+       * Direct, in a datagram. A {@link Beacon} comes before the packet, or an empty blob. A probe
+       * has padding after it.
+       */
       EXPRESS,
       /** From a site that has stopped, to one that objects to it: see {@link Challenges}. */
       CHALLENGE,
       RESPONSE,
       /** Between two nodes of one site: see {@link Parcel}. */
-      PARCEL
+      PARCEL,
+      /** A datagram with part of a packet: see {@link Pieces}. */
+      PIECE
     }
 
     Encoder encode(Encoder out) {
@@ -160,7 +171,8 @@ record Packet(
         .count(echo)
         .count(connectionLagMillis)
         .count(datagrams)
-        .flag(missesDatagrams);
+        .flag(missesDatagrams)
+        .count(probeRequest);
     pathIn.encode(out).signed(wallMinutes);
     hearing.encode(out);
     out.count(calmMillis);
@@ -184,6 +196,7 @@ record Packet(
         in.below(ECHO_MILLIS),
         in.count(),
         in.flag(),
+        in.below(LongDatagrams.REQUESTS),
         Path.decode(in),
         in.signed(),
         Hearing.decode(in),

@@ -17,7 +17,8 @@ record Parcel(int farNode, Channel channel, byte[] message) {
   /** The most that a datagram grows by in a parcel. */
   static final int WRAPPING_BYTES = 8;
 
-  private static final List<Channel> CHANNELS = List.of(Channel.SITES, Channel.EXPRESS, Channel.BEACON);
+  private static final List<Channel> CHANNELS =
+      List.of(Channel.SITES, Channel.EXPRESS, Channel.BEACON);
 
   byte[] encode(int fromSite, int toSite) {
     Encoder out = new Envelope(Envelope.Kind.PARCEL, fromSite, toSite).encode(new Encoder());
@@ -25,6 +26,7 @@ record Parcel(int farNode, Channel channel, byte[] message) {
   }
 
   static Parcel decode(Decoder in) {
-    return new Parcel(in.below(Cluster.MAX_NODES_PER_SITE), CHANNELS.get(in.below(CHANNELS.size())), in.blob());
+    return new Parcel(
+        in.below(Cluster.MAX_NODES_PER_SITE), CHANNELS.get(in.below(CHANNELS.size())), in.blob());
   }
 }

@@ -281,12 +281,7 @@ final class PeerLiveness {
 
   void brief(Encoder out, long nowNanos) {
     LongStream.of(
-            heardNanos,
-            heardDirectNanos,
-            echoedNanos,
-            stalledNanos,
-            provenNanos,
-            graceEndNanos)
+            heardNanos, heardDirectNanos, echoedNanos, stalledNanos, provenNanos, graceEndNanos)
         .forEach(nanos -> out.signed(nanos - nowNanos));
     says.encode(out).flag(hadReports).flag(isLost());
     lostNanos.ifPresent(nanos -> out.signed(nanos - nowNanos));

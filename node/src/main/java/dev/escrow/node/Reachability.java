@@ -164,14 +164,16 @@ final class Reachability {
     // With two one-way cuts, the word that one relay works may need the other. Beacons need none.
     return said != NO_RELAY
         ? said
-        : nearest(site, via -> via != self && via != site && lookout.reachesOnlyThrough(via, site, updatedNanos));
+        : nearest(
+            site,
+            via ->
+                via != self && via != site && lookout.reachesOnlyThrough(via, site, updatedNanos));
   }
 
   private int nearest(int site, IntPredicate works) {
     int best = NO_RELAY;
     for (int relay = 0; relay < peers.length; relay++) {
-      if (works.test(relay)
-          && (best == NO_RELAY || rttNanos(relay, site) < rttNanos(best, site))) {
+      if (works.test(relay) && (best == NO_RELAY || rttNanos(relay, site) < rttNanos(best, site))) {
         best = relay;
       }
     }

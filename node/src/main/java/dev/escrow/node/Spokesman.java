@@ -192,7 +192,8 @@ final class Spokesman {
           var entrance = new NodeId(to.site(), couriers.anyEntrance(to.site()));
           int exit = couriers.anyExit(othersPresent());
           couriers.send(exit, entrance, Channel.BEACON, beacon);
-          couriers.send(exit, entrance, Channel.EXPRESS, envelope(Envelope.Kind.ALIVE, to.site()).take());
+          couriers.send(
+              exit, entrance, Channel.EXPRESS, envelope(Envelope.Kind.ALIVE, to.site()).take());
         }
       }
     }

@@ -34,6 +34,7 @@ final class Switchboard {
   private final Counters counters;
   private final Alarm alarm;
   private final Authenticator authenticator;
+  private final Pieces pieces = new Pieces();
 
   Switchboard(
       Node node,
@@ -128,6 +129,8 @@ final class Switchboard {
       receivePacket(from, packet);
     } else if (envelope.kind() == Envelope.Kind.PARCEL) {
       receiveParcel(from, envelope, Parcel.decode(in));
+    } else if (envelope.kind() == Envelope.Kind.PIECE) {
+      pieces.add(from, in).ifPresent(whole -> receivePacket(from, whole));
     }
   }
 

@@ -91,6 +91,7 @@ public final class Forgeries {
             model.connectionLagMillis(),
             model.datagrams(),
             model.missesDatagrams(),
+            model.probeRequest(),
             model.pathIn(),
             model.wallMinutes(),
             model.hearing(),

@@ -40,7 +40,8 @@ class LostRoutesGameTest {
 
     for (int millis = 0; millis < 700; millis += 5) {
       story.pass(5);
-      if (millis >= 400) assertThat(story.ledger("fra").view().notUp()).as("%d ms on", millis).isZero();
+      if (millis >= 400)
+        assertThat(story.ledger("fra").view().notUp()).as("%d ms on", millis).isZero();
     }
   }
 
@@ -50,14 +51,18 @@ class LostRoutesGameTest {
     int nodes = dice.oneOf(List.of(3, 5, 9, 15));
     var story = new Story(nodes, sites.toArray(String[]::new));
     story.pass(dice.between(0, 100));
-    List<NodeRef> askers = sites.stream().map(site -> strike(story, site, sites.size(), nodes, dice)).toList();
+    List<NodeRef> askers =
+        sites.stream().map(site -> strike(story, site, sites.size(), nodes, dice)).toList();
 
     List<Story.Asked> early = askEverywhere(story, askers, RECOVERY_MILLIS);
     List<Story.Asked> later = askEverywhere(story, askers, 3_000);
 
     assertThat(early).as("seed %d", seed).map(Story.Asked::answer).doesNotContain("cut_off");
     assertThat(later).as("seed %d", seed).map(Story.Asked::answer).containsOnly("insufficient");
-    assertThat(later).as("seed %d", seed).map(Story.Asked::tookMillis).allMatch(took -> took <= 500);
+    assertThat(later)
+        .as("seed %d", seed)
+        .map(Story.Asked::tookMillis)
+        .allMatch(took -> took <= 500);
   }
 
   /** Returns a node that it has spared. */
@@ -65,7 +70,9 @@ class LostRoutesGameTest {
     NodeRef leader = story.leader(site);
     List<Integer> order =
         new ArrayList<>(
-            dice.chance(0.5) ? IntStream.range(0, nodes).boxed().toList() : dice.someBelow(nodes, nodes));
+            dice.chance(0.5)
+                ? IntStream.range(0, nodes).boxed().toList()
+                : dice.someBelow(nodes, nodes));
     if (dice.chance(0.8)) {
       order.remove(Integer.valueOf(leader.node()));
       order.addFirst(leader.node());
@@ -77,9 +84,14 @@ class LostRoutesGameTest {
       if (kind == 0) {
         story.cutPower(new NodeRef(leader.site(), number));
       } else {
-        story.world.wires().cut((from, to) -> from.site() != to.site()
-            && (only < 0 || from.site() == only || to.site() == only)
-            && ((kind != 1 && from.equals(node)) || (kind != 2 && to.equals(node))));
+        story
+            .world
+            .wires()
+            .cut(
+                (from, to) ->
+                    from.site() != to.site()
+                        && (only < 0 || from.site() == only || to.site() == only)
+                        && ((kind != 1 && from.equals(node)) || (kind != 2 && to.equals(node))));
       }
     }
     return new NodeRef(leader.site(), order.getLast());

@@ -83,12 +83,13 @@ class SimulationTest {
 
     List<String> summaries = new ArrayList<>();
     for (int nodes : List.of(3, 1)) {
-    for (int seed = 1; seed <= 8; seed++) {
-      var outcome =
-          (Outcome.Finished) new Simulation(CrowdedFaults.scenario(seed, wan, nodes, faults)).run();
-      assertThat(Seeds.judge(outcome)).as(outcome.reason()).isNotEqualTo(Seeds.Verdict.FAILED);
-      summaries.add(outcome.report().summary());
-}
+      for (int seed = 1; seed <= 8; seed++) {
+        var outcome =
+            (Outcome.Finished)
+                new Simulation(CrowdedFaults.scenario(seed, wan, nodes, faults)).run();
+        assertThat(Seeds.judge(outcome)).as(outcome.reason()).isNotEqualTo(Seeds.Verdict.FAILED);
+        summaries.add(outcome.report().summary());
+      }
     }
 
     assertThat(summaries).anyMatch(summary -> summary.contains("heal_unheard"));
