@@ -33,6 +33,7 @@ It looks like [a stale attempt that is sent again](final-refusals.md). `Straggle
 - **A copy of every load on the connection after trouble.** A troubled link repeats up to 2 KB every 20 ms, which could fill a lossy connection.
 - **Padded probes, as in QUIC's path discovery,** would find a low MTU before any load is lost. One a second would add about a quarter to a quiet link's bytes.
 
-## What remains
+## What remained
+Both have [since been cured](bug-half-open-links.md), by probes like those above.
 On a path that drops datagrams of under 1,280 bytes, rights took 4 to 7 s to move again in our stories, and they stall again after each minute.
 Only frames show that fault. A batch of forwarded calls that is too long is lost on every try, and its callers are told `unavailable`. [The operating guide](../docs/operating.md) therefore requires that size.

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What goes between sites in datagrams, what goes on the connection, and how little of both. */
 class DatagramsTest {
@@ -105,6 +106,20 @@ class DatagramsTest {
     story.pass(1_000);
 
     story.buy("fra", story.ownId(), 1).gets("yes", 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A connection's silence may be a lost packet, so without UDP a cut takes 10 s",
+      withExceptions = AssertionError.class)
+  void withoutUdpACutGetsItsVerdictAfterItsFirstSecond() {
+    var story = new Story(3, "iad", "fra");
+    story.blockUdp();
+    story.pass(3_000);
+    story.isolate("fra");
+    story.pass(1_200);
+
+    story.redeem("fra", story.ownId(), 1).gets("cut_off", 200);
   }
 
   @Test

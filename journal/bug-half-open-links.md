@@ -1,0 +1,19 @@
+# A link that passed only some packets stopped its stream
+
+**How it showed.** Where TCP was blocked and UDP passed, one burst stopped a stream for ever, and other sites' calls with it. Where long datagrams were dropped, rights stalled for seconds each minute, and batches of forwarded calls failed on every try. Neither raised an alarm.
+
+**The causes.** Whatever did not fit in a few datagrams went only on the connection, while the heartbeats kept the site up. And only frames could show that long datagrams were lost, which was forgotten after a minute.
+
+**The fix.**
+- A connection that makes no headway for 1.5 s, while datagrams get there and back, is blocked (`ConnectionWatch`). Datagrams then take everything, with 32 KB of each lane in flight. What is too long for one goes in `Pieces`, relayed packets too.
+- An end that has missed a load asks for a padded probe. If six are lost while other packets arrive, loads go on the connection until a probe passes (`LongDatagrams`). This replaces the lanes' count of lost frames.
+- If both hold, as on a path that drops every long packet, the pieces are as short as heartbeats.
+
+**Tests.** `BlockedConnectionTest`, whose five stories fail without the fix.
+
+**What it cost.** Packets have one more byte, and a kind is new. A lossy link carries up to 20 KB a second of probes. Calls may be late for 1.5 s when TCP is first blocked, and again after each change of leader.
+Without TCP a lane carries 32 KB in a round trip, which is less than the request IDs of a busy site, so the alarm needs an operator.
+
+## A seed that was not this bug
+At `07b9ba7`, `./escrow simulate --seed 95000046 --operations --block-udp` ended with one request `unsettled`. Its eight attempts during the faults had grown its backoff to seconds.
+The workload sent the ninth, at 18.2 s, to `gru-0`, which had been retired and switched off at 2 s. When that timed out, the next backoff ran past the audit's start. No running node was asked after the faults had ended, so nothing in the service was stuck.

@@ -1,0 +1,22 @@
+# A few nodes' faults cut a whole site off
+
+**How it showed.** `cut_off` or a lasting `unavailable` while the sites were connected: when a leader alone lost a wide-area route, in either direction or to one site;
+and after an election when the first few nodes of two sites were down, or were newcomers that had not started.
+
+**The cause.** Only a leader spoke for its site. It looked for the far leader among three gateways, and then among the cluster file's members in order, one a second.
+Between leaders, only the file's first five members spoke, and only to those gateways.
+
+**The fix.** A packet may leave its site by any follower, and enter the other at any node (`Path`, `Parcel`). Every packet still goes straight.
+- While a site does not hear this one, each datagram has a copy that takes a random path (`Couriers`). Retired nodes count until they have departed. After 2 s connections try a random path each second too, for when UDP is blocked.
+- Each packet says by which path its sender hears the receiver, which then copies everything to that path until the straight one works again (`FarLeader`). Each direction has its own.
+- On a link whose round trip is 500 ms or more, beacons always take random paths, since news of a lost route would come too late.
+- Spokesmen are the log's first five members. If none of them asks, the other members stand in, in turn. Every second word of theirs takes a random path.
+
+**An option that lost.** A leader that hears no site could hand over. But it cannot tell its own fault from its site's, so an isolated site would change leaders for ever. And no successor helps if each node lacks some route.
+
+**Tests.** `LeaderWithoutUplinkTest`, `HalfLostRoutesTest`, `GatewaysDownTest` and `NewcomersNotYetStartedTest` fail without the fix, as does `LostRoutesGameTest`, which draws such faults at every site at once.
+
+**What it cost.** Packets have one more field, and two kinds are new. A carried packet takes one or two more hops inside the sites, and is sent twice. While a site is cut off, its followers pass on about 75 small datagrams a second for each link between them.
+A leader that has lost a route raises no alarm. Where all of a site's gateways and many of its other nodes are down, the word of a far site's spokesman can be missed for over 140 ms, and waiting callers are then told `unavailable`.
+
+The first small frame of a cut's backlog could be looked up with an entry, and so hold callers up. `BacklogLookupsTest` had passed by the order in which frames happened to arrive. After a cut such frames are now looked up in the background.
