@@ -241,14 +241,21 @@ final class PeerLiveness {
       return false;
     }
     if (!isLost()) {
-      boolean wayOutWentFirst = isHeard(nowNanos) || !has(says.anyhow(), self);
-      long beganNanos = wayOutWentFirst ? echoedNanos : heardNanos - rttNanos / 2;
-      doubtEndNanos = earlier(beganNanos + REFUSE_AFTER_NANOS, nowNanos + LONGEST_DOUBT_NANOS);
+      doubtEndNanos =
+          earlier(cutBeganNanos(nowNanos) + REFUSE_AFTER_NANOS, nowNanos + LONGEST_DOUBT_NANOS);
       lostNanos = OptionalLong.of(nowNanos);
       says = Hearing.NONE;
     }
     provenNanos = nowNanos;
     return true;
+  }
+
+  /** A new leader that has had no echo knows only that the cut may be old. */
+  private long cutBeganNanos(long nowNanos) {
+    boolean wayOutWentFirst = isHeard(nowNanos) || !has(says.anyhow(), self);
+    return wayOutWentFirst
+        ? echoedNanos
+        : earlier(heardNanos - rttNanos / 2, echoedNanos + rttNanos + SILENT_AFTER_NANOS);
   }
 
   /** Whether it was cut so lately that no caller is owed a refusal yet. */
