@@ -18,6 +18,7 @@
  * Logs with the same last entry are equal, so the more up to date of two is the larger number.
  * A message is one step, but whoever gathers votes, acknowledgements or answers keeps them while
  * the sender restarts and forgets. A node that is down is one that takes no steps.
+ * A restart ends the earlier run. twins.pml shows why one that goes on is as good as ended.
  *
  * A roll call may do without nodes that are declared lost, and without one more if the site is
  * even. Those nodes keep running here, because they may only be paused or cut off.

@@ -1,13 +1,18 @@
 package dev.escrow.log;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.escrow.log.Message.Present;
 import dev.escrow.log.Message.RollCall;
 import dev.escrow.log.ReplicatedLog.Restriction;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a started node may take part in decisions. It cannot tell whether its disk is
@@ -31,10 +36,19 @@ import org.jspecify.annotations.Nullable;
  * does without any node first has the others move to a new term, in which they refuse that leader.
  * {@link Recount} does the same for forgotten votes.
  *
+ * <p>An earlier run may not be dead either: a machine that was replaced can come back, or was only
+ * cut off. So either way in has the others save this run among their {@link Runs} first. Every
+ * vote, acknowledgement and answer tells what its sender knows of those, and a run that any of them
+ * shows to be superseded is not counted. A majority that includes the earlier run also includes a
+ * node that saved this one. That node either says so, or had already passed on to this run what it
+ * promises. A run that learns that it is superseded begins again, and {@linkplain Rivals yields}.
+ *
  * <p>This is safe while fewer than half of the disks are old, empty, damaged or declared lost at
- * one time. It is checked in {@code models/rejoin.pml}.
+ * one time, where a node that runs on two machines counts as an old disk. It is checked in {@code
+ * models/rejoin.pml} and {@code models/twins.pml}.
  */
 final class Admission {
+  private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
   private static final int CALL_EVERY_TICKS = 3;
 
   /** A run waits this long for every node before it does without any. */
@@ -50,7 +64,7 @@ final class Admission {
     /** Whether this node leads, or has lately heard a leader. */
     boolean hasLeader();
 
-    /** The node must move to this later term. */
+    /** The node must give up any lead or candidacy, and move to this term. */
     void enterTerm(int term);
 
     /** The node may have voted in any term up to this one, and must not do so again. */
@@ -65,6 +79,7 @@ final class Admission {
   private final Checkpoints checkpoints;
   private final RandomGenerator random;
   private final Listener listener;
+  private final Rivals rivals;
   private Members wanted = Members.NONE;
   private Restriction restriction = Restriction.NONE;
   private long run;
@@ -79,6 +94,9 @@ final class Admission {
   private final Map<Integer, Heard> latest = new TreeMap<>();
   private Members lost = Members.NONE;
 
+  /** The roll calls that were answered before this node had synced the runs that it knows. */
+  private final Map<Integer, RollCall> answeredEarly = new TreeMap<>();
+
   /** A term above that of any leader that was elected before this run, once one is known. */
   private int newTerm;
 
@@ -90,12 +108,14 @@ final class Admission {
       Replica replica,
       Members founders,
       Checkpoints checkpoints,
+      Rivals rivals,
       RandomGenerator random,
       Listener listener) {
     this.peers = peers;
     this.replica = replica;
     this.founders = founders;
     this.checkpoints = checkpoints;
+    this.rivals = rivals;
     this.random = random;
     this.listener = listener;
   }
@@ -109,7 +129,7 @@ final class Admission {
 
   /** The node counts for nothing until it is admitted again, as a new run. */
   void revoke() {
-    run = random.nextLong();
+    renumber();
     proven = false;
     caughtUp = false;
     floor = null;
@@ -119,6 +139,35 @@ final class Admission {
     latest.clear();
     answers.clear();
     nextRound();
+  }
+
+  private void renumber() {
+    run = Runs.after(Math.max(run, replica.runs().of(peers.self())), random);
+  }
+
+  /** Takes in what a peer knows of the site's runs. */
+  void learn(Runs runs) {
+    replica.learn(runs);
+    checkOwnRun();
+  }
+
+  /** A run that does not count yet has promised nothing, and only needs a higher number. */
+  void checkOwnRun() {
+    if (!replica.runs().supersedes(peers.self(), run)) {
+      return;
+    }
+    if (counts()) {
+      LOG.warn("Another run of node {} has superseded this one", peers.self());
+      revoke();
+      listener.enterTerm(replica.term());
+    } else {
+      renumber();
+    }
+  }
+
+  /** Whether this node must keep quiet, because another machine counts in its place. */
+  boolean yields() {
+    return rivals.yields() && replica.runs().of(peers.self()) != run;
   }
 
   void restrict(Restriction next) {
@@ -157,6 +206,9 @@ final class Admission {
 
   void noteCaughtUp() {
     caughtUp = proven;
+    if (caughtUp) {
+      rivals.forgetOwnRival();
+    }
   }
 
   boolean mayVoteFor(Position candidatesLast) {
@@ -164,7 +216,7 @@ final class Admission {
   }
 
   void applied(Content.Rejoin rejoin) {
-    proven |= rejoin.run() == run && restriction != Restriction.SUSPENDED;
+    proven |= rejoin.runs().of(peers.self()) == run && restriction != Restriction.SUSPENDED;
   }
 
   /**
@@ -207,13 +259,36 @@ final class Admission {
     }
   }
 
-  void answer(int from, long itsRound) {
-    peers.send(from, present(itsRound));
+  void answer(int from, RollCall call) {
+    if (yields()) {
+      return;
+    }
+    peers.send(from, present(call.round(), rivals.hasRival(from, call.run())));
+    if (!replica.runsAreSynced()) {
+      answeredEarly.put(from, call);
+    }
+  }
+
+  /** Roll calls wait for the runs to be synced, so they hear of that at once. */
+  void synced() {
+    if (!replica.runsAreSynced()) {
+      return;
+    }
+    answeredEarly.forEach(this::answer);
+    answeredEarly.clear();
+    if (!proven()) {
+      endRoundIfAllAnswered();
+    }
   }
 
   void hear(int from, Present answer) {
-    if (proven()) {
+    if (proven()
+        || replica.runs().supersedes(from, answer.run())
+        || rivals.hasRival(from, answer.run())) {
       return;
+    }
+    if (answer.hearsRival()) {
+      rivals.noteOwnRival();
     }
     latest.put(from, new Heard(answer, ticks));
     // A node that starts after a declaration may have the best log, so it must learn of it too.
@@ -226,30 +301,63 @@ final class Admission {
 
   private void callRoll() {
     if (!proven()) {
-      peers.sendAll(thisRound().roll().nodes(), new RollCall(round, newTerm));
+      ask(thisRound().roll());
       endRoundIfAllAnswered();
     }
   }
 
+  private void ask(Members roll) {
+    peers.sendAll(roll.nodes(), new RollCall(round, newTerm, run, replica.runs()));
+  }
+
   private void endRoundIfAllAnswered() {
+    if (answers.size() + 1 < wanted.size()) {
+      return; // Working out the roll for each of a large site's answers would take seconds.
+    }
     Attendance all = thisRound();
     if (!all.complete()) {
       return;
     }
+    if (yields() || restriction != Restriction.NONE) {
+      objection = all.objection();
+      nextRound();
+      return;
+    }
     Members roll = all.roll();
-    boolean steady = roll.nodes().stream().allMatch(this::sameRunAsEarlier);
-    if (steady) {
+    Runs present = runsOf(roll.with(peers.self()));
+    if (!roll.nodes().stream().allMatch(this::sameRunAsEarlier)
+        || !replica.runs().covers(present)) {
+      learn(present);
+      nextRound();
+      ask(roll);
+    } else if (!roll.nodes().stream().allMatch(node -> knows(node, present))) {
+      nextRound();
+    } else if (enoughHaveSynced(all)) {
       conclude(all);
+      nextRound();
     }
-    nextRound();
-    if (!steady) {
-      peers.sendAll(roll.nodes(), new RollCall(round, newTerm));
-    }
+  }
+
+  /** The runs in which these nodes have answered this round. */
+  private Runs runsOf(Members nodes) {
+    return Runs.from(nodes, node -> requireNonNull(answers.get(node)).run());
+  }
+
+  private boolean knows(int node, Runs runs) {
+    return requireNonNull(answers.get(node)).runs().covers(runs);
+  }
+
+  /** Not all need have, since a full disk must not keep its site from starting. */
+  private static boolean enoughHaveSynced(Attendance attendance) {
+    Collection<Present> all = attendance.answers().values();
+    return all.stream().filter(Present::runsSynced).count()
+        >= Math.min(all.size(), attendance.best().members().majority());
   }
 
   /** A site that has a leader is left alone, since a new term would depose it. */
   private void endRoundIfEnoughAnswered() {
-    boolean mayTry = restriction == Restriction.NONE && ticks - begunTick >= PATIENCE_TICKS;
+    boolean mayTry =
+        restriction == Restriction.NONE && !yields() && ticks - begunTick >= PATIENCE_TICKS;
     if (proven() || !mayTry || !thisRound().suffices()) {
       return;
     }
@@ -260,8 +368,14 @@ final class Admission {
         newTerm = attendance(steady).highestTerm() + 1;
         enter(newTerm);
       }
-      steady.values().removeIf(answer -> answer.syncedTerm() < newTerm);
-      if (steady.containsKey(peers.self()) && attendance(steady).suffices()) {
+      Runs present = runsOf(Members.of(steady.keySet()));
+      learn(present);
+      steady
+          .values()
+          .removeIf(answer -> answer.syncedTerm() < newTerm || !answer.runs().covers(present));
+      if (steady.containsKey(peers.self())
+          && attendance(steady).suffices()
+          && enoughHaveSynced(attendance(steady))) {
         conclude(attendance(steady));
       }
     }
@@ -283,7 +397,7 @@ final class Admission {
 
   private void conclude(Attendance attendance) {
     objection = attendance.objection();
-    if (objection != null || restriction != Restriction.NONE) {
+    if (objection != null) {
       return;
     }
     Position best = attendance.best().last();
@@ -302,7 +416,10 @@ final class Admission {
   }
 
   private Attendance thisRound() {
-    answers.put(peers.self(), present(round));
+    answers.put(peers.self(), present(round, false));
+    answers
+        .entrySet()
+        .removeIf(answer -> replica.runs().supersedes(answer.getKey(), answer.getValue().run()));
     return attendance(answers);
   }
 
@@ -311,16 +428,19 @@ final class Admission {
   }
 
   private Map<Integer, Present> recentAnswers() {
-    Map<Integer, Present> recent = new TreeMap<>(Map.of(peers.self(), present(round)));
+    Map<Integer, Present> recent = new TreeMap<>(Map.of(peers.self(), present(round, false)));
     latest.values().removeIf(heard -> ticks - heard.tick() >= SILENT_TICKS);
     latest.forEach((node, heard) -> recent.put(node, heard.answer()));
     return recent;
   }
 
-  private Present present(long inRound) {
+  private Present present(long inRound, boolean hearsRival) {
     return new Present(
         inRound,
         run,
+        replica.runs(),
+        replica.runsAreSynced(),
+        hearsRival,
         replica.term(),
         replica.syncedTerm(),
         replica.last(),

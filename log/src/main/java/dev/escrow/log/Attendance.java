@@ -106,7 +106,16 @@ record Attendance(Map<Integer, Present> answers, Members wanted, Members founder
   private boolean meetsEveryMajorityOf(Members members) {
     int mayBeBad = lostAmong(members) + count(members, answer -> !answer.proven());
     int bad = Math.max(knownBad(members), Math.min(mayBeBad, members.largestMinority()));
-    return awaited().where(members::contains).size() + bad < members.majority();
+    int awaited = awaited().where(members::contains).size();
+    return awaited + bad < members.majority() && meetsEveryRollCall(members, awaited, mayBeBad);
+  }
+
+  /**
+   * Each half of an even site could admit second machines for some nodes of the other half, and so
+   * become a majority. If neither does without more than a quarter, that takes half of the nodes.
+   */
+  private static boolean meetsEveryRollCall(Members members, int awaited, int mayBeBad) {
+    return 2 * (awaited + mayBeBad) < members.size() || awaited <= Math.max(1, members.size() / 4);
   }
 
   private int knownBad(Members members) {

@@ -12,6 +12,7 @@ import dev.escrow.log.Message.Offer;
 import dev.escrow.log.Message.WantChunk;
 import dev.escrow.log.Message.WantEntries;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,16 +27,25 @@ final class CatchUpSource {
   private final Segments segments;
   private final Checkpoints checkpoints;
 
+  /** This is added to the numbers of checkpoints, so that no copy mixes those of two machines. */
+  private final LongSupplier run;
+
   /** The log up to here has proved unreadable, so only a checkpoint can stand for it. */
   private long unreadableIndex;
 
   CatchUpSource(
-      Host host, Peers peers, Replica replica, Segments segments, Checkpoints checkpoints) {
+      Host host,
+      Peers peers,
+      Replica replica,
+      Segments segments,
+      Checkpoints checkpoints,
+      LongSupplier run) {
     this.host = host;
     this.peers = peers;
     this.replica = replica;
     this.segments = segments;
     this.checkpoints = checkpoints;
+    this.run = run;
   }
 
   void serve(int peer, Message.Request request) {
@@ -43,7 +53,7 @@ final class CatchUpSource {
       case WantEntries want -> serveEntries(peer, want);
       case WantChunk want -> serveChunk(peer, want);
       case Complaint complaint -> {
-        String folder = Checkpoints.folder(complaint.checkpoint());
+        String folder = Checkpoints.folder(complaint.checkpoint() - run.getAsLong());
         LOG.warn("{} hears that node {}'s copy of {} is damaged", host.self(), peer, folder);
         checkpoints.doubt();
       }
@@ -74,7 +84,7 @@ final class CatchUpSource {
     Checkpoint latest = checkpoints.latest();
     if (latest != null && latest.index() > after && !checkpoints.inDoubt()) {
       checkpoints.lend(peer, latest);
-      peers.send(peer, new Offer(ticket, latest.number(), latest.manifest()));
+      peers.send(peer, new Offer(ticket, latest.number() + run.getAsLong(), latest.manifest()));
     } else {
       peers.send(peer, new Nothing(ticket));
     }
@@ -84,7 +94,7 @@ final class CatchUpSource {
     Checkpoint lent = checkpoints.renew(peer);
     Runnable refuse = () -> peers.send(peer, new Nothing(want.ticket()));
     if (lent == null
-        || lent.number() != want.checkpoint()
+        || lent.number() + run.getAsLong() != want.checkpoint()
         || want.part() >= lent.manifest().parts().size()) {
       refuse.run();
       return;

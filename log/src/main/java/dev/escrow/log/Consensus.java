@@ -110,13 +110,14 @@ final class Consensus {
         : MISMATCH;
   }
 
-  Vote consider(int candidate, Canvass canvass) {
+  Vote consider(int candidate, Canvass canvass, long ownRun) {
     RaftMessage response = answerTo(RaftModels.request(candidate, canvass));
     boolean granted =
         response instanceof PreVoteResponse straw
             ? straw.isGranted()
             : ((VoteResponse) response).isGranted();
-    return new Vote(canvass.poll(), response.getTerm(), canvass.run(), granted);
+    return new Vote(
+        canvass.poll(), response.getTerm(), canvass.run(), granted, ownRun, replica.runs());
   }
 
   /** Gives up any lead or candidacy, and moves to the term. */

@@ -13,8 +13,8 @@ sealed interface Content {
    */
   record Opening(Members members) implements Content {}
 
-  /** Shows the node that it has caught up since it began this run. See {@link Admission}. */
-  record Rejoin(long run) implements Content {}
+  /** Shows each node that it has caught up since it began the run named. See {@link Admission}. */
+  record Rejoin(Runs runs) implements Content {}
 
   /** The members from here on, who differ from those before by one node. */
   record Change(Members members) implements Content {}
@@ -26,7 +26,7 @@ sealed interface Content {
     switch (this) {
       case Data data -> out.tag(0).blob(data.bytes());
       case Opening opening -> opening.members().write(out.tag(1));
-      case Rejoin rejoin -> out.tag(2).word(rejoin.run());
+      case Rejoin rejoin -> rejoin.runs().write(out.tag(2));
       case Change change -> change.members().write(out.tag(3));
       case Goal goal -> goal.members().write(out.tag(4));
     }
@@ -36,7 +36,7 @@ sealed interface Content {
     return switch (in.tag()) {
       case 0 -> new Data(in.blob());
       case 1 -> new Opening(Members.read(in));
-      case 2 -> new Rejoin(in.word());
+      case 2 -> new Rejoin(Runs.read(in));
       case 3 -> new Change(Members.read(in));
       case 4 -> new Goal(Members.read(in));
       default -> throw new MalformedException("unknown kind of entry");

@@ -4,7 +4,9 @@ import dev.escrow.log.Message.Canvass;
 import dev.escrow.log.Message.Poll;
 import dev.escrow.log.Message.TakeOver;
 import dev.escrow.log.Message.Vote;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
@@ -78,6 +80,9 @@ final class Elections {
 
   private Recount recount = new Recount(0, Members.NONE);
 
+  /** The run of each node that has voted for this one since it last stood. */
+  private final Map<Integer, Long> backers = new HashMap<>();
+
   Elections(
       Peers peers,
       Replica replica,
@@ -138,6 +143,7 @@ final class Elections {
     } else if (--patienceTicks <= 0) {
       awaitOutcome();
       polledTick = ticks;
+      backers.clear();
       consensus.campaign();
       peers.sendAll(replica.members().nodes(), consensus.canvass(Poll.STRAW, admission.run()));
     }
@@ -157,13 +163,21 @@ final class Elections {
   void consider(int candidate, Canvass canvass) {
     if (canvass.poll() == Poll.RECOUNT) {
       boolean remembered = replica.ballot().equals(new Ballot(canvass.term(), candidate));
-      peers.send(candidate, new Vote(Poll.RECOUNT, replica.term(), canvass.run(), remembered));
+      peers.send(
+          candidate,
+          new Vote(
+              Poll.RECOUNT,
+              replica.term(),
+              canvass.run(),
+              remembered,
+              admission.run(),
+              replica.runs()));
       return;
     }
     if (!admission.mayVoteFor(canvass.last()) || ignores(candidate, canvass)) {
       return;
     }
-    Vote vote = consensus.consider(candidate, canvass);
+    Vote vote = consensus.consider(candidate, canvass, admission.run());
     if (canvass.poll() == Poll.STRAW) {
       peers.send(candidate, vote);
     } else {
@@ -188,10 +202,18 @@ final class Elections {
   }
 
   void count(int voter, Vote vote) {
-    if (vote.run() != admission.run() || !mayStand()) {
+    if (vote.run() != admission.run()
+        || !mayStand()
+        || replica.runs().supersedes(voter, vote.votersRun())) {
       return;
     }
-    if (vote.poll() == Poll.STRAW && !vote.granted() && vote.term() > replica.term() + 1) {
+    if (vote.granted() && vote.poll() != Poll.STRAW) {
+      backers.putIfAbsent(voter, vote.votersRun());
+    }
+    if (!consensus.isLeader() && anyBackerIsSuperseded()) {
+      backers.clear();
+      consensus.standDown(replica.term()); // MicroRaft cannot take a vote back.
+    } else if (vote.poll() == Poll.STRAW && !vote.granted() && vote.term() > replica.term() + 1) {
       // MicroRaft learns no term from a straw poll, so the best log could be refused for ever.
       consensus.standDown(vote.term());
     } else if (needsRecount(vote)) {
@@ -200,6 +222,11 @@ final class Elections {
     } else if ((vote.poll() != Poll.STRAW || polledTick != NEVER) && consensus.count(voter, vote)) {
       stand(Poll.ELECTION);
     }
+  }
+
+  private boolean anyBackerIsSuperseded() {
+    return backers.entrySet().stream()
+        .anyMatch(backer -> replica.runs().supersedes(backer.getKey(), backer.getValue()));
   }
 
   private boolean needsRecount(Vote vote) {
@@ -220,6 +247,7 @@ final class Elections {
 
   private void stand(Poll poll) {
     Canvass canvass = consensus.canvass(poll, admission.run());
+    backers.clear();
     recount = new Recount(canvass.term(), replica.members());
     awaitOutcome();
     syncer.onceSynced(() -> peers.sendAll(replica.members().nodes(), canvass));

@@ -111,7 +111,9 @@ final class Followers {
       return replica.syncedIndex();
     }
     Follower follower = get(node);
-    return follower.counts ? follower.syncedIndex : 0;
+    return follower.counts && !replica.runs().supersedes(node, follower.run)
+        ? follower.syncedIndex
+        : 0;
   }
 
   /** The last entry that more than half of the members have synced, or else the committed one. */

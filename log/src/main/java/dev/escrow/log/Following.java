@@ -26,6 +26,7 @@ final class Following {
   private long matchedIndex;
   private long reportedIndex;
   private boolean adrift;
+  private Message.Known known = new Message.Known(0, Runs.NONE);
 
   Following(
       Peers peers,
@@ -64,6 +65,7 @@ final class Following {
         new Standing(
             replica.term(),
             admission.run(),
+            Runs.NONE,
             false,
             false,
             Footing.BUSY,
@@ -118,13 +120,19 @@ final class Following {
     }
   }
 
+  void heed(Message.Known news) {
+    if (news.term() == leaderTerm) {
+      known = news;
+    }
+  }
+
   /** The log has been read from disk again, and may no longer hold what matched. */
   void reloaded() {
     matchedIndex = 0;
   }
 
   void report() {
-    if (leader() == NOBODY) {
+    if (leader() == NOBODY || admission.yields()) {
       return;
     }
     Footing footing = busy() ? Footing.BUSY : adrift ? Footing.ADRIFT : Footing.FOLLOWING;
@@ -134,6 +142,7 @@ final class Following {
         new Standing(
             leaderTerm,
             admission.run(),
+            leaderKnowsAllRuns() ? Runs.NONE : replica.runs(),
             admission.counts(),
             admission.caughtUp(),
             footing,
@@ -148,6 +157,10 @@ final class Following {
     } else {
       peers.send(courier, new Message.ForRelay(standing));
     }
+  }
+
+  private boolean leaderKnowsAllRuns() {
+    return known.term() == leaderTerm && known.runs().covers(replica.runs());
   }
 
   private boolean busy() {

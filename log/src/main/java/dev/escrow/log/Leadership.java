@@ -179,6 +179,13 @@ final class Leadership {
   }
 
   void hear(int node, Standing standing) {
+    boolean superseded = replica.runs().supersedes(node, standing.run());
+    if (superseded || !standing.runs().equals(Runs.NONE)) {
+      peers.send(node, new Message.Known(term(), replica.runs()));
+    }
+    if (superseded) {
+      return;
+    }
     Follower follower = followers.hear(node, standing);
     if (standing.footing() != Footing.ADRIFT) {
       follower.footing = standing.footing();
@@ -189,7 +196,7 @@ final class Leadership {
       countAcknowledgements();
     }
     if (!follower.counts && near(node) && followers.now() >= follower.nextRejoinTick) {
-      offerRejoin(follower);
+      offerRejoin(node, follower);
     }
   }
 
@@ -369,10 +376,10 @@ final class Leadership {
     return sources.isEmpty() ? peers.self() : sources.get(Math.floorMod(++turn, sources.size()));
   }
 
-  private void offerRejoin(Follower follower) {
+  private void offerRejoin(int node, Follower follower) {
     if (established() && !paused()) {
       follower.nextRejoinTick = followers.now() + REJOIN_EVERY_TICKS;
-      propose(new Content.Rejoin(follower.run));
+      propose(new Content.Rejoin(replica.runs().with(node, follower.run)));
     }
   }
 

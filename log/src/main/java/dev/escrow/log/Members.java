@@ -38,7 +38,7 @@ record Members(List<Integer> nodes) {
   }
 
   Members and(Members others) {
-    if (nodes.containsAll(others.nodes)) {
+    if (nodes.equals(others.nodes) || nodes.containsAll(others.nodes)) {
       return this;
     }
     return new Members(Stream.concat(nodes.stream(), others.nodes.stream()).toList());

@@ -11,6 +11,7 @@ sealed interface Message {
    * A follower's report to its leader.
    *
    * @param run tells this run of the follower from its others
+   * @param runs the runs that it knows, or none if the leader has said that it knows them too
    * @param counts whether it may count towards a majority
    * @param caughtUp whether it has caught up since it started
    * @param syncedIndex how far its disk is known to match the leader's log
@@ -19,6 +20,7 @@ sealed interface Message {
   record Standing(
       int term,
       long run,
+      Runs runs,
       boolean counts,
       boolean caughtUp,
       Footing footing,
@@ -27,6 +29,9 @@ sealed interface Message {
       DiskSpace space,
       byte[] summary)
       implements Message {}
+
+  /** The runs that the leader of a term knows, which its followers need no longer tell it. */
+  record Known(int term, Runs runs) implements Message {}
 
   /**
    * The leader's entries by way of a relay. The relay's own copy names the group to pass it on to.
@@ -52,7 +57,12 @@ sealed interface Message {
   /** Raft's RequestVote. The answer echoes the run, lest a later run of the candidate count it. */
   record Canvass(Poll poll, int term, long run, Position last) implements Message {}
 
-  record Vote(Poll poll, int term, long run, boolean granted) implements Message {}
+  /**
+   * @param run the candidate's
+   * @param runs the runs that the voter knows
+   */
+  record Vote(Poll poll, int term, long run, boolean granted, long votersRun, Runs runs)
+      implements Message {}
 
   enum Poll {
     /** A pre-vote, which changes nothing. */
@@ -75,12 +85,15 @@ sealed interface Message {
 
   /**
    * @param newTerm a node in an earlier term must move to this one. See {@link Admission}
+   * @param runs the runs that the caller knows, which each node learns before it answers
    */
-  record RollCall(long round, int newTerm) implements Message {}
+  record RollCall(long round, int newTerm, long run, Runs runs) implements Message {}
 
   /**
    * The answer to a roll call.
    *
+   * @param runsSynced whether the runs that it knows are safely on its disk
+   * @param hearsRival whether it has lately heard the caller's current run, which is another
    * @param syncedTerm the latest term that is safely on its disk
    * @param members who votes, by this node's log
    * @param committedMembers the same, less any change that it does not know to be committed
@@ -95,6 +108,9 @@ sealed interface Message {
   record Present(
       long round,
       long run,
+      Runs runs,
+      boolean runsSynced,
+      boolean hearsRival,
       int term,
       int syncedTerm,
       Position last,

@@ -88,6 +88,7 @@ public final class RaftLog implements ReplicatedLog {
   private final Applier applier;
   private final Checkpoints checkpoints;
   private final Consensus consensus;
+  private final Rivals rivals;
   private final Admission admission;
   private final Elections elections;
   private final CatchUp catchUp;
@@ -129,10 +130,12 @@ public final class RaftLog implements ReplicatedLog {
     checkpoints =
         new Checkpoints(host, machine, replica, segments, settings, () -> reload(() -> {}));
     consensus = new Consensus(peers.self(), replica, host.loop(), settings.recentBytes());
-    admission = new Admission(peers, replica, this.founders, checkpoints, random, new Terms());
+    rivals = new Rivals(replica);
+    admission =
+        new Admission(peers, replica, this.founders, checkpoints, rivals, random, new Terms());
     elections = new Elections(peers, replica, syncer, admission, consensus, random);
     catchUp = new CatchUp(host, machine, peers, replica, syncer, checkpoints, new Copies());
-    catchUpSource = new CatchUpSource(host, peers, replica, segments, checkpoints);
+    catchUpSource = new CatchUpSource(host, peers, replica, segments, checkpoints, admission::run);
     relay = new Relay(peers, host.loop());
     following =
         new Following(peers, replica, syncer, consensus, admission, catchUp, relay, machine);
@@ -274,6 +277,9 @@ public final class RaftLog implements ReplicatedLog {
     if (ready()) {
       return replica.membership().outgrownBy(wanted).map(this::outgrown);
     }
+    if (admission.yields() && rivals.ownRivalIsCertain()) {
+      return Optional.of(new Obstacle.Rival());
+    }
     return loading || waitingTicks < EXPLAIN_WAIT_AFTER_TICKS
         ? Optional.empty()
         : Optional.of(admission.obstacle());
@@ -380,13 +386,21 @@ public final class RaftLog implements ReplicatedLog {
       case Message.ForRelay report -> relay.gather(from, report.standing());
       case Message.Reports reports -> reports.gathered().forEach(r -> hear(r.node(), r.standing()));
       case Standing standing -> hear(from, standing);
+      case Message.Known known -> {
+        admission.learn(known.runs());
+        following.heed(known);
+      }
       case Message.Canvass canvass -> {
+        rivals.heard(from, canvass.run());
         if (leadership != null) {
           leadership.hearCandidate(from);
         }
         elections.consider(from, canvass);
       }
-      case Message.Vote vote -> elections.count(from, vote);
+      case Message.Vote vote -> {
+        admission.learn(vote.runs());
+        elections.count(from, vote);
+      }
       case Message.Deposed _ -> elections.noteMistake();
       case Message.TakeOver takeOver -> elections.takeOver(from, takeOver);
       case Message.RollCall call -> {
@@ -394,13 +408,23 @@ public final class RaftLog implements ReplicatedLog {
           leadership.greet(from);
         }
         if (!hasLeft(from)) {
+          admission.learn(call.runs());
           admission.enter(call.newTerm());
         }
-        admission.answer(from, call.round());
+        rivals.heard(from, call.run());
+        admission.answer(from, call);
       }
-      case Message.Present answer -> admission.hear(from, answer);
+      case Message.Present answer -> {
+        admission.learn(answer.runs());
+        rivals.heard(from, answer.run());
+        admission.hear(from, answer);
+      }
       case Message.Behind behind -> following.heed(from, behind);
-      case Message.Request request -> catchUpSource.serve(from, request);
+      case Message.Request request -> {
+        if (!admission.yields()) {
+          catchUpSource.serve(from, request);
+        }
+      }
       case Message.Answer answer -> catchUp.receive(from, answer);
     }
     settle();
@@ -418,6 +442,7 @@ public final class RaftLog implements ReplicatedLog {
       return;
     }
     following.take(from, courier, append);
+    rivals.heard(from, replica.runs().of(from));
     heardLeader(from);
     settle();
     // The first entry names the founders, who may not be those that MicroRaft was built with.
@@ -436,9 +461,14 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void hear(int from, Standing standing) {
+    admission.learn(standing.runs());
+    rivals.heard(from, standing.run());
     if (standing.term() > replica.term()) {
       consensus.standDown(standing.term());
-    } else if (leadership != null && standing.term() == leadership.term()) {
+    } else if (leadership != null
+        && consensus.isLeader()
+        && standing.term() == leadership.term()
+        && (standing.counts() || !rivals.hasRival(from, standing.run()))) {
       leadership.hear(from, standing);
     }
   }
@@ -447,6 +477,7 @@ public final class RaftLog implements ReplicatedLog {
     if (loading) {
       return;
     }
+    admission.synced();
     if (leadership != null) {
       leadership.countAcknowledgements();
       settle();
@@ -468,6 +499,7 @@ public final class RaftLog implements ReplicatedLog {
     }
     applier.tick(consensus.commitIndex());
     following.tick();
+    rivals.tick();
     admission.tick();
     catchUp.tick();
     checkpoints.tick(syncer.freeMargins(), !syncer.shortOfDisk());
@@ -492,6 +524,7 @@ public final class RaftLog implements ReplicatedLog {
     if (loading) {
       return;
     }
+    admission.checkOwnRun();
     if (leadership != null && !consensus.isLeader()) {
       successor = leadership.end();
       boolean ousted = successor == NOBODY && !leadership.wasAbsent();
@@ -611,6 +644,7 @@ public final class RaftLog implements ReplicatedLog {
         replica.commitThrough(stretch.last().index());
       }
       consensus.rebuild();
+      admission.checkOwnRun();
       syncer.flush();
       return true;
     }

@@ -90,6 +90,7 @@ final class Replay {
     if (frame.ballot().term() >= replica.term()) {
       replica.cast(frame.ballot());
     }
+    replica.learn(frame.runs());
     Stretch added = replica.merge(frame.stretch());
     if (!added.isEmpty()) {
       segments.note(added.previous().index() + 1, added.last().index(), offset);

@@ -17,6 +17,7 @@ final class Replica {
   private final Consumer<Entry> applier;
   private final List<Entry> tail = new ArrayList<>();
   private Ballot ballot = Ballot.blank(0);
+  private Runs runs = Runs.NONE;
   private Position committed = Position.ORIGIN;
   private Membership committedMembership;
   private Membership membership;
@@ -31,6 +32,8 @@ final class Replica {
   private long syncedIndex;
   private int syncingTerm;
   private int syncedTerm;
+  private Runs syncingRuns = Runs.NONE;
+  private Runs syncedRuns = Runs.NONE;
 
   Replica(Members founders, Consumer<Entry> applier) {
     this.applier = applier;
@@ -53,6 +56,17 @@ final class Replica {
 
   int term() {
     return ballot.term();
+  }
+
+  Runs runs() {
+    return runs;
+  }
+
+  void learn(Runs news) {
+    if (!runs.covers(news)) {
+      runs = runs.and(news);
+      changed = true;
+    }
   }
 
   Position committed() {
@@ -107,7 +121,9 @@ final class Replica {
     if (entry.term() > term()) {
       cast(Ballot.blank(entry.term()));
     }
-    if (entry.content() instanceof Content.Opening opening
+    if (entry.content() instanceof Content.Rejoin rejoin) {
+      learn(rejoin.runs());
+    } else if (entry.content() instanceof Content.Opening opening
         && lastIndex() == Position.ORIGIN.index()) {
       committedMembership = Membership.foundedBy(opening.members());
       membership = committedMembership;
@@ -176,7 +192,7 @@ final class Replica {
   }
 
   Frame nextFrame() {
-    return new Frame(ballot, committed, new Stretch(written, unwritten));
+    return new Frame(ballot, runs, committed, new Stretch(written, unwritten));
   }
 
   /** The frame last made is written, and its sync has begun. */
@@ -186,12 +202,14 @@ final class Replica {
     written = last();
     syncingIndex = written.index();
     syncingTerm = term();
+    syncingRuns = runs;
     changed = false;
   }
 
   void frameSynced() {
     syncedIndex = syncingIndex;
     syncedTerm = syncingTerm;
+    syncedRuns = syncingRuns;
   }
 
   /** Everything here was read from the disk. The ballot is saved again, for a new file to hold. */
@@ -208,5 +226,9 @@ final class Replica {
 
   int syncedTerm() {
     return syncedTerm;
+  }
+
+  boolean runsAreSynced() {
+    return syncedRuns.covers(runs);
   }
 }

@@ -101,8 +101,8 @@ public interface ReplicatedLog {
   int highestMember();
 
   /**
-   * What has kept this node from voting for some seconds, if its site has no leader, or what keeps
-   * its site from moving to the wanted members.
+   * What has kept this node from voting for some seconds, if it has a rival or no leader, or what
+   * keeps its site from moving to the wanted members.
    */
   Optional<Obstacle> obstacle();
 
@@ -119,6 +119,9 @@ public interface ReplicatedLog {
      * the wanted members. So many of them must be retired.
      */
     record Outgrown(List<Integer> nodes, int toRetire) implements Obstacle {}
+
+    /** Another machine runs as this node, and counts in its place. */
+    record Rival() implements Obstacle {}
   }
 
   /**

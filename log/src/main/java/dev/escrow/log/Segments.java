@@ -27,6 +27,7 @@ final class Segments {
   private final Encoder scratch = new Encoder();
   private Disk.@Nullable File file;
   private boolean nameSynced;
+  private Runs runsInFile = Runs.NONE;
 
   Segments(Disk disk, int segmentBytes) {
     this.disk = disk;
@@ -66,7 +67,8 @@ final class Segments {
     Disk.File target = requireNonNull(file);
     Segment segment = segments.getLast();
     int offset = segment.endOffset;
-    ByteBuffer record = Seal.around(frame::write, scratch, offset);
+    Frame news = frame.runs().equals(runsInFile) ? frame.withoutRuns() : frame;
+    ByteBuffer record = Seal.around(news::write, scratch, offset);
     int end = offset + record.remaining();
     target.write(offset, record);
     if (end > segment.fileBytes && end - offset < ZEROS.length / 4) {
@@ -76,6 +78,7 @@ final class Segments {
     }
     segment.fileBytes = Math.max(segment.fileBytes, end);
     segment.endOffset = end;
+    runsInFile = frame.runs();
     Stretch stretch = frame.stretch();
     if (!stretch.isEmpty()) {
       note(stretch.previous().index() + 1, stretch.last().index(), offset);
@@ -117,7 +120,7 @@ final class Segments {
   List<String> releaseThrough(long index, long keptBytes, long archiveBytes) {
     long spareBytes = segments.stream().mapToLong(segment -> segment.endOffset).sum() - keptBytes;
     List<String> paths = new ArrayList<>();
-    // One of the last two has the latest synced ballot.
+    // One of the last two has the latest synced ballot and runs.
     while (segments.size() > 2
         && !segments.getFirst().holdsAnyAfter(index)
         && segments.getFirst().endOffset <= spareBytes) {
@@ -150,6 +153,7 @@ final class Segments {
     closeFile();
     file = disk.open(path);
     nameSynced = false;
+    runsInFile = Runs.NONE;
     add(path);
   }
 

@@ -40,13 +40,17 @@ final class Wire {
       case Standing m -> write(m, out.tag(1));
       case Canvass m ->
           m.last().write(out.tag(2).count(m.poll().ordinal()).count(m.term()).word(m.run()));
-      case Vote m ->
-          out.tag(3).count(m.poll().ordinal()).count(m.term()).word(m.run()).flag(m.granted());
+      case Vote m -> {
+        out.tag(3).count(m.poll().ordinal()).count(m.term()).word(m.run()).flag(m.granted());
+        m.runs().write(out.word(m.votersRun()));
+      }
       case TakeOver m -> m.last().write(out.tag(4).count(m.term()));
       case Behind m -> out.tag(5).count(m.source());
-      case RollCall m -> out.tag(6).word(m.round()).count(m.newTerm());
+      case RollCall m ->
+          m.runs().write(out.tag(6).word(m.round()).count(m.newTerm()).word(m.run()));
       case Present m -> {
-        out.tag(7).word(m.round()).word(m.run()).count(m.term()).count(m.syncedTerm());
+        m.runs().write(out.tag(7).word(m.round()).word(m.run()));
+        out.flag(m.runsSynced()).flag(m.hearsRival()).count(m.term()).count(m.syncedTerm());
         m.last().write(out);
         m.members().write(out);
         m.committedMembers().write(out);
@@ -71,6 +75,7 @@ final class Wire {
         write(m.append(), out);
       }
       case Message.Deposed _ -> out.tag(18);
+      case Message.Known m -> m.runs().write(out.tag(19).count(m.term()));
       case ForRelay m -> write(m.standing(), out.tag(16));
       case Reports m ->
           out.tag(17).all(m.gathered(), r -> write(r.standing(), out.count(r.node())));
@@ -83,10 +88,8 @@ final class Wire {
   }
 
   private static void write(Standing standing, Encoder out) {
-    out.count(standing.term())
-        .word(standing.run())
-        .flag(standing.counts())
-        .flag(standing.caughtUp());
+    standing.runs().write(out.count(standing.term()).word(standing.run()));
+    out.flag(standing.counts()).flag(standing.caughtUp());
     out.count(standing.footing().ordinal())
         .count(standing.syncedIndex())
         .count(standing.commitIndex())
@@ -102,6 +105,7 @@ final class Wire {
     return new Standing(
         Position.readTerm(in),
         in.word(),
+        Runs.read(in),
         in.flag(),
         in.flag(),
         in.oneOf(FOOTINGS),
@@ -121,14 +125,24 @@ final class Wire {
       case 0 -> readAppend(in);
       case 1 -> readStanding(in);
       case 2 -> new Canvass(in.oneOf(POLLS), Position.readTerm(in), in.word(), Position.read(in));
-      case 3 -> new Vote(in.oneOf(POLLS), Position.readTerm(in), in.word(), in.flag());
+      case 3 ->
+          new Vote(
+              in.oneOf(POLLS),
+              Position.readTerm(in),
+              in.word(),
+              in.flag(),
+              in.word(),
+              Runs.read(in));
       case 4 -> new TakeOver(Position.readTerm(in), Position.read(in));
       case 5 -> new Behind(Members.readNode(in));
-      case 6 -> new RollCall(in.word(), Position.readTerm(in));
+      case 6 -> new RollCall(in.word(), Position.readTerm(in), in.word(), Runs.read(in));
       case 7 ->
           new Present(
               in.word(),
               in.word(),
+              Runs.read(in),
+              in.flag(),
+              in.flag(),
               Position.readTerm(in),
               Position.readTerm(in),
               Position.read(in),
@@ -152,6 +166,7 @@ final class Wire {
       case 16 -> new ForRelay(readStanding(in));
       case 17 -> new Reports(in.all(() -> new Report(Members.readNode(in), readStanding(in))));
       case 18 -> new Message.Deposed();
+      case 19 -> new Message.Known(Position.readTerm(in), Runs.read(in));
       default -> throw new MalformedException("unknown kind of message");
     };
   }

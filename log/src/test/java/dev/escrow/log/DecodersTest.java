@@ -21,13 +21,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DecodersTest {
   private static final Position HERE = new Position(7, 300);
   private static final Members THREE = new Members(List.of(0, 1, 19));
+  private static final Runs RUNS = Runs.NONE.with(1, 5).with(19, 1L << 60);
   private static final Stretch STRETCH =
       new Stretch(
           HERE,
           List.of(
               new Entry(8, 301, new Content.Opening(THREE)),
               new Entry(8, 302, new Content.Data(new byte[] {1, 2, 3})),
-              new Entry(8, 303, new Content.Rejoin(-5)),
+              new Entry(8, 303, new Content.Rejoin(RUNS)),
               new Entry(9, 304, new Content.Change(THREE.with(4))),
               new Entry(9, 305, new Content.Goal(THREE.with(5)))));
   private static final Manifest MANIFEST =
@@ -35,21 +36,34 @@ class DecodersTest {
           HERE,
           Membership.foundedBy(THREE.with(4)).after(new Content.Change(THREE)),
           List.of(new Manifest.Part("runs/17.run", 1L << 33)));
-  private static final Frame FRAME = new Frame(Ballot.blank(9), HERE, STRETCH);
+  private static final Frame FRAME = new Frame(Ballot.blank(9), RUNS, HERE, STRETCH);
 
   static Stream<Message> messages() {
     return Stream.of(
         new Message.Append(9, 299, STRETCH),
         new Message.Standing(
-            9, -1, true, false, Message.Footing.ADRIFT, 300, 299, DiskSpace.LOW, new byte[] {7}),
+            9,
+            -1,
+            RUNS,
+            true,
+            false,
+            Message.Footing.ADRIFT,
+            300,
+            299,
+            DiskSpace.LOW,
+            new byte[] {7}),
         new Message.Canvass(Message.Poll.SUCCESSION, 9, -2, HERE),
-        new Message.Vote(Message.Poll.ELECTION, 9, -3, true),
+        new Message.Vote(Message.Poll.ELECTION, 9, -3, true, 5, RUNS),
+        new Message.Known(9, RUNS),
         new Message.TakeOver(9, HERE),
         new Message.Behind(19),
-        new Message.RollCall(-4, 10),
+        new Message.RollCall(-4, 10, 5, RUNS),
         new Message.Present(
             -4,
             -5,
+            RUNS,
+            true,
+            false,
             9,
             8,
             HERE,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.log.ReplicatedLog.Obstacle.Outgrown;
 import dev.escrow.world.MemoryDisk;
+import dev.escrow.world.NodeFailedException;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -102,11 +103,14 @@ class OldImagesTest {
     site.awaitRecovery();
   }
 
-  /** They see just what the site would see if it had lost power when the images were taken. */
+  /**
+   * They see just what the site would see if it had lost power when the images were taken. {@link
+   * History} objects first if they elect another leader for a term that had one.
+   */
   @Test
   @ExpectedToFail(
       value = "A retired machine that runs on its old disk, and reaches no newer node, counts",
-      withExceptions = AssertionError.class)
+      withExceptions = {AssertionError.class, NodeFailedException.class})
   void norDoesItStartWithTheHelpOfARetiredMachine() {
     Site site = Site.running(7, 3);
     List<MemoryDisk.Snapshot> images = takeImages(site, 3);

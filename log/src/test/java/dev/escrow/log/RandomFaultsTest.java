@@ -53,6 +53,13 @@ class RandomFaultsTest {
   }
 
   @Test
+  void everyPromiseHoldsWhileTwoMachinesRunAsOneNode() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
+        .parallel()
+        .forEach(seed -> run(seed, TwinStorm::new));
+  }
+
+  @Test
   void aSeedAlwaysGivesTheSameRun() {
     LongStream.range(0, 10).forEach(seed -> assertThat(run(seed)).isEqualTo(run(seed)));
   }

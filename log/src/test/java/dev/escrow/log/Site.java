@@ -12,11 +12,11 @@ import dev.escrow.world.Wires;
 import dev.escrow.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
@@ -25,6 +25,9 @@ import java.util.stream.IntStream;
 /** One simulated site under steady load, with {@link History} watching. */
 final class Site {
   static final RaftLog.Settings SMALL = new RaftLog.Settings(32 << 10, 4 << 10, 64 << 10, 0);
+
+  /** Added to a node's number, this gives its twin: a second machine that runs as that node. */
+  static final int TWIN = 64;
 
   /** Every node is listed from the start, so that no list counts as stale. */
   private static final int LISTED = 64;
@@ -42,7 +45,8 @@ final class Site {
   boolean loaded = true;
 
   private final List<Machine> machines = new ArrayList<>();
-  private final Map<Integer, Tally> tallies = new HashMap<>();
+  private final Map<Integer, Machine> twins = new TreeMap<>();
+  private final Map<Integer, Tally> tallies = new TreeMap<>();
   private Set<Integer> wanted;
 
   /** A site whose machines are all switched off. */
@@ -69,8 +73,11 @@ final class Site {
   }
 
   Machine machine(int node) {
+    if (node >= TWIN) {
+      return twins.computeIfAbsent(node, this::newMachine);
+    }
     while (machines.size() <= node) {
-      addMachine(machines.size());
+      machines.add(newMachine(machines.size()));
     }
     return machines.get(node);
   }
@@ -150,7 +157,7 @@ final class Site {
   /** The node that leads in the highest term, or nobody. */
   int leader() {
     int leader = ReplicatedLog.NOBODY;
-    for (int node = 0; node < machines.size(); node++) {
+    for (int node : tallies.keySet()) {
       if (machine(node).isUp()
           && log(node).leads()
           && (leader < 0 || log(node).term() > log(leader).term())) {
@@ -213,27 +220,27 @@ final class Site {
     assertThat(history.length()).as("entries committed").isEqualTo(length);
   }
 
-  private void addMachine(int node) {
+  private Machine newMachine(int node) {
     List<WatchedDisk> disk = new ArrayList<>();
     Machine machine =
-        world.addMachine(
-            new NodeId(0, node),
-            host -> boot(new Host(host.self(), host.loop(), disk.getFirst(), host.network())));
-    disk.add(new WatchedDisk(machine.disk(), id -> history.synced(node, id)));
-    machines.add(machine);
+        world.addMachine(new NodeId(0, node), host -> boot(node, host, disk.getFirst()));
+    disk.add(new WatchedDisk(machine.disk(), id -> history.synced(node % TWIN, id)));
+    return machine;
   }
 
-  private void boot(Host host) {
+  private void boot(int node, Host machine, WatchedDisk disk) {
+    var network = new TwinNetwork(machine.network(), twins.keySet());
+    var host = new Host(new NodeId(0, node % TWIN), machine.loop(), disk, network);
     Tally tally = new Tally(host, founders, settings, history, stateBytes, bulk);
-    tallies.put(host.self().number(), tally);
+    tallies.put(node, tally);
     tally.log.wantMembers(wanted, LISTED);
     tally.log.start();
   }
 
   private void offerLoad() {
     world.schedule(entryEveryNanos, this::offerLoad);
-    for (int node = 0; loaded && node < machines.size(); node++) {
-      if (machine(node).isUp() && log(node).leads()) {
+    for (int node : tallies.keySet()) {
+      if (loaded && machine(node).isUp() && log(node).leads()) {
         Tally tally = tally(node);
         machine(node).execute(() -> tally.offer(entryBytes));
       }

@@ -71,15 +71,19 @@ class Storm {
       }
     }
     cureAll();
-    site.awaitRecovery(site::retireOutgrown);
+    awaitRecovery();
     return site.world.trace();
+  }
+
+  void awaitRecovery() {
+    site.awaitRecovery(site::retireOutgrown);
   }
 
   void pass(long millis) {
     site.runMillis(millis);
   }
 
-  private void cureAll() {
+  void cureAll() {
     cures.forEach(Runnable::run);
     cures.clear();
   }

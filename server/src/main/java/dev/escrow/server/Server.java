@@ -200,6 +200,8 @@ public final class Server {
   /** The log knows nodes only by their numbers, and an operator needs their names. */
   private String explain(Obstacle obstacle) {
     return switch (obstacle) {
+      case Obstacle.Rival() ->
+          "another machine runs as this node, so this one takes no part; stop the one that was replaced";
       case Obstacle.Objection(String reason) -> "this node cannot vote: " + reason;
       case Obstacle.Silence(List<Integer> nodes) when nodes.isEmpty() ->
           "this node cannot vote until its site has a leader; look for a full disk";

@@ -10,7 +10,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>TCP alone is slow to notice that a cut has healed, since it doubles the pause between its
  * retries. So the kernel is told to give a silent connection up, and the link then dials afresh
  * every {@link #REDIAL_NANOS} without waiting for earlier attempts. The first to get through wins.
+ *
+ * <p>Two machines may run as one peer, and only the log can tell which of them counts. So while
+ * both are connected, both get every message.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close, which we watch.
 final class Link {
@@ -45,6 +52,10 @@ final class Link {
   private final Consumer<Channel> onIntroduced;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final List<Channel> attempts = new ArrayList<>();
+
+  /** The peer's process at the other end of each connection, as far as that is known. */
+  private final Map<Channel, Long> runs = new LinkedHashMap<>();
+
   private @Nullable Channel connection;
   private @Nullable Channel outlet;
   private boolean eager;
@@ -100,6 +111,24 @@ final class Link {
       attempts.forEach(Channel::close);
       flush();
     }
+  }
+
+  /** Notes which of the peer's processes has greeted this node on a connection. */
+  void identify(Channel socket, long run) {
+    if (socket.isActive()) {
+      runs.put(socket, run);
+    }
+  }
+
+  /** The newest connection to each of the peer's processes but the one that the outlet leads to. */
+  private Collection<Channel> twins() {
+    if (runs.size() < 2 || !runs.containsKey(outlet)) {
+      return List.of();
+    }
+    Map<Long, Channel> newest = new HashMap<>();
+    runs.forEach((socket, run) -> newest.put(run, socket));
+    newest.remove(runs.get(outlet));
+    return newest.values();
   }
 
   private void keepDialing() {
@@ -162,8 +191,9 @@ final class Link {
       introduced = false;
     }
     if (socket.equals(outlet)) {
-      outlet = introduced ? connection : null;
+      outlet = introduced ? connection : twins().stream().findAny().orElse(null);
     }
+    runs.remove(socket);
     keepDialing();
   }
 
@@ -172,11 +202,17 @@ final class Link {
     if (outlet == null) {
       return;
     }
+    Collection<Channel> twins = twins();
     while (!waiting.isEmpty()) {
       ByteBuf frames = outlet.alloc().ioBuffer((int) Math.min(waitingBytes, WRITE_BYTES));
       while (!waiting.isEmpty() && frames.readableBytes() < WRITE_BYTES) {
         Waiting next = takeWaiting();
         Frames.write(frames, next.type(), next.message());
+      }
+      for (Channel twin : twins) {
+        if (twin.isWritable()) {
+          twin.writeAndFlush(frames.retainedDuplicate());
+        }
       }
       outlet.write(frames);
     }

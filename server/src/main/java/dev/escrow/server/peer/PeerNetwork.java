@@ -43,6 +43,12 @@ public final class PeerNetwork implements Network {
   /** Bulk copies have a connection of their own, so that nothing waits behind them. */
   private record Lane(NodeId peer, boolean bulk) {}
 
+  /**
+   * What has one incoming connection at a time. Two processes of a peer each get one: see {@link
+   * Link}.
+   */
+  private record Sender(Lane lane, long run) {}
+
   private final NodeId self;
   private final @Nullable Tls tls;
   private final NettyLoop loop;
@@ -56,7 +62,7 @@ public final class PeerNetwork implements Network {
   private final Datagrams datagrams;
   private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
   private final Map<Lane, Link> links = new HashMap<>();
-  private final Map<Lane, Inlet> inlets = new HashMap<>();
+  private final Map<Sender, Inlet> inlets = new HashMap<>();
   private final Map<io.netty.channel.Channel, NodeId> connectedPeers = new HashMap<>();
 
   /** The pulse's thread reads these two as well. */
@@ -291,6 +297,7 @@ public final class PeerNetwork implements Network {
         hello = Hello.decode(frame);
         hearSizes(from, hello.sizes());
         seals.learn(from, hello.run(), hello.datagramNumber());
+        link(lane).identify(socket, hello.run());
         return;
       }
       if (type == Frames.SIZES) {
@@ -336,7 +343,8 @@ public final class PeerNetwork implements Network {
 
       // The sender has given its older connection up, though we may never be told.
       lane = new Lane(from, claim.bulk());
-      Inlet other = inlets.get(lane);
+      var sender = new Sender(lane, lane.bulk() ? 0 : claim.run());
+      Inlet other = inlets.get(sender);
       if (other != null && other.hello != null && claim.precedes(other.hello)) {
         shut();
         return;
@@ -344,10 +352,14 @@ public final class PeerNetwork implements Network {
       if (other != null) {
         other.shut();
       }
-      inlets.put(lane, this);
+      inlets
+          .entrySet()
+          .removeIf(old -> old.getKey().lane().equals(lane) && !old.getValue().socket.isActive());
+      inlets.put(sender, this);
       seals.learn(from, claim.run(), claim.datagramNumber());
       Link link = link(lane);
       if (!lane.bulk()) {
+        link.identify(socket, claim.run());
         dialer.prepareToSend(socket, from, /* bulk= */ false, claim.roundTripMillis());
         dialer.greet(socket, from, /* bulk= */ false, claim.roundTripMillis());
         socket.closeFuture().addListener(_ -> loop.execute(() -> link.closed(socket)));

@@ -162,6 +162,21 @@ class PeerNetworkTest {
     second.sendUntilHeard(other, Channel.CALLS);
   }
 
+  /** Which of them counts is for the log to decide, so neither may cut the other off. */
+  @Test
+  void twoMachinesThatRunAsOnePeerAreBothHeardAndBothReached() {
+    Peer other = new Peer(file, IAD_0, null);
+    Peer listed = new Peer(file, IAD_1, null);
+    listed.sendUntilHeard(other, Channel.LOG, "listed");
+    Peer twin = new Peer(withoutTheAddressOfIad1(), IAD_1, null);
+    twin.sendUntilHeard(other, Channel.LOG, "twin");
+
+    other.send(IAD_1, Channel.CALLS, "to both");
+
+    await("both", () -> listed.heard.size() == 1 && twin.heard.size() == 1);
+    listed.sendUntilHeard(other, Channel.CALLS);
+  }
+
   @Test
   void aRestartedPeerIsReachedAgain() {
     Peer sender = new Peer(file, IAD_0, tls(IAD_0));

@@ -1,0 +1,27 @@
+# A replaced machine came back, and voted beside its replacement
+
+**How it showed.** A dead node of three was replaced under its own name. The old machine was mended and booted, both were admitted, and no alarm was raised.
+A partition then had a majority on each side, and 200 units of 100 were spent.
+
+**Cause.** Admission proved that a run held all that its node had promised. It assumed that the node's earlier runs were dead.
+Keys and addresses cannot stand in for that: peers may hold different files, and a twin may be a clone.
+
+**Fix.** Each node keeps the current run of every node on its disk (`Runs`, a crash vector). A run is admitted only once others have saved it there, by a roll call or in its `Rejoin` entry.
+Votes, acknowledgements and answers carry what their sender knows, and a run that any of them shows to be superseded is not counted. Any majority with the old run in it includes a node that knows better.
+
+- A machine yields while the one that counts is heard (`Rivals`), so the two do not take turns. It is not ready, raises an alarm after a second, and takes over some seconds after the other stops.
+- A peer stays connected to both machines, since the newer connection used to cut the other off.
+- A checkpoint's number includes its source's run, so that no copy mixes two machines' files.
+
+A node that runs on two machines counts among the minority of disks that may be bad. A site of one node cannot be protected by any design: its two machines need hear nobody.
+
+**A first attempt failed** in even sites, as `TwinStorm` showed in 7 of 500 seeds. Each half of a split site of 6 admitted a twin of one of the other half's nodes, and so had 4.
+A roll call that just half of the site vouches for may now do without a quarter of it at most (`Attendance.meetsEveryRollCall`).
+
+**Tests.** `TwinsTest`; `RandomFaultsTest.everyPromiseHoldsWhileTwoMachinesRunAsOneNode`; `PeerNetworkTest.twoMachinesThatRunAsOnePeerAreBothHeardAndBothReached`;
+and `models/twins.pml`, which has one twin and leaves out terms and lost disks.
+
+**Cost.**
+- The log's messages and files have new formats. A roll call's messages grow by up to 9 bytes a node, and an acknowledgement by one byte.
+- A roll call waits for one sync on a majority. A node that restarts within 100 ms of being heard waits about 200 ms more, which only the simulator is fast enough to do.
+- In a site of 20 with just 10 nodes that can vote and 6 or more that are silent, restarted nodes wait until some of those return or are declared lost.
