@@ -64,6 +64,9 @@ final class Admission {
     /** Whether this node leads, or has lately heard a leader. */
     boolean hasLeader();
 
+    /** Whether this node leads, but has for a while been unable to commit. */
+    boolean stalled();
+
     /** The node must give up any lead or candidacy, and move to this term. */
     void enterTerm(int term);
 
@@ -354,7 +357,7 @@ final class Admission {
         >= Math.min(all.size(), attendance.best().members().majority());
   }
 
-  /** A site that has a leader is left alone, since a new term would depose it. */
+  /** A site that has a working leader is left alone, since a new term would depose it. */
   private void endRoundIfEnoughAnswered() {
     boolean mayTry =
         restriction == Restriction.NONE && !yields() && ticks - begunTick >= PATIENCE_TICKS;
@@ -363,7 +366,7 @@ final class Admission {
     }
     Map<Integer, Present> steady = new TreeMap<>(answers);
     steady.keySet().removeIf(node -> node != peers.self() && !sameRunAsEarlier(node));
-    if (!thisRound().anyHasALeader() && attendance(steady).suffices()) {
+    if (!thisRound().showsAWorkingLeader() && attendance(steady).suffices()) {
       if (newTerm == NO_TERM) {
         newTerm = attendance(steady).highestTerm() + 1;
         enter(newTerm);
@@ -451,6 +454,7 @@ final class Admission {
         proven() ? Members.NONE : lost,
         proven(),
         listener.hasLeader(),
+        listener.stalled(),
         damaged && !proven(),
         checkpoints.anyWasBegun());
   }

@@ -32,8 +32,9 @@ record Attendance(Map<Integer, Present> answers, Members wanted, Members founder
     return answers.values().stream().mapToInt(Present::term).max().orElseThrow();
   }
 
-  boolean anyHasALeader() {
-    return answers.values().stream().anyMatch(Present::hasLeader);
+  boolean showsAWorkingLeader() {
+    return answers.values().stream().anyMatch(Present::hasLeader)
+        && answers.values().stream().noneMatch(Present::stalled);
   }
 
   /**

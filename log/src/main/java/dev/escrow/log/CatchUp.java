@@ -58,6 +58,7 @@ final class CatchUp {
   private final Checkpoints checkpoints;
   private final Listener listener;
   private int source = ReplicatedLog.NOBODY;
+  private Members silentSources = Members.NONE;
   private long ticket;
   private @Nullable Request unanswered;
   private long waitedTicks;
@@ -88,9 +89,13 @@ final class CatchUp {
     return source != ReplicatedLog.NOBODY;
   }
 
-  void startFrom(int peer) {
+  /** The leader cannot know that a peer is out of this node's reach, and has to stand in for it. */
+  void startFrom(int peer, int leader) {
     if (!active()) {
-      source = peer;
+      source = silentSources.contains(peer) ? leader : peer;
+      if (silentSources.contains(source)) {
+        silentSources = Members.NONE;
+      }
       askForEntries();
     }
   }
@@ -108,6 +113,7 @@ final class CatchUp {
       return;
     }
     if (unanswered != null && waitedTicks == GIVE_UP_TICKS) {
+      silentSources = silentSources.with(source);
       stop();
     } else if (unanswered != null) {
       peers.send(source, unanswered);
@@ -149,6 +155,7 @@ final class CatchUp {
       stop();
     } else if (!entries.more()) {
       stop();
+      silentSources = Members.NONE;
       listener.caughtUp();
     } else if (!askedAhead) {
       askForEntriesOnceUncongested();
@@ -192,7 +199,7 @@ final class CatchUp {
   }
 
   /**
-   * Deletes this node's state, after which it counts as a damaged disk until it has caught up. That
+   * Deletes this node's state, after which it counts as an empty disk until it has caught up. That
    * endangers no entry: a majority without this node has committed a later one than any it holds.
    */
   private void makeRoom(Download download) {

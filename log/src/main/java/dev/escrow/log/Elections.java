@@ -112,6 +112,11 @@ final class Elections {
     mistakesChangedTick = ticks;
   }
 
+  /** This node could not commit as leader, and might well be elected again. */
+  void letOthersGoFirst() {
+    patienceTicks = 3 * SILENCE_TICKS;
+  }
+
   /** Whether the node that it expects to lead is owed more time because of those. */
   private boolean forbears() {
     return mistakes > 0

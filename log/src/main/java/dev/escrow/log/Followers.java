@@ -20,6 +20,10 @@ final class Followers {
     long run;
     boolean counts;
     Footing footing = Footing.FOLLOWING;
+
+    /** Unlike the footing, this does not assume that what was sent again has arrived. */
+    Footing reported = Footing.FOLLOWING;
+
     DiskSpace space = DiskSpace.AMPLE;
     byte[] summary = {};
     long syncedIndex;
@@ -66,6 +70,7 @@ final class Followers {
       follower.nextRejoinTick = 0;
     }
     follower.counts = standing.counts();
+    follower.reported = standing.footing();
     follower.syncedIndex = Math.max(follower.syncedIndex, standing.syncedIndex());
     follower.commitIndex = standing.commitIndex();
     follower.space = standing.space();
@@ -154,6 +159,20 @@ final class Followers {
       level = counts[i] > 0 ? DiskSpace.ALL[i] : level;
     }
     return level;
+  }
+
+  /**
+   * Whether too few take this leader's entries, though a majority might take another's. No leader
+   * could use those that are busy, but the rest may only lack a way to this one, or an admission. A
+   * leader that is busy itself makes no entries for any to take.
+   */
+  boolean mightFollowAnother(boolean leaderIsBusy) {
+    int busy = members(node -> heardLately(node) && get(node).reported == Footing.BUSY).size();
+    int taking = members(node -> healthy(node) && get(node).reported == Footing.FOLLOWING).size();
+    Members all = replica.members();
+    return leaderIsBusy
+        ? all.size() - busy - 1 >= all.majority()
+        : 1 + taking < all.majority() && all.size() - busy >= all.majority();
   }
 
   boolean deserted() {

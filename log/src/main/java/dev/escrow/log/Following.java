@@ -8,6 +8,11 @@ import dev.escrow.log.Message.Standing;
 
 /** A follower's side of replication: takes the leader's entries, and reports what is synced. */
 final class Following {
+  /** Hearing the leader does not show that it can be reached, so any doubt is tested this often. */
+  static final int PROBE_EVERY_TICKS = 15;
+
+  private static final int UNREACHABLE_TICKS = 4 * PROBE_EVERY_TICKS;
+
   private final Peers peers;
   private final Replica replica;
   private final Syncer syncer;
@@ -23,6 +28,13 @@ final class Following {
   private int courier = NOBODY;
 
   private int silentTicks;
+
+  /** Whether the leader has come by way of a relay, or has missed it, since it last answered. */
+  private boolean linkInDoubt;
+
+  /** For how long it has heard this term's leader with that doubt. */
+  private long unansweredTicks;
+
   private long matchedIndex;
   private long reportedIndex;
   private boolean adrift;
@@ -52,7 +64,15 @@ final class Following {
     return leaderTerm == replica.term() ? leader : NOBODY;
   }
 
+  /** Whether the leader has long been heard but not reached, so that no call could be passed on. */
+  boolean cutFromLeader() {
+    return leaderTerm == replica.term() && unansweredTicks >= UNREACHABLE_TICKS;
+  }
+
   void tick() {
+    if (leader() != NOBODY && linkInDoubt && ++unansweredTicks % PROBE_EVERY_TICKS == 0) {
+      peers.send(leader, new Message.Probe());
+    }
     if (++silentTicks > Elections.SILENCE_TICKS) {
       leader = NOBODY;
     }
@@ -84,6 +104,8 @@ final class Following {
     long matched = consensus.follow(sender, new Append(append.term(), append.commitIndex(), news));
     matchedIndex = Math.max(append.term() == leaderTerm ? matchedIndex : 0, matched);
     adrift = matched == Consensus.MISMATCH;
+    unansweredTicks = append.term() == leaderTerm ? unansweredTicks : 0;
+    linkInDoubt |= broughtBy != sender && broughtBy != peers.self();
     leader = sender;
     courier = broughtBy;
     leaderTerm = append.term();
@@ -116,13 +138,20 @@ final class Following {
 
   void heed(int sender, Message.Behind behind) {
     if (sender == leader() && adrift) {
-      catchUp.startFrom(behind.source());
+      catchUp.startFrom(behind.source(), sender);
     }
+  }
+
+  /** The sender has not heard from this node lately. */
+  void missedBy(int sender) {
+    linkInDoubt |= sender == leader();
   }
 
   void heed(Message.Known news) {
     if (news.term() == leaderTerm) {
       known = news;
+      linkInDoubt = false;
+      unansweredTicks = 0;
     }
   }
 

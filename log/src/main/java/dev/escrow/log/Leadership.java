@@ -42,6 +42,9 @@ final class Leadership {
   /** A site that has made two mistakes sits out any shorter pause, so pauses cause no third. */
   private static final long ABSENT_NANOS = 750_000_000;
 
+  /** After this long unable to commit it allows a roll call, and after twice that it goes. */
+  private static final int STALLED_TICKS = 40;
+
   static final int HAND_OVER_TICKS = 20;
 
   private final Peers peers;
@@ -67,6 +70,7 @@ final class Leadership {
   private long wokeNanos;
   private int turn;
   private int slowDiskTicks;
+  private int stalledTicks;
   private int handOverTicksLeft;
   private long nextHandOverTick;
   private long nextUrgeTick;
@@ -129,8 +133,14 @@ final class Leadership {
    */
   boolean wasAbsent() {
     return followers.deserted()
+        || stalled()
         || loop.nanos() - tickedNanos >= ABSENT_NANOS
         || loop.nanos() - wokeNanos < ABSENT_NANOS;
+  }
+
+  /** Whether it has for a while been unable to commit, though another leader might be able to. */
+  boolean stalled() {
+    return stalledTicks >= STALLED_TICKS;
   }
 
   boolean backed() {
@@ -181,7 +191,7 @@ final class Leadership {
   void hear(int node, Standing standing) {
     boolean superseded = replica.runs().supersedes(node, standing.run());
     if (superseded || !standing.runs().equals(Runs.NONE)) {
-      peers.send(node, new Message.Known(term(), replica.runs()));
+      tellRuns(node);
     }
     if (superseded) {
       return;
@@ -198,6 +208,10 @@ final class Leadership {
     if (!follower.counts && near(node) && followers.now() >= follower.nextRejoinTick) {
       offerRejoin(node, follower);
     }
+  }
+
+  void tellRuns(int node) {
+    peers.send(node, new Message.Known(term(), replica.runs()));
   }
 
   /**
@@ -239,8 +253,10 @@ final class Leadership {
     followers.tick();
     resendAllowanceBytes = Math.min(0, resendAllowanceBytes) + RESEND_BYTES_PER_TICK;
     recentCommits[(int) (followers.now() % NEAR_TICKS)] = replica.committed().index();
-    if (followers.longDeserted()) {
-      LOG.info("Giving up the lead of term {}, since no majority answers", term());
+    stalledTicks =
+        Math.max(0, stalledTicks + (followers.mightFollowAnother(syncer.congested()) ? 1 : -2));
+    if (followers.longDeserted() || stalledTicks >= 2 * STALLED_TICKS) {
+      LOG.info("Giving up the lead of term {}, since no majority follows", term());
       consensus.standDown(term());
       return;
     }
@@ -249,6 +265,9 @@ final class Leadership {
     }
     Members audience = replica.members().and(replica.membership().goal()).and(wanted);
     fanOut.heartbeat(audience.nodes(), term(), committedAMomentAgo());
+    if (followers.now() % Following.PROBE_EVERY_TICKS == 0) {
+      peers.sendAll(followers.members(node -> !followers.heardLately(node)), new Message.Probe());
+    }
     if (handOverTicksLeft > 0) {
       handOverTicksLeft--;
       urgeSuccessor();

@@ -30,6 +30,12 @@ sealed interface Message {
       byte[] summary)
       implements Message {}
 
+  /**
+   * Asks the leader for a {@link Known}, never by way of a relay, to test the way there and back.
+   * From the leader, it asks a follower that has fallen silent to do so.
+   */
+  record Probe() implements Message {}
+
   /** The runs that the leader of a term knows, which its followers need no longer tell it. */
   record Known(int term, Runs runs) implements Message {}
 
@@ -102,6 +108,7 @@ sealed interface Message {
    * @param lost the nodes that an operator has declared lost, while this node is not proven
    * @param proven whether it is known to hold all that it ever promised
    * @param hasLeader whether it leads, or has lately heard a leader
+   * @param stalled whether it leads, but has for a while been unable to commit
    * @param damaged whether it knows that it has lost entries
    * @param founded whether its disk shows that the site once had committed entries
    */
@@ -121,6 +128,7 @@ sealed interface Message {
       Members lost,
       boolean proven,
       boolean hasLeader,
+      boolean stalled,
       boolean damaged,
       boolean founded)
       implements Message {

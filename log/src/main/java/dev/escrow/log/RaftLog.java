@@ -211,6 +211,7 @@ public final class RaftLog implements ReplicatedLog {
     return admission.caughtUp()
         && !loading
         && !catchUp.active()
+        && !following.cutFromLeader()
         && replica.members().contains(peers.self());
   }
 
@@ -276,6 +277,9 @@ public final class RaftLog implements ReplicatedLog {
   public Optional<Obstacle> obstacle() {
     if (ready()) {
       return replica.membership().outgrownBy(wanted).map(this::outgrown);
+    }
+    if (following.cutFromLeader() && !admission.yields()) {
+      return Optional.of(new Obstacle.BrokenLink());
     }
     if (admission.yields() && rivals.ownRivalIsCertain()) {
       return Optional.of(new Obstacle.Rival());
@@ -386,6 +390,13 @@ public final class RaftLog implements ReplicatedLog {
       case Message.ForRelay report -> relay.gather(from, report.standing());
       case Message.Reports reports -> reports.gathered().forEach(r -> hear(r.node(), r.standing()));
       case Standing standing -> hear(from, standing);
+      case Message.Probe _ -> {
+        if (leadership != null) {
+          leadership.tellRuns(from);
+        } else {
+          following.missedBy(from);
+        }
+      }
       case Message.Known known -> {
         admission.learn(known.runs());
         following.heed(known);
@@ -528,6 +539,9 @@ public final class RaftLog implements ReplicatedLog {
     if (leadership != null && !consensus.isLeader()) {
       successor = leadership.end();
       boolean ousted = successor == NOBODY && !leadership.wasAbsent();
+      if (leadership.stalled()) {
+        elections.letOthersGoFirst();
+      }
       leadership = null;
       if (ousted) {
         elections.noteMistake();
@@ -617,6 +631,11 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public boolean hasLeader() {
       return leader() != NOBODY;
+    }
+
+    @Override
+    public boolean stalled() {
+      return leadership != null && leadership.stalled();
     }
 
     @Override

@@ -56,7 +56,10 @@ public interface ReplicatedLog {
   /** For how long a leader that is {@link #backed} has waited in vain for a majority's answers. */
   long majorityOverdueNanos();
 
-  /** Whether this node has caught up since it started, and so may vote and answer. */
+  /**
+   * Whether this node has caught up since it started and can reach any leader that it hears, and so
+   * may answer.
+   */
   boolean ready();
 
   /** Gives up the lead if this node has it, and calls {@code done} when it no longer does. */
@@ -100,13 +103,10 @@ public interface ReplicatedLog {
   /** The highest number of a member in this node's log, committed or not. */
   int highestMember();
 
-  /**
-   * What has kept this node from voting for some seconds, if it has a rival or no leader, or what
-   * keeps its site from moving to the wanted members.
-   */
+  /** What keeps this node from voting or from its leader, or its site from the wanted members. */
   Optional<Obstacle> obstacle();
 
-  /** Why a roll call does not succeed, or a change of members does not begin. */
+  /** Why a node is not ready, or a change of members does not begin. */
   sealed interface Obstacle {
     /** These nodes do not answer. */
     record Silence(List<Integer> nodes) implements Obstacle {}
@@ -122,6 +122,9 @@ public interface ReplicatedLog {
 
     /** Another machine runs as this node, and counts in its place. */
     record Rival() implements Obstacle {}
+
+    /** This node hears its leader, but messages between the two do not pass directly both ways. */
+    record BrokenLink() implements Obstacle {}
   }
 
   /**

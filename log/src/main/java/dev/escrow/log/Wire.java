@@ -57,7 +57,11 @@ final class Wire {
         m.goal().write(out);
         m.committedGoal().write(out);
         m.lost().write(out);
-        out.flag(m.proven()).flag(m.hasLeader()).flag(m.damaged()).flag(m.founded());
+        out.flag(m.proven())
+            .flag(m.hasLeader())
+            .flag(m.stalled())
+            .flag(m.damaged())
+            .flag(m.founded());
       }
       case WantEntries m -> out.tag(8).word(m.ticket()).count(m.afterIndex());
       case WantChunk m ->
@@ -76,6 +80,7 @@ final class Wire {
       }
       case Message.Deposed _ -> out.tag(18);
       case Message.Known m -> m.runs().write(out.tag(19).count(m.term()));
+      case Message.Probe _ -> out.tag(20);
       case ForRelay m -> write(m.standing(), out.tag(16));
       case Reports m ->
           out.tag(17).all(m.gathered(), r -> write(r.standing(), out.count(r.node())));
@@ -154,6 +159,7 @@ final class Wire {
               in.flag(),
               in.flag(),
               in.flag(),
+              in.flag(),
               in.flag());
       case 8 -> new WantEntries(in.word(), in.count());
       case 9 -> new WantChunk(in.word(), in.count(), in.below(Integer.MAX_VALUE), in.count());
@@ -167,6 +173,7 @@ final class Wire {
       case 17 -> new Reports(in.all(() -> new Report(Members.readNode(in), readStanding(in))));
       case 18 -> new Message.Deposed();
       case 19 -> new Message.Known(Position.readTerm(in), Runs.read(in));
+      case 20 -> new Message.Probe();
       default -> throw new MalformedException("unknown kind of message");
     };
   }

@@ -60,6 +60,13 @@ class RandomFaultsTest {
   }
 
   @Test
+  void aMajorityCommitsBesideLinksThatStayBroken() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 6))
+        .parallel()
+        .forEach(seed -> run(seed, BrokenLinksStorm::new));
+  }
+
+  @Test
   void aSeedAlwaysGivesTheSameRun() {
     LongStream.range(0, 10).forEach(seed -> assertThat(run(seed)).isEqualTo(run(seed)));
   }

@@ -32,8 +32,12 @@ class Storm {
   }
 
   Storm(long seed, int spareMachines) {
+    this(seed, spareMachines, SIZES);
+  }
+
+  Storm(long seed, int spareMachines, int[] sizes) {
     random = new SplittableRandom(seed);
-    int size = SIZES[random.nextInt(SIZES.length)];
+    int size = sizes[random.nextInt(sizes.length)];
     site = new Site(seed, size);
     machines = size + random.nextInt(3) + spareMachines;
     site.entryBytes = random.nextBoolean() ? 50 : 600;

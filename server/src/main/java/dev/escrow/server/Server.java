@@ -202,6 +202,8 @@ public final class Server {
     return switch (obstacle) {
       case Obstacle.Rival() ->
           "another machine runs as this node, so this one takes no part; stop the one that was replaced";
+      case Obstacle.BrokenLink() ->
+          "this node hears its leader but cannot exchange messages with it, so it takes no calls; mend the network between them";
       case Obstacle.Objection(String reason) -> "this node cannot vote: " + reason;
       case Obstacle.Silence(List<Integer> nodes) when nodes.isEmpty() ->
           "this node cannot vote until its site has a leader; look for a full disk";
