@@ -52,7 +52,7 @@ list, or a majority of each list could elect a leader (`FoundingTest`, `Membersh
 
 **Limits.**
 - Retired nodes must be stopped, and come back only on empty disks. A majority of some earlier list of members, all rolled back and all wanted again, would look like the site.
-- A node with a full disk answers the roll call. But if it alone has the best log and cannot even save a vote, the site waits until it has room.
+- A node with a full disk answers the roll call. If it alone has the best log and cannot even save a vote, it [stands without its own](bug-newest-log-on-a-full-disk.md).
 - When too few nodes were proven to commit, the site first waited for *all* its members, and an operator could vouch for disks with a flag.
   [Both have been replaced](absent-nodes.md), and the model has grown since the figures above.
 - An old disk may name only yesterday's members, so the roll also covers those that the node is told are wanted. Without that, three founders of a site of 20 could found it again.

@@ -30,6 +30,10 @@ final class Checkpoints {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
   private static final String FOLDER = "checkpoints/";
   private static final String MANIFEST = ".manifest";
+
+  /** This file is there while the node has no checkpoint because it deleted its own. */
+  private static final String DISCARDED = "checkpoints-discarded";
+
   private static final int LOAN_TICKS = 200;
 
   /** A loan keeps at most as much log as its checkpoint weighs, and this many intervals more. */
@@ -334,6 +338,12 @@ final class Checkpoints {
     host.disk().list(FOLDER).forEach(host.disk()::delete);
     latest = null;
     loansByPeer.clear();
+    var _ = hadRoomTo(() -> host.disk().open(DISCARDED).close());
+  }
+
+  /** Whether the log on this disk lacks its beginning on purpose, and not through damage. */
+  boolean wereDiscarded() {
+    return !host.disk().list(DISCARDED).isEmpty();
   }
 
   /** Makes a folder whose files are durable into a checkpoint. */
@@ -355,6 +365,7 @@ final class Checkpoints {
         () -> {
           file.close();
           if (hadRoomTo(() -> disk.rename(draft, folder(number) + MANIFEST))) {
+            disk.list(DISCARDED).forEach(disk::delete);
             disk.syncNames(done);
           } else {
             diskFull.run();

@@ -78,7 +78,13 @@ final class Elections {
   /** When its own straw poll began, unless it has given way to another's since. */
   private long polledTick = NEVER;
 
-  private Recount recount = new Recount(0, Members.NONE);
+  private Recount recount = new Recount(0, 0);
+
+  /** Whether it stands without having saved its vote, and so needs a majority of other voters. */
+  private boolean ownVoteIsUnsaved;
+
+  /** The voter whose vote then takes the place of its own, which MicroRaft has counted. */
+  private int substitute = ReplicatedLog.NOBODY;
 
   /** The run of each node that has voted for this one since it last stood. */
   private final Map<Integer, Long> backers = new HashMap<>();
@@ -102,7 +108,8 @@ final class Elections {
   /** There is a leader, which may be this node. */
   void heardLeader(int node) {
     expect(node);
-    patienceTicks = SILENCE_TICKS + jitterTicks;
+    // A node whose disk is full would only hand the lead on, so the others go first.
+    patienceTicks = (syncer.shortOfDisk() ? 2 : 1) * SILENCE_TICKS + jitterTicks;
     lastLeadersTerm = replica.term();
   }
 
@@ -224,9 +231,19 @@ final class Elections {
     } else if (needsRecount(vote)) {
       List<Integer> voters = recount.add(voter);
       peers.sendAll(voters, new Canvass(Poll.RECOUNT, vote.term(), vote.run(), replica.last()));
+    } else if (replacesOwnVote(voter, vote)) {
+      substitute = voter;
     } else if ((vote.poll() != Poll.STRAW || polledTick != NEVER) && consensus.count(voter, vote)) {
       stand(Poll.ELECTION);
     }
+  }
+
+  private boolean replacesOwnVote(int voter, Vote vote) {
+    return ownVoteIsUnsaved
+        && vote.granted()
+        && vote.poll() != Poll.STRAW
+        && vote.term() == replica.term()
+        && (substitute == ReplicatedLog.NOBODY || substitute == voter);
   }
 
   private boolean anyBackerIsSuperseded() {
@@ -250,12 +267,21 @@ final class Elections {
     return admission.proven() && replica.members().contains(peers.self());
   }
 
+  /** A node with a full disk must be able to stand, since it alone may have the newest log. */
   private void stand(Poll poll) {
     Canvass canvass = consensus.canvass(poll, admission.run());
     backers.clear();
-    recount = new Recount(canvass.term(), replica.members());
     awaitOutcome();
-    syncer.onceSynced(() -> peers.sendAll(replica.members().nodes(), canvass));
+    syncer.flush();
+    ownVoteIsUnsaved = syncer.cannotWrite();
+    substitute = ReplicatedLog.NOBODY;
+    recount = new Recount(canvass.term(), replica.members().majority() - (ownVoteIsUnsaved ? 0 : 1));
+    Runnable ask = () -> peers.sendAll(replica.members().nodes(), canvass);
+    if (ownVoteIsUnsaved) {
+      ask.run();
+    } else {
+      syncer.onceSynced(ask);
+    }
   }
 
   /**

@@ -350,7 +350,7 @@ public final class RaftLog implements ReplicatedLog {
                     () -> {
                       consensus.rebuild();
                       loading = false;
-                      outcome.replayed(damaged);
+                      outcome.replayed(damaged && !checkpoints.wereDiscarded());
                     });
     new Replay(host, replica, segments, checkpoints.restore(founders), resume).start();
   }

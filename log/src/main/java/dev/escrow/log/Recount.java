@@ -18,9 +18,9 @@ final class Recount {
   private final int votersNeeded;
   private final Set<Integer> voters = new TreeSet<>();
 
-  Recount(int term, Members members) {
+  Recount(int term, int votersNeeded) {
     this.term = term;
-    votersNeeded = members.majority() - 1;
+    this.votersNeeded = votersNeeded;
   }
 
   /** A lone voter's vote and the candidate's own were both remembered when the former was cast. */

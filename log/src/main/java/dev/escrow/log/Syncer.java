@@ -104,6 +104,11 @@ final class Syncer {
     return reserveBytes;
   }
 
+  /** Whether what has changed must wait for room on the disk. */
+  boolean cannotWrite() {
+    return writeFailed;
+  }
+
   boolean shortOfDisk() {
     return belowReserve || writeFailed;
   }
