@@ -275,7 +275,8 @@ final class Elections {
     syncer.flush();
     ownVoteIsUnsaved = syncer.cannotWrite();
     substitute = ReplicatedLog.NOBODY;
-    recount = new Recount(canvass.term(), replica.members().majority() - (ownVoteIsUnsaved ? 0 : 1));
+    recount =
+        new Recount(canvass.term(), replica.members().majority() - (ownVoteIsUnsaved ? 0 : 1));
     Runnable ask = () -> peers.sendAll(replica.members().nodes(), canvass);
     if (ownVoteIsUnsaved) {
       ask.run();
