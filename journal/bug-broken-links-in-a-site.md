@@ -10,5 +10,7 @@
 
 **Tests.** `BrokenLinksInASiteTest`, `WaitingForNobodyTest`, `FrontsCutFromTheLeaderTest`, and `RandomFaultsTest.aMajorityCommitsBesideLinksThatStayBroken`.
 
+**Rerun** on eight real processes with one follower's link to the leader dropped: that follower was not ready and raised the alarm, and the leader served.
+
 **Cost.** Two small messages for each follower behind a relay every 375 ms, and a new format of the log's messages. Such a fault still stops a site for about 3 s, and longer if the next leader has broken links too.
 Calls to a follower that is cut from its leader fail for the first 2 s or so. A site that cannot commit because too many nodes are dead may change its leader every few seconds.

@@ -21,6 +21,8 @@ A roll call that just half of the site vouches for may now do without a quarter 
 **Tests.** `TwinsTest`; `RandomFaultsTest.everyPromiseHoldsWhileTwoMachinesRunAsOneNode`; `PeerNetworkTest.twoMachinesThatRunAsOnePeerAreBothHeardAndBothReached`;
 and `models/twins.pml`, which has one twin and leaves out terms and lost disks.
 
+**Rerun** on four real processes with TLS: the old machine was not admitted and raised the alarm, and only one of the two redemptions of 100 was accepted.
+
 **Cost.**
 - The log's messages and files have new formats. A roll call's messages grow by up to 9 bytes a node, and an acknowledgement by one byte.
 - A roll call waits for one sync on a majority. A node that restarts within 100 ms of being heard waits about 200 ms more, which only the simulator is fast enough to do.
