@@ -71,6 +71,7 @@ final class Leader {
   private final StaleAttempts stale;
   private final Ticketing ticketing;
   private final Sightings sightings;
+  private final LastingLoss loss;
   private final ReplicaComparison replicas;
   private final EntryGap entryGap;
   private final EntrySize entrySize = new EntrySize();
@@ -126,6 +127,7 @@ final class Leader {
     stale = new StaleAttempts(loop, ledger, attempts, this::enqueue, this::proposeSoon);
     ticketing = new Ticketing(ledger, attempts, recent, stale, this::enqueue, this::cutIsInDoubt);
     sightings = new Sightings(ledger.view());
+    loss = new LastingLoss(loop.nanos());
     links =
         new Links(
             host,
@@ -260,6 +262,7 @@ final class Leader {
       sightings.fellSilent();
     }
     links.tick(now, backed && !ledger.stopped(), overdueNanos);
+    noteLoss(now);
     challenges.tick(now);
     sightings.saw(view());
     if (view().cut() != 0) {
@@ -286,8 +289,8 @@ final class Leader {
 
   /**
    * Whether trouble on some link is about to make the attempt late. Without trouble it waits on,
-   * since then only added travel can be the cause, which the promise allows for. After a break it
-   * allows for no forwarding.
+   * since then only added travel can be the cause, which the promise allows for. After a break on
+   * the attempt's own way it allows for no forwarding, unless packets are being lost all the time.
    */
   boolean isHeldUp(Attempt attempt, long nowNanos) {
     Topology topology = ledger.topology();
@@ -297,9 +300,25 @@ final class Leader {
     attempt.delayedNanos = Math.max(attempt.delayedNanos, links.addedDelayNanos());
     long patienceNanos = Attempts.CONNECTED_PATIENCE_NANOS + attempt.delayedNanos;
     long overdueNanos = nowNanos - attempt.askedNanos - patienceNanos;
+    if (overdueNanos >= forwardingNanos) {
+      return calmNanosBefore(attempt, ~0, nowNanos) < RECOVERY_NANOS;
+    }
+    int way = 1 << decider | 1 << topology.stewardOf(attempt.request.account());
     return overdueNanos >= 0
-        && attempt.askedNanos - links.reachability().lastBreakNanos(nowNanos)
-            < (overdueNanos >= forwardingNanos ? RECOVERY_NANOS : RESUMING_NANOS);
+        && !loss.prevails()
+        && calmNanosBefore(attempt, way, nowNanos) < RESUMING_NANOS;
+  }
+
+  private long calmNanosBefore(Attempt attempt, int sites, long nowNanos) {
+    return attempt.askedNanos - links.reachability().lastBreakNanos(sites, nowNanos);
+  }
+
+  /** A break is reported for only so long, and one that seems that old may be none. */
+  private void noteLoss(long nowNanos) {
+    long breakNanos = links.reachability().lastBreakNanos(~0, nowNanos);
+    if (nowNanos - breakNanos < RECOVERY_NANOS) {
+      loss.noteBreak(breakNanos);
+    }
   }
 
   /** The log would not notice a disk that reads slowly, since no entry is waiting for a sync. */

@@ -126,11 +126,13 @@ final class Reachability {
     return Math.clamp((nowNanos - lastNanos) / Millis.toNanos(1), 0, LONGEST_CALM_MILLIS);
   }
 
-  /** When any link was last broken, here or elsewhere. */
-  long lastBreakNanos(long nowNanos) {
+  /** When a link to this site, or to one of those, was last broken. */
+  long lastBreakNanos(int sites, long nowNanos) {
     long lastNanos = nowNanos - Millis.toNanos(calmMillis(nowNanos));
-    for (PeerLiveness peer : peers) {
-      lastNanos = later(lastNanos, peer.brokeNanos);
+    for (int site = 0; site < peers.length; site++) {
+      if (has(sites, site)) {
+        lastNanos = later(lastNanos, peers[site].brokeNanos);
+      }
     }
     return lastNanos;
   }

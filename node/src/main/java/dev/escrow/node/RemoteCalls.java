@@ -183,7 +183,7 @@ final class RemoteCalls implements Attempt.Origin {
 
   private void confirm(Confirmed reply) {
     news.add(reply);
-    pacer.hurry();
+    pacer.rush();
   }
 
   private void keep(Key id, Late late) {
@@ -299,6 +299,7 @@ final class RemoteCalls implements Attempt.Origin {
   @Override
   public void confirmWaiting(Attempt attempt, Consumer<Boolean> reply) {
     news.add(questions.ask(attempt, reply));
+    pacer.rush();
   }
 
   @Override
