@@ -12,6 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
   static final long NO_TICKET = 0;
 
+  /** Set in the numbers of a call that its node may try again, and above every other number. */
+  static final long REPEATABLE = 1L << 54;
+
+  /** The higher bits count those tries. They wrap round long after a site has forgotten one. */
+  private static final long NEXT_TRY = REPEATABLE << 1;
+
+  private static final int TRIES = 128;
+
   /** Where an answer goes: a caller, another node of this site, or another site. */
   interface Origin {
     void answer(Attempt attempt, Answer answer);
@@ -69,7 +77,7 @@ final class Attempt {
   /** Whether a copy may already be in some log. */
   boolean passedOn;
 
-  /** From when on, if such a copy was for an earlier leader. */
+  /** From when on, if such a copy was for an earlier leader, or of an earlier try. */
   OptionalLong firstSentNanos = OptionalLong.empty();
 
   /** Under which the deciding site's ledger has parked its latest copy. */
@@ -83,9 +91,6 @@ final class Attempt {
 
   /** Whether its caller asked to be kept waiting for a decision, up to the deadline. */
   boolean awaitsDecision;
-
-  /** Whether an attempt that this one took the place of may have been charged. */
-  private boolean followsUndecided;
 
   boolean done;
 
@@ -123,15 +128,21 @@ final class Attempt {
 
   /**
    * The attempt that takes this undecided one's place when the node tries again for the same
-   * caller. It is like the caller's own retry, which may be answered with a replay.
+   * caller.
    */
-  Attempt successor(long nextNumber, long nowNanos) {
+  Attempt successor(long nowNanos) {
+    long nextNumber = (number + NEXT_TRY) % (NEXT_TRY * TRIES);
     var next = new Attempt(nextNumber, request, nowNanos, deadlineNanos, source, origin, tag);
     next.priority = priority;
     next.askedNanos = askedNanos;
     next.awaitsDecision = awaitsDecision;
-    next.followsUndecided = true;
+    next.firstSentNanos = OptionalLong.of(askedNanos);
     return next;
+  }
+
+  /** What the numbers of all the tries at one call have in common. */
+  static long callOf(long number) {
+    return number & (NEXT_TRY - 1);
   }
 
   /** The request as it enters the log now. */
@@ -187,11 +198,7 @@ final class Attempt {
     return goesElsewhere || ticket != NO_TICKET;
   }
 
-  /** Whether the same call may have been charged through an earlier copy or attempt. */
-  boolean mayHaveCounted() {
-    return isResent() || followsUndecided;
-  }
-
+  /** Whether the same call may have been charged through an earlier copy or try. */
   boolean isResent() {
     return firstSentNanos.isPresent();
   }

@@ -72,7 +72,7 @@ final class Attempts {
     this.loop = loop;
     backlogEndNanos = loop.nanos();
     soonestDueNanos = backlogEndNanos;
-    nextNumber = loop.random().nextLong(1L << 55);
+    nextNumber = loop.random().nextLong(Attempt.REPEATABLE / 2);
   }
 
   /** Numbers start at random, so that no other node or process is likely to use the same. */
@@ -107,7 +107,7 @@ final class Attempts {
     drop(attempt);
     // An earlier copy may have been charged, so it is not known to be turned away.
     boolean turnedAway = answer == Answer.No.OVERLOADED || answer == Answer.No.DISKS_FULL;
-    Answer outcome = turnedAway && attempt.mayHaveCounted() ? Answer.No.UNDECIDED : answer;
+    Answer outcome = turnedAway && attempt.isResent() ? Answer.No.UNDECIDED : answer;
     if (outcome == Answer.No.UNDECIDED && mayRetry(attempt, RETRY_NANOS)) {
       beginAwaiting(attempt);
       loop.schedule(RETRY_NANOS, () -> retry(attempt));
@@ -144,7 +144,7 @@ final class Attempts {
         waiting -> {
           endAwaiting(undecided);
           if (waiting && mayRetry(undecided, 0)) {
-            Attempt next = undecided.successor(nextNumber(), loop.nanos());
+            Attempt next = undecided.successor(loop.nanos());
             next.awaitedNanos = askedNanos;
             start.accept(next);
           } else {

@@ -198,7 +198,7 @@ public final class Node {
       case Submission.Valid(Request request, boolean awaitsDecision, boolean retry) -> {
         var attempt =
             new Attempt(
-                attempts.nextNumber(),
+                attempts.nextNumber() | (awaitsDecision ? Attempt.REPEATABLE : 0),
                 request,
                 nowNanos,
                 offer.deadlineNanos,

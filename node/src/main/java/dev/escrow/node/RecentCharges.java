@@ -1,21 +1,29 @@
 package dev.escrow.node;
 
+import dev.escrow.api.CallBatches;
 import dev.escrow.core.Answer;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 
 /**
  * Which attempts got a first yes in the last second. Each entry lists its attempts' numbers, so
  * every replica knows this, and a new leader can tell whether a resent attempt replays its own
- * first copy.
+ * first copy. A call that awaits a decision is tried for up to a minute, and remembered as long.
  */
 final class RecentCharges {
   /** Longer than a change of leader and a trip round the world. */
   private static final long KEEP_NANOS = Millis.toNanos(1_000);
+
+  private static final long KEEP_REPEATABLE_NANOS = CallBatches.MAX_TIMEOUT_NANOS + KEEP_NANOS;
+  private static final int MAX_REPEATABLE = 200_000;
 
   /** Attempts that follow each other in an entry, and have consecutive numbers. */
   record Run(long firstNumber, long length) {
@@ -56,7 +64,14 @@ final class RecentCharges {
   private final ArrayDeque<Applied> newestFirst = new ArrayDeque<>();
   private long forgottenNanos;
 
+  // The calls that are repeatable: those that the ledger has yet to answer, by ticket, and when
+  // each got its first yes.
+  private final Map<Long, Long> openCalls = new HashMap<>();
+  private final SequencedMap<Long, Long> chargedCalls = new LinkedHashMap<>();
+  private long callsForgottenNanos;
+
   RecentCharges(long nowNanos) {
+    callsForgottenNanos = nowNanos;
     forgottenNanos = nowNanos;
   }
 
@@ -66,10 +81,30 @@ final class RecentCharges {
     while (nowNanos - newestFirst.getLast().nanos > KEEP_NANOS) {
       forgottenNanos = newestFirst.removeLast().nanos;
     }
+    long ticket = firstTicket;
+    for (Run run : runs) {
+      for (long i = 0; isRepeatable(run.firstNumber) && i < run.length; i++) {
+        openCalls.put(ticket + i, Attempt.callOf(run.firstNumber + i));
+      }
+      ticket += run.length;
+    }
+    while (chargedCalls.size() > MAX_REPEATABLE
+        || (!chargedCalls.isEmpty()
+            && nowNanos - chargedCalls.firstEntry().getValue() > KEEP_REPEATABLE_NANOS)) {
+      callsForgottenNanos = chargedCalls.pollFirstEntry().getValue();
+    }
+  }
+
+  private static boolean isRepeatable(long number) {
+    return (number & Attempt.REPEATABLE) != 0;
   }
 
   void answered(long ticket, Answer answer) {
+    Long call = openCalls.isEmpty() ? null : openCalls.remove(ticket);
     if (answer instanceof Answer.Yes yes && !yes.replayed()) {
+      if (call != null) {
+        chargedCalls.putLast(call, newestFirst.getFirst().nanos);
+      }
       for (Applied entry : newestFirst) {
         if (ticket >= entry.firstTicket) {
           entry.charged.set((int) (ticket - entry.firstTicket));
@@ -82,6 +117,9 @@ final class RecentCharges {
   /** The ledger has been replaced by one whose entries this node has not seen. */
   void forgetAll(long nowNanos) {
     newestFirst.clear();
+    openCalls.clear();
+    chargedCalls.clear();
+    callsForgottenNanos = nowNanos;
     forgottenNanos = nowNanos;
   }
 
@@ -95,11 +133,13 @@ final class RecentCharges {
     }
     long sentNanos = attempt.firstSentNanos.getAsLong();
     if (!yes.replayed()
+        || chargedCalls.containsKey(Attempt.callOf(attempt.number))
         || newestFirst.stream()
             .takeWhile(entry -> entry.nanos - sentNanos >= 0)
             .anyMatch(entry -> entry.hasCharged(attempt.number))) {
       return new Answer.Yes(yes.units(), yes.site(), false);
     }
-    return forgottenNanos - sentNanos >= 0 ? Answer.No.UNDECIDED : answer;
+    long unknownNanos = isRepeatable(attempt.number) ? callsForgottenNanos : forgottenNanos;
+    return unknownNanos - sentNanos >= 0 ? Answer.No.UNDECIDED : answer;
   }
 }
