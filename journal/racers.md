@@ -64,7 +64,7 @@ cut is noticed could then not be spent where it was bought.
 ## Saying no within 200 ms
 A refusal that comes after its caller was told to retry is kept for the retry (`LateRefusals`). The independent check found that a kept `cut_off`
 outlived a top-up, with enough rights in the steward's pool. It is now given only while local rights are too few, and a minted ID's is kept only if it
-took over 50 ms or was forwarded. A retry can still hear it once when the top-up went to another site. `racers` had 11 late answers: 2 from a request that
+took over 50 ms or was forwarded. A top-up at another site [now ends it too](bug-kept-refusal-after-a-top-up.md). `racers` had 11 late answers: 2 from a request that
 waited for two rounds of borrowing, which now overlap, and 9 from an `id_reused` that was not kept, and so came too late for every retry.
 
 ## An ID sent again for more units

@@ -174,8 +174,8 @@ final class Claims {
     settleRivals(claim);
   }
 
-  void refuse(Claim claim, No reason) {
-    claim.askers.forEach(asker -> tell(claim, asker, new Refuse(asker.ticket(), reason)));
+  void refuse(Claim claim, No reason, long lacking) {
+    claim.askers.forEach(asker -> tell(claim, asker, new Refuse(asker.ticket(), reason, lacking)));
     close(claim);
   }
 

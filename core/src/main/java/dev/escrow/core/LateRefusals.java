@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refusals that came after their caller had been told to retry, kept for that retry. Without them,
  * a partitioned site could never say no within 200 ms to a request that needs a far site.
+ *
+ * <p>A {@code cut_off} is not repeated once this site has heard of top-ups that could make up for
+ * what was lacking. Forgetting an account's top-ups ends every refusal from before the last.
  */
 final class LateRefusals {
   /** Several retries in a row may go to a site that is down, and each ends in a long pause. */
@@ -19,34 +22,60 @@ final class LateRefusals {
 
   private static final int MAX_KEPT = 100_000;
 
-  private record Kept(No reason, long units, long sinceMillis) {}
+  /**
+   * @param reachable at most how many units were in reach
+   * @param sinceMillis when the refused attempt began to wait
+   * @param toppedUp the account's {@link #toppedUp} at that time
+   */
+  record Refusal(No reason, long units, long reachable, long sinceMillis, long toppedUp) {}
 
-  private final SequencedMap<Key, Kept> byId = new LinkedHashMap<>();
+  private record TopUps(long units, long firstMillis, long lastMillis) {}
+
+  private final SequencedMap<Key, Refusal> byId = new LinkedHashMap<>();
+  private final SequencedMap<Key, TopUps> byAccount = new LinkedHashMap<>();
   private final ToLongFunction<Key> localRights;
+  private long topUpsKnownSinceMillis;
 
   LateRefusals(ToLongFunction<Key> localRights) {
     this.localRights = localRights;
   }
 
-  void keep(Redeem request, No reason, long nowMillis) {
-    byId.putLast(request.id().key(), new Kept(reason, request.units(), nowMillis));
+  void keep(Key id, Refusal refusal) {
+    byId.putLast(id, refusal);
+  }
+
+  void noteTopUp(Key account, long units, long nowMillis) {
+    TopUps earlier = byAccount.getOrDefault(account, new TopUps(0, nowMillis, nowMillis));
+    byAccount.putLast(account, new TopUps(earlier.units + units, earlier.firstMillis, nowMillis));
+  }
+
+  /** A running sum of the top-ups that this site has heard of. It restarts once it is forgotten. */
+  long toppedUp(Key account) {
+    TopUps topUps = byAccount.isEmpty() ? null : byAccount.get(account);
+    return topUps == null ? 0 : topUps.units;
   }
 
   /** The refusal kept for this retry, if it is still true. */
   @Nullable No take(Redeem retry) {
     // A forwarded retry may hear of it too late in its turn, so then it stays for the next.
-    Kept kept = retry.forwarded() ? byId.get(retry.id().key()) : byId.remove(retry.id().key());
-    return kept != null && holds(kept.reason, kept.units, retry) ? kept.reason : null;
+    Refusal kept = retry.forwarded() ? byId.get(retry.id().key()) : byId.remove(retry.id().key());
+    return kept != null && holds(kept, retry) ? kept.reason : null;
   }
 
   /**
-   * Whether a refusal of so many units may be given to this retry too. Any that local rights do not
-   * cover may be cut off, and a fresh fetch for other units would be as late as the last.
+   * Whether the refusal may be given to this retry too. Any that local rights do not cover may be
+   * cut off, and a fresh fetch for other units would be as late as the last.
    */
-  boolean holds(No reason, long units, Redeem retry) {
-    return reason == No.ID_REUSED
-        ? retry.units() == units
-        : retry.units() > localRights.applyAsLong(retry.account());
+  boolean holds(Refusal refusal, Redeem retry) {
+    if (refusal.reason == No.ID_REUSED) {
+      return retry.units() == refusal.units;
+    }
+    TopUps topUps = byAccount.get(retry.account());
+    boolean sameSum = topUps != null && topUps.firstMillis < refusal.sinceMillis;
+    long added = toppedUp(retry.account()) - (sameSum ? refusal.toppedUp : 0);
+    return retry.units() > localRights.applyAsLong(retry.account())
+        && refusal.sinceMillis >= topUpsKnownSinceMillis
+        && (added == 0 || (added > 0 && added < retry.units() - refusal.reachable));
   }
 
   void forget(Key id) {
@@ -59,19 +88,39 @@ final class LateRefusals {
             && nowMillis - byId.firstEntry().getValue().sinceMillis > KEEP_MILLIS)) {
       byId.pollFirstEntry();
     }
+    while (byAccount.size() > MAX_KEPT
+        || (!byAccount.isEmpty()
+            && nowMillis - byAccount.firstEntry().getValue().lastMillis > KEEP_MILLIS)) {
+      topUpsKnownSinceMillis = byAccount.pollFirstEntry().getValue().lastMillis + 1;
+    }
   }
 
   void save(Encoder out) {
+    out.count(topUpsKnownSinceMillis);
+    out.all(
+        byAccount.entrySet(),
+        entry -> {
+          entry.getKey().encode(out);
+          TopUps topUps = entry.getValue();
+          out.word(topUps.units).count(topUps.firstMillis).count(topUps.lastMillis);
+        });
     out.all(
         byId.entrySet(),
         entry -> {
-          Kept kept = entry.getValue();
+          Refusal kept = entry.getValue();
           entry.getKey().encode(out);
-          out.count(kept.reason.ordinal()).count(kept.units).count(kept.sinceMillis);
+          out.count(kept.reason.ordinal()).count(kept.units).count(kept.reachable);
+          out.count(kept.sinceMillis).word(kept.toppedUp);
         });
   }
 
   void load(Decoder in) {
-    in.repeat(() -> byId.put(Key.decode(in), new Kept(in.oneOf(No.ALL), in.count(), in.count())));
+    topUpsKnownSinceMillis = in.count();
+    in.repeat(() -> byAccount.put(Key.decode(in), new TopUps(in.word(), in.count(), in.count())));
+    in.repeat(
+        () ->
+            byId.put(
+                Key.decode(in),
+                new Refusal(in.oneOf(No.ALL), in.count(), in.count(), in.count(), in.word())));
   }
 }

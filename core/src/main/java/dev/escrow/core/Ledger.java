@@ -40,6 +40,7 @@ import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
+import dev.escrow.core.Message.ToppedUp;
 import dev.escrow.core.Message.Trace;
 import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Message.Withdraw;
@@ -383,6 +384,7 @@ public final class Ledger {
       case Recall m -> holdings.onRecall(from, m);
       case Race m -> race(m.account());
       case Help m -> help(from, m);
+      case ToppedUp m -> redemptions.onTopUp(m);
       case Release m -> holdings.onRelease(m);
       case Borrow m -> holdings.onBorrow(from, m, purchases.unheardUnits(m.account()));
       case Gift m -> redemptions.onGift(from, m);

@@ -178,7 +178,14 @@ sealed interface Message {
   /** The attempt is paid for, by a charge at {@code site}. An open one awaits a confirmation. */
   record Grant(long ticket, int site, boolean open) implements Message {}
 
-  record Refuse(long ticket, Answer.No reason) implements Message {}
+  /**
+   * @param lacking of a {@code CUT_OFF}, at least how many more units it would have taken
+   */
+  record Refuse(long ticket, Answer.No reason, long lacking) implements Message {
+    Refuse(long ticket, Answer.No reason) {
+      this(ticket, reason, 0);
+    }
+  }
 
   record Heard(Key id) implements Message {}
 
@@ -261,6 +268,9 @@ sealed interface Message {
       return new Step(Roster.decode(in), in.count(), in.oneOf(Census.Stage.ALL), in.count());
     }
   }
+
+  /** In a partition: the sender has credited a purchase, so an earlier refusal may not hold. */
+  record ToppedUp(Key account, long units) implements About {}
 
   /** Does the work of a {@link Recall} and a {@link Race} sooner. It gets an {@link Offer}. */
   record Help(Key account, long units) implements About {}

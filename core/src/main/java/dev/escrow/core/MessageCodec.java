@@ -41,6 +41,7 @@ import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
+import dev.escrow.core.Message.ToppedUp;
 import dev.escrow.core.Message.Trace;
 import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Message.Withdraw;
@@ -149,7 +150,12 @@ final class MessageCodec {
       }
       case Release m -> begin(12, m);
       case Grant m -> out.tag(13).count(m.ticket()).count(m.site()).flag(m.open());
-      case Refuse m -> out.tag(14).count(m.ticket()).count(m.reason().ordinal());
+      case Refuse m -> {
+        out.tag(14).count(m.ticket()).count(m.reason().ordinal());
+        if (m.reason() == Answer.No.CUT_OFF) {
+          out.count(m.lacking());
+        }
+      }
       case Heard m -> m.id().encode(out.tag(15));
       case Poll m -> m.encode(begin(16, m));
       case Ping _ -> out.tag(17);
@@ -174,6 +180,7 @@ final class MessageCodec {
               .count(m.urgent());
       case Listed m -> out.tag(CENSUS).tag(6).count(m.sites());
       case Trace _ -> out.tag(29);
+      case ToppedUp m -> begin(30, m).count(m.units());
       case Clock m ->
           out.tag(RARE)
               .tag(0)
@@ -361,7 +368,11 @@ final class MessageCodec {
       case 11 -> new Recall(named(account), in.count());
       case 12 -> new Release(named(account));
       case 13 -> new Grant(in.count(), in.below(Topology.MAX_SITES), in.flag());
-      case 14 -> new Refuse(in.count(), in.oneOf(Answer.No.ALL));
+      case 14 -> {
+        long ticket = in.count();
+        Answer.No reason = in.oneOf(Answer.No.ALL);
+        yield new Refuse(ticket, reason, reason == Answer.No.CUT_OFF ? in.count() : 0);
+      }
       case 15 -> new Heard(Key.decode(in));
       case 16 -> Poll.decode(named(account), in);
       case 17 -> new Ping();
@@ -379,6 +390,7 @@ final class MessageCodec {
       case 27 -> Bequest.decode(named(account), in);
       case CENSUS -> decodeCensus(account, in);
       case 29 -> new Trace();
+      case 30 -> new ToppedUp(named(account), in.count());
       case RARE -> decodeRare(account, in);
       default -> throw new MalformedException("unknown kind of message");
     };

@@ -112,6 +112,9 @@ final class Purchases {
       holdings.handIn(account);
     }
     estates.onSale(request, soFar == 0);
+    if (site.partitioned()) {
+      site.sendToAll(site.uncutSites(), new Message.ToppedUp(account, units));
+    }
     return new Answer.Yes(units, site.self, false);
   }
 

@@ -64,7 +64,11 @@ final class Redemptions {
   /** How long a grant is held for a confirmation, which takes a round trip. */
   private static final long HOLD_MILLIS = 1_000;
 
-  private record Attempt(long ticket, Redeem request, long sinceMillis, boolean stale) {
+  /**
+   * @param toppedUp its account's {@link LateRefusals#toppedUp} as it began to wait
+   */
+  private record Attempt(
+      long ticket, Redeem request, long sinceMillis, long toppedUp, boolean stale) {
     Key id() {
       return request.id().key();
     }
@@ -74,14 +78,15 @@ final class Redemptions {
     }
 
     void save(Encoder out) {
-      request.encode(out.count(ticket).count(sinceMillis).flag(stale));
+      request.encode(out.count(ticket).count(sinceMillis).word(toppedUp).flag(stale));
     }
 
     static Attempt load(Decoder in) {
       long ticket = in.count();
       long sinceMillis = in.count();
+      long toppedUp = in.word();
       boolean stale = in.flag();
-      return new Attempt(ticket, (Redeem) Request.decode(in), sinceMillis, stale);
+      return new Attempt(ticket, (Redeem) Request.decode(in), sinceMillis, toppedUp, stale);
     }
   }
 
@@ -118,7 +123,8 @@ final class Redemptions {
   void redeem(long ticket, Redeem request, boolean disksFull) {
     boolean stale =
         request.ageMillis() > 0 && isStale(ticket, request, site.nowMillis - request.ageMillis());
-    Attempt attempt = new Attempt(ticket, request, site.nowMillis, stale);
+    long toppedUp = lateRefusals.toppedUp(request.account());
+    Attempt attempt = new Attempt(ticket, request, site.nowMillis, toppedUp, stale);
     Answer answer = disksFull ? answerWithoutSpace(request) : answerAtOnce(attempt);
     if (answer != null) {
       answer(attempt, answer);
@@ -167,7 +173,8 @@ final class Redemptions {
     if (isStale(attempt.ticket, attempt.request, awaitedMillis)) {
       return;
     }
-    var renewed = new Attempt(attempt.ticket, attempt.request, attempt.sinceMillis, false);
+    var renewed =
+        new Attempt(attempt.ticket, attempt.request, attempt.sinceMillis, attempt.toppedUp, false);
     parked.put(attempt.ticket, renewed);
     List<Attempt> sameId = requireNonNull(parkedById.get(attempt.id()));
     sameId.set(sameId.indexOf(attempt), renewed);
@@ -387,7 +394,7 @@ final class Redemptions {
         continue;
       }
       if (!verdict.grant()) {
-        takeRefusal(attempt, No.INSUFFICIENT);
+        takeRefusal(attempt, No.INSUFFICIENT, 0);
       } else if (!needsConfirmation(attempt)) {
         take(site.topology.stewardOf(account), new Grant(attempt.ticket, site.self, true));
       } else if (site.counting || site.nowMillis - verdict.sinceMillis() > HOLD_MILLIS) {
@@ -410,11 +417,11 @@ final class Redemptions {
     if (refusal.reason() == No.INSUFFICIENT && held.hasAnyFor(attempt.request.account())) {
       hold(attempt, /* grant= */ false);
     } else {
-      takeRefusal(attempt, refusal.reason());
+      takeRefusal(attempt, refusal.reason(), refusal.lacking());
     }
   }
 
-  private void takeRefusal(Attempt attempt, No reason) {
+  private void takeRefusal(Attempt attempt, No reason, long lacking) {
     Redeem request = attempt.request;
     asks.refused(attempt.ticket, request, reason);
     boolean unfounded =
@@ -425,10 +432,10 @@ final class Redemptions {
           case INSUFFICIENT -> asks.mayRestOnDeclinedGrant(attempt.ticket);
           default -> false;
         };
-    refuse(attempt, unfounded ? No.UNDECIDED : reason);
+    refuse(attempt, unfounded ? No.UNDECIDED : reason, lacking);
   }
 
-  private void refuse(Attempt attempt, No reason) {
+  private void refuse(Attempt attempt, No reason, long lacking) {
     unpark(attempt.ticket);
     answer(attempt, reason);
     Redeem request = attempt.request;
@@ -441,17 +448,19 @@ final class Redemptions {
     if (lasting == No.CUT_OFF && isBound(attempt.id())) {
       return; // The ID may yet be charged here.
     }
+    long reachable = Math.max(0, request.units() - lacking);
+    var kept =
+        new LateRefusals.Refusal(
+            lasting, request.units(), reachable, attempt.sinceMillis, attempt.toppedUp);
     boolean stewardIsHere = site.topology.stewardOf(request.account()) == site.self;
     for (Attempt retry : List.copyOf(parkedById.getOrDefault(attempt.id(), List.of()))) {
       // A steward here may have just granted it, out of the rights that now look too few.
       boolean mayBeGranted = stewardIsHere && retry.request.units() < request.units();
-      if (lateRefusals.holds(lasting, request.units(), retry.request)
-          && !asks.isBound(retry.ticket)
-          && !mayBeGranted) {
+      if (lateRefusals.holds(kept, retry.request) && !asks.isBound(retry.ticket) && !mayBeGranted) {
         abandon(retry, lasting);
       }
     }
-    lateRefusals.keep(request, lasting, site.nowMillis);
+    lateRefusals.keep(attempt.id(), kept);
   }
 
   private void abandon(Attempt attempt, No reason) {
@@ -493,6 +502,10 @@ final class Redemptions {
   private boolean awaitsItsCaller(Key id) {
     return recentRefusals.expects(id, site.nowMillis)
         || parkedById.getOrDefault(id, List.of()).stream().anyMatch(Attempt::stale);
+  }
+
+  void onTopUp(Message.ToppedUp news) {
+    lateRefusals.noteTopUp(news.account(), news.units(), site.nowMillis);
   }
 
   void onGift(int giver, Gift gift) {
@@ -554,8 +567,8 @@ final class Redemptions {
             answer(attempt, answer);
           } else if (noMoreWillCome.test(ticket)) {
             // The rights may be here, from a purchase that the steward has yet to hear of.
-            boolean heldHere = holdings.held(account) >= attempt.request.units();
-            refuse(attempt, heldHere ? No.UNDECIDED : No.CUT_OFF);
+            long lacking = attempt.request.units() - holdings.held(account);
+            refuse(attempt, lacking <= 0 ? No.UNDECIDED : No.CUT_OFF, lacking);
           }
         });
     long wanted = 0;
@@ -586,7 +599,14 @@ final class Redemptions {
       return true;
     }
     if (noMoreWillCome && !parkedById.containsKey(request.id().key())) {
-      lateRefusals.keep(request, No.CUT_OFF, site.nowMillis);
+      lateRefusals.keep(
+          request.id().key(),
+          new LateRefusals.Refusal(
+              No.CUT_OFF,
+              request.units(),
+              holdings.held(account),
+              site.nowMillis,
+              lateRefusals.toppedUp(account)));
     }
     return noMoreWillCome;
   }

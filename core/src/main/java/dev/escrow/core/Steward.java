@@ -389,7 +389,7 @@ final class Steward {
         }
         No refusal = refusal(claim, notCut);
         if (refusal != null) {
-          claims.refuse(claim, refusal);
+          claims.refuse(claim, refusal, Math.max(0, claim.units - notCut));
           continue;
         }
         passedOver.add(claim);

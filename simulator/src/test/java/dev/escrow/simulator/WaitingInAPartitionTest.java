@@ -10,6 +10,8 @@ import dev.escrow.world.Wires;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How long a call waits while some site is cut off, and what its caller is then told. */
 class WaitingInAPartitionTest {
@@ -37,6 +39,35 @@ class WaitingInAPartitionTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"jnb, iad", "jnb, gru", "iad, gru"})
+  void aRefusalThatCameTooLateIsNotRepeatedAfterATopUpElsewhere(String away, String seller) {
+    cutOff(away);
+    String id = story.ownId();
+    story.redeem("sin", id, 10).gets("unavailable", 200);
+    story.pass(1000);
+    story.buy(seller, story.mintedId(seller), 10).gets("yes", 200);
+    story.pass(250);
+
+    assertThat(story.redeem("sin", id, 10).answer()).isNotEqualTo("cut_off");
+    story.pass(700);
+    story.redeem("sin", id, 10).gets("yes", 200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"jnb", "iad"})
+  void topUpsThatCannotCoverARequestDoNotCostItsRetryTheRefusal(String away) {
+    cutOff(away);
+    String id = story.ownId();
+    story.redeem("sin", id, 100).gets("unavailable", 200);
+    for (int i = 0; i < 10; i++) {
+      story.buy("gru", story.mintedId("gru"), 1);
+      story.pass(100);
+    }
+
+    story.redeem("sin", id, 100).gets("cut_off", 200);
+  }
+
   @Test
   void aCallerWhoAwaitsADecisionGetsItAfterAHeal() {
     Wires.Fault cut = cutOff("iad");
@@ -47,6 +78,24 @@ class WaitingInAPartitionTest {
     cut.heal();
 
     waiting.forEach(asked -> asked.gets("yes", 4500));
+  }
+
+  @Test
+  void aCallWhoseYesACutHeldBackIsAReplayOnlyIfAnotherCallWasCharged() {
+    Call earlier = purchase();
+    story.ask(story.leader("gru"), earlier).gets("yes", 500);
+    List<Asked> only =
+        leaderAndFollower("gru").stream().map(node -> await(node, purchase(), 30)).toList();
+    Asked retry = await(story.follower("gru", 1), earlier, 30);
+    story.pass(30);
+    Wires.Fault loss = story.world.wires().filter((from, to, _, _) -> from.site() != to.site());
+    story.pass(15_000);
+    assertThat(only).noneMatch(Asked::isAnswered);
+    loss.heal();
+
+    only.forEach(asked -> asked.gets("yes", 17_000));
+    assertThat(only).noneMatch(Asked::replayed);
+    assertThat(retry.replayed()).isTrue();
   }
 
   @Test
