@@ -9,6 +9,7 @@
 **Tests.** `WaitingInAPartitionTest` has the top-up at the steward, at a holder, and with the steward cut off. All three failed before. Another case has top-ups that are too small.
 
 **Cost.** One message to each site for each purchase during a partition. After a top-up the retry fetches again, so at a far site it is `unavailable` once more, and again for as long as other requests take each top-up first.
+That made 9 attempts late in three of seeds 1 to 130 (62, 66 and 93).
 
 **What went wrong first.** Any top-up ended the refusal. A trickle of small ones could then keep a large request undecided for the whole partition.
 

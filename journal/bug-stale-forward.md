@@ -18,3 +18,9 @@ A follower ignored its old leader's refusal, because the next copy could still b
 **Cost.** The loser of a race with a stale attempt waits for that attempt's confirmation. If the caller has gone and the grant is declined, the refusals that the site then waits for become `unavailable`. Each entry is a byte longer.
 
 **What went wrong first.** We let the steward turn the stale attempt back and lend its site the units, for a second entry. Others took those units first, and 7 of seeds 1 to 150 had a new late answer.
+
+**Reruns.** `./escrow simulate --seed S` passes for 1151, 1643, 93002617, 93005270, 93008461 and 93011315, which had failed on `late`.
+
+## What is left
+If a stale far attempt wins the last units, the loser cannot be refused until the winner is confirmed. When both are far from the steward, those two round trips can exceed 500 ms. Seed 93009084 still fails for that, with one refusal after 510 ms.
+`TimeBoundsTest.theLoserOfARaceWithAStaleFarAttemptIsRefusedInTime` shows it, and is expected to fail. The steward could instead ask for such a grant back and give it to the other request. We have not built that.
