@@ -9,8 +9,9 @@ It now counts members (`Attendance.tooManyLost`). The cost is that restored node
 The test is in `NewcomersNotYetStartedTest`.
 
 **A node that is taken back.** A retired node that had kept running refused a leader that neither its file nor its old log named, and that leader, itself retiring, waited for it to join.
-Such a node now listens to any peer, as a blank one does, and a retiring leader hands over as soon as a staying member can lead.
-`MembershipTest.aNodeThatKeptRunningIsTakenBackByMembersThatItNeverKnew` fails without the first change.
+A node that has heard no leader for 10 s now listens to any peer until it has caught up, as a restarted one does, and a retiring leader hands over as soon as a staying member can lead.
+Two cases of `MembershipTest` fail without the first change. Its cost is that such a node also listens to a retired node whose certificate has not been revoked.
+A first fix covered only nodes that knew of their own removal, and seed 50166 of `MembersStorm` found one that did not.
 
 **Reruns.** `DiskStormTest` passes seeds 701034, 702163, 703824, 704404, 704417, 704881, 705087, 705107 and 708394, which failed.
 Seed 703652 was the rig's fault: a node that woke from a pause was handed two editions of the file in the wrong order. It now reads the file as it stands, as a real node does, and the seed passes.

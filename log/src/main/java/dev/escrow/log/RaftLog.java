@@ -104,6 +104,10 @@ public final class RaftLog implements ReplicatedLog {
   private Reign announced = new Reign(NOBODY, 0, false);
   private int successor = NOBODY;
   private boolean loading = true;
+
+  /** It has long heard no leader, and not caught up since, so its log may lack every member. */
+  private boolean outOfTouch;
+
   private long ticks;
   private long waitingTicks;
   private long handOverDeadlineTick;
@@ -314,12 +318,7 @@ public final class RaftLog implements ReplicatedLog {
         && !replica.members().contains(node)
         && ticks - lastMemberTick.getOrDefault(node, -DRAIN_TICKS) >= DRAIN_TICKS
         && admission.caughtUp()
-        && !isTakenBack();
-  }
-
-  /** Its log ends where it left, and may lack all of the present members. */
-  private boolean isTakenBack() {
-    return wanted.contains(peers.self()) && !replica.members().contains(peers.self());
+        && !outOfTouch;
   }
 
   @Override
@@ -524,6 +523,7 @@ public final class RaftLog implements ReplicatedLog {
       leadership.tick();
     }
     replica.committedMembers().nodes().forEach(node -> lastMemberTick.put(node, ticks));
+    outOfTouch |= leaderSilenceNanos() >= DRAIN_TICKS * TICK_NANOS;
     boolean waits =
         leader() == NOBODY && !admission.proven() && admission.restriction() == Restriction.NONE;
     waitingTicks = waits ? waitingTicks + 1 : 0;
@@ -616,6 +616,7 @@ public final class RaftLog implements ReplicatedLog {
 
   /** The node has applied all that the leader has. That is everything, once its term has begun. */
   private void noteCaughtUp() {
+    outOfTouch = false;
     if (!admission.caughtUp()
         && admission.proven()
         && replica.committed().term() == replica.term()) {

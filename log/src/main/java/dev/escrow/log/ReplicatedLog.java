@@ -130,7 +130,7 @@ public interface ReplicatedLog {
   /**
    * Whether the node is not wanted and has not been a member for 10 s, so that its messages must be
    * refused. A log that has not caught up since its start cannot tell, and may need that node's
-   * data. Nor can that of a node which has left and is wanted again.
+   * data. Nor can one that has not caught up since it last heard no leader for 10 s.
    */
   boolean hasLeft(int node);
 

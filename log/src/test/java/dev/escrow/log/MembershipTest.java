@@ -82,6 +82,21 @@ class MembershipTest {
     site.awaitRecovery();
   }
 
+  /** By its own log it is still a member, and its leader is a stranger. */
+  @Test
+  void soIsOneThatMissedItsOwnRemoval() {
+    Site site = Site.running(8, 3);
+    int away = site.followers().getFirst();
+    var cut = site.dropping((from, to) -> from == away || to == away);
+    site.start(Site.range(3, 6));
+    site.want(Site.range(3, 6));
+    site.awaitRecovery();
+
+    site.want(Set.of(away));
+    cut.heal();
+    site.awaitRecovery();
+  }
+
   @Test
   void theLogOutranksALaterListOfFounders() {
     Site site = Site.running(4, 3);
