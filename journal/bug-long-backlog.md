@@ -18,3 +18,4 @@ A checkpoint still links every file, in the background, and a restart still take
 The offer of a checkpoint to a peer names them all in one message, which has room for about 500,000, or 2 TB of backlog.
 
 **Rerun.** On real nodes with files of 1 KiB and a limit of 16,384, all three served on with 20,483 files of backlog.
+With 18,107 files, none of 1.5 million redemptions took over 200 ms, and the longest took 50 ms.

@@ -9,3 +9,5 @@ and refuses with an error that says to start the release that wrote it. A label 
 **Test.** `ServerTest.aFolderOfAnotherReleaseIsRefusedAndLeftAsItIs` compares every file's bytes and time before and after.
 
 **Cost.** The label gains a member, so earlier releases refuse the new folders as well. A release that can read an older format must also accept its label.
+
+**On real processes.** A node of an earlier commit made a purchase and was killed. This release refused its folder with status 2, and every name, size and time in it was unchanged.

@@ -8,5 +8,8 @@ no site could say `insufficient` after a fence. `CensusTest.aCensusEndsThoughCut
 **Fix.** A site adds up the time of the rounds that its census has lost. It stays in its round during a cut for as long as that sum exceeds a minute, with the census standing still.
 The time that it waits in vain is added too, so its patience at least doubles, and the census outlasts any cuts of bounded length. The first cuts of a census are treated as before.
 
+**Tests.** With every cut sat out, 6,000 games of `CensusInAnyOrderTest` still keep the books exact. Such games found [a fault in late recounts](bug-late-recount.md),
+and a leader that went on proposing its recount while the census stood still. It now offers none in a cut.
+
 **Cost.** While it sits a cut out, a site gives no gifts and puts its charges in the urgent lane. A neighbour may then be told `cut_off` although this site had rights, and the lane is longer after the heal.
 That lasts no longer than the census had already lost. The checkpoint's format changes. The bug was found by reading, and the case has not been run on real processes.

@@ -196,7 +196,7 @@ final class Census {
       site.streams.dropWhatWaitsForFencedSites();
     }
     Stage stage = ownStep().stage();
-    boolean memberIsCut = (site.view.cut() & site.topology.roster().members()) != 0;
+    boolean memberIsCut = memberIsCut();
     if (!memberIsCut) {
       connectedMillis = site.nowMillis;
     }
@@ -219,6 +219,10 @@ final class Census {
         announce(next);
       }
     }
+  }
+
+  private boolean memberIsCut() {
+    return (site.view.cut() & site.topology.roster().members()) != 0;
   }
 
   /** Does one entry's share of a stage's work, and tells whether all of it is done. */
@@ -316,7 +320,7 @@ final class Census {
    */
   @Nullable Unsettled nextUnsettled(boolean disksFull) {
     boolean due = site.counting && ownStep().stage() == Stage.COUNTED && allReached(Stage.COUNTED);
-    Place next = due ? nextToRecount() : null;
+    Place next = due && !memberIsCut() ? nextToRecount() : null;
     if (next == null
         || longestBulkLane() >= (disksFull ? RECOUNT_WINDOW_ON_FULL_DISKS : RECOUNT_WINDOW)) {
       return null;

@@ -23,10 +23,15 @@ final class Payments {
     this.bequests = bequests;
   }
 
-  /** Whether a payment that a census has turned up was added before, here or by a lost steward. */
+  /**
+   * Whether a payment that a census has turned up was added before, here or by a lost steward. It
+   * is judged by its date, as {@link #add} would judge it.
+   */
   boolean isKnown(int payer, Key id) {
-    Charge counted = ids.anywhere(id);
-    return (counted != null && counted.site() == payer) || ids.voided(id, payer) != null;
+    long lapsedSecond = site.clocks.lapsedForArrival(payer);
+    Charge counted = ids.anywhere(id, lapsedSecond);
+    return (counted != null && counted.site() == payer)
+        || ids.voided(id, payer, lapsedSecond) != null;
   }
 
   /**
@@ -42,7 +47,7 @@ final class Payments {
     long lapsedSecond = site.clocks.lapsedForArrival(payer);
     Charge earlier = ids.anywhere(id, lapsedSecond);
     // A site pays for an ID again only after the retention period.
-    if (earlier == null || earlier.site() == payer || isVoid(id, earlier)) {
+    if (earlier == null || earlier.site() == payer || isVoid(id, earlier, payment, lapsedSecond)) {
       ids.rememberAnywhere(id, payment.units(), payer, lapsedSecond);
       return 0;
     }
@@ -60,9 +65,16 @@ final class Payments {
     bequests.add(payment);
   }
 
-  /** An heir's record may be of a payment that gave way to one which it never heard of. */
-  private boolean isVoid(Key id, Charge record) {
-    Charge voided = ids.voided(id, record.site());
+  /**
+   * An heir's record may be of a payment that gave way to one which it never heard of. A recount
+   * tells of that one, however late. To any other payment, old news of a void may be of an earlier
+   * use of the ID.
+   */
+  private boolean isVoid(Key id, Charge record, Payment arriving, long lapsedSecond) {
+    Charge voided =
+        arriving instanceof Message.Recounted
+            ? ids.voided(id, record.site(), lapsedSecond)
+            : ids.voided(id, record.site());
     return voided != null && voided.second() >= record.second();
   }
 }

@@ -266,8 +266,15 @@ final class RequestIds {
 
   /** The site's payment for the ID, if that is known to be {@linkplain Payments void}. */
   @Nullable Charge voided(Key id, int payer) {
+    return voided(id, payer, lapsedSecond());
+  }
+
+  /** The same at a moment when the records before that second had lapsed. */
+  @Nullable Charge voided(Key id, int payer, long lapsedSecond) {
     Charge payment = charges.get(payerKey(id, payer));
-    return payment == null || payment.site() != payer || lapsed(payment) ? null : payment;
+    return payment == null || payment.site() != payer || payment.second() < lapsedSecond
+        ? null
+        : payment;
   }
 
   void rememberVoided(Message.Voided payment) {

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Sites join at any moment and are fenced, while callers send the same IDs to several sites. Cuts
@@ -34,6 +36,13 @@ class CensusInAnyOrderTest {
         throw new AssertionError("seed " + seed, e);
       }
     }
+  }
+
+  /** In these games a recount is held up for longer than the retention period. */
+  @ParameterizedTest
+  @ValueSource(ints = {1538, 2689, 4895})
+  void aLateRecountReturnsNoDuplicateASecondTime(int seed) {
+    new Game(new SplittableRandom(seed)).play();
   }
 
   private record Redemption(Request.Redeem request, Sites.Pending pending) {}
