@@ -99,7 +99,9 @@ final class FenceCommand implements Callable<Integer> {
     output.print(
         report.json().put("fenced", site).putPOJO("suspended", suspended),
         "%s is fenced.%n%s%nTo give them back at your own cost, see ./escrow credit --help%s"
-            .formatted(site, report.text("written off"), suspended.isEmpty() ? "" : SUSPENDED));
+                .formatted(site, report.text("written off"), suspended.isEmpty() ? "" : SUSPENDED)
+            + "\nIts machines can mint any token until you run: ./escrow init DIR --dismiss "
+            + site);
     return Exit.YES;
   }
 

@@ -1,6 +1,7 @@
 package dev.escrow.cli;
 
 import dev.escrow.bench.cluster.Layout;
+import dev.escrow.host.NodeId;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.SecretFiles;
@@ -30,7 +31,7 @@ import picocli.CommandLine.Parameters;
     name = "init",
     description = {
       "Make a cluster file, certificates, token keys and a token for each role.",
-      "Unless told to revoke, it replaces no key or token. Run it again, without --site, to make what is missing: the certificate"
+      "Unless told to revoke or dismiss, it replaces no key or token. Run it again, without --site, to make what is missing: the certificate"
           + " of a node added to the file, or a certificate or token that was deleted so as to renew it."
     },
     footer = {
@@ -39,7 +40,7 @@ import picocli.CommandLine.Parameters;
       "  ./escrow init prod --site iad=10.0.0.1,10.0.0.2,10.0.0.3 \\",
       "      --site fra=10.1.0.1,10.1.0.2,10.1.0.3 --wan workloads/wan-12.json",
       "  ./escrow init prod --add-site sin=10.2.0.1,10.2.0.2,10.2.0.3 --wan workloads/wan-12.json",
-      "  ./escrow init prod --revoke iad-1"
+      "  ./escrow init prod --dismiss iad-1"
     })
 @SuppressWarnings("NullAway.Init") // picocli fills in the required parameter.
 final class InitCommand implements Callable<Void> {
@@ -78,8 +79,15 @@ final class InitCommand implements Callable<Void> {
       names = "--revoke",
       paramLabel = "NODE",
       description =
-          "Give the node a new key and certificate. Each node that gets the new tls/nodes.pem refuses the old ones.")
+          "Give the node a new key and certificate. Each node that gets the new tls/nodes.pem refuses the old ones. If the machine has left your hands, use --dismiss.")
   List<String> revoked = new ArrayList<>();
+
+  @Option(
+      names = "--dismiss",
+      paramLabel = "NODE|SITE",
+      description =
+          "Take all power from machines that are retired, fenced or stolen: revoke their certificates, and replace the token keys that they hold and the tokens in DIR.")
+  List<String> dismissed = new ArrayList<>();
 
   @Override
   public Void call() throws IOException {
@@ -101,6 +109,10 @@ final class InitCommand implements Callable<Void> {
     Authority.certify(dir.resolve("tls"), file);
     revoked.forEach(node -> Authority.revoke(dir.resolve("tls"), file, file.find(node)));
     makeTokens();
+    if (!dismissed.isEmpty()) {
+      dismiss(file);
+      return null;
+    }
     System.out.printf(
         """
         Made in %1$s:
@@ -116,6 +128,39 @@ final class InitCommand implements Callable<Void> {
         """,
         dir, file.sites().getFirst().nodes().getFirst().name());
     return null;
+  }
+
+  private void dismiss(ClusterFile file) {
+    List<NodeId> nodes = dismissed.stream().flatMap(name -> named(name, file).stream()).toList();
+    nodes.forEach(node -> Authority.revoke(dir.resolve("tls"), file, node));
+    Path keys = dir.resolve("token-keys.json");
+    Keyring keyring = Keyring.read(keys).afterExposure();
+    keyring.write(keys);
+    for (Role role : Role.values()) {
+      issue(keyring, role);
+    }
+    System.out.printf(
+        """
+        Dismissed %2$s. To finish:
+          1. Copy %1$s/tls/nodes.pem and %1$s/token-keys.json to every other node of every site.
+             Earlier tokens then give no orders, but can still buy, redeem and read.
+          2. Give callers new tokens, from %1$s/tokens or escrow token issue, and take the
+             dismissed machines' addresses out of their lists.
+          3. Run this, and copy %1$s/token-keys.json again. The nodes raise an alarm until then.
+        """,
+        dir, String.join(", ", nodes.stream().map(node -> file.member(node).name()).toList()));
+    keyring
+        .exposedIds()
+        .forEach(id -> System.out.printf("     ./escrow token retire %s %s%n", keys, id));
+  }
+
+  /** The node of that name, or all of the site's, retired ones included. */
+  private static List<NodeId> named(String name, ClusterFile file) {
+    List<NodeId> ofSite =
+        file.nodeIds().stream()
+            .filter(node -> file.sites().get(node.site()).name().equals(name))
+            .toList();
+    return ofSite.isEmpty() ? List.of(file.find(name)) : ofSite;
   }
 
   /** The folder may hold the operator's own files too, so the secrets are named one by one. */

@@ -9,12 +9,14 @@ import dev.escrow.core.Topology;
 import dev.escrow.node.Cluster;
 import dev.escrow.node.Translator;
 import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.security.Authority;
 import dev.escrow.server.security.Tls;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,7 +58,10 @@ final class Operator {
       description = "The bearer token (default: the demo's, or with --config, $ESCROW_TOKEN).")
   @Nullable String token;
 
-  @Option(names = "--ca", paramLabel = "PEM", description = "Use TLS, trusting only this file.")
+  @Option(
+      names = "--ca",
+      paramLabel = "PEM",
+      description = "Use TLS, trusting only this file, or only the nodes in a nodes.pem beside it.")
   @Nullable Path authorities;
 
   @Mixin ClearText clearText = new ClearText();
@@ -118,7 +123,10 @@ final class Operator {
       }
     }
     if (authorities != null) {
-      client = HttpClient.newBuilder().sslContext(Tls.trusting(authorities)).build();
+      // The authority still vouches for a dismissed machine, which must not be sent the token.
+      Path listed = authorities.resolveSibling(Authority.NODES_FILE);
+      Path trusted = Files.exists(listed) ? listed : authorities;
+      client = HttpClient.newBuilder().sslContext(Tls.trusting(trusted)).build();
     }
   }
 

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes in the packets and beacons of other sites, at whichever node they reach, and gets them to
- * the leader. It refuses retired nodes, and messages in another site's name. No message that it
- * cannot read stops the node.
+ * the leader. It refuses retired nodes, fenced sites, and messages in another site's name. No
+ * message that it cannot read stops the node.
  */
 final class Switchboard {
   private static final Logger LOGGER = LoggerFactory.getLogger(Switchboard.class);
@@ -89,6 +89,10 @@ final class Switchboard {
         && (node.ledger().departedFrom(sender.site()) >>> sender.number() & 1) != 0;
   }
 
+  private boolean isFenced(int other) {
+    return other != site && node.ledger().topology().roster().isFenced(other);
+  }
+
   Optional<String> alarm() {
     return alarm.message();
   }
@@ -100,6 +104,9 @@ final class Switchboard {
     Beacon beacon = Beacon.decode(bytes, node.cluster().topology().size());
     if (beacon.from() == site || (from.site() != site && beacon.from() != from.site())) {
       throw new MalformedException("a beacon that is not from the site that it names");
+    }
+    if (isFenced(beacon.from())) {
+      return; // Its reports of third sites could hide a cut, or invent one.
     }
     lookout.saw(beacon, host.loop().nanos());
     if (node.leads() || from.site() == site) {
@@ -171,11 +178,12 @@ final class Switchboard {
     if (envelope.from() == site || (!passedOn && envelope.from() != from.site())) {
       throw new MalformedException("a packet that is not from the site that it names");
     }
-    if (relayed && refuses(authenticator.authorOf(packet, envelope.from()))) {
+    if (relayed
+        && (isFenced(from.site()) || refuses(authenticator.authorOf(packet, envelope.from())))) {
       return;
     }
     Leader leader = node.leader();
-    if (node.ledger().topology().roster().isFenced(envelope.from())) {
+    if (isFenced(envelope.from())) {
       if (envelope.kind() == Envelope.Kind.FENCED) {
         alarm.raise(
             "this site and "

@@ -176,6 +176,7 @@ public final class Server {
 
   private View look() {
     NodeStatus status = node.status();
+    network.noteFenced(status.fenced());
     var counters = new TreeMap<>(status.counters());
     counters.putAll(network.counters());
     List<String> alarms = new ArrayList<>(status.alarms());

@@ -40,6 +40,12 @@ public final class Forgeries {
     return new Beacon(from, Beacon.NOBODY, clockMillis, 0, List.of()).encode();
   }
 
+  /** It passes on a fresh report that the other site hears everybody. */
+  public static byte[] beaconVouchingFor(int other, int from, long clockMillis) {
+    var report = new Beacon.Report(other, 0, 0, List.of());
+    return new Beacon(from, Beacon.NOBODY, clockMillis, 0, List.of(report)).encode();
+  }
+
   /** The packet in the form that an {@link Authenticator} gives it, but without the keys. */
   public static byte[] withGuessedTags(byte[] packet, int nodes) {
     byte[] tagged = Arrays.copyOf(packet, packet.length + nodes * Long.BYTES + 2);

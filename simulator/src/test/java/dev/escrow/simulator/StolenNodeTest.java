@@ -270,6 +270,24 @@ class StolenNodeTest {
   }
 
   @Test
+  void aFencedSitesBeaconsDoNotHideAThirdSitesCut() {
+    Wires.Fault lost = story.isolate("sin");
+    story.pass(3000);
+    fence(story.leader("iad"), "sin", /* asMinority= */ false);
+    story.pass(5000);
+    NodeRef liar = story.follower("sin", 1);
+    lost.heal();
+
+    var _ = story.isolate("iad");
+    for (long millis = 0; millis < 3000; millis += 50) {
+      forge(liar, "fra", Channel.BEACON, Forgeries.beaconVouchingFor(IAD, SIN, millis));
+      story.pass(50);
+    }
+
+    assertThat(story.ledger("fra").view().of(IAD)).isEqualTo(Reach.CUT);
+  }
+
+  @Test
   void anotherSiteCannotOrderAFence() {
     var _ = story.isolate("sin");
     story.pass(3000);

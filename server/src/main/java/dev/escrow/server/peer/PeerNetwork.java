@@ -69,6 +69,7 @@ public final class PeerNetwork implements Network {
   private volatile ClusterFile file;
 
   private volatile Set<NodeId> members;
+  private List<String> fenced = List.of();
   private long droppedMessages;
   private long wanDatagramBytes;
 
@@ -181,6 +182,11 @@ public final class PeerNetwork implements Network {
     }
   }
 
+  /** Takes the names of the sites that are fenced. On the loop. */
+  public void noteFenced(List<String> sites) {
+    fenced = sites;
+  }
+
   /** Running totals by metric name. On the loop. */
   public Map<String, Long> counters() {
     return Map.of(
@@ -192,11 +198,15 @@ public final class PeerNetwork implements Network {
         complaints.count());
   }
 
-  /** A report can stop this node, so that of a retired node is ignored. */
+  /** A report can stop this node, so that of a retired or fenced node is ignored. */
   private void hearSizes(NodeId from, SiteSizes.Report report) {
-    if (!isRetired(from) && sizes.hear(from, report)) {
+    if (!isRetired(from) && !isFenced(from) && sizes.hear(from, report)) {
       reportSizes(peer -> peer.site() == from.site());
     }
+  }
+
+  private boolean isFenced(NodeId node) {
+    return node.site() != self.site() && fenced.contains(file.sites().get(node.site()).name());
   }
 
   private boolean isRetired(NodeId node) {

@@ -72,9 +72,17 @@ public final class Guard {
 
   /** Any token can read an alarm, so it says nothing of what a broken file holds. */
   public Optional<String> alarm() {
-    return trouble == null
+    if (trouble != null) {
+      return Optional.of("Mend the token keys; the last good ones stay in use. The log says more.");
+    }
+    Keyring current = keyring;
+    return current == null || current.exposedIds().isEmpty()
         ? Optional.empty()
-        : Optional.of("Mend the token keys; the last good ones stay in use. The log says more.");
+        : Optional.of(
+            "a dismissed machine can still mint tokens; give callers new ones, and then retire the"
+                + " token keys "
+                + current.exposedIds()
+                + " with escrow token retire");
   }
 
   /** When the first of the tokens runs out that callers have used here in the last day. */

@@ -1,6 +1,7 @@
 package dev.escrow.server.security;
 
 import static dev.escrow.server.config.JsonFiles.required;
+import static java.lang.Boolean.TRUE;
 import static java.util.Objects.requireNonNullElse;
 
 import com.auth0.jwt.JWT;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that sign and verify tokens, which are JWTs under HS256 with the claims {@code jti},
@@ -31,13 +33,22 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
   private static final int MIN_SECRET_LENGTH = 32;
   private static final String ISSUED_ID = "[0-9a-f]{16}";
 
-  /** The HMAC key is the secret's UTF-8, as most JWT libraries take it. */
-  public record Key(String id, String secret) {
+  /**
+   * The HMAC key is the secret's UTF-8, as most JWT libraries take it.
+   *
+   * @param exposed true if a machine that has been dismissed holds it. Its tokens then give no
+   *     orders, and serve only until callers have new ones
+   */
+  public record Key(String id, String secret, @Nullable Boolean exposed) {
     public Key {
       required(id, "id");
       if (required(secret, "secret").length() < MIN_SECRET_LENGTH) {
         throw new SetupException("a secret has at least " + MIN_SECRET_LENGTH + " characters");
       }
+    }
+
+    public Key(String id, String secret) {
+      this(id, secret, null);
     }
 
     static Key fresh() {
@@ -73,6 +84,16 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
     var more = new ArrayList<>(keys);
     more.add(Key.fresh());
     return new Keyring(more, revoked);
+  }
+
+  /** Marks every key as exposed, and adds one that is not. */
+  public Keyring afterExposure() {
+    List<Key> exposed = keys.stream().map(key -> new Key(key.id(), key.secret(), true)).toList();
+    return new Keyring(exposed, revoked).withNewKey();
+  }
+
+  public List<String> exposedIds() {
+    return keys.stream().filter(key -> TRUE.equals(key.exposed())).map(Key::id).toList();
   }
 
   public Keyring withoutKey(String id) {
@@ -128,7 +149,7 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
           Algorithm.HMAC256(key.secret()).verify(token); // Whatever algorithm the token names.
           return revoked.contains(token.getId())
               ? new Access.Denied("this token has been revoked")
-              : grantOf(token);
+              : grantOf(token, key);
         }
       }
       return new Access.Denied("this token's key is unknown here, or has been retired");
@@ -137,7 +158,7 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
     }
   }
 
-  private static Access grantOf(DecodedJWT token) {
+  private static Access grantOf(DecodedJWT token, Key key) {
     Instant expiry = token.getExpiresAtAsInstant();
     if (expiry == null) {
       return new Access.Denied("a token must have an expiry");
@@ -145,6 +166,9 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
     List<String> named = token.getClaim("roles").asList(String.class);
     Set<Role> roles = EnumSet.allOf(Role.class);
     roles.removeIf(role -> !named.contains(role.text()));
+    if (TRUE.equals(key.exposed()) && roles.remove(Role.ADMIN)) {
+      roles.addAll(EnumSet.complementOf(EnumSet.of(Role.ADMIN)));
+    }
     Claim accounts = token.getClaim("accounts");
     return new Access.Granted(
         token.getId(),

@@ -315,6 +315,20 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aFencedSiteIsNotBelievedAboutTheSizeOfThisOne() {
+    Peer receiver = new Peer(withIad(2), IAD_0, null);
+    receiver.loop.call(
+        () -> {
+          receiver.network.noteFenced(List.of("fra"));
+          return true;
+        });
+
+    new Peer(file, FRA_3, null).sendUntilHeard(receiver, Channel.SITES);
+
+    assertThat(receiver.loop.call(receiver.network::reportedSize)).isEqualTo(SiteSize.UNKNOWN);
+  }
+
+  @Test
   void anotherSiteMayUseOnlyItsChannel() throws Exception {
     Peer receiver = new Peer(file, IAD_0, null);
 

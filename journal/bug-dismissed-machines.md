@@ -1,0 +1,18 @@
+# A fenced or retired machine kept its power
+
+**How it showed.** After "Losing a site" had been followed to the letter, one greeting from a lost machine to each node made every node of every site unready.
+By the guarantees' own account a retired node could stop its site, or have a third one fenced. Both kinds of machine could still mint an admin's token.
+
+**Cause.** Reports of sites' sizes, beacons and relayed packets were taken from fenced sites. The guide did not say to revoke a fenced site's certificates, nor to replace the token key after a retirement or a fence.
+Operators' commands also sent the admin's token to a fenced site's addresses, where its old certificate was still accepted.
+
+**Fix.** A node drops all three from a site that it knows to be fenced. It cannot know that while it catches up, nor can it tell who minted a token, so both procedures now end with `escrow init --dismiss`.
+That revokes the machines' certificates, adds a token key, and marks the earlier keys as exposed. An exposed key's tokens give no orders, and every node raises an alarm until that key is retired.
+Operators' commands trust only the keys in `nodes.pem`. Public keys for tokens would spare callers the change, but [cost too much to check](security.md#tokens).
+
+**Tests.** `DismissalIT` follows both procedures on real nodes, and then switches the machines on again. `StolenNodeTest` and `PeerNetworkTest` show a fenced site that has not been dismissed.
+
+**Cost.** Each retirement or fence means new tokens for all callers. A dismissed site that comes back is no longer told of its fence, though no new token works there.
+Callers other than those commands still accept the old certificate at the old addresses, so the procedure takes those out of their lists.
+
+**Rerun.** RERUN
