@@ -1,7 +1,5 @@
 package dev.escrow.cli;
 
-import static org.junit.jupiter.api.Assumptions.abort;
-
 import java.io.File;
 import java.net.URI;
 import java.nio.file.Files;
@@ -37,7 +35,8 @@ final class Browser implements AutoCloseable {
         .map(folder -> Path.of(folder, program))
         .filter(Files::isExecutable)
         .findFirst()
-        .orElseGet(() -> abort("no " + program + " on PATH: apt install chromium chromium-driver"))
+        .orElseThrow(
+            () -> Tools.missing("no " + program + " on PATH: apt install chromium chromium-driver"))
         .toFile();
   }
 

@@ -1,7 +1,6 @@
 package dev.escrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,7 +23,7 @@ class OtherClientsIT {
 
   @Test
   void aStockNodeJsClientWorksFromTheProtoFile() throws Exception {
-    assumeTrue(
+    Tools.require(
         Run.of(new ProcessBuilder("sh", "-c", "command -v node && command -v npm")).exit() == 0,
         "install Node.js and npm to test a stock gRPC client");
     Path folder = Files.createDirectories(Path.of("target/node"));
@@ -53,7 +52,7 @@ class OtherClientsIT {
   @Test
   void theClientLibraryRunsOnJava17() throws Exception {
     Optional<Path> jdk = jdk17();
-    assumeTrue(jdk.isPresent(), "install a JDK 17 to test the client library on it");
+    Tools.require(jdk.isPresent(), "install a JDK 17 to test the client library on it");
     Run run =
         Run.of(
             new ProcessBuilder(

@@ -8,14 +8,10 @@ import dev.escrow.server.security.Authority;
 import dev.escrow.server.security.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -24,10 +20,6 @@ import javax.net.ssl.SSLSocket;
 
 /** Cluster files on free loopback ports, for tests on real sockets. */
 public final class Clusters {
-  /** Below the range from which the kernel picks ports for outgoing connections. */
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(20_000, 30_000));
-
   private Clusters() {}
 
   /** The sites iad and fra. */
@@ -63,15 +55,10 @@ public final class Clusters {
   }
 
   private static Address free() {
-    while (true) {
-      try (var probe =
-          new ServerSocket(NEXT_PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
-        return Address.loopback(probe.getLocalPort());
-      } catch (IOException taken) {
-        if (NEXT_PORT.get() > 32_000) {
-          throw new UncheckedIOException(taken);
-        }
-      }
+    try {
+      return Address.loopback(FreePorts.take(1).getFirst());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

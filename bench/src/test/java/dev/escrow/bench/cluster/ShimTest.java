@@ -44,7 +44,9 @@ final class ShimTest {
   @Test
   void aProcessGetsAWrongClockASlowDiskAndALossOfPower(@TempDir Path folder) throws Exception {
     Optional<Path> library = Shim.compile(folder);
-    assumeTrue(library.isPresent(), "the shim needs Linux and a C compiler");
+    String needs = "the shim needs Linux and a C compiler";
+    assumeTrue(library.isPresent() || Boolean.parseBoolean(System.getenv("CI")), needs);
+    assertThat(library).as(needs).isPresent();
     var shim = new Shim(library.get(), folder.resolve("dials"));
     shim.setClockOffset(CLOCK_STEP);
     shim.setSyncDelay(SYNC_DELAY);

@@ -72,7 +72,8 @@ class MachineTest {
 
   @Test
   void aConnectionThatMustNeverPauseLeavesBbrWhateverTheDefault() {
-    assumeTrue(Epoll.isAvailable());
+    assumeTrue(Epoll.isAvailable() || Boolean.parseBoolean(System.getenv("CI")));
+    Epoll.ensureAvailability();
     Channel connection = Sockets.connecting();
     loop.thread().register(connection).syncUninterruptibly();
 
