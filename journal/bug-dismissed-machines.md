@@ -15,4 +15,4 @@ Operators' commands trust only the keys in `nodes.pem`. Public keys for tokens w
 **Cost.** Each retirement or fence means new tokens for all callers. A dismissed site that comes back is no longer told of its fence, though no new token works there.
 Callers other than those commands still accept the old certificate at the old addresses, so the procedure takes those out of their lists.
 
-**Rerun.** RERUN
+**Rerun.** With the same greetings from a fenced site that had not been dismissed, all four real nodes stayed ready, and a redemption got its yes.

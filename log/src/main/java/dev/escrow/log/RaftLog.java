@@ -39,6 +39,9 @@ public final class RaftLog implements ReplicatedLog {
   /** The version of the log's files. */
   public static final int FORMAT = Seal.VERSION;
 
+  /** The version of what it sends to the other nodes of its site. */
+  public static final int MESSAGE_FORMAT = Wire.VERSION;
+
   /** A removed node has this long to learn of its removal, and to pass on its last calls. */
   private static final long DRAIN_TICKS = 400;
 

@@ -27,7 +27,7 @@ import dev.escrow.log.Message.WantEntries;
 
 /** Messages as bytes: a version, a tag, and the fields. The network adds the checksum. */
 final class Wire {
-  private static final int VERSION = 5;
+  static final int VERSION = 5;
   private static final Footing[] FOOTINGS = Footing.values();
   private static final Poll[] POLLS = Poll.values();
 

@@ -1,13 +1,15 @@
 package dev.escrow.server.peer;
 
 import dev.escrow.host.NodeId;
+import dev.escrow.node.Formats;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 
 /**
  * The first frame of a connection. Messages follow it at once. The other node answers with its own,
- * for the sake of the datagram number.
+ * for the sake of the datagram number. It ends with the sender's {@link Formats}, which must be
+ * ours.
  *
  * @param cluster the sender's {@code ClusterFile.identityUpTo}
  * @param bulk whether this is the sender's second connection, for catching up
@@ -29,7 +31,7 @@ record Hello(
     long datagramNumber) {
   private static final int CLUSTER_BYTES = 16;
   static final int BYTES =
-      CLUSTER_BYTES + 5 + SiteSizes.Report.BYTES + 3 * Long.BYTES + Integer.BYTES;
+      CLUSTER_BYTES + 5 + SiteSizes.Report.BYTES + 3 * Long.BYTES + 2 * Integer.BYTES;
 
   byte[] encode() {
     return ByteBuffer.allocate(BYTES)
@@ -44,6 +46,7 @@ record Hello(
         .putInt(roundTripMillis)
         .put(sizes.encode())
         .putLong(datagramNumber)
+        .putInt(Formats.FINGERPRINT)
         .array();
   }
 
@@ -51,6 +54,9 @@ record Hello(
     byte[] bytes = frame.message();
     if (frame.type() != Frames.HELLO || bytes.length != BYTES) {
       throw new CorruptedFrameException("it did not say who it is");
+    }
+    if (ByteBuffer.wrap(bytes).getInt(BYTES - Integer.BYTES) != Formats.FINGERPRINT) {
+      throw new CorruptedFrameException("it runs a release with other rules or formats");
     }
     var in = ByteBuffer.wrap(bytes).position(CLUSTER_BYTES);
     return new Hello(

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.escrow.host.Network;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Cluster;
+import dev.escrow.node.Formats;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.machine.ConnectionLimit;
 import dev.escrow.server.machine.NettyLoop;
@@ -80,7 +81,7 @@ public final class PeerNetwork implements Network {
     this.tls = tls;
     this.loop = loop;
     this.secretWithoutTls = new SecretKeySpec(file.identityUpTo(0).getBytes(UTF_8), "Generic");
-    this.keys = new PairKeys(self, this::secretSharedWith);
+    this.keys = new PairKeys(self, Formats.FINGERPRINT, this::secretSharedWith);
     this.seals = new Seals(self, keys, Instant.now());
     this.sizes = new SiteSizes(self.site());
     this.dialer = new Dialer(file, self, tls, seals, sizes, loop, complaints, this::hearSizes);

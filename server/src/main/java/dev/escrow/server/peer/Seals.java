@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * each of a peer's processes says where its numbers stand.
  */
 final class Seals {
-  private static final byte VERSION = 6;
+  private static final byte VERSION = 7;
 
   /** The version, the sender's site and number, and the channel. They are not encrypted. */
   private static final int HEAD_BYTES = 4;

@@ -338,6 +338,21 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aNodeWithOtherRulesOrFormatsIsNotHeard() throws Exception {
+    Peer receiver = new Peer(file, IAD_0, null);
+    byte[] hello = hello(IAD_1, IAD_0).encode();
+    hello[hello.length - 1] ^= 1;
+    ByteBuf bytes = Unpooled.buffer();
+    Frames.write(bytes, Frames.HELLO, hello);
+    Frames.write(bytes, Channel.CALLS.ordinal(), "a call".getBytes(UTF_8));
+
+    inject(ByteBufUtil.getBytes(bytes));
+
+    assertThat(receiver.heard).isEmpty();
+    assertThat(receiver.counter("escrow_peer_refused_connections_total")).isOne();
+  }
+
+  @Test
   void aWrongHelloIsTheLastThingRead() throws Exception {
     Peer receiver = new Peer(file, IAD_0, null);
     String otherCluster = new ClusterFile("other", null, null, null, file.sites()).identity();

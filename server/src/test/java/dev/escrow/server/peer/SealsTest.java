@@ -82,9 +82,23 @@ class SealsTest {
     assertThat(open(receiver, beacon)).isNotNull();
   }
 
+  @Test
+  void aDatagramOfAReleaseWithOtherFormatsIsNotOpened() {
+    var from = new NodeId(RECEIVER.site() + 1, 0);
+    Seals opener = started(RECEIVER, Instant.EPOCH);
+    Instant later = Instant.EPOCH.plusSeconds(60);
+
+    assertThat(opener.open(grant(started(from, /* formats= */ 2, later)))).isNull();
+    assertThat(opener.open(grant(started(from, later)))).isNotNull();
+  }
+
   private static Seals started(NodeId self, Instant now) {
+    return started(self, /* formats= */ 1, now);
+  }
+
+  private static Seals started(NodeId self, int formats, Instant now) {
     return new Seals(
-        self, new PairKeys(self, _ -> new SecretKeySpec(new byte[32], "Generic")), now);
+        self, new PairKeys(self, formats, _ -> new SecretKeySpec(new byte[32], "Generic")), now);
   }
 
   private static byte[] grant(Seals from) {
