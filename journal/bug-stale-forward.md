@@ -20,6 +20,7 @@ A follower ignored its old leader's refusal, because the next copy could still b
 **What went wrong first.** We let the steward turn the stale attempt back and lend its site the units, for a second entry. Others took those units first, and 7 of seeds 1 to 150 had a new late answer.
 
 **Reruns.** `./escrow simulate --seed S` passes for 1151, 1643, 93002617, 93005270, 93008461 and 93011315, which had failed on `late`.
+With `--machine one-core`, seeds 94000121, 94000953, 94001092 and 94001786 fail as they did before, and we have not traced them.
 
 ## What is left
 If a stale far attempt wins the last units, the loser cannot be refused until the winner is confirmed. When both are far from the steward, those two round trips can exceed 500 ms. Seed 93009084 still fails for that, with one refusal after 510 ms.
