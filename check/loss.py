@@ -33,7 +33,7 @@ class Bereft(Account):
         self.surely_inherited = name in timeline.inherited or timeline.stewards == {self.lost}
         self.shaky = {c["id"]: c["units"] for c in buys if self.may_be_its_last_sale(c)}
         for call in buys:
-            if is_yes(call) and call["got"] < self.unheard_from:
+            if is_yes(call) and not self.sold_while_cut_off(call, timeline):
                 self.shaky.pop(call["id"], None)
         super().__init__(calls, timeline)
 
@@ -49,7 +49,7 @@ class Bereft(Account):
         self.spent_by_survivors = Total(event for event in self.spent.events if event[1] not in its_to_charge)
         self.spent = Moved(self.spent, self.fenced_from, -self.spent_of_forgotten_sales())
         self.booked_sent = Moved(self.booked_sent, self.fenced_from, self.written_off)
-        self.charged_sent = Moved(self.charged_sent, self.fenced_from, self.written_off + self.paid_twice_unlisted())
+        self.charged_sent = Moved(self.charged_sent, self.fenced_from, self.written_off)
         self.unknown = {key: call for key, call in self.unknown.items() if not self.may_stay_unknown(call)}
 
     def in_its_last_moments(self, call):
@@ -68,27 +68,17 @@ class Bereft(Account):
                if c["reply"]["site"] == self.lost and c["got"] >= self.unheard_from}
         return min(sum(own.values()), sum(self.shaky.values()))
 
-    def paid_twice_unlisted(self):
-        """The two kinds, one charge each. A duplicate between survivors from before the fence is not among them."""
-        units = 0
-        for (is_buy, request_id), attempts in self.ids.items():
-            paid = {c["site"]: c["got"] for c in reversed(attempts)
-                    if c["op"] == "redeem" and is_yes(c) and c["reply"]["site"] == c["site"]}
-            # A site replays its own yes, and the audit's replays meet empty accounts.
-            charges = [c for c in attempts
-                       if may_charge(c) and c["phase"] != "replay" and c["sent"] < paid.get(c["site"], math.inf)]
-            if is_buy or minted_site(request_id) or not self.inherited or not charges:
-                continue
-            first = min(c["sent"] for c in charges)
-            late = {c["site"] for c in charges if c["got"] >= self.fenced_from}
-            sites = {c["site"] for c in charges}
-            its_own = self.lost in sites and max(c["got"] for c in charges) >= self.unheard_from
-            retries = len(late) if first <= self.loss["gone"] else 0
-            units += min(len(sites) - 1, its_own + retries) * max(c["units"] for c in charges)
-        return units
+    def sold_while_cut_off(self, yes, timeline):
+        return (yes["site"] == self.lost and yes["got"] >= self.loss["start"]
+                and all((self.lost, site) in m.cut for m in timeline.maybe.during(yes["got"], yes["got"]) for site in timeline.survivors))
+
+    def only_it_knew(self, yes):
+        return yes["site"] == yes["reply"]["site"] == self.lost and yes["got"] >= self.unheard_from
 
     def may_stay_unknown(self, call):
-        return self.inherited and call["op"] == "lookup" and call["code"] == "unavailable" and not minted_site(call["id"])
+        """No survivor can tell the lost site's last IDs from unused ones, so the contract allows a 503 for those alone."""
+        return (call["op"] == "lookup" and call["code"] == "unavailable" and not minted_site(call["id"])
+                and all(self.only_it_knew(c) for c in self.ids[False, call["id"]] if c["op"] == "redeem" and is_yes(c)))
 
     def holds_back(self, call):
         """Between the fence and the reopening, the heir decides only the own-ID purchases that it knows."""
@@ -118,9 +108,7 @@ class Bereft(Account):
             return (call["code"] == "expired" and self.may_expire(call)
                     and bool(minted_site(earlier["id"]) or self.may_be_forgotten(earlier)))
         payer = earlier.get("reply", earlier)["site"]
-        only_it_knew = payer == self.lost and earlier["got"] >= self.unheard_from
-        it_knew = self.inherited and earlier["sent"] <= self.loss["gone"]
-        return only_it_knew or it_knew and call["op"] == "redeem" and call["site"] != payer
+        return payer == self.lost and earlier["got"] >= self.unheard_from
 
     def findings(self):
         yield from super().findings()

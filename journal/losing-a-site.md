@@ -3,6 +3,8 @@
 A site that was gone for good left its rights stuck, stopped every `insufficient`, and made the others' outboxes grow for ever.
 If it was a steward, its books went with it. The cure had to cost almost nothing until that day.
 
+Later fixes changed three of the choices below: [a yes waits for a witness](bug-purchases-of-a-lost-site.md), [tallies are totals](bug-write-off-of-spent-units.md), and [the heir asks about unknown IDs](bug-ids-after-a-stewards-fence.md).
+
 **The roster is a join of facts.** It is a count of sites and a set of fenced ones, and both only grow. Stewards follow from it
 alone: the next one that is left. So there is no table of duties to agree on, and no election between sites. They can hear of
 two fences in either order and end the same. A new site joins by speaking, and the log, not the cluster file, says who belongs.

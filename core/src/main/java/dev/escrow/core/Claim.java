@@ -51,6 +51,12 @@ final class Claim {
   /** How much of its grant payments have made good. The grant may outlive their records. */
   long paid;
 
+  /** It is not called insufficient until this round of {@link Inquiries} has been answered. */
+  long round;
+
+  /** How much of its line's {@link Line#inDoubt} that round settles. */
+  long doubtSettled;
+
   boolean granted;
   boolean closed;
 
@@ -116,6 +122,8 @@ final class Claim {
         .flag(granted)
         .count(paid)
         .count(boughtTooLate)
+        .count(round)
+        .word(doubtSettled)
         .flag(announced)
         .flag(bound);
     out.all(askers, asker -> out.count(asker.site).count(asker.ticket));
@@ -129,6 +137,8 @@ final class Claim {
     claim.granted = in.flag();
     claim.paid = in.count();
     claim.boughtTooLate = in.count();
+    claim.round = in.count();
+    claim.doubtSettled = in.word();
     claim.announced = in.flag();
     claim.bound = in.flag();
     Supplier<Asker> asker = () -> new Asker(in.below(Topology.MAX_SITES), in.count());

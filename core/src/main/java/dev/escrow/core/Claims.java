@@ -6,6 +6,7 @@ import dev.escrow.core.Answer.No;
 import dev.escrow.core.Claim.Asker;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Charged;
+import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.Payment;
 import dev.escrow.core.Message.Race;
@@ -47,6 +48,7 @@ final class Claims {
   private final Site site;
   private final RequestIds ids;
   private final Payments payments;
+  private final Inquiries inquiries;
   private final Map<Key, Claim> byId = new LinkedHashMap<>();
   private final Map<Asker, Claim> byAsker = new HashMap<>();
   private final Map<Key, Long> untallied = new HashMap<>();
@@ -56,10 +58,11 @@ final class Claims {
   /** The units of each ID's {@linkplain #forfeit forfeited} grant, until the census has ended. */
   private final Map<Key, Long> forfeited = new LinkedHashMap<>();
 
-  Claims(Site site, RequestIds ids, Payments payments) {
+  Claims(Site site, RequestIds ids, Payments payments, Inquiries inquiries) {
     this.site = site;
     this.ids = ids;
     this.payments = payments;
+    this.inquiries = inquiries;
   }
 
   boolean isOpen(Key id) {
@@ -109,6 +112,10 @@ final class Claims {
       claim = new Claim(ask.account(), ask.id(), ask.minted(), ask.units(), dueMillis);
       byId.put(claim.id, claim);
       enqueue(claim).newAskers |= 1 << from;
+      if (!claim.minted && site.inheritedLately(claim.account)) {
+        inquiries.inquire(claim.account, claim.id);
+      }
+      awaitInquiries(claim);
     }
     if (claim.units == ask.units()) {
       claim.addAsker(asker);
@@ -129,6 +136,18 @@ final class Claims {
         site.send(first, new Race(claim.account));
       }
       settleRivals(claim);
+    }
+  }
+
+  private void awaitInquiries(Claim claim) {
+    claim.round = inquiries.lastRoundFor(claim.account);
+    claim.doubtSettled = requireNonNull(lines.get(claim.account)).inDoubt;
+  }
+
+  private void doubt(Key account, long units) {
+    Line line = lines.get(account);
+    if (line != null) {
+      line.inDoubt += units;
     }
   }
 
@@ -162,6 +181,9 @@ final class Claims {
 
   void grant(Book book, Claim claim) {
     book.charge(claim.units, 0);
+    if (!claim.minted && !inquiries.isAnswered(claim.round)) {
+      doubt(claim.account, claim.units);
+    }
     dequeue(claim);
     claim.granted = true;
     addUntallied(claim, claim.units);
@@ -179,8 +201,26 @@ final class Claims {
     close(claim);
   }
 
-  /** Refuses each attempt at a waiting claim for which the balance is sure to be too small. */
-  void refuseTheBeaten(Claim claim, long ceiling) {
+  /**
+   * Refuses each attempt at a waiting claim for which the balance is sure to be too small. An
+   * heir's ceiling is too low by any duplicate that its inquiries have yet to find, so it adds what
+   * has been booked since the claim's round. If only that saves the claim, it waits for one more
+   * round.
+   */
+  void refuseTheBeaten(Claim claim, Line line, long ceiling) {
+    if (!inquiries.isAnswered(claim.round)) {
+      return;
+    }
+    long booked = line.inDoubt - claim.doubtSettled;
+    long doubt = booked < 0 ? Units.MAX : Math.min(booked, Units.MAX);
+    refuseBelow(claim, ceiling + doubt);
+    if (doubt > 0 && !claim.closed && claim.lacking(ceiling) > 0) {
+      inquiries.openRound();
+      awaitInquiries(claim);
+    }
+  }
+
+  private void refuseBelow(Claim claim, long ceiling) {
     if (!claim.rivals.isEmpty()) {
       claim
           .rivals
@@ -273,6 +313,7 @@ final class Claims {
 
   /** Books a charge that a site made from its own rights, and tells whether any return. */
   boolean onCharged(Book book, int from, Charged charged) {
+    inquireAbout(from, charged);
     long extra = paidTwice(from, charged);
     book.charge(charged.units() - extra, charged.units());
     return extra > 0;
@@ -284,6 +325,7 @@ final class Claims {
    * shared the grant, so long ago that the ID's record has lapsed. They are void.
    */
   void onTaken(Book book, int from, Taken taken) {
+    inquireAbout(from, taken);
     long uncovered = taken.units() - paidTwice(from, taken);
     long fromForfeit = Math.min(uncovered, forfeited.getOrDefault(taken.id(), 0L));
     forfeited.computeIfPresent(taken.id(), (_, units) -> units - fromForfeit);
@@ -293,14 +335,44 @@ final class Claims {
     }
   }
 
+  private void inquireAbout(int payer, Payment payment) {
+    if (site.inheritedLately(payment.account())) {
+      doubt(payment.account(), payment.units());
+      if (payments.isFirst(payer, payment)) {
+        inquiries.inquire(payment.account(), payment.id());
+      }
+    }
+  }
+
+  /**
+   * Learns of a payment from before a fence by an inquiry, which is made only for an ID that has
+   * none on record. What it duplicates was therefore paid to this steward, which can return it.
+   * Only the first counts, since the lost steward may have returned any other.
+   */
+  void onFound(Book book, Found payment) {
+    if (!payments.isKnown(payment.payer(), payment.id()) && !ids.wasPaidBeforeFence(payment.id())) {
+      ids.markPaidBeforeFence(payment.id());
+      book.charge(-paidTwice(payment.payer(), payment), 0);
+    }
+  }
+
   /**
    * Learns of a payment from before a fence. It is in a tally, so only a duplicate is booked. That
    * makes no rights, since the lost steward may have returned and spent it: the census finds it
    * missing, and lists it.
    */
   void onRecounted(Book book, int from, Recounted payment) {
-    if (!payments.isKnown(from, payment.id())) {
-      book.row.add(Book.CEILING, paidTwice(from, payment));
+    recount(book, from, payment);
+    Charge stewards = ids.paidByLostSteward(payment.id());
+    if (stewards != null) {
+      recount(book, stewards.site(), new Recounted(book.account, payment.id(), stewards.units()));
+    }
+  }
+
+  private void recount(Book book, int payer, Recounted payment) {
+    if (!payments.isKnown(payer, payment.id())) {
+      ids.markPaidBeforeFence(payment.id());
+      book.row.add(Book.CEILING, paidTwice(payer, payment));
     }
   }
 
@@ -346,6 +418,7 @@ final class Claims {
         lines.entrySet(),
         entry -> {
           entry.getKey().encode(out);
+          out.word(entry.getValue().inDoubt);
           Arrays.stream(entry.getValue().recalled).forEach(out::count);
           out.all(entry.getValue().claims(), claim -> claim.id.encode(out));
         });
@@ -368,6 +441,7 @@ final class Claims {
         () -> {
           Line line = new Line();
           lines.put(Key.decode(in), line);
+          line.inDoubt = in.word();
           Arrays.setAll(line.recalled, _ -> in.count());
           in.repeat(() -> enqueue(requireNonNull(byId.get(Key.decode(in)))));
         });

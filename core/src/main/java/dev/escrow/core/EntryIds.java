@@ -47,6 +47,10 @@ public final class EntryIds {
   private void add(int from, Message message) {
     if (message instanceof Message.Recounted payment) {
       redemptions.add(RequestIds.payerKey(payment.id(), from));
+      redemptions.add(RequestIds.paidByStewardKey(payment.id()));
+    } else if (message instanceof Message.Found payment) {
+      redemptions.add(RequestIds.payerKey(payment.id(), payment.payer()));
+      redemptions.add(RequestIds.paidBeforeFenceKey(payment.id()));
     }
     if (message instanceof Message.Payment payment) {
       redemptions.add(payment.id());
@@ -54,6 +58,8 @@ public final class EntryIds {
       redemptions.add(ask.id());
     } else if (message instanceof Message.Preview preview) {
       redemptions.add(preview.id());
+    } else if (message instanceof Message.Inquiry inquiry) {
+      redemptions.add(inquiry.id());
     }
   }
 
@@ -71,6 +77,12 @@ public final class EntryIds {
           further.addAll(RequestIds.keysFollowing(id, first));
         }
       }
+    }
+    if (kind == IdKind.PURCHASE) {
+      purchases.stream()
+          .filter(found::containsKey)
+          .map(RequestIds::soleCopyKey)
+          .forEach(further::add);
     }
     return further;
   }

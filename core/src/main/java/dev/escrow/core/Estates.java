@@ -1,47 +1,62 @@
 package dev.escrow.core;
 
 import dev.escrow.core.Message.Bequest;
+import dev.escrow.core.Message.Bequest.Totals;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Holding;
+import dev.escrow.core.Message.Paid;
 import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Restated;
+import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Table.Row;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * What a steward leaves with its heir, so that its books can be rebuilt if it is lost.
  *
- * <p>An account's estate is two sums, purchased and unspent. Adding every holder's {@link Tally} to
- * them gives the book's purchases and its ceiling. So the heir is sent little but what no other
- * site would remember: the steward's own sales and spending, and which {@link Payments} are void.
- * Where a figure is in doubt, unspent errs upwards, in the customer's favour. It never makes a
- * right.
+ * <p>An account's estate is two sums, purchased and unspent, and the totals that each site is known
+ * to have sold and spent, which the sums include. A site's totals only grow and it never gives them
+ * up, so news of them may come twice, late or never: a higher total adds its difference to the
+ * sums, and a lower one nothing. Once every surviving holder has stated its own, the sums are the
+ * book's purchases and its ceiling. Where a figure is in doubt, unspent errs upwards, in the
+ * customer's favour. It never makes a right.
+ *
+ * <p>A steward keeps the totals of its own accounts too. Their sums are only what is not in the
+ * book.
  */
 final class Estates {
   private static final int PURCHASED = 0;
   private static final int UNSPENT = 1;
   private static final int NAMED = 2;
 
-  /** Minted sales that are in their sellers' tallies, in case a seller is lost as well. */
-  private static final int UNTALLIED = 3;
+  /** The sites that have stated a {@link Holding} since the book was last closed, a bit each. */
+  private static final int COUNTED = 3;
 
-  /** The spending in the estate's sums, which has no IDs. */
+  /** The spending in the estate's sums, whose IDs a census may be unable to find. */
   private static final int NAMELESS = 4;
 
   /** The payments that a census has turned up. */
   private static final int RECOUNTED = 5;
 
-  /** From here on, the spending in each site's {@link Holding}, until the book is closed. */
-  private static final int SPENT_BY = 6;
+  /** From here on, two columns for each site. */
+  private static final int TOTALS = 6;
 
-  /** Those that other stewards have left with this site. */
   final Table table = new Table();
 
+  /**
+   * For this site's own accounts, what witnesses say that each holder has sold. The holder's own
+   * news will bring the rights with it, so this counts only once the holder is fenced.
+   */
+  final Table attested = new Table();
+
   final Bequests bequests;
+  final OwnPayments ownPayments;
 
   private final Site site;
   private final RequestIds redemptionIds;
@@ -52,71 +67,186 @@ final class Estates {
   private int restated;
 
   Estates(
-      Site site, RequestIds redemptionIds, RequestIds purchaseIds, Names names, Bequests bequests) {
+      Site site,
+      RequestIds redemptionIds,
+      RequestIds purchaseIds,
+      Names names,
+      Bequests bequests,
+      OwnPayments ownPayments) {
     this.site = site;
     this.redemptionIds = redemptionIds;
     this.purchaseIds = purchaseIds;
     this.names = names;
     this.bequests = bequests;
+    this.ownPayments = ownPayments;
   }
 
-  // As a steward.
+  private static int soldBy(int site) {
+    return TOTALS + 2 * site;
+  }
+
+  private static int spentBy(int site) {
+    return soldBy(site) + 1;
+  }
+
+  /** Takes in news of a site's totals, and returns how much more it has spent than was known. */
+  private static long raise(Row estate, Totals totals) {
+    long sold = raise(estate, soldBy(totals.site()), totals.sold());
+    long spent = raise(estate, spentBy(totals.site()), totals.spent());
+    estate.add(PURCHASED, sold);
+    estate.add(UNSPENT, sold - spent);
+    return spent;
+  }
+
+  private static long raise(Row estate, int column, long total) {
+    long more = Math.max(0, total - estate.get(column));
+    if (more > 0) {
+      estate.add(column, more);
+    }
+    return more;
+  }
+
+  private List<Totals> totalsIn(Row estate) {
+    List<Totals> all = new ArrayList<>();
+    for (int holder = 0; holder < site.topology.size(); holder++) {
+      var totals = new Totals(holder, estate.get(soldBy(holder)), estate.get(spentBy(holder)));
+      if (totals.sold() > 0 || totals.spent() > 0) {
+        all.add(totals);
+      }
+    }
+    return all;
+  }
+
+  /** Keeps the account's name, and tells whether it is new here. */
+  private boolean name(Key account, Row estate, String name) {
+    boolean isNew = !name.isEmpty() && estate.get(NAMED) == 0;
+    if (isNew) {
+      estate.set(NAMED, 1);
+      names.add(account, name);
+    }
+    return isNew;
+  }
+
+  // As a seller.
 
   /**
-   * @param first whether this site has sold nothing to the account before
+   * A steward's own sale goes to its heir. A holder keeps the name, which a lost steward may take
+   * with it.
+   *
+   * @param witness the site that is being asked to attest the sale, if any
    */
-  void onSale(Request.Purchase sale, boolean first) {
+  void onOwnSale(Sale sale, int witness) {
     Key account = sale.account();
-    if (!sale.id().minted()) {
-      Key id = sale.id().key();
-      String name = first ? sale.name() : "";
-      bequests.add(new Bequest(account, false, sale.units(), sale.units(), 0, id, name));
-    } else if (first && site.topology.stewardOf(account) == site.self) {
-      bequests.add(Bequest.ofName(account, sale.name()));
-    } else if (first) {
+    if (site.topology.stewardOf(account) == site.self) {
+      if (witness != site.topology.heirOf(site.self)) {
+        bequests.add(sale);
+      }
+      if (!sale.minted()) {
+        booked(account, sale.name(), sale.units(), new Totals(site.self, sale.sold(), 0));
+      }
+    } else if (sale.sold() == sale.units()) {
       names.add(account, sale.name());
     }
   }
 
-  void onSaleElsewhere(Bought sale, boolean first) {
-    bequests.add(new Bequest(sale.account(), false, 0, 0, sale.units(), first ? sale.name() : ""));
+  // As a witness.
+
+  /** The sale waits in this site's outboxes for as long as the steward or its heir is cut off. */
+  void onAttest(Sale sale) {
+    int steward = site.topology.stewardOf(sale.account());
+    if (steward != sale.seller()) {
+      site.streams.send(steward, Lane.BULK, sale);
+    }
+    site.streams.send(site.topology.heirOf(steward), Lane.BULK, sale);
+    site.send(sale.seller(), new Message.Heard(sale.id()));
+    site.streams.rush(sale.seller(), 0);
   }
 
+  // As a steward.
+
+  void onBought(int from, Bought sale) {
+    var totals = new Totals(from, sale.sold(), 0);
+    boolean named = booked(sale.account(), sale.name(), sale.units(), totals);
+    if (from != site.self) {
+      bequests.add(Bequest.ofTotals(sale.account(), totals, named ? sale.name() : ""));
+    }
+  }
+
+  /** Notes a sale that the book has, and tells whether the account's name is new here. */
+  private boolean booked(Key account, String name, long units, Totals totals) {
+    Row estate = table.findOrAdd(account);
+    raise(estate, totals);
+    estate.add(PURCHASED, -units);
+    estate.add(UNSPENT, -units);
+    return name(account, estate, name);
+  }
+
+  /** The book hears of this spending by reports and charges, so the sums stay as they are. */
   void onTally(int from, Tally tally) {
-    long bought = tally.bought();
-    long untallied = from == site.self ? 0 : -bought;
-    bequests.add(
-        new Bequest(tally.account(), false, bought, bought - tally.spent(), untallied, ""));
+    raise(table.findOrAdd(tally.account()), spentBy(from), tally.spent());
+    Bequest news = Bequest.ofTotals(tally.account(), new Totals(from, 0, tally.spent()), "");
+    if (from == site.self) {
+      ownPayments.add(news);
+    } else {
+      bequests.add(news);
+    }
   }
 
   void onCredit(Key account, long units) {
-    bequests.add(new Bequest(account, false, units, 0, 0, ""));
+    bequests.add(new Bequest(account, false, units, 0, List.of(), ""));
   }
 
   void restate(Key account, long purchased, long unspent) {
-    bequests.add(new Bequest(account, true, purchased, unspent, 0, ""));
+    List<Totals> totals = totalsIn(table.findOrBlank(account));
+    bequests.add(new Bequest(account, true, purchased, unspent, totals, ""));
   }
 
   // As an heir.
 
-  void onBequest(int from, Bequest bequest) {
+  void onSale(Sale sale) {
+    Row estate = table.findOrAdd(sale.account());
+    if (site.topology.stewardOf(sale.account()) == site.self) {
+      raise(attested.findOrAdd(sale.account()), sale.seller(), sale.sold());
+    } else {
+      raise(estate, new Totals(sale.seller(), sale.sold(), 0));
+    }
+    name(sale.account(), estate, sale.name());
+    if (!sale.minted()) {
+      purchaseIds.remember(RequestId.own(sale.id()), sale.units(), sale.seller());
+    }
+  }
+
+  void onPaid(int steward, Paid payment) {
+    redemptionIds.rememberPaidBySteward(payment.id(), payment.units(), steward);
+  }
+
+  void onBequest(Bequest bequest) {
     Row estate = table.findOrAdd(bequest.account());
     if (bequest.afresh()) {
-      clear(estate);
-      estate.set(UNTALLIED, 0);
-      estate.set(NAMELESS, 0);
+      restart(estate, bequest);
+    } else {
+      estate.add(PURCHASED, bequest.purchased());
+      estate.add(UNSPENT, bequest.unspent());
+      estate.add(NAMELESS, bequest.purchased() - bequest.unspent());
+      bequest.totals().forEach(totals -> estate.add(NAMELESS, raise(estate, totals)));
     }
-    estate.add(NAMELESS, Math.max(0, bequest.purchased() - bequest.unspent()));
-    estate.add(PURCHASED, bequest.purchased());
-    estate.add(UNSPENT, bequest.unspent());
-    estate.add(UNTALLIED, bequest.untallied());
-    if (bequest.id() != null) {
-      purchaseIds.remember(RequestId.own(bequest.id()), bequest.purchased(), from);
-    }
-    if (!bequest.name().isEmpty() && estate.get(NAMED) == 0) {
-      estate.set(NAMED, 1);
-      names.add(bequest.account(), bequest.name());
-    }
+    name(bequest.account(), estate, bequest.name());
+  }
+
+  /** News of a site's totals may have overtaken the restatement, and still counts. */
+  private void restart(Row estate, Bequest restatement) {
+    List<Totals> known = totalsIn(estate);
+    known.forEach(totals -> setTotals(estate, new Totals(totals.site(), 0, 0)));
+    restatement.totals().forEach(totals -> setTotals(estate, totals));
+    estate.set(PURCHASED, restatement.purchased());
+    estate.set(UNSPENT, restatement.unspent());
+    known.forEach(totals -> raise(estate, totals));
+    estate.set(NAMELESS, Math.max(0, estate.get(PURCHASED) - estate.get(UNSPENT)));
+  }
+
+  private static void setTotals(Row estate, Totals totals) {
+    estate.set(soldBy(totals.site()), totals.sold());
+    estate.set(spentBy(totals.site()), totals.spent());
   }
 
   void onVoided(Voided payment) {
@@ -145,22 +275,40 @@ final class Estates {
     return site.topology.succeededBy(site.self) & ~whole;
   }
 
-  /** What a lost steward's estate says is unspent, before any holder is counted. */
+  /** What a lost steward's estate says is unspent, without the other members' totals. */
   long unspent(Key account) {
-    return table.findOrBlank(account).get(UNSPENT);
+    Row estate = table.findOrBlank(account);
+    int holders = site.topology.roster().members() & ~(1 << site.topology.stewardOf(account));
+    return estate.get(UNSPENT)
+        - totalsIn(estate).stream()
+            .filter(totals -> (holders >> totals.site() & 1) != 0)
+            .mapToLong(totals -> totals.sold() - totals.spent())
+            .sum();
   }
 
-  /** Moves the estate of an account that this site now stewards into its book. */
+  /** Moves the sums of an account that this site stewards into its book. */
   void inherit(Book book) {
     Row estate = table.findOrAdd(book.account);
     book.inherit(estate.get(PURCHASED), estate.get(UNSPENT));
-    clear(estate);
+    estate.set(PURCHASED, 0);
+    estate.set(UNSPENT, 0);
   }
 
-  void onHolding(int from, Holding holding) {
+  /** The same, with the sales that fenced holders had told only to witnesses. */
+  void inheritLostSales(Book book) {
+    Row sold = attested.findOrBlank(book.account);
+    for (int rest = site.topology.roster().fenced(); rest != 0; rest &= rest - 1) {
+      int seller = Integer.numberOfTrailingZeros(rest);
+      raise(table.findOrAdd(book.account), new Totals(seller, sold.get(seller), 0));
+    }
+    inherit(book);
+  }
+
+  void onHolding(Book book, int from, Holding holding) {
     Row estate = table.findOrAdd(holding.account());
-    estate.add(UNTALLIED, -holding.bought());
-    estate.add(SPENT_BY + from, holding.spent());
+    raise(estate, new Totals(from, holding.sold(), holding.spent()));
+    estate.set(COUNTED, estate.get(COUNTED) | 1L << from);
+    inherit(book);
   }
 
   void onRecounted(Recounted payment) {
@@ -175,32 +323,22 @@ final class Estates {
     Row estate = table.findOrBlank(account);
     long units = Math.min(estate.get(NAMELESS), estate.get(RECOUNTED));
     estate.set(RECOUNTED, 0);
-    for (int holder = 0; holder < site.topology.size(); holder++) {
-      units += site.topology.roster().isFenced(holder) ? estate.get(SPENT_BY + holder) : 0;
-      estate.set(SPENT_BY + holder, 0);
+    long lostMidway = estate.get(COUNTED) & site.topology.roster().fenced();
+    estate.set(COUNTED, 0);
+    for (; lostMidway != 0; lostMidway &= lostMidway - 1) {
+      units += estate.get(spentBy(Long.numberOfTrailingZeros(lostMidway)));
     }
     return units;
   }
 
-  /** Once every holding is counted, the sales that none has owned to were a lost site's. */
-  void inheritLostSales(Book book) {
-    Row estate = table.findOrBlank(book.account);
-    long units = Math.max(0, estate.get(UNTALLIED));
-    book.inherit(units, units);
-    estate.set(UNTALLIED, 0);
-  }
-
-  private static void clear(Row estate) {
-    estate.set(PURCHASED, 0);
-    estate.set(UNSPENT, 0);
-  }
-
   void save(Encoder out) {
     bequests.save(out.count(restated));
+    ownPayments.save(out);
   }
 
   void load(Decoder in) {
     restated = (int) in.count();
     bequests.load(in);
+    ownPayments.load(in);
   }
 }

@@ -12,6 +12,7 @@ import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Offer;
+import dev.escrow.core.Message.Paid;
 import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
@@ -41,7 +42,9 @@ final class Holdings {
   private static final int SPENT_UNNAMED = 2;
   private static final int REQUESTS = 3;
 
-  /** For the next Tally. An heir learns it only in a census, so until then it costs no message. */
+  /**
+   * All that has been spent here. It only grows, so an heir can be told of it any number of times.
+   */
   private static final int SPENT = 4;
 
   /** The units bought here under minted IDs. */
@@ -50,14 +53,20 @@ final class Holdings {
   /** A bit for each steward that has introduced a nickname. A lost one's are needed in a census. */
   private static final int INTRODUCED = 6;
 
-  /** How much of the minted total has been in a Tally. */
-  private static final int MINTED_TALLIED = 7;
+  /** All that has been sold here, under either kind of ID. It only grows too. */
+  private static final int SOLD = 7;
 
   /** One more than the heir that the holding has moved to, if its first steward is fenced. */
   private static final int HEIR = 8;
 
-  /** A steward tells its heir of its own spending only in lots of this many requests. */
-  private static final long TALLY_REQUESTS = 16;
+  /** Whether anything has been spent since the last Tally. */
+  private static final int UNTALLIED = 9;
+
+  /** How long spending that is not worth a report may wait before a sweep begins to hand it in. */
+  private static final long SWEEP_MILLIS = 10 * 60 * 1000;
+
+  /** The rows that a sweep visits in one tick. */
+  private static final int SWEEP_BATCH = 1_000;
 
   /** Whether the account may be near the most that it can buy: see {@link Headroom}. */
   private static final int LARGE = 10;
@@ -67,11 +76,23 @@ final class Holdings {
   private final Site site;
   private final Placement placement;
   private final Claims claims;
+  private final OwnPayments ownPayments;
 
   /** What is still owed on each pledge that the steward has not released, oldest first. */
   private final Map<Key, List<Long>> pledges = new LinkedHashMap<>();
 
-  Holdings(Site site, Placement placement, Claims claims) {
+  /** Whether anything has been spent that the present sweep may have missed. */
+  private boolean sweepIsNeeded;
+
+  private long sweepDueMillis;
+
+  /** How many rows the present sweep has yet to visit. */
+  private int unswept;
+
+  private long sweptMillis;
+
+  Holdings(Site site, Placement placement, Claims claims, OwnPayments ownPayments) {
+    this.ownPayments = ownPayments;
     this.claims = claims;
     this.site = site;
     this.placement = placement;
@@ -128,11 +149,11 @@ final class Holdings {
     if (answersToFencedSteward(account, row)) {
       row.set(HEIR, site.topology.stewardOf(account) + 1L);
       var _ = takeReport(account, row);
-      Tally tally = tally(account, row);
-      if (row.get(HELD) > 0 || !tally.isEmpty()) {
+      row.set(UNTALLIED, 0);
+      if (row.get(HELD) > 0 || row.get(SOLD) > 0 || row.get(SPENT) > 0) {
         site.send(
             site.topology.stewardOf(account),
-            new Holding(account, row.get(HELD), tally.bought(), tally.spent()));
+            new Holding(account, row.get(HELD), row.get(SOLD), row.get(SPENT)));
       }
     }
     return row;
@@ -150,10 +171,10 @@ final class Holdings {
     row.add(HELD, -units);
     row.add(CHANGE, -units);
     row.add(REQUESTS, 1);
-    row.add(SPENT, units);
+    addSpent(row, request);
     site.leaveTrace();
     int steward = site.topology.stewardOf(account);
-    if (!needsNaming(request.id(), steward)) {
+    if (!needsNaming(request, steward)) {
       row.add(SPENT_UNNAMED, units);
       if (site.strict) {
         handIn(account);
@@ -170,24 +191,83 @@ final class Holdings {
     return true;
   }
 
+  /** A holder's own IDs are known to the steward as well, and the steward's to its heir. */
+  private void addSpent(Row row, Request.Redeem request) {
+    row.add(SPENT, request.units());
+    row.set(UNTALLIED, 1);
+    scheduleSweep();
+    if (!request.id().minted() && site.topology.stewardOf(request.account()) == site.self) {
+      ownPayments.add(new Paid(request.id().key(), request.units()));
+    }
+  }
+
+  private void scheduleSweep() {
+    if (!sweepIsNeeded) {
+      sweepIsNeeded = true;
+      sweepDueMillis = site.nowMillis + SWEEP_MILLIS;
+    }
+  }
+
+  /**
+   * A fence writes off the spending that only lost sites knew of. So all spending is handed in
+   * sooner or later, however little it is, and goes on to the heir.
+   */
+  void sweep() {
+    if (unswept == 0 && sweepIsNeeded && site.nowMillis >= sweepDueMillis) {
+      sweepIsNeeded = false;
+      unswept = table.size();
+    }
+    if (unswept == 0
+        || site.nowMillis - sweptMillis < Ledger.TICK_MILLIS
+        || site.congestion.queued()) {
+      return;
+    }
+    sweptMillis = site.nowMillis;
+    for (int end = Math.max(0, unswept - SWEEP_BATCH); unswept > end; ) {
+      Key account = table.key(--unswept);
+      if (table.findOrBlank(account).get(UNTALLIED) == 0) {
+        continue;
+      }
+      if (site.stewardReach(account) == Reach.UP) {
+        handIn(account);
+      } else {
+        scheduleSweep(); // In a long cut, each sweep would add to the urgent lane's backlog.
+      }
+    }
+  }
+
+  /** How long the ledger may go without an entry, for all that the sweeps need. */
+  long maxIdleMillis() {
+    if (unswept > 0) {
+      return Ledger.TICK_MILLIS;
+    }
+    return sweepIsNeeded ? SWEEP_MILLIS : Long.MAX_VALUE;
+  }
+
   /**
    * Only a caller's own ID can be charged twice. A steward shares its records with the holder at
-   * its own site, so that one need speak up only if it has been asked for the same ID.
+   * its own site, so that one need speak up only if it has been asked for the same ID, or if a lost
+   * steward's records may be missing from them.
    */
-  private boolean needsNaming(RequestId id, int steward) {
-    return !id.minted() && (steward != site.self || claims.isOpen(id.key()));
+  private boolean needsNaming(Request.Redeem request, int steward) {
+    RequestId id = request.id();
+    return !id.minted()
+        && (steward != site.self
+            || claims.isOpen(id.key())
+            || site.inheritedLately(request.account()));
   }
 
   /** Brings the steward's books up to date with everything that this site has done. */
   void report(Key account) {
+    int steward = site.topology.stewardOf(account);
+    if (steward == site.self) {
+      handIn(account); // No other site would know of this one's spending.
+      return;
+    }
     Row row = find(account);
     Report report = row == null ? null : takeReport(account, row);
     if (report != null) {
-      int steward = site.topology.stewardOf(account);
       site.send(steward, report);
-      if (steward == site.self && report.requests() >= TALLY_REQUESTS) {
-        handIn(account);
-      }
     }
   }
 
@@ -202,31 +282,13 @@ final class Holdings {
     return report;
   }
 
-  private static Tally tally(Key account, Row row) {
-    return new Tally(account, row.get(MINTED_TOTAL) - row.get(MINTED_TALLIED), row.get(SPENT));
-  }
-
   /** What a census would add to the account's loss for this holding, which is mostly negative. */
   long partOfLoss(Key account) {
     Row row = table.findOrBlank(account);
-    Tally tally = tally(account, row);
-    return tally.bought() - tally.spent() - row.get(HELD);
+    return row.get(SOLD) - row.get(SPENT) - row.get(HELD);
   }
 
-  private static Tally takeTally(Key account, Row row) {
-    Tally tally = tally(account, row);
-    if (tally.bought() > 0) {
-      row.add(MINTED_TALLIED, tally.bought());
-    }
-    row.set(SPENT, 0);
-    return tally;
-  }
-
-  /**
-   * Sends the steward the news, the account's report and its tally, all in one piece. A lost
-   * steward would take the tally with it, so this is only for the steward's own site and for a site
-   * that is strict, which has heard from every member.
-   */
+  /** Sends the steward the news, the account's report and its tally, all in one piece. */
   void handIn(Key account, Message... news) {
     Row row = find(account);
     if (row == null) {
@@ -237,9 +299,9 @@ final class Holdings {
     if (report != null) {
       messages.add(report);
     }
-    Tally tally = takeTally(account, row);
-    if (!tally.isEmpty()) {
-      messages.add(tally);
+    if (row.get(UNTALLIED) != 0) {
+      row.set(UNTALLIED, 0);
+      messages.add(new Tally(account, row.get(SPENT)));
     }
     site.streams.sendTogether(site.topology.stewardOf(account), messages);
   }
@@ -247,7 +309,7 @@ final class Holdings {
   /** Counts a request that the steward has paid for as spent here. */
   void take(Request.Redeem request, Confirm confirm) {
     Key account = request.account();
-    open(account).add(SPENT, request.units());
+    addSpent(open(account), request);
     if (request.id().minted()) {
       tell(account, confirm);
     } else {
@@ -256,11 +318,19 @@ final class Holdings {
   }
 
   private void tell(Key account, Message... news) {
-    if (site.strict) {
+    int steward = site.topology.stewardOf(account);
+    if (site.strict || steward == site.self) {
       handIn(account, news);
     } else {
-      site.streams.sendTogether(site.topology.stewardOf(account), List.of(news));
+      site.streams.sendTogether(steward, List.of(news));
     }
+  }
+
+  /** Counts a sale, and returns all that this site has sold to the account. */
+  long addSold(Key account, long units) {
+    Row row = open(account);
+    row.add(SOLD, units);
+    return row.get(SOLD);
   }
 
   /** Takes the rights of a minted purchase, and tells the steward. */
@@ -268,12 +338,7 @@ final class Holdings {
     Key account = bought.account();
     credit(account, bought.units());
     open(account).add(MINTED_TOTAL, bought.units());
-    int steward = site.topology.stewardOf(account);
-    if (site.strict || steward == site.self) {
-      handIn(account, bought);
-    } else {
-      site.send(steward, bought);
-    }
+    tell(account, bought);
   }
 
   private void credit(Key account, long units) {
@@ -376,10 +441,15 @@ final class Holdings {
   }
 
   void save(Encoder out) {
+    out.flag(sweepIsNeeded).count(sweepDueMillis).count(unswept).count(sweptMillis);
     out.all(pledges.entrySet(), e -> e.getKey().encode(out.all(e.getValue(), out::count)));
   }
 
   void load(Decoder in) {
+    sweepIsNeeded = in.flag();
+    sweepDueMillis = in.count();
+    unswept = (int) in.count();
+    sweptMillis = in.count();
     in.repeat(
         () -> {
           List<Long> owed = in.all(in::count);

@@ -16,6 +16,11 @@ public record Key(long high, long low) {
     return new Key(in.word(), in.word());
   }
 
+  /** The same in 96 bits. */
+  Key shortened() {
+    return new Key(high, (int) low);
+  }
+
   @Override
   public int hashCode() {
     return (int) low;

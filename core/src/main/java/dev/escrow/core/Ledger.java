@@ -2,7 +2,9 @@ package dev.escrow.core;
 
 import static dev.escrow.core.Invariants.check;
 
+import dev.escrow.core.Message.Answered;
 import dev.escrow.core.Message.Ask;
+import dev.escrow.core.Message.Attest;
 import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
@@ -11,16 +13,20 @@ import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Dated;
+import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Holding;
+import dev.escrow.core.Message.Inquired;
+import dev.escrow.core.Message.Inquiry;
 import dev.escrow.core.Message.Intent;
 import dev.escrow.core.Message.Intents;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Listed;
 import dev.escrow.core.Message.Offer;
+import dev.escrow.core.Message.Paid;
 import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
@@ -36,6 +42,7 @@ import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Return;
 import dev.escrow.core.Message.Room;
+import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Taken;
@@ -69,6 +76,7 @@ public final class Ledger {
   private final Asks asks;
   private final Redemptions redemptions;
   private final Purchases purchases;
+  private final Inquiries inquiries;
   private final Claims claims;
   private final Steward steward;
   private final Reads reads;
@@ -95,15 +103,18 @@ public final class Ledger {
     redemptionIds = new RequestIds(site, IdKind.REDEMPTION, shelf);
     purchaseIds = new RequestIds(site, IdKind.PURCHASE, shelf);
     Bequests bequests = new Bequests(site, shelf.spool(Streams.SPOOLS + 1));
-    claims = new Claims(site, redemptionIds, new Payments(site, redemptionIds, bequests));
-    holdings = new Holdings(site, placement, claims);
+    inquiries = new Inquiries(site, redemptionIds);
+    claims =
+        new Claims(site, redemptionIds, new Payments(site, redemptionIds, bequests), inquiries);
+    var ownPayments = new OwnPayments(site, shelf.spool(Streams.SPOOLS + 2));
+    holdings = new Holdings(site, placement, claims, ownPayments);
     Names names = new Names(shelf.spool(Streams.SPOOLS));
-    estates = new Estates(site, redemptionIds, purchaseIds, names, bequests);
-    steward = new Steward(site, books, placement, claims, estates, names);
+    estates = new Estates(site, redemptionIds, purchaseIds, names, bequests, ownPayments);
+    steward = new Steward(site, books, placement, claims, estates);
     asks = new Asks(site, holdings);
     suspensions = new Suspensions(site, purchaseIds);
     purchases = new Purchases(site, purchaseIds, holdings, asks, steward, estates, suspensions);
-    reads = new Reads(site, holdings, steward, claims, redemptionIds);
+    reads = new Reads(site, holdings, steward, claims, redemptionIds, inquiries);
     redemptions = new Redemptions(site, holdings, purchases, asks, redemptionIds, reads);
     losses = new Losses(site, holdings, steward, claims, estates, names);
     census = new Census(site, holdings, steward, estates, losses, names, redemptionIds);
@@ -170,21 +181,29 @@ public final class Ledger {
     site.backpressure.measure(entry.receipts());
     previews.advance();
     estates.bequests.beginEntry();
+    estates.ownPayments.beginEntry();
     census.advance(entry.unsettled());
+    holdings.sweep();
     steward.beginEntry();
     asks.beginEntry();
     entry.confirmations().forEach(redemptions::onConfirmation);
     entry.frames().forEach(this::receive);
+    purchases.flush();
     reads.followTrails();
     Lookahead.over(
         entry.requests(),
         this::expect,
         request -> decide(nextTicket++, request, entry.disksFull()));
     do {
+      purchases.flush();
       redemptions.flush();
       asks.flush();
       receiveFromSelf();
+      if (inquiries.takeNews()) {
+        steward.reviewInherited();
+      }
       steward.flush();
+      inquiries.flush();
     } while (receiveFromSelf());
     redemptions.endEntry();
     site.streams.sealAll();
@@ -228,7 +247,7 @@ public final class Ledger {
   private void expect(Message message, int prefix) {
     switch (message) {
       case Charged _ -> steward.books.expect(prefix);
-      case Bequest _ -> estates.table.expect(prefix);
+      case Bequest _, Sale _ -> estates.table.expect(prefix);
       case Ask _, Report _, Return _, Offer _, Bought _ -> steward.expect(prefix);
       default -> holdings.table.expect(prefix);
     }
@@ -245,7 +264,7 @@ public final class Ledger {
     site.view = view;
     steward.catchUpWith(absent & site.upSites());
     redemptions.viewChanged();
-    purchases.viewChanged();
+    purchases.reviewSoon();
     reads.viewChanged();
     headroom.viewChanged();
   }
@@ -280,8 +299,8 @@ public final class Ledger {
     int lost = roster.fenced() & ~before.fenced();
     changeView(site.view.among(~0, lost), 0);
     redemptions.giveUpOn(lost);
-    purchases.giveUpOn(lost);
     holdings.forgetPledgesTo(lost);
+    inquiries.giveUpOn(lost);
     setRoster(roster);
     suspensions.suspendInherited(site.topology.with(before));
     census.begin();
@@ -362,6 +381,7 @@ public final class Ledger {
     }
     site.clocks.beginFrame(frame);
     site.streams.receive(frame, this::expect, message -> receive(frame.from(), message));
+    inquiries.catchUpWith(frame.from(), steward::onFound);
   }
 
   private void receive(int from, Message message) {
@@ -390,7 +410,9 @@ public final class Ledger {
       case Gift m -> redemptions.onGift(from, m);
       case Grant m -> redemptions.onGrant(from, m);
       case Refuse m -> redemptions.onRefuse(m);
-      case Heard m -> purchases.acknowledge(m.id());
+      case Heard m -> purchases.onHeard(from, m.id());
+      case Attest m -> estates.onAttest(m.sale());
+      case Sale m -> estates.onSale(m);
       case Poll m -> reads.onPoll(from, m, redemptions.onPoll(m));
       case Polled m -> reads.onPolled(from, m);
       case Ping _ -> site.send(from, new Pong());
@@ -408,14 +430,20 @@ public final class Ledger {
       case Listed m -> site.listings.record(from, m.sites());
       case Tally m -> estates.onTally(from, m);
       case Holding m -> steward.onHolding(from, m);
-      case Bequest m -> estates.onBequest(from, m);
+      case Bequest m -> estates.onBequest(m);
       case Voided m -> estates.onVoided(m);
       case Settled m -> estates.onSettled(m);
       case Restated m -> estates.onRestated(m);
       case Recounted m -> census.onRecounted(from, m);
+      case Paid m -> estates.onPaid(from, m);
+      case Inquiry m -> inquiries.onInquiry(from, m);
+      case Found m -> inquiries.onFound(from, m, steward::onFound);
+      case Inquired m -> site.send(from, new Answered(m.round()));
+      case Answered m -> inquiries.onAnswered(from, m);
       case Step m -> {
         hearOf(m.roster());
         census.onStep(from, m);
+        purchases.reviewSoon();
       }
     }
   }
@@ -461,7 +489,9 @@ public final class Ledger {
    * idle ledger needs a few in each retention period in order to forget IDs.
    */
   public long maxIdleMillis() {
-    return wantsTicks() ? TICK_MILLIS : 1000 * site.clocks.stepSeconds();
+    return wantsTicks()
+        ? TICK_MILLIS
+        : Math.min(1000 * site.clocks.stepSeconds(), holdings.maxIdleMillis());
   }
 
   boolean wantsTicks() {
@@ -470,6 +500,7 @@ public final class Ledger {
             || previews.wantsTicks()
             || redemptions.wantsTicks()
             || site.counting
+            || estates.ownPayments.areDue()
             || estates.bequests.areDue())
         && !stopped();
   }
@@ -562,6 +593,7 @@ public final class Ledger {
         steward.notes.young,
         steward.notes.old,
         estates.table,
+        estates.attested,
         losses.table);
   }
 
@@ -594,6 +626,7 @@ public final class Ledger {
     asks.save(out);
     redemptions.save(out);
     purchases.save(out);
+    inquiries.save(out);
     claims.save(out);
     steward.save(out);
     reads.save(out);
@@ -647,6 +680,7 @@ public final class Ledger {
     asks.load(in);
     redemptions.load(in);
     purchases.load(in);
+    inquiries.load(in);
     claims.load(in);
     steward.load(in);
     reads.load(in);

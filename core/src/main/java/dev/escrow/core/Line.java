@@ -28,6 +28,12 @@ final class Line {
   /** What each site has been asked to return for them, and has not yet answered for. */
   final long[] recalled = new long[Topology.MAX_SITES];
 
+  /**
+   * A running sum, which may wrap round, of what has come off the ceiling for IDs that a lost
+   * steward's heir may yet find to have been paid before.
+   */
+  long inDoubt;
+
   /** The sites that have added a claim since the last review, which comes in the same entry. */
   int newAskers;
 

@@ -93,7 +93,7 @@ final class Losses {
     }
 
     table.findOrAdd(account).add(CREDITED, more);
-    steward.purchase(account, "", more, site.self);
+    steward.purchase(account, more, site.self);
     estates.onCredit(account, more);
     return new Answer.Yes(request.totalUnits(), site.self, false);
   }

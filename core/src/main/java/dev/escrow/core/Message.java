@@ -2,6 +2,7 @@ package dev.escrow.core;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,8 +63,12 @@ sealed interface Message {
    */
   record Offer(Key account, long units, long pledges) implements About {}
 
-  /** A minted purchase. Its rights start at the site that decided it. */
-  record Bought(Key account, Key id, String name, long units) implements About {}
+  /**
+   * A minted purchase. Its rights start at the site that decided it.
+   *
+   * @param sold all that the holder has now sold to the account
+   */
+  record Bought(Key account, Key id, String name, long units, long sold) implements About {}
 
   /**
    * The reply to a {@link Poll}, with how long the holder's bulk lane then was, and its rights.
@@ -83,15 +88,11 @@ sealed interface Message {
   /** Every payment that was waiting when this {@link Clock} came has had its {@link Preview}. */
   record Previewed(long millis) implements Leisurely {}
 
-  /** What a holder has sold under minted IDs, and spent, for the steward to pass on to its heir. */
-  record Tally(Key account, long bought, long spent) implements About, Leisurely {
-    boolean isEmpty() {
-      return bought == 0 && spent == 0;
-    }
-  }
+  /** All that a holder has ever spent of an account, for the steward to pass on to its heir. */
+  record Tally(Key account, long spent) implements About, Leisurely {}
 
-  /** The first that a lost steward's heir hears of a holding, with its tally so far. */
-  record Holding(Key account, long held, long bought, long spent) implements About, Leisurely {}
+  /** The first that a lost steward's heir hears of a holding, with the holder's totals so far. */
+  record Holding(Key account, long held, long sold, long spent) implements About, Leisurely {}
 
   /**
    * A payment that a lost steward had not {@link Settled}. Every member is told, and one that has
@@ -99,7 +100,44 @@ sealed interface Message {
    */
   record Recounted(Key account, Key id, long units) implements Payment {}
 
+  /**
+   * The reply to an {@link Inquiry} from a site that knows of a payment.
+   *
+   * @param bulkEnd how long the sender's bulk lane then was
+   */
+  record Found(Key account, Key id, int payer, long units, long bulkEnd) implements Payment {
+    void encode(Encoder out) {
+      id.encode(out);
+      out.count(payer).count(units).count(bulkEnd);
+    }
+
+    static Found decode(Key account, Decoder in) {
+      Key id = Key.decode(in);
+      int payer = in.below(Topology.MAX_SITES);
+      return new Found(account, id, payer, Units.decodePositive(in), in.count());
+    }
+  }
+
+  /** The reply to {@link Inquired}. */
+  record Answered(long round) implements Message {}
+
   // From a steward to its heir.
+
+  /** The steward itself has paid for a caller's own ID. Its account's totals follow in time. */
+  record Paid(Key id, long units) implements Leisurely {
+    /** It keeps only the bits of the ID that a {@link Shelf} tells keys apart by. */
+    public Paid {
+      id = id.shortened();
+    }
+
+    void encode(Encoder out) {
+      out.word(id.high()).checksum((int) id.low()).count(units);
+    }
+
+    static Paid decode(Decoder in) {
+      return new Paid(new Key(in.word(), in.checksum()), Units.decodePositive(in));
+    }
+  }
 
   /** That heir has now been sent the whole estate of every account of these first stewards. */
   record Restated(int heir, int firstStewards) implements Leisurely {}
@@ -116,50 +154,67 @@ sealed interface Message {
   /**
    * Adds to an account's {@linkplain Estates estate}.
    *
-   * @param afresh whether its sums replace the estate's instead
-   * @param untallied the change in what other sites have sold, and not yet put in a tally
-   * @param id of a purchase of that many units under a caller's own ID
+   * @param afresh whether its sums, which then include these totals, replace the estate's instead
    * @param name the account's, or empty; in a census any site that knows it tells a new steward
    */
   record Bequest(
-      Key account,
-      boolean afresh,
-      long purchased,
-      long unspent,
-      long untallied,
-      @Nullable Key id,
-      String name)
+      Key account, boolean afresh, long purchased, long unspent, List<Totals> totals, String name)
       implements About, Leisurely {
-    private static final int AFRESH = 1;
-    private static final int HAS_ID = 2;
-
-    Bequest(
-        Key account, boolean afresh, long purchased, long unspent, long untallied, String name) {
-      this(account, afresh, purchased, unspent, untallied, null, name);
-    }
+    /** All that one site has ever sold to the account and spent of it, or less. */
+    record Totals(int site, long sold, long spent) {}
 
     static Bequest ofName(Key account, String name) {
-      return new Bequest(account, false, 0, 0, 0, name);
+      return new Bequest(account, false, 0, 0, List.of(), name);
+    }
+
+    static Bequest ofTotals(Key account, Totals totals, String name) {
+      return new Bequest(account, false, 0, 0, List.of(totals), name);
     }
 
     void encode(Encoder out) {
-      out.count((afresh ? AFRESH : 0) | (id != null ? HAS_ID : 0));
-      out.count(purchased).signed(purchased - unspent).signed(untallied).text(name);
-      if (id != null) {
-        id.encode(out);
-      }
+      out.flag(afresh).count(purchased).signed(purchased - unspent).text(name);
+      out.all(totals, each -> out.count(each.site).count(each.sold).count(each.spent));
     }
 
     static Bequest decode(Key account, Decoder in) {
-      long flags = in.count();
+      boolean afresh = in.flag();
       long purchased = in.count();
       long unspent = purchased - in.signed();
-      long untallied = in.signed();
       String name = in.text();
-      Key id = (flags & HAS_ID) != 0 ? Key.decode(in) : null;
-      return new Bequest(account, (flags & AFRESH) != 0, purchased, unspent, untallied, id, name);
+      List<Totals> totals =
+          in.all(() -> new Totals(in.below(Topology.MAX_SITES), in.count(), in.count()));
+      return new Bequest(account, afresh, purchased, unspent, totals, name);
     }
   }
+
+  // From the seller of a purchase, or its witness, to those who keep the account's figures.
+
+  /**
+   * The copy of a purchase that outlives its seller. It may come twice, and by any route.
+   *
+   * @param sold all that the seller had sold to the account, with this purchase
+   */
+  record Sale(Key account, String name, Key id, boolean minted, long units, int seller, long sold)
+      implements About, Leisurely {
+    void encode(Encoder out) {
+      id.encode(out.text(name));
+      out.flag(minted).count(units).count(seller).count(sold);
+    }
+
+    static Sale decode(Key account, Decoder in) {
+      return new Sale(
+          account,
+          in.text(),
+          Key.decode(in),
+          in.flag(),
+          Units.decodePositive(in),
+          in.below(Topology.MAX_SITES),
+          in.count());
+    }
+  }
+
+  /** Asks a witness to pass the sale on, and to reply with {@link Heard}. */
+  record Attest(Sale sale) implements Message {}
 
   // From a steward to a holder.
 
@@ -209,6 +264,12 @@ sealed interface Message {
       return new Poll(account, in.count(), in.flag() ? Key.decode(in) : null);
     }
   }
+
+  /** A lost steward's heir asks who has paid for an own ID: see {@link Inquiries}. */
+  record Inquiry(Key account, Key id) implements About, Leisurely {}
+
+  /** Ends a round of inquiries. */
+  record Inquired(long round) implements Message {}
 
   /** Its {@link Pong} shows that all that the holder did while out of reach has arrived. */
   record Ping() implements Message {}

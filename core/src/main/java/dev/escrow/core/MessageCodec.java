@@ -3,7 +3,9 @@ package dev.escrow.core;
 import static dev.escrow.core.Invariants.check;
 
 import dev.escrow.core.Message.About;
+import dev.escrow.core.Message.Answered;
 import dev.escrow.core.Message.Ask;
+import dev.escrow.core.Message.Attest;
 import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
@@ -12,16 +14,20 @@ import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Dated;
+import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Holding;
+import dev.escrow.core.Message.Inquired;
+import dev.escrow.core.Message.Inquiry;
 import dev.escrow.core.Message.Intent;
 import dev.escrow.core.Message.Intents;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Listed;
 import dev.escrow.core.Message.Offer;
+import dev.escrow.core.Message.Paid;
 import dev.escrow.core.Message.Payment;
 import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Poll;
@@ -37,6 +43,7 @@ import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Return;
 import dev.escrow.core.Message.Room;
+import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Taken;
@@ -65,7 +72,7 @@ import org.jspecify.annotations.Nullable;
 final class MessageCodec {
   private static final int KIND_BITS = 5;
 
-  /** Kinds are few, so the rare messages that only a census needs share one. */
+  /** Kinds are few, so the messages that only a fence or a join needs share one. */
   private static final int CENSUS = 28;
 
   /** So do those about time, and those about an account that is nearly full. */
@@ -104,8 +111,8 @@ final class MessageCodec {
   /** The peer's recall that is being answered. */
   private @Nullable Recall answering;
 
-  MessageCodec(Nicknames nicknames, int peer) {
-    memory = new Shared(nicknames, peer);
+  MessageCodec(Nicknames nicknames, int peer, Lane lane) {
+    memory = new Shared(nicknames, peer, lane);
   }
 
   private MessageCodec() {
@@ -139,7 +146,7 @@ final class MessageCodec {
       case Withdraw m -> out.tag(4).count(m.ticket());
       case Return m -> encodeReturn(m);
       case Offer m -> begin(6, m).count(m.units()).count(m.pledges());
-      case Bought m -> m.id().encode(begin(7, m).text(m.name()).count(m.units()));
+      case Bought m -> m.id().encode(begin(7, m).text(m.name()).count(m.units()).count(m.sold()));
       case Polled m ->
           out.tag(8).count(m.ticket()).count(m.bulkEnd()).count(m.held()).flag(m.undecided());
       case Pong _ -> out.tag(9);
@@ -164,11 +171,11 @@ final class MessageCodec {
       case Gift m -> begin(20, m).count(m.round()).count(m.units());
       case Race m -> begin(21, m);
       case Bound m -> out.tag(22).count(m.ticket());
-      case Tally m -> begin(25, m).count(m.bought()).count(m.spent());
+      case Tally m -> begin(25, m).count(m.spent());
       case Bequest m -> m.encode(begin(27, m));
       case Step m -> m.encode(out.tag(CENSUS).tag(0));
-      case Holding m -> begin(CENSUS, m).tag(1).count(m.held()).count(m.bought()).count(m.spent());
-      case Recounted m -> m.id().encode(beginInFull(CENSUS, m).tag(2).count(m.units()));
+      case Holding m -> begin(CENSUS, m).tag(1).count(m.held()).count(m.sold()).count(m.spent());
+      case Recounted m -> m.id().encode(begin(CENSUS, m).tag(2).count(m.units()));
       case Restated m -> out.tag(CENSUS).tag(3).count(m.heir()).count(m.firstStewards());
       case Voided m -> m.id().encode(begin(CENSUS, m).tag(4).count(m.payer()).count(m.units()));
       case Settled m ->
@@ -179,6 +186,13 @@ final class MessageCodec {
               .count(m.bulk())
               .count(m.urgent());
       case Listed m -> out.tag(CENSUS).tag(6).count(m.sites());
+      case Sale m -> m.encode(begin(CENSUS, m).tag(10));
+      case Attest m -> m.sale().encode(begin(CENSUS, m.sale()).tag(11));
+      case Paid m -> m.encode(out.tag(CENSUS).tag(12));
+      case Inquiry m -> m.id().encode(begin(CENSUS, m).tag(13));
+      case Found m -> m.encode(begin(CENSUS, m).tag(14));
+      case Inquired m -> out.tag(CENSUS).tag(15).count(m.round());
+      case Answered m -> out.tag(CENSUS).tag(16).count(m.round());
       case Trace _ -> out.tag(29);
       case ToppedUp m -> begin(30, m).count(m.units());
       case Clock m ->
@@ -242,14 +256,6 @@ final class MessageCodec {
   private Encoder begin(int kind, About message) {
     Key account = message.account();
     return begin(kind, account, account.equals(lastAccount) ? Form.NONE : memory.choose(account));
-  }
-
-  /**
-   * A steward's nicknames are introduced in the urgent lane, so it cannot use them in the other.
-   */
-  private Encoder beginInFull(int kind, About message) {
-    Key account = message.account();
-    return begin(kind, account, account.equals(lastAccount) ? Form.NONE : Form.FULL);
   }
 
   private Encoder begin(int kind, Key account, Form form) {
@@ -360,7 +366,8 @@ final class MessageCodec {
       case 7 -> {
         String name = in.text();
         long units = Units.decodePositive(in);
-        yield new Bought(named(account), Key.decode(in), name, units);
+        long sold = in.count();
+        yield new Bought(named(account), Key.decode(in), name, units, sold);
       }
       case 8 -> new Polled(in.count(), in.count(), in.count(), in.flag());
       case 9 -> new Pong();
@@ -382,7 +389,7 @@ final class MessageCodec {
       case 21 -> new Race(named(account));
       case 22 -> new Bound(in.count());
       case 23 -> new Charged(named(account), Key.decode(in), 1);
-      case 25 -> new Tally(named(account), in.count(), in.count());
+      case 25 -> new Tally(named(account), in.count());
       case 26 -> {
         long units = Units.decodePositive(in);
         yield new Taken(named(account), Key.decode(in), units);
@@ -414,6 +421,13 @@ final class MessageCodec {
           new Settled(
               in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Listed(in.below(Topology.MAX_SITES + 1));
+      case 10 -> Sale.decode(named(account), in);
+      case 11 -> new Attest(Sale.decode(named(account), in));
+      case 12 -> Paid.decode(in);
+      case 13 -> new Inquiry(named(account), Key.decode(in));
+      case 14 -> Found.decode(named(account), in);
+      case 15 -> new Inquired(in.count());
+      case 16 -> new Answered(in.count());
       default -> throw new MalformedException("unknown kind of message in a census");
     };
   }
@@ -453,15 +467,17 @@ final class MessageCodec {
   private final class Shared implements Memory {
     private final Nicknames nicknames;
     private final int peer;
+    private final Lane lane;
 
-    Shared(Nicknames nicknames, int peer) {
+    Shared(Nicknames nicknames, int peer, Lane lane) {
+      this.lane = lane;
       this.nicknames = nicknames;
       this.peer = peer;
     }
 
     @Override
     public Form choose(Key account) {
-      return nicknames.choose(peer, account);
+      return nicknames.choose(peer, lane, account);
     }
 
     @Override

@@ -39,15 +39,18 @@ final class Nicknames {
     this.books = books;
   }
 
-  /** The form for a message that is about to be sent, which may introduce the nickname. */
-  Form choose(int to, Key account) {
+  /**
+   * The form for a message that is about to be sent, which may introduce the nickname. A steward
+   * does that in the urgent lane, so it cannot use its nicknames in the other.
+   */
+  Form choose(int to, Lane lane, Key account) {
     int steward = topology.get().stewardOf(account);
     if (steward == to) {
       return holdings.get().isIntroduced(account, holdings.get().table.findOrBlank(account), to)
           ? Form.RECEIVERS_NICKNAME
           : Form.FULL;
     }
-    Row book = steward == self ? books.find(account) : null;
+    Row book = steward == self && lane == Lane.URGENT ? books.find(account) : null;
     if (book == null) {
       return Form.FULL;
     }

@@ -1,5 +1,6 @@
 package dev.escrow.core;
 
+import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Payment;
 import dev.escrow.core.Message.Voided;
 
@@ -34,6 +35,13 @@ final class Payments {
         || ids.voided(id, payer, lapsedSecond) != null;
   }
 
+  /** Whether the ID has no payment that counts, but for one that this site has just made. */
+  boolean isFirst(int payer, Payment payment) {
+    long lapsedSecond = site.clocks.lapsedForArrival(payer);
+    Charge earlier = payer == site.self ? null : ids.anywhere(payment.id(), lapsedSecond);
+    return earlier == null || isVoid(payment.id(), earlier, payment, lapsedSecond);
+  }
+
   /**
    * Adds a payment by its date, however late it comes, and returns the units that it makes void.
    */
@@ -42,8 +50,10 @@ final class Payments {
       return 0; // It pays only for an ID of which it has no record, and has just made the first.
     }
     bequests.heardFrom(payer);
-    Key id = ids.useRepeatedBy(payer, payment.id());
-    site.clocks.recording(payer, true);
+    // The reply to an inquiry tells of a payment that is older than its lane's date.
+    boolean dated = !(payment instanceof Found);
+    Key id = dated ? ids.useRepeatedBy(payer, payment.id()) : payment.id();
+    site.clocks.recording(payer, dated);
     long lapsedSecond = site.clocks.lapsedForArrival(payer);
     Charge earlier = ids.anywhere(id, lapsedSecond);
     // A site pays for an ID again only after the retention period.

@@ -1,8 +1,8 @@
 package dev.escrow.core;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.escrow.core.Message.Attest;
 import dev.escrow.core.Message.Bought;
+import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Request.Purchase;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
  * Decides this site's purchases. A double credit could be spent, so each ID has one deciding site:
@@ -20,15 +19,48 @@ import java.util.function.Predicate;
  * then refused for want of it. If the steward is cut off there is no need to wait, since a steward
  * calls no balance insufficient until it has caught up with every site. That holds only for the
  * sites that it knows of, so a site that may be new to the steward waits in a cut too.
+ *
+ * <p>A yes must also outlive this site. So unless the steward is another site and has heard, it
+ * waits for a <em>witness</em>: the nearest site that is up, which passes the sale on to the
+ * steward and its heir. Only a site that is cut off from all others says yes to a purchase of which
+ * it has the sole copy, and a replay of that yes waits for a witness if there is one by then.
+ *
+ * <p>A site that has forwarded the purchase is its witness, which saves a second round trip. It is
+ * answered at once, and must keep that yes from its caller until its own log has the {@link
+ * Attest}.
  */
 final class Purchases {
-  /** The room for answers that wait until the steward has heard of their purchase. */
+  /** The room for answers that wait until another site has heard of their purchase. */
   private static final int SHARED_WAITING = 100_000;
 
-  /** A purchase that the steward has yet to hear of, with the answers that wait, by ticket. */
-  private record Unheard(Key account, long units, Map<Long, Answer> answers) {
-    Unheard(Key account, long units) {
-      this(account, units, new LinkedHashMap<>());
+  /**
+   * Beyond this many unanswered, a burst of purchases takes the bulk lane, so that it holds up no
+   * rights.
+   */
+  private static final int MAX_URGENT = 128;
+
+  /** A purchase that another site has yet to hear of, with the answers that wait, by ticket. */
+  private static final class Unheard {
+    final Sale sale;
+    final Map<Long, Answer> answers = new LinkedHashMap<>();
+
+    /** Whether it has been acknowledged before, with no copy elsewhere. */
+    final boolean replay;
+
+    /** The steward that has been told, if that is another site and has not replied. */
+    int steward = Topology.NOBODY;
+
+    /** The sites that have been asked to attest it, and whether any was in the urgent lane. */
+    int witnesses;
+
+    boolean urgent;
+
+    /** Whether another site has it. */
+    boolean copied;
+
+    Unheard(Sale sale, boolean replay) {
+      this.sale = sale;
+      this.replay = replay;
     }
   }
 
@@ -42,6 +74,12 @@ final class Purchases {
   private final Map<Key, Unheard> unheard = new LinkedHashMap<>();
   private final Map<Key, Long> unheardUnits = new HashMap<>();
   private final Quota quota = new Quota(SHARED_WAITING);
+
+  /** How many of the unheard are {@link Unheard#urgent}. */
+  private int urgentCount;
+
+  /** Whether something has changed that a purchase may wait for. It lasts only for an entry. */
+  private boolean reviewIsDue;
 
   Purchases(
       Site site,
@@ -62,23 +100,46 @@ final class Purchases {
 
   void purchase(long ticket, Purchase request, boolean disksFull) {
     Answer settled = ids.settled(request.id(), request.units());
-    boolean waits = settled == null || unheard.containsKey(request.id().key());
-    if (request.id().minted() && waits && !quota.hasRoomFor(request.account())) {
+    Key id = request.id().key();
+    boolean needsWitness =
+        settled instanceof Answer.Yes
+            && !unheard.containsKey(id)
+            && (!isAlone() || isForwarded(request))
+            && ids.isSoleCopy(id);
+    boolean waits = settled == null || needsWitness || unheard.containsKey(id);
+    if (waits && !quota.hasRoomFor(request.account())) {
       // A retry is of a purchase that has been credited, so it cannot be called turned away.
       site.answer(ticket, settled == null ? Answer.No.OVERLOADED : Answer.No.UNDECIDED);
       return;
     }
+    if (needsWitness) {
+      unheard.put(id, new Unheard(saleOf(request, holdings.addSold(request.account(), 0)), true));
+    }
     Answer answer = settled != null ? settled : credit(request, disksFull);
-    Unheard waiting = unheard.get(request.id().key());
+    Unheard waiting = unheard.get(id);
     if (waiting == null) {
+      site.answer(ticket, answer);
+    } else if (isForwarded(request) && !awaitsSteward(waiting)) {
+      askWitness(waiting, request.madeAt(), Lane.URGENT);
       site.answer(ticket, answer);
     } else {
       hold(waiting, ticket, answer);
+      advance(waiting, /* askAnother= */ true);
     }
   }
 
+  private boolean isForwarded(Purchase request) {
+    return request.madeAt() != site.self && site.topology.roster().has(request.madeAt());
+  }
+
+  private Sale saleOf(Purchase request, long sold) {
+    RequestId id = request.id();
+    return new Sale(
+        request.account(), request.name(), id.key(), id.minted(), request.units(), site.self, sold);
+  }
+
   private void hold(Unheard purchase, long ticket, Answer answer) {
-    quota.take(purchase.account);
+    quota.take(purchase.sale.account());
     purchase.answers.put(ticket, answer);
   }
 
@@ -99,34 +160,86 @@ final class Purchases {
     }
 
     ids.remember(request.id(), units, site.self);
+    Sale sale = saleOf(request, holdings.addSold(account, units));
+    Unheard purchase = new Unheard(sale, false);
+    unheard.put(sale.id(), purchase);
     if (minted) {
-      holdings.onBought(new Bought(account, request.id().key(), request.name(), units));
+      holdings.onBought(new Bought(account, sale.id(), sale.name(), units, sale.sold()));
       if (asks.isWanted(account)) {
         holdings.offerBought(account, units);
       }
-      if (!stewardWillCatchUp(account)) {
-        await(request.id().key(), new Unheard(account, units));
+      if (site.topology.stewardOf(account) != site.self) {
+        awaitSteward(purchase, site.topology.stewardOf(account));
       }
     } else {
-      steward.purchase(account, request.name(), units, request.madeAt());
+      steward.purchase(account, units, request.madeAt());
       holdings.handIn(account);
     }
-    estates.onSale(request, soFar == 0);
+    estates.onOwnSale(sale, isForwarded(request) ? request.madeAt() : site.nearestUp(~0));
     if (site.partitioned()) {
       site.sendToAll(site.uncutSites(), new Message.ToppedUp(account, units));
     }
     return new Answer.Yes(units, site.self, false);
   }
 
-  /** Whether the account's steward is cut off, and knows that it must catch up with this site. */
-  private boolean stewardWillCatchUp(Key account) {
-    return site.stewardReach(account) == Reach.CUT
-        && !site.mayBeUnknownTo(site.topology.stewardOf(account));
+  private void awaitSteward(Unheard purchase, int told) {
+    purchase.steward = told;
+    unheardUnits.merge(purchase.sale.account(), purchase.sale.units(), Math::addExact);
   }
 
-  private void await(Key id, Unheard purchase) {
-    unheard.put(id, purchase);
-    unheardUnits.merge(purchase.account, purchase.units, Math::addExact);
+  private void stopAwaitingSteward(Unheard purchase) {
+    purchase.steward = Topology.NOBODY;
+    unheardUnits.merge(purchase.sale.account(), -purchase.sale.units(), Math::addExact);
+    unheardUnits.remove(purchase.sale.account(), 0L);
+  }
+
+  /**
+   * There is no need to wait once the steward that was told is cut off or fenced, if the account's
+   * present steward knows that it must catch up with this site.
+   */
+  private boolean awaitsSteward(Unheard purchase) {
+    if (purchase.steward == Topology.NOBODY) {
+      return false;
+    }
+    int present = site.topology.stewardOf(purchase.sale.account());
+    return (present == purchase.steward && site.view.of(present) != Reach.CUT)
+        || (present != site.self && site.mayBeUnknownTo(present));
+  }
+
+  private boolean isAlone() {
+    return site.uncutSites() == 1 << site.self;
+  }
+
+  /**
+   * Acknowledges the purchase if it may be, and otherwise sees that a site in reach is asked.
+   *
+   * @param askAnother for a retry, since a witness may be up and yet take nothing, with full disks
+   */
+  private void advance(Unheard purchase, boolean askAnother) {
+    holdings.open(purchase.sale.account()); // An heir hears of it now, however long its census.
+    if (awaitsSteward(purchase)) {
+      return;
+    }
+    if (purchase.copied || isAlone()) {
+      acknowledge(purchase);
+    } else if (askAnother || (purchase.witnesses & site.upSites()) == 0) {
+      Lane lane = purchase.urgent || urgentCount < MAX_URGENT ? Lane.URGENT : Lane.BULK;
+      boolean overtakes = lane == Lane.URGENT && !purchase.urgent;
+      int nearest = site.nearestUp(overtakes ? ~0 : ~purchase.witnesses);
+      if (nearest != Topology.NOBODY) {
+        askWitness(purchase, nearest, lane);
+      }
+    }
+  }
+
+  private void askWitness(Unheard purchase, int witness, Lane lane) {
+    purchase.witnesses |= 1 << witness;
+    if (lane == Lane.URGENT && !purchase.urgent) {
+      purchase.urgent = true;
+      urgentCount++;
+    }
+    site.streams.send(witness, lane, new Attest(purchase.sale));
+    site.streams.rush(witness, 0);
   }
 
   boolean isParked(long ticket, Purchase request) {
@@ -139,45 +252,56 @@ final class Purchases {
     return unheardUnits.isEmpty() ? 0 : unheardUnits.getOrDefault(account, 0L);
   }
 
-  void acknowledge(Key id) {
-    Unheard waiting = unheard.remove(id);
-    if (waiting != null) {
-      unheardUnits.merge(waiting.account, -waiting.units, Math::addExact);
-      unheardUnits.remove(waiting.account, 0L);
-      waiting.answers.forEach(
-          (ticket, answer) -> {
-            quota.release(waiting.account);
-            site.answer(ticket, answer);
-          });
+  void onHeard(int from, Key id) {
+    Unheard purchase = unheard.get(id);
+    if (purchase != null) {
+      if (from == purchase.steward) {
+        stopAwaitingSteward(purchase);
+      }
+      purchase.copied = true;
+      advance(purchase, /* askAnother= */ false);
     }
   }
 
-  void viewChanged() {
-    acknowledgeAll(this::stewardWillCatchUp);
+  private void acknowledge(Unheard purchase) {
+    unheard.remove(purchase.sale.id());
+    urgentCount -= purchase.urgent ? 1 : 0;
+    if (purchase.steward != Topology.NOBODY) {
+      stopAwaitingSteward(purchase);
+    }
+    if (purchase.replay || !purchase.copied) {
+      ids.setSoleCopy(purchase.sale.id(), !purchase.copied);
+    }
+    purchase.answers.forEach(
+        (ticket, answer) -> {
+          quota.release(purchase.sale.account());
+          site.answer(ticket, answer);
+        });
   }
 
-  /** These stewards are being fenced, so they will never say that they have heard. */
-  void giveUpOn(int lost) {
-    acknowledgeAll(account -> (lost >> site.topology.stewardOf(account) & 1) != 0);
+  /** The view or the roster has changed, or a site has shown that it knows of this one. */
+  void reviewSoon() {
+    reviewIsDue = true;
   }
 
-  private void acknowledgeAll(Predicate<Key> ofAccount) {
-    for (Key id : List.copyOf(unheard.keySet())) {
-      if (ofAccount.test(requireNonNull(unheard.get(id)).account)) {
-        acknowledge(id);
-      }
+  /** It comes after a change of the roster is complete, so that each steward is the present one. */
+  void flush() {
+    if (reviewIsDue) {
+      reviewIsDue = false;
+      List.copyOf(unheard.values()).forEach(each -> advance(each, /* askAnother= */ false));
     }
   }
 
   void save(Encoder out) {
     out.all(
-        unheard.entrySet(),
-        entry -> {
-          entry.getKey().encode(out);
-          entry.getValue().account.encode(out);
-          out.count(entry.getValue().units);
+        unheard.values(),
+        purchase -> {
+          purchase.sale.account().encode(out);
+          purchase.sale.encode(out);
+          out.flag(purchase.replay).flag(purchase.copied);
+          out.flag(purchase.urgent).count(purchase.witnesses).signed(purchase.steward);
           out.all(
-              entry.getValue().answers.entrySet(),
+              purchase.answers.entrySet(),
               held -> held.getValue().encode(out.count(held.getKey())));
         });
   }
@@ -185,9 +309,16 @@ final class Purchases {
   void load(Decoder in) {
     in.repeat(
         () -> {
-          Key id = Key.decode(in);
-          Unheard purchase = new Unheard(Key.decode(in), in.count());
-          await(id, purchase);
+          Unheard purchase = new Unheard(Sale.decode(Key.decode(in), in), in.flag());
+          unheard.put(purchase.sale.id(), purchase);
+          purchase.copied = in.flag();
+          purchase.urgent = in.flag();
+          urgentCount += purchase.urgent ? 1 : 0;
+          purchase.witnesses = (int) in.count();
+          int told = (int) in.signed();
+          if (told != Topology.NOBODY) {
+            awaitSteward(purchase, told);
+          }
           in.repeat(() -> hold(purchase, in.count(), Answer.decode(in)));
         });
   }

@@ -62,6 +62,7 @@ final class Reads {
   private final Steward steward;
   private final Claims claims;
   private final RequestIds ids;
+  private final Inquiries inquiries;
   private final Map<Long, Read> polling = new LinkedHashMap<>();
   private final Map<Key, Watch> watches = new LinkedHashMap<>();
   private final Quota quota = Quota.forReads();
@@ -69,12 +70,19 @@ final class Reads {
   /** By site, oldest first. None is empty. */
   private final Map<Integer, ArrayDeque<Trail>> trails = new TreeMap<>();
 
-  Reads(Site site, Holdings holdings, Steward steward, Claims claims, RequestIds ids) {
+  Reads(
+      Site site,
+      Holdings holdings,
+      Steward steward,
+      Claims claims,
+      RequestIds ids,
+      Inquiries inquiries) {
     this.site = site;
     this.holdings = holdings;
     this.steward = steward;
     this.claims = claims;
     this.ids = ids;
+    this.inquiries = inquiries;
   }
 
   /** The rights at this site: its holding, and the pool if it is the steward. */
@@ -101,6 +109,9 @@ final class Reads {
         site.listings.hasAnnouncedANewSite()
             && (request instanceof Request.Lookup || site.mayMissANewSitesRights());
     begin(ticket, new Read(request, site.uncutSites(), 0, !site.partitioned() && !missesASite));
+    if (request instanceof Request.Lookup lookup) {
+      inquiries.inquireForLookup(lookup.account(), lookup.id().key());
+    }
     int others = site.uncutSites() & ~(1 << site.self);
     site.sendToAll(others == 0 ? 1 << site.self : others, new Poll(ticket, request));
   }
@@ -208,7 +219,7 @@ final class Reads {
       site.answer(
           ticket,
           read.request instanceof Request.Lookup lookup
-              ? lookUp(lookup.id().key(), read.complete && !site.inheritedLately(lookup.account()))
+              ? lookUp(lookup.id().key(), read.complete && !site.hasFencedLately())
               : balance(read));
       if (--watchOf(read).reads == 0) {
         watches.remove(read.request.account());

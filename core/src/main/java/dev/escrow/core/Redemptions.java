@@ -9,6 +9,7 @@ import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Refuse;
+import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.Request.Redeem;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -370,7 +371,8 @@ final class Redemptions {
     if (!replayed) {
       holdings.take(request, new Confirm(grant.ticket()));
     } else if (grant.open()) {
-      site.send(steward, new Confirm(grant.ticket()));
+      // Unless another attempt has taken the grant, which has closed it, nobody here will.
+      site.send(steward, new Withdraw(grant.ticket()));
     }
     site.answer(grant.ticket(), new Answer.Yes(request.units(), grant.site(), replayed));
   }
@@ -424,6 +426,13 @@ final class Redemptions {
   private void takeRefusal(Attempt attempt, No reason, long lacking) {
     Redeem request = attempt.request;
     asks.refused(attempt.ticket, request, reason);
+    Charge charge = ids.charge(request.id());
+    if (charge != null) {
+      // An earlier attempt has taken a grant that the steward closed, for a site that it fenced.
+      unpark(attempt.ticket);
+      answer(attempt, Answer.replay(charge, request.units()));
+      return;
+    }
     boolean unfounded =
         switch (reason) {
           // The steward may see a cut that this site does not, and cannot be sure what is here.

@@ -39,7 +39,8 @@ public sealed interface Request {
 
   /**
    * @param name travels with a purchase so that the steward can list its accounts
-   * @param madeAt the site that the caller asked, which is only a hint for {@link Placement}
+   * @param madeAt the site that the caller asked. If another site decides the purchase, this one is
+   *     its witness: see {@link Purchases}
    */
   record Purchase(Key account, String name, RequestId id, long units, int madeAt)
       implements Request {}

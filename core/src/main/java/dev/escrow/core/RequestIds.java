@@ -302,6 +302,54 @@ final class RequestIds {
     return new Key(~id.high(), id.low());
   }
 
+  /** Notes whether any other site has a copy of a purchase that was acknowledged without one. */
+  void setSoleCopy(Key id, boolean sole) {
+    charges.put(soleCopyKey(id), new Charge(sole ? 1 : 2, site.self, site.nowSecond()));
+  }
+
+  boolean isSoleCopy(Key id) {
+    Charge note = charges.get(soleCopyKey(id));
+    return note != null && note.units() == 1;
+  }
+
+  /** An heir keeps its steward's own payments apart, since they count here only after a fence. */
+  void rememberPaidBySteward(Key id, long units, int steward) {
+    charges.put(paidByStewardKey(id), new Charge(units, steward, site.nowSecond()));
+  }
+
+  @Nullable Charge paidByLostSteward(Key id) {
+    Charge payment = liveNote(paidByStewardKey(id));
+    return payment != null && site.topology.roster().isFenced(payment.site()) ? payment : null;
+  }
+
+  /** Notes that an heir has booked a payment for the ID that was made under a lost steward. */
+  void markPaidBeforeFence(Key id) {
+    charges.put(paidBeforeFenceKey(id), new Charge(1, site.self, site.nowSecond()));
+  }
+
+  boolean wasPaidBeforeFence(Key id) {
+    return liveNote(paidBeforeFenceKey(id)) != null;
+  }
+
+  private @Nullable Charge liveNote(Key key) {
+    Charge note = charges.get(key);
+    return note == null || lapsed(note) ? null : note;
+  }
+
+  // The notes beside an ID's record have the keys of payers that cannot exist.
+
+  static Key soleCopyKey(Key id) {
+    return payerKey(id, Topology.MAX_SITES);
+  }
+
+  static Key paidByStewardKey(Key id) {
+    return payerKey(id.shortened(), Topology.MAX_SITES + 1);
+  }
+
+  static Key paidBeforeFenceKey(Key id) {
+    return payerKey(id, Topology.MAX_SITES + 2);
+  }
+
   /** The keys that are usually looked up once an ID's first charge has been found. */
   static List<Key> keysFollowing(Key id, Charge first) {
     return List.of(laterKey(id), payerKey(id, first.site()));

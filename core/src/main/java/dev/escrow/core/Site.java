@@ -65,6 +65,23 @@ final class Site {
     return topology.roster().members() & ~view.cut();
   }
 
+  /**
+   * The nearest other of these sites that is up, or {@link Topology#NOBODY}. The heir wins a tie.
+   */
+  int nearestUp(int sites) {
+    int candidates = sites & upSites() & ~(1 << self);
+    int heir = topology.heirOf(self);
+    int nearest = heir != Topology.NOBODY && (candidates >> heir & 1) != 0 ? heir : Topology.NOBODY;
+    for (int rest = candidates; rest != 0; rest &= rest - 1) {
+      int other = Integer.numberOfTrailingZeros(rest);
+      if (nearest == Topology.NOBODY
+          || topology.rttMillis(self, other) < topology.rttMillis(self, nearest)) {
+        nearest = other;
+      }
+    }
+    return nearest;
+  }
+
   boolean partitioned() {
     return view.cut() != 0;
   }
@@ -82,9 +99,14 @@ final class Site {
     return (self >= topology.founders() || counting) && streams.cursor(other, Lane.URGENT) == 0;
   }
 
-  /** Whether charges to the account may be known only to a steward that is lost. */
+  /** Whether some IDs that must still be remembered may be known only to a site that is lost. */
+  boolean hasFencedLately() {
+    return topology.roster().fenced() != 0 && isRetained(IdKind.REDEMPTION, fencedMillis);
+  }
+
+  /** Whether charges to the account may have been reported only to a steward that is lost. */
   boolean inheritedLately(Key account) {
-    return topology.isInherited(account) && isRetained(IdKind.REDEMPTION, fencedMillis);
+    return topology.isInherited(account) && hasFencedLately();
   }
 
   /**
@@ -92,9 +114,7 @@ final class Site {
    * it.
    */
   boolean mayMissANewSitesRights() {
-    return (listings.hasAnnouncedANewSite() || counting)
-        && topology.roster().fenced() != 0
-        && isRetained(IdKind.REDEMPTION, fencedMillis);
+    return (listings.hasAnnouncedANewSite() || counting) && hasFencedLately();
   }
 
   /** Whether an ID of that moment must still be remembered. */

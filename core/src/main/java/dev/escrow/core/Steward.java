@@ -7,6 +7,7 @@ import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Confirm;
+import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Offer;
@@ -52,7 +53,6 @@ final class Steward {
   private final Placement placement;
   private final Claims claims;
   private final Estates estates;
-  private final Names names;
   private final Settling settling = new Settling();
   private Set<Key> changed = new LinkedHashSet<>();
 
@@ -71,13 +71,11 @@ final class Steward {
   /** Whether the next reviews examine whole lines. This lasts only until the end of an entry. */
   private boolean reviewingAll;
 
-  Steward(
-      Site site, Table books, Placement placement, Claims claims, Estates estates, Names names) {
+  Steward(Site site, Table books, Placement placement, Claims claims, Estates estates) {
     this.site = site;
     this.placement = placement;
     this.claims = claims;
     this.estates = estates;
-    this.names = names;
     this.books = books;
     notes = new Notes(placement.notes(site.topology.size()));
     unansweredPings = new long[Topology.MAX_SITES];
@@ -101,20 +99,20 @@ final class Steward {
     return read(account).row.get(Book.PURCHASED);
   }
 
-  void purchase(Key account, String name, long units, int madeAt) {
+  void purchase(Key account, long units, int madeAt) {
     discount(account, units);
     // A new site may forward a purchase before this one has heard that it joined.
     int buyer = site.topology.roster().has(madeAt) ? madeAt : site.self;
-    enter(account, name, units, buyer).row.add(Book.POOL, units);
+    enter(account, units, buyer).row.add(Book.POOL, units);
   }
 
   void onBought(int from, Bought bought) {
-    if (from != site.self) {
-      estates.onSaleElsewhere(bought, purchased(bought.account()) == 0);
-    }
+    estates.onBought(from, bought);
     discount(bought.account(), bought.units());
-    enter(bought.account(), bought.name(), bought.units(), from).addOut(from, bought.units());
-    site.send(from, new Heard(bought.id()));
+    enter(bought.account(), bought.units(), from).addOut(from, bought.units());
+    if (from != site.self) {
+      site.send(from, new Heard(bought.id()));
+    }
   }
 
   /**
@@ -138,11 +136,8 @@ final class Steward {
     }
   }
 
-  private Book enter(Key account, String name, long units, int buyer) {
+  private Book enter(Key account, long units, int buyer) {
     Book book = open(account);
-    if (book.row.get(Book.PURCHASED) == 0) {
-      names.add(account, name);
-    }
     book.row.add(Book.PURCHASED, units);
     book.row.add(Book.CEILING, units);
     book.row.set(Book.BUYER, buyer);
@@ -182,14 +177,23 @@ final class Steward {
   void onHolding(int from, Holding holding) {
     Book book = open(holding.account());
     book.addOut(from, holding.held());
-    book.inherit(holding.bought(), holding.bought() - holding.spent());
-    estates.onHolding(from, holding);
+    estates.onHolding(book, from, holding);
   }
 
   void onRecounted(int from, Recounted charged) {
     estates.onRecounted(charged);
     claims.onRecounted(open(charged.account()), from, charged);
     reviewLine(charged.account());
+  }
+
+  void onFound(Found payment) {
+    claims.onFound(open(payment.account()), payment);
+    changed.add(payment.account());
+  }
+
+  /** Has the claims reviewed that may have waited for {@link Inquiries}. */
+  void reviewInherited() {
+    claims.lines.keySet().stream().filter(site.topology::isInherited).forEach(changed::add);
   }
 
   void onAsk(int from, Ask ask) {
@@ -382,7 +386,7 @@ final class Steward {
         if (heardFromEverySite()
             && !site.mayMissANewSitesRights()
             && (!mayBeReused || book.ceiling() <= book.pool())) {
-          claims.refuseTheBeaten(claim, book.ceiling());
+          claims.refuseTheBeaten(claim, line, book.ceiling());
           if (claim.closed) {
             continue;
           }

@@ -44,7 +44,7 @@ public final class Streams {
     outboxes = new Outbox[SPOOLS];
     Arrays.setAll(outboxes, index -> new Outbox(self, Lane.ALL.get(index % 2), shelf.spool(index)));
     codecs = new MessageCodec[outboxes.length];
-    Arrays.setAll(codecs, index -> new MessageCodec(nicknames, index / 2));
+    Arrays.setAll(codecs, index -> new MessageCodec(nicknames, index / 2, Lane.ALL.get(index % 2)));
     cursors = new long[outboxes.length];
     checksums = new int[outboxes.length];
   }

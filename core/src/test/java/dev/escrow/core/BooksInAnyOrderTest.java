@@ -148,15 +148,11 @@ class BooksInAnyOrderTest {
       return stewards.stream().filter(this::isLost).mapToLong(lost -> hiddenBy(lost, paid)).sum();
     }
 
-    /** Nobody else knows the IDs of a steward's own payments, nor all those that it had settled. */
+    /** A lost steward alone had heard of a payment by a site that was lost before it. */
     private long hiddenBy(int steward, List<Payment> paid) {
-      Predicate<Payment> before = p -> (p.fenced >> steward & 1) == 0;
-      long own = most(paid, p -> p.site == steward && p.lostSteward != steward);
-      long others = most(paid, before.and(p -> p.site != steward));
-      long unsettled = most(paid, before.and(p -> p.lostSteward == steward && !isLost(p.site)));
-      long retried = most(paid, before.negate());
-      return Math.min(own, others)
-          + Math.max(0, Math.min(Math.max(own, others), retried) - unsettled);
+      Predicate<Payment> hidden =
+          p -> isLost(p.site) && p.site != steward && (p.fenced >> steward & 1) == 0;
+      return Math.min(most(paid, hidden), most(paid, hidden.negate()));
     }
 
     private long total(ToLongFunction<List<Payment>> ofOneId) {

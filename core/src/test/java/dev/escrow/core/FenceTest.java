@@ -281,14 +281,15 @@ class FenceTest {
   }
 
   @Test
-  void anIdThatTheHeirGrantedBeforeItHeardOfAnEarlierChargeIsListedOnce() {
+  void anIdThatTheHeirGrantedBeforeItHeardOfAnEarlierChargeIsReturnedOnce() {
     int east = 3;
     Sites four = new Sites(4, 50, new EvenSplit());
     four.settle(STEWARD, ORDER);
     long kept = four.ledger(STEWARD).held(ACME);
     four.isolate(STEWARD);
     four.send(WEST, redeem("twice", 7));
-    four.send(east, redeem("drain", four.ledger(east).held(ACME)));
+    long drained = four.ledger(east).held(ACME);
+    four.send(east, redeem("drain", drained));
     four.send(HEIR, new Request.Fence(STEWARD, false));
     four.deliver(HEIR, east, Lane.URGENT);
     Pending second = four.send(east, redeem("twice", 7));
@@ -301,8 +302,9 @@ class FenceTest {
     four.runUntilSettled();
 
     assertThat(second.answer).isEqualTo(new Yes(7, east, false));
-    assertThat(four.ledger(HEIR).writtenOff(0).losses())
-        .containsExactly(new Loss("acme", kept + 7, 0));
+    assertThat(four.ledger(HEIR).writtenOff(0).losses()).containsExactly(new Loss("acme", kept, 0));
+    long held = Stream.of(HEIR, WEST, east).mapToLong(site -> four.ledger(site).held(ACME)).sum();
+    assertThat(held).isEqualTo(100 - kept - drained - 7);
   }
 
   @Test
@@ -393,8 +395,8 @@ class FenceTest {
 
   @Test
   void whatOnlyALostSiteKnewIsNeverDenied() {
-    sites.settle(WEST, redeem("job", 5));
-    settlePaymentsOf(WEST);
+    sites.isolate(STEWARD);
+    assertThat(sites.send(STEWARD, redeem("job", 5)).isYes()).isTrue();
     fence(STEWARD, HEIR);
 
     assertThat(sites.settle(HEIR, new Request.Lookup(ACME, own("job")))).isEqualTo(No.UNDECIDED);

@@ -17,9 +17,9 @@ abstract class RosterGame {
   final SplittableRandom random;
   final Sites sites;
   final List<Sent> sent = new ArrayList<>();
+  final boolean oneCensusAtATime;
   int doomed;
 
-  private final boolean oneCensusAtATime;
   private final Whimsy placement;
   private int lost;
 
@@ -74,6 +74,8 @@ abstract class RosterGame {
     for (int site = 0; site < sites.count(); site++) {
       if (isLost(site)) {
         sites.send(survivor(), new Request.Fence(site, true));
+        // A new site that has yet to be admitted cannot pass the order on.
+        sites.send(survivors().min().orElseThrow(), new Request.Fence(site, true));
       }
     }
     quieten();

@@ -2,6 +2,7 @@ package dev.escrow.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,21 +18,52 @@ class RosterInAnyOrderTest {
   /** Where no ID is repeated and the heir has heard of every sale, nothing is in doubt. */
   @Test
   void theWriteOffIsWhatTheLostSitesHeldOrSpent() {
-    RosterGame.playSeeds(SEEDS, random -> new Game(random, true));
+    RosterGame.playSeeds(SEEDS, random -> new Game(random, true, true));
+  }
+
+  /**
+   * The same holds if a second site is lost in mid-census, unless an heir goes with its steward.
+   */
+  @Test
+  void aSecondLossWritesOffNothingThatASurvivorHasSpent() {
+    RosterGame.playSeeds(SEEDS, random -> new Game(random, true, false));
   }
 
   /** With repeated IDs, unheard sales and a second loss in mid-census, figures may be off. */
   @Test
   void nothingIsOverspentAndAllThatIsLeftCanBeRedeemed() {
-    RosterGame.playSeeds(SEEDS, random -> new Game(random, false));
+    RosterGame.playSeeds(SEEDS, random -> new Game(random, false, false));
   }
 
   private static final class Game extends RosterGame {
     private final boolean tidy;
+    private final List<Sent> unansweredPurchases = new ArrayList<>();
 
-    Game(SplittableRandom random, boolean tidy) {
-      super(random, tidy);
+    /** The purchases that their sellers acknowledged while another site was not cut off. */
+    private final Map<Key, Request.Purchase> acknowledgedInReach = new HashMap<>();
+
+    Game(SplittableRandom random, boolean tidy, boolean oneCensusAtATime) {
+      super(random, oneCensusAtATime);
       this.tidy = tidy;
+    }
+
+    @Override
+    void step() {
+      notePurchases();
+      super.step();
+      notePurchases();
+    }
+
+    private void notePurchases() {
+      for (Sent attempt : unansweredPurchases) {
+        Ledger seller = sites.ledger(attempt.site());
+        int uncut = seller.topology().roster().members() & ~seller.view().cut();
+        if (attempt.pending().isYes() && uncut != 1 << attempt.site()) {
+          var purchase = (Request.Purchase) attempt.request();
+          acknowledgedInReach.put(purchase.id().key(), purchase);
+        }
+      }
+      unansweredPurchases.removeIf(attempt -> attempt.pending().answer != null);
     }
 
     @Override
@@ -49,11 +81,16 @@ class RosterInAnyOrderTest {
               ? new Request.Purchase(Sites.key(account), account, id, 5 + number % 20, site)
               : new Request.Redeem(Sites.key(account), id, 1 + number % 5);
       int decider = request.decidedBy(sites.ledger(site).topology(), site);
-      boolean unheard = buying && (decider == doomed || isLost(decider));
-      if (tidy && unheard && isLost(decider)) {
+      // Two losses in a row could take both copies of a purchase, so then all hear of each at once.
+      boolean unheard = buying && (decider == doomed || isLost(decider) || !oneCensusAtATime);
+      boolean anyIsLost = survivors().count() < sites.count();
+      if (tidy && unheard && (oneCensusAtATime ? isLost(decider) : anyIsLost)) {
         return;
       }
       sent.add(new Sent(decider, request, sites.send(decider, request)));
+      if (buying && decider == site) {
+        unansweredPurchases.add(sent.getLast());
+      }
       if (tidy && unheard) {
         quieten();
       }
@@ -79,7 +116,16 @@ class RosterInAnyOrderTest {
         assertThat(balance.purchased()).isLessThanOrEqualTo(bought(account));
       }
       long writtenOff = writtenOff(steward, name);
-      if (tidy) {
+      if (survivors().count() == sites.count() - 1) {
+        assertThat(balance.purchased())
+            .as("purchased, after one loss")
+            .isGreaterThanOrEqualTo(
+                acknowledgedInReach.values().stream()
+                    .filter(purchase -> purchase.account().equals(account))
+                    .mapToLong(Request.Purchase::units)
+                    .sum());
+      }
+      if (tidy && (oneCensusAtATime || sites.ledger(steward).lostBooks() == 0)) {
         assertThat(balance.purchased()).isEqualTo(bought(account));
         assertThat(balance.purchased() - held - writtenOff)
             .isBetween(cost(account, yes -> !isLost(yes.site())), cost(account, _ -> true));

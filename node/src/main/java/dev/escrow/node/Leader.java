@@ -457,6 +457,7 @@ final class Leader {
     drafts.applied(proposal.draft);
     entrySize.applied(
         proposal.attempts.size() + Inbox.idsIn(proposal.draft.frames()), loop.nanos() - startNanos);
+    links.applied(loop.nanos());
     attempts.flush();
     links.hurry(ledger.streams().hurriedSites(), ledger.streams()::spareMillis);
     if (pressing()) {

@@ -14,6 +14,7 @@ import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.node.Packet.Envelope;
 import dev.escrow.node.Packet.Load;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -44,6 +45,7 @@ final class Link {
   private static final int CONNECTION_LOAD_BYTES = 320 << 10;
 
   private static final int MAX_FRAMES_AHEAD = 64;
+  private static final int MAX_FRAMES_BRIEFED = 16;
 
   /** IDs that do not fit in a datagram are gathered for this long, unless someone waits. */
   private static final long GATHER_IDS_NANOS = Millis.toNanos(100);
@@ -117,6 +119,9 @@ final class Link {
   private final LaneSender bulk;
   private final RemoteCalls calls;
 
+  /** Urgent frames for the next leader, since the yes for a forwarded purchase waits for them. */
+  private final ArrayDeque<Frame> unapplied = new ArrayDeque<>();
+
   /** The other site's latest {@link Packet#departed}, if this leader has heard any. */
   OptionalLong departed = OptionalLong.empty();
 
@@ -161,7 +166,7 @@ final class Link {
             .toList();
     urgent = lanes.get(Lane.URGENT.ordinal());
     bulk = lanes.get(Lane.BULK.ordinal());
-    calls = new RemoteCalls(home.attempts, pacer, now);
+    calls = new RemoteCalls(home.attempts, pacer, home.streams, site, now);
     beaconNanos = now - Pacer.HEARTBEAT_NANOS;
     followersBeaconNanos = now;
     connectionNanos = now - KEEP_ALIVE_NANOS;
@@ -182,6 +187,7 @@ final class Link {
   void brief(Encoder out, long nowNanos) {
     leader.brief(out, nowNanos);
     calls.brief(out, nowNanos);
+    out.all(unapplied, frame -> frame.encode(out));
   }
 
   void takeBriefing(Briefing briefing, long nowNanos) {
@@ -189,6 +195,7 @@ final class Link {
     reach = reachability.view().of(site);
     relay = reachability.relayTo(site);
     calls.takeBriefing(briefing, nowNanos).forEach(home.toLedger);
+    briefing.in().all(() -> Frame.decode(briefing.in())).forEach(this::offer);
   }
 
   /** The answers that are ready still leave, since the next leader may not be able to give them. */
@@ -268,6 +275,15 @@ final class Link {
       int informed = inDoubt || isTroubled(nowNanos) ? Beacon.NOBODY : leader.node();
       leader.sendBeaconToFollower(beacon(informed, nowNanos), inDoubt);
     }
+  }
+
+  /** The ledger has applied an entry, which may hold records from the other site. */
+  void applied(long nowNanos) {
+    while (!unapplied.isEmpty()
+        && unapplied.getFirst().end() <= home.streams.cursor(site, Lane.URGENT)) {
+      unapplied.removeFirst();
+    }
+    calls.passOnWitnessed(nowNanos);
   }
 
   /** The ledger has written something that a caller waits for, and that may rest on its IDs. */
@@ -523,6 +539,9 @@ final class Link {
   private void offer(Frame frame) {
     if (frame.from() != site) {
       throw new MalformedException("a frame from one site in a packet from another");
+    }
+    if (frame.lane() == Lane.URGENT && unapplied.size() < MAX_FRAMES_BRIEFED) {
+      unapplied.add(frame);
     }
     ahead.add(frame);
     List<Frame> inOrder = ahead.stream().sorted(Comparator.comparingLong(Frame::first)).toList();

@@ -160,6 +160,10 @@ final class Links {
     }
   }
 
+  void applied(long nowNanos) {
+    links.forEach(link -> link.applied(nowNanos));
+  }
+
   void forward(int site, Attempt attempt) {
     if (site < links.size()) {
       links.get(site).forward(attempt);

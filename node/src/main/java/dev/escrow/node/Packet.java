@@ -49,9 +49,15 @@ record Packet(
 
   /**
    * @param behind how long calls wait for their turn at the sender. It goes only with answers
+   * @param urgentEnd how long the sender's urgent lane is. So does this
    */
-  record Load(List<Frame> frames, List<Forwarded> calls, List<News> answers, Behind behind) {
-    static final Load NONE = new Load(List.of(), List.of(), List.of(), Behind.NONE);
+  record Load(
+      List<Frame> frames,
+      List<Forwarded> calls,
+      List<News> answers,
+      Behind behind,
+      long urgentEnd) {
+    static final Load NONE = new Load(List.of(), List.of(), List.of(), Behind.NONE, 0);
 
     boolean isEmpty() {
       return frames.isEmpty() && calls.isEmpty() && answers.isEmpty();
@@ -68,6 +74,7 @@ record Packet(
           .all(answers, answer -> answer.encode(out));
       if (!answers.isEmpty()) {
         Throttle.encode(behind, out);
+        out.count(urgentEnd);
       }
     }
 
@@ -75,8 +82,9 @@ record Packet(
       List<Frame> frames = in.all(() -> Frame.decode(in));
       List<Forwarded> calls = in.all(() -> Forwarded.decode(in));
       List<News> answers = in.all(() -> News.decode(in));
-      return new Load(
-          frames, calls, answers, answers.isEmpty() ? Behind.NONE : Throttle.decodeBehind(in));
+      return answers.isEmpty()
+          ? new Load(frames, calls, answers, Behind.NONE, 0)
+          : new Load(frames, calls, answers, Throttle.decodeBehind(in), in.count());
     }
   }
 

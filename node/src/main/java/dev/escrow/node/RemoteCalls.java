@@ -6,7 +6,9 @@ import dev.escrow.api.Behind;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Frame;
 import dev.escrow.core.Key;
+import dev.escrow.core.Lane;
 import dev.escrow.core.Request;
+import dev.escrow.core.Streams;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Forwarded.Answered;
@@ -54,6 +56,9 @@ final class RemoteCalls implements Attempt.Origin {
 
   private record Late(Answer answer, long atNanos) {}
 
+  /** A yes that waits until this site's log has so much of the other's urgent lane. */
+  private record Unwitnessed(Answered yes, long urgentEnd) {}
+
   private static final class Received {
     long lastCopyNanos;
     boolean fromEarlierLeader;
@@ -65,6 +70,8 @@ final class RemoteCalls implements Attempt.Origin {
 
   private final Attempts attempts;
   private final Pacer pacer;
+  private final Streams streams;
+  private final int site;
 
   // Those that this site sends.
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
@@ -83,16 +90,21 @@ final class RemoteCalls implements Attempt.Origin {
 
   private long inheritedNanos;
 
+  /** This site is the witness of each purchase that it forwards, so the copy must be here first. */
+  private final ArrayDeque<Unwitnessed> unwitnessed = new ArrayDeque<>();
+
   // Those that it receives.
   private final Map<Long, Received> received = new LinkedHashMap<>();
   private final Questions questions;
   private final ArrayDeque<News> news = new ArrayDeque<>();
 
-  RemoteCalls(Attempts attempts, Pacer pacer, long nowNanos) {
+  RemoteCalls(Attempts attempts, Pacer pacer, Streams streams, int site, long nowNanos) {
     throttle = new Throttle(attempts, nowNanos);
     this.attempts = attempts;
     this.pacer = pacer;
     questions = new Questions(attempts);
+    this.streams = streams;
+    this.site = site;
   }
 
   void send(Attempt attempt, long rttNanos, long nowNanos) {
@@ -148,8 +160,31 @@ final class RemoteCalls implements Attempt.Origin {
     if (!load.answers().isEmpty()) {
       theirs = load.behind();
       throttle.steer(theirs, nowNanos);
-      load.answers().forEach(news -> receive(news, nowNanos));
+      for (News news : load.answers()) {
+        if (news instanceof Answered yes && mayAcknowledgeAPurchase(yes)) {
+          unwitnessed.add(new Unwitnessed(yes, load.urgentEnd()));
+        } else {
+          receive(news, nowNanos);
+        }
+      }
+      passOnWitnessed(nowNanos);
       release(nowNanos);
+    }
+  }
+
+  private boolean mayAcknowledgeAPurchase(Answered news) {
+    Sent call = sent.get(news.number());
+    return news.answer() instanceof Answer.Yes
+        && (call == null
+            ? inherited.containsKey(news.number())
+            : call.attempt.request instanceof Request.Purchase);
+  }
+
+  /** Follows each entry that is applied. */
+  void passOnWitnessed(long nowNanos) {
+    while (!unwitnessed.isEmpty()
+        && unwitnessed.getFirst().urgentEnd <= streams.cursor(site, Lane.URGENT)) {
+      receive(unwitnessed.removeFirst().yes, nowNanos);
     }
   }
 
@@ -202,6 +237,7 @@ final class RemoteCalls implements Attempt.Origin {
     sent.clear();
     inherited.clear();
     unsent.clear();
+    unwitnessed.clear();
     throttle = new Throttle(attempts, nowNanos);
     theirs = Behind.NONE;
     return lost;
@@ -232,6 +268,7 @@ final class RemoteCalls implements Attempt.Origin {
 
   void brief(Encoder out, long nowNanos) {
     out.all(List.copyOf(sent.keySet()), out::count);
+    out.all(unwitnessed, held -> held.yes.encode(out.count(held.urgentEnd)));
     out.count(received.size());
     received.forEach(
         (number, call) -> {
@@ -253,6 +290,11 @@ final class RemoteCalls implements Attempt.Origin {
     Decoder in = briefing.in();
     in.all(in::count).forEach(number -> inherited.put(number, Optional.empty()));
     inheritedNanos = nowNanos;
+    in.repeat(
+        () -> {
+          long urgentEnd = in.count();
+          unwitnessed.add(new Unwitnessed((Answered) News.decode(in), urgentEnd));
+        });
     List<Attempt> open = new ArrayList<>();
     for (long left = in.count(); left > 0; left--) {
       var call = new Received();
@@ -324,7 +366,8 @@ final class RemoteCalls implements Attempt.Origin {
           Math.min(attempt.deadlineNanos - attempt.arrivedNanos, LONGEST_DEADLINE_NANOS);
       calls.add(attempt.copy(attempt.arrivedNanos + lifeNanos, theirClockAheadNanos));
     }
-    return new Load(frames, calls, answers, attempts.behind());
+    long urgentEnd = streams.outbox(site, Lane.URGENT).end();
+    return new Load(frames, calls, answers, attempts.behind(), urgentEnd);
   }
 
   private static <T> List<T> take(ArrayDeque<T> queue, int most) {

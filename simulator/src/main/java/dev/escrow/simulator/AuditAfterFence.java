@@ -74,8 +74,13 @@ final class AuditAfterFence {
     clients.recordPayments();
   }
 
-  /** Remembers a redemption's yes if a surviving site must replay it. */
+  /** Remembers a yes that the surviving sites must replay. */
   void answered(Attempt attempt, Reply reply) {
+    if (reply instanceof Reply.Yes
+        && attempt.call().kind() == Call.Kind.PURCHASE
+        && attempt.site() != lost) {
+      bounds.noteYesFromSurvivor(purchaseOf(attempt.call()));
+    }
     MintedId minted = MintedId.parse(attempt.call().id());
     if (reply instanceof Reply.Yes
         && attempt.call().kind() == Call.Kind.REDEEM
@@ -148,7 +153,7 @@ final class AuditAfterFence {
 
   /** A payment is credited or replayed, unless the fence has lost it and it is blocked. */
   private Question retry(Call payment) {
-    var request = (Request.Purchase) ((Submission.Valid) translator.prepare(payment)).request();
+    Request.Purchase request = purchaseOf(payment);
     return expect(
         dice.oneOf(survivors),
         payment,
@@ -156,6 +161,10 @@ final class AuditAfterFence {
             reply instanceof Reply.Yes
                 || is(reply, Code.ID_REUSED)
                 || (is(reply, Code.EXPIRED) && !bounds.mustBeRemembered(request)));
+  }
+
+  private Request.Purchase purchaseOf(Call payment) {
+    return (Request.Purchase) ((Submission.Valid) translator.prepare(payment)).request();
   }
 
   private Question readBalance(String name) {

@@ -1,8 +1,11 @@
 package dev.escrow.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.escrow.core.Answer;
 import dev.escrow.core.Key;
 import dev.escrow.core.Lane;
+import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
 import dev.escrow.core.Topology;
 import dev.escrow.simulator.Histories.Sent;
@@ -22,15 +25,16 @@ final class LossesBounded implements Histories.Reader {
   private static final class Sale {
     final int site;
     final long units;
-    final boolean afterFence;
 
     /** For a sale of the lost site, the records that tell the steward or the heir of it. */
     @Nullable Sent report;
 
-    Sale(int site, long units, boolean afterFence) {
+    /** Whether a yes was given for it while another site was not cut off. */
+    boolean acknowledgedInReach;
+
+    Sale(int site, long units) {
       this.site = site;
       this.units = units;
-      this.afterFence = afterFence;
     }
   }
 
@@ -50,11 +54,6 @@ final class LossesBounded implements Histories.Reader {
   private final Map<Key, Account> accounts = new HashMap<>();
   private final List<Sale> untoldToHeir = new ArrayList<>();
 
-  /** What each site sent the lost one in a join's census, until that has been sent to the heir. */
-  private final Map<Integer, Sent> tallies = new HashMap<>();
-
-  private @Nullable Sent talliesReport;
-
   LossesBounded(Histories histories, Topology founding, int lost) {
     this.histories = histories;
     this.founding = founding;
@@ -69,21 +68,20 @@ final class LossesBounded implements Histories.Reader {
       if (request instanceof Request.Purchase purchase) noteSale(purchase, chapter);
     }
     for (Chapter.Verdict verdict : chapter.verdicts()) {
-      if (!(verdict.answer() instanceof Answer.Yes yes) || yes.replayed()) continue;
+      if (!(verdict.answer() instanceof Answer.Yes yes)) continue;
+      if (verdict.request() instanceof Request.Purchase purchase) noteYes(purchase, chapter);
+      if (yes.replayed()) continue;
       if (verdict.request() instanceof Request.Purchase purchase) noteCredit(purchase, chapter);
       if (verdict.request() instanceof Request.Redeem redeem) notePayment(redeem, chapter);
     }
-    if (chapter.ledger().isCounting() && !isAfterFence(chapter)) {
-      tallies.put(chapter.site(), histories.sent(chapter.site(), lost, Lane.URGENT));
-    }
-    if (chapter.site() == lost && !chapter.ledger().hasUnsentBequests()) noteHeirTold(chapter);
+    if (chapter.site() == lost && !chapter.ledger().hasUnsentBequests()) noteHeirTold();
   }
 
   /** A purchase counts in the entry that brings it, though its yes may be held back. */
   private void noteSale(Request.Purchase purchase, Chapter chapter) {
     if (chapter.refusesEveryCopyOf(purchase)) return;
     Key account = purchase.account();
-    var sale = new Sale(chapter.site(), purchase.units(), isAfterFence(chapter));
+    var sale = new Sale(chapter.site(), purchase.units());
     boolean isNew = account(account).sales.putIfAbsent(purchase.id().key(), sale) == null;
     if (!isNew || chapter.site() != lost) return;
     if (isStewardLost(account)) {
@@ -91,6 +89,21 @@ final class LossesBounded implements Histories.Reader {
     } else {
       sale.report = histories.sent(lost, founding.stewardOf(account), Lane.URGENT);
     }
+  }
+
+  private void noteYes(Request.Purchase purchase, Chapter chapter) {
+    Sale sale = account(purchase.account()).sales.get(purchase.id().key());
+    Ledger ledger = chapter.ledger();
+    int uncut = ledger.topology().roster().members() & ~ledger.view().cut();
+    if (sale != null && purchase.madeAt() == chapter.site() && uncut != 1 << chapter.site()) {
+      sale.acknowledgedInReach = true;
+    }
+  }
+
+  /** A caller has had a yes from a site that is not the lost one, whichever site decided it. */
+  void noteYesFromSurvivor(Request.Purchase purchase) {
+    requireNonNull(account(purchase.account()).sales.get(purchase.id().key())).acknowledgedInReach =
+        true;
   }
 
   private void noteCredit(Request.Purchase purchase, Chapter chapter) {
@@ -114,14 +127,10 @@ final class LossesBounded implements Histories.Reader {
     earlier.add(new Payment(chapter.site(), redeem.units(), minted, isAfterFence(chapter)));
   }
 
-  private void noteHeirTold(Chapter chapter) {
+  private void noteHeirTold() {
     Sent bequests = histories.sent(lost, founding.heirOf(lost), Lane.URGENT);
     untoldToHeir.forEach(sale -> sale.report = bequests);
     untoldToHeir.clear();
-    if (!chapter.ledger().isCounting()
-        && tallies.values().removeIf(sent -> sent.from() == lost || histories.hasArrived(sent))) {
-      talliesReport = bequests;
-    }
   }
 
   /** Whether the surviving sites must know that the purchase was credited. */
@@ -131,39 +140,31 @@ final class LossesBounded implements Histories.Reader {
   }
 
   private boolean mustBeRemembered(Sale sale) {
-    return sale.site != lost || (sale.report != null && histories.hasArrived(sale.report));
+    return sale.site != lost
+        || sale.acknowledgedInReach
+        || (sale.report != null && histories.hasArrived(sale.report));
   }
 
   /** Checks an account's settled figures, before any credit. The survivors hold {@code held}. */
   void check(String name, Key key, long purchased, long held, long writtenOff) {
     Account account = account(key);
     boolean inherited = isStewardLost(key);
-    boolean talliesLost = inherited && wasLostInACensus();
 
     long sold = sold(account, _ -> true);
-    long remembered =
-        sold(account, s -> (talliesLost && s.site != lost) ? s.afterFence : mustBeRemembered(s));
+    long remembered = sold(account, this::mustBeRemembered);
     requireBetween(name, "the purchases", remembered, purchased, sold);
 
     long cost = cost(account);
-    long unreported = paid(account, p -> p.site == lost || (talliesLost && !p.afterFence));
+    long unreported = paid(account, p -> p.site == lost);
     // The heir may take what was spent of a forgotten purchase for a returned duplicate.
     long mistaken =
         Math.min(sold - purchased, paid(account, p -> inherited && !p.minted && !p.afterFence));
-    long paidTwice = duplicates(account, p -> inherited && (p.site == lost || p.afterFence));
     long charged = purchased - held - writtenOff;
-    requireBetween(name, "the charges", cost - unreported - mistaken, charged, cost + paidTwice);
+    requireBetween(name, "the charges", cost - unreported - mistaken, charged, cost);
 
     long missing = sold - cost - held - histories.held(key, 1L << lost);
     long unreturned = duplicates(account, p -> inherited || p.site == lost);
     requireBetween(name, "the rights at no site", 0, missing, inFlight.atMost(key) + unreturned);
-  }
-
-  /** Whether the lost site took part in a join's census, and its heir has not heard all of that. */
-  private boolean wasLostInACensus() {
-    return talliesReport == null
-        ? tallies.containsKey(lost)
-        : !tallies.isEmpty() || !histories.hasArrived(talliesReport);
   }
 
   private static long sold(Account account, Predicate<Sale> which) {

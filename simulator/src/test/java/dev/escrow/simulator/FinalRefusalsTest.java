@@ -177,7 +177,7 @@ class FinalRefusalsTest {
         List.of(story.leader("iad"), story.follower("iad", 1), story.follower("sin", 1))) {
       String id = story.mintedId("iad");
       story.redeem("iad", id, 10).gets("insufficient", 500);
-      story.buy("iad", story.ownId(), 10).gets("yes", 50);
+      story.buy("iad", story.ownId(), 10).gets("yes", 286); // 236 of them are to sin and back.
       story.ask(node, Call.redeem(ACCOUNT, id, 10)).gets("yes", 500);
     }
   }

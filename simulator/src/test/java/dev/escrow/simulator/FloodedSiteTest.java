@@ -38,7 +38,7 @@ class FloodedSiteTest {
   @Test
   void anotherSiteKeepsItsExcessToo() {
     story = new Story(3, "iad", "fra");
-    story.buy("iad", story.ownId(), 10_000_000).gets("yes", 100);
+    story.buy("iad", story.ownId(), 10_000_000).gets("yes", 200);
     for (int node = 0; node < 3; node++) {
       story.cluster.setSyncDelay(new NodeRef(0, node), 48_000_000);
     }
@@ -63,7 +63,7 @@ class FloodedSiteTest {
   @Test
   void aPartitionDoesNotMakeItThrowAwayItsWork() {
     story = new Story(3, "iad", "fra");
-    story.buy("iad", story.ownId(), 10_000_000).gets("yes", 100);
+    story.buy("iad", story.ownId(), 10_000_000).gets("yes", 200);
     story.isolate("fra");
     story.pass(2000);
     for (int node = 0; node < 3; node++) {

@@ -317,7 +317,7 @@ class FoundBySeedsTest {
             .filter((from, to, channel, _) -> from.site() == to.site() && channel == Channel.SITES);
     story.world.schedule(10_000_000, lostBriefing::heal);
     story.handOver("syd");
-    story.buy("iad", story.ownId(), 1).gets("yes", 50);
+    story.buy("iad", story.ownId(), 1).gets("yes", 250); // Its witness is 201 ms away and back.
     asked.gets("yes", 500);
   }
 
@@ -328,7 +328,7 @@ class FoundBySeedsTest {
     Story.Asked asked = story.ask(follower, Call.redeem(ACCOUNT, story.mintedId("iad"), 1));
     story.pass(130);
     story.handOver("syd");
-    story.buy("iad", story.ownId(), 1).gets("yes", 50);
+    story.buy("iad", story.ownId(), 1).gets("yes", 250); // Its witness is 201 ms away and back.
     asked.gets("insufficient", 500);
     story.pass(2000);
     story.redeem("iad", story.ownId(), 1).gets("yes", 500);

@@ -40,7 +40,7 @@ class HostileTenantTest {
 
   /** Both tenants call one follower, so they share every queue from there to the steward. */
   private void ordinaryCallsAreOnTime(int hostilePerMilli, IntFunction<Call> hostile) {
-    story.buy("iad", story.ownId(), 3_000).gets("yes", 100);
+    story.buy("iad", story.ownId(), 3_000).gets("yes", 200);
     story.pass(2_000);
     NodeRef door = story.follower("sin", 1);
     List<Story.Asked> balances = new ArrayList<>();

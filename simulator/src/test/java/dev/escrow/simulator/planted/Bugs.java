@@ -57,8 +57,8 @@ final class Bugs {
               "no-ceiling",
               "Insufficient is judged by the rights in sight, though a duplicate may return",
               "core/Steward",
-              "refuseTheBeaten(claim, book.ceiling())",
-              "refuseTheBeaten(claim, book.within(-1))",
+              "refuseTheBeaten(claim, line, book.ceiling())",
+              "refuseTheBeaten(claim, line, book.within(-1))",
               "wrong_refusal"),
           new Bug(
               "no-catching-up",
@@ -118,10 +118,10 @@ final class Bugs {
               "credited at site|" + MADE),
           new Bug(
               "sale-untold",
-              "A steward does not tell its heir of a sale",
+              "An heir takes no note of its steward's sale",
               "core/Estates",
-              "sale.units(), sale.units(), 0, id, name",
-              "0, 0, 0, name",
+              "raise(estate, new Totals(sale.seller(), sale.sold(), 0));",
+              "",
               "after the fence, the purchases"),
           new Bug(
               "duplicate-untold",

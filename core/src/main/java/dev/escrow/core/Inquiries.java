@@ -1,0 +1,190 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Message.Answered;
+import dev.escrow.core.Message.Found;
+import dev.escrow.core.Message.Inquired;
+import dev.escrow.core.Message.Inquiry;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Finds the payments that a lost steward had heard of. Its heir has no record of most of them, but
+ * each payer has its own. So for a retention period the heir asks every member about each own ID
+ * that is new to it, and a member that paid for the ID says so.
+ *
+ * <p>The others do not reply. Instead the inquiries of one entry form a <em>round</em>, and each
+ * member says when it has answered all of those.
+ */
+final class Inquiries {
+  /** A reply that has overtaken its sender's bulk lane, and the last round answered before it. */
+  private record Early(Found found, long answeredBefore) {}
+
+  private final Site site;
+  private final RequestIds ids;
+
+  // The last round that each site has been sent, and the last that it has answered.
+  private final long[] asked = new long[Topology.MAX_SITES];
+  private final long[] answered = new long[Topology.MAX_SITES];
+
+  /** By site, oldest first. None is empty. */
+  private final Map<Integer, ArrayDeque<Early>> early = new TreeMap<>();
+
+  private long round;
+
+  // These last only until the end of an entry.
+  private boolean roundIsOpen;
+  private boolean hasNews;
+
+  Inquiries(Site site, RequestIds ids) {
+    this.site = site;
+    this.ids = ids;
+  }
+
+  // As an heir.
+
+  /** Asks about an ID in the bulk lane, since there may be one for every request. */
+  void inquire(Key account, Key id) {
+    openRound();
+    sendToMembers(new Inquiry(account, id));
+  }
+
+  /** Asks in no round, but ahead of a lookup's poll, whose replies then follow the answers. */
+  void inquireForLookup(Key account, Key id) {
+    if (site.inheritedLately(account) && ids.anywhere(id) == null) {
+      site.sendToAll(site.uncutSites(), new Inquiry(account, id));
+    }
+  }
+
+  private void sendToMembers(Message message) {
+    for (int member = 0; member < site.topology.size(); member++) {
+      site.streams.send(member, Lane.BULK, message);
+    }
+  }
+
+  void openRound() {
+    if (!roundIsOpen) {
+      roundIsOpen = true;
+      round++;
+    }
+  }
+
+  /** The round by which every inquiry about the account so far will have been answered. */
+  long lastRoundFor(Key account) {
+    return site.topology.isInherited(account) ? round : 0;
+  }
+
+  boolean isAnswered(long awaited) {
+    if (awaited == 0) {
+      return true;
+    }
+    for (int rest = site.topology.roster().members(); rest != 0; rest &= rest - 1) {
+      int member = Integer.numberOfTrailingZeros(rest);
+      ArrayDeque<Early> waiting = early.get(member);
+      long done = waiting == null ? answered[member] : waiting.getFirst().answeredBefore;
+      if (done < Math.min(awaited, asked[member])) {
+        return false;
+      }
+    }
+    return awaited < round || !roundIsOpen;
+  }
+
+  /** Ends the open round, if there is one. */
+  void flush() {
+    if (roundIsOpen) {
+      roundIsOpen = false;
+      sendToMembers(new Inquired(round));
+      for (int member = 0; member < site.topology.size(); member++) {
+        asked[member] = round;
+      }
+    }
+  }
+
+  void onAnswered(int from, Answered news) {
+    answered[from] = news.round();
+    hasNews = true;
+  }
+
+  /** Whether a round may have been answered since this was last asked. */
+  boolean takeNews() {
+    boolean had = hasNews;
+    hasNews = false;
+    return had;
+  }
+
+  /**
+   * A payment that was made after the fence is reported in one lane or the other. Its reply waits
+   * for both, so a payment that is still unknown by then was made before the fence.
+   */
+  void onFound(int from, Found found, Consumer<Found> booker) {
+    early.computeIfAbsent(from, _ -> new ArrayDeque<>()).add(new Early(found, answered[from]));
+    catchUpWith(from, booker);
+  }
+
+  /** Follows each of the site's frames. */
+  void catchUpWith(int from, Consumer<Found> booker) {
+    ArrayDeque<Early> waiting = early.get(from);
+    if (waiting == null) {
+      return;
+    }
+    long cursor = site.streams.cursor(from, Lane.BULK);
+    while (!waiting.isEmpty() && waiting.getFirst().found.bulkEnd() <= cursor) {
+      booker.accept(waiting.removeFirst().found);
+      hasNews = true;
+    }
+    if (waiting.isEmpty()) {
+      early.remove(from);
+    }
+  }
+
+  /** The replies that wait for these sites' bulk lanes will never be usable. */
+  void giveUpOn(int fenced) {
+    early.keySet().removeIf(from -> (fenced >> from & 1) != 0);
+  }
+
+  // As a member.
+
+  /** The heir answers for the lost steward, which had told it of its own payments. */
+  void onInquiry(int heir, Inquiry inquiry) {
+    Key id = inquiry.id();
+    if (heir == site.self) {
+      Charge charge = ids.paidByLostSteward(id);
+      if (charge != null) {
+        site.send(heir, new Found(inquiry.account(), id, charge.site(), charge.units(), 0));
+      }
+    } else if (ids.paidHere(id) > 0) {
+      long bulkEnd = site.streams.bulkEnd(heir);
+      var found = new Found(inquiry.account(), id, site.self, ids.paidHere(id), bulkEnd);
+      site.streams.send(heir, Lane.URGENT, found);
+    }
+  }
+
+  void save(Encoder out) {
+    out.count(round);
+    for (int member = 0; member < site.topology.size(); member++) {
+      out.count(asked[member]).count(answered[member]);
+      out.all(
+          early.getOrDefault(member, new ArrayDeque<>()),
+          reply -> {
+            reply.found.account().encode(out);
+            reply.found.encode(out);
+            out.count(reply.answeredBefore);
+          });
+    }
+  }
+
+  void load(Decoder in) {
+    round = in.count();
+    for (int member = 0; member < site.topology.size(); member++) {
+      asked[member] = in.count();
+      answered[member] = in.count();
+      var waiting = in.all(() -> new Early(Found.decode(Key.decode(in), in), in.count()));
+      if (!waiting.isEmpty()) {
+        early.put(member, new ArrayDeque<>(waiting));
+      }
+    }
+  }
+}

@@ -1,0 +1,30 @@
+# A lost site took acknowledged purchases with it
+
+**How it showed.** A steward was killed while it was connected, and then fenced. Of 2,446 purchases that it had acknowledged, 30 were missing from `purchased`.
+If only its heir had been cut off, every purchase of that cut was missing. A holder lost its minted sales in the same way while their steward was cut off.
+
+**Cause.** The yes left in the entry that made the sale, and the only copy went to one particular site, later.
+
+**Fix.** A yes waits until a second site has the sale, unless the seller is cut off from all others (`Purchases`).
+- For a holder, the steward's `Heard` shows that, as before. Otherwise the seller asks a *witness*, the nearest site that is up. It asks the next one if that falls silent, or when the caller retries.
+- The witness passes the sale on to the steward and its heir in its own streams, so it keeps no state, and a census's markers flush the sale through.
+  A sale carries its seller's running total for the account, so it may arrive twice and in any order ([the totals](bug-write-off-of-spent-units.md)).
+- A site that forwards a purchase is its witness. It holds the steward's yes until its own log has the sale (`RemoteCalls`). A leader that hands over passes such yeses and their frames on.
+- A site that is alone notes beside the ID that it has the sole copy. A replay of that yes waits for a witness if one is in reach by then.
+- A new site that hears of its steward's fence also waits until the heir knows of it. Before, the heir could call that purchase's units `insufficient`.
+
+**Tests.** `SurvivorsKnowledgeTest` (the stories on purchases), `WitnessTest`, and `RosterInAnyOrderTest`, whose games now require every purchase that was acknowledged in reach.
+`LossesBounded` and `check/loss.py` excuse a forgotten purchase only if its seller was cut off from all others.
+
+**Cost.**
+- A purchase at its own steward takes a round trip to the nearest site, where it took one commit. So does a minted one while its steward is cut off. If that site is over 150 ms away, a partitioned seller first says `unavailable`, and the retry gets the yes.
+- When the only other site fails, purchases wait until the cut is proven, which takes about a second.
+- A forwarded purchase takes one more commit. Each sale that needs a witness costs about 50 bytes to it, 17 back, and 50 for each site that it is passed on to.
+- The formats of messages, packets, briefings and checkpoints have changed.
+
+**What failed.**
+- With the nearest site as the only witness, a forwarded purchase took two round trips: 690 ms between two sites that are 338 ms apart (seed 70).
+- In the urgent lane alone, a burst of 20,000 purchases blocked a 50 kB/s link (`BackgroundTrafficTest`). Beyond 128 unanswered, they now take the bulk lane.
+- A handover at the forwarding site cost a purchase a second trip (`HandOverTest`), until the briefing carried the frames.
+
+**Rerun.** On real processes, `check/spot last_purchases_of_a_lost_steward` holds: `purchased` was 972, of which 968 had been acknowledged.

@@ -1,0 +1,24 @@
+# What only a lost site knew
+
+Three faults remain after a fence. Each has a test in `SurvivorsKnowledgeTest` that is expected to fail. All rest on one fact: the survivors see the same history
+whatever a site does between being cut off from all of them and being destroyed, so they must answer alike in each case.
+
+**A purchase that such a site acknowledged is forgotten.** The contract has the site that a minted ID names decide it "even when cut off", and allows `unavailable` only if the deciding site is out of the caller's reach.
+So the site must say yes while no copy can leave it. Its units are then missing from `purchased` and from the write-off.
+
+**An own ID that only such a site charged is new again.** The contract has it decide the ID from its own rights. To the survivors the retry is the same call as a first attempt under an unused ID,
+which an empty account must refuse within 500 ms, and any other must charge. The first charge is in the write-off, so a full credit makes it good.
+
+**A lost steward's accounts take no new own-ID purchase until an operator reopens them.** One site decides those purchases, and it must say yes while it is cut off. The heir then cannot tell a new ID
+from the retry of one that was credited and spent. A yes may credit it twice, which overspends. A refusal is wrong for a new ID. That leaves `unavailable`, until the operator brings the payment records.
+
+**What was tried against these arguments.**
+
+| Idea | Outcome |
+|---|---|
+| Wait for a second site whenever one is in reach | [Built](bug-purchases-of-a-lost-site.md). It confines the first fault to a site that is alone |
+| Tell the heir of the steward's own IDs, and ask the survivors for theirs | [Built](bug-ids-after-a-stewards-fence.md). It confines the second to IDs whose report had not left |
+| Skip the suspension if the steward was connected until it died | The survivors cannot tell a site that died from one that was cut off and died later |
+| Let a steward that is alone credit no own-ID purchase | It would end the third fault, and the first for own IDs. But the deciding site would then leave its own callers undecided in every cut, which the contract forbids, to guard against a loss that may never come |
+
+**Two losses** can likewise take both copies of something: a purchase and its witness, a holder's IDs and its steward, or a steward's books and its heir. More copies would only move that limit.

@@ -1,0 +1,24 @@
+# A fence wrote off units that had been spent
+
+**How it showed.** A steward spent 900,000 units in 90 requests and was lost a day later. The write-off was 962,637 units instead of 62,637, and `credit --all` would have given them away.
+When a steward was lost during any census, the write-off included all that the other sites had spent, and `purchased` lacked their sales. A second lost site's spending was written off too. Some losses were not listed.
+
+**Causes.** A steward told its heir of its own spending only if one report covered 16 requests. A holder zeroed its tally when it handed it in, so for a while the steward had the only copy.
+And an account's name was kept only at a purchase that found `purchased` at zero.
+
+**Fix.**
+- A tally is now a site's running total of what it has sold and spent, as in a grow-only counter. The site never gives it up, and the steward and the heir keep the highest that they have heard (`Estates`).
+  So no copy is ever the only one, and nothing has to be confirmed.
+- A steward hands in its own total with each report and grant. Every site also sweeps its holdings ten minutes after it has spent anything, and hands in the totals that have changed (`Holdings.sweep`).
+  The steward passes them on, so a holder that is lost with its steward has only its last minutes written off.
+- Every sale carries the account's name, and a flag says whether it has been kept.
+
+**Tests.** `SurvivorsKnowledgeTest` (the stories on sums, on what the lost site had time to tell, and on a second loss). `RosterInAnyOrderTest.aSecondLossWritesOffNothingThatASurvivorHasSpent` loses a second site in mid-census.
+`LossesBounded` no longer excuses a steward that is lost in a census.
+
+**Cost.** A steward keeps a second row for each of its accounts, with two columns for each site, and an heir's rows have grown alike. A site sends one more small message for each account that it has spent from in ten minutes,
+and the steward another to its heir. Neither was measured at full scale. The formats of messages and checkpoints have changed.
+
+**What remains** is [what only the lost sites knew](bug-what-only-a-lost-site-knew.md).
+
+**Rerun.** On real processes, `check/spot steward_lost_in_a_joins_census` holds. It depends on timing, and was run once.
