@@ -25,5 +25,5 @@ and `models/twins.pml`, which has one twin and leaves out terms and lost disks.
 
 **Cost.**
 - The log's messages and files have new formats. A roll call's messages grow by up to 9 bytes a node, and an acknowledgement by one byte.
-- A roll call waits for one sync on a majority. A node that restarts within 100 ms of being heard waits about 200 ms more, which only the simulator is fast enough to do.
+- A roll call waits for one sync on a majority. A node that restarts within 100 ms of being heard waits up to 150 ms more, which only the simulator is fast enough to do.
 - In a site of 20 with just 10 nodes that can vote and 6 or more that are silent, restarted nodes wait until some of those return or are declared lost.

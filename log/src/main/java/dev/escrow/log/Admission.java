@@ -256,7 +256,7 @@ final class Admission {
   }
 
   void tick() {
-    if (++ticks % CALL_EVERY_TICKS == 0) {
+    if (++ticks % CALL_EVERY_TICKS == 0 || rivals.ownRivalIsDoubtful()) {
       endRoundIfEnoughAnswered();
       callRoll();
     }

@@ -15,6 +15,12 @@ final class Rivals {
   private static final int LONGEST_YIELD_TICKS = 200;
 
   /** For less time than this, the rival may only be this machine's own last run. */
+  private static final int DOUBTFUL_TICKS = 2 * ALIVE_TICKS;
+
+  /** Meanwhile a run yields just until it has asked again. */
+  private static final int BRIEF_YIELD_TICKS = 2;
+
+  /** An operator is told of a rival that has been seen for this long. */
   private static final int CERTAIN_TICKS = 40;
 
   private record Heard(long run, long tick) {}
@@ -53,7 +59,7 @@ final class Rivals {
 
   /** A peer has said that this node's own run has a rival. */
   void noteOwnRival() {
-    yieldUntilTick = ticks + Math.max(ALIVE_TICKS, yieldedTicks);
+    yieldUntilTick = ticks + (yieldedTicks < DOUBTFUL_TICKS ? BRIEF_YIELD_TICKS : yieldedTicks);
   }
 
   /** This node has been admitted, so it has no rival. */
@@ -65,6 +71,11 @@ final class Rivals {
   /** Whether this node must keep quiet, and only ask whether its rival is still there. */
   boolean yields() {
     return ticks < yieldUntilTick;
+  }
+
+  /** Whether this node should ask at every tick, so that a mere restart loses little time. */
+  boolean ownRivalIsDoubtful() {
+    return ticks <= yieldUntilTick && yieldedTicks < DOUBTFUL_TICKS;
   }
 
   boolean ownRivalIsCertain() {
