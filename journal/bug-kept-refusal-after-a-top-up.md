@@ -14,3 +14,4 @@ That made 9 attempts late in three of seeds 1 to 130 (62, 66 and 93).
 **What went wrong first.** Any top-up ended the refusal. A trickle of small ones could then keep a large request undecided for the whole partition.
 
 **What is left.** A retry that is sent before the news of the top-up has crossed, which takes up to 170 ms, can still be told `cut_off`. To close that gap, the purchase or the retry would have to wait for a round trip, where promise 5 allows each 200 ms.
+`WaitingInAPartitionTest.aKeptRefusalIsNotRepeatedRightAfterAFarTopUp` shows it, and is expected to fail.

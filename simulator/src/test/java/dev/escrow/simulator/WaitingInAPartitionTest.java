@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long a call waits while some site is cut off, and what its caller is then told. */
 class WaitingInAPartitionTest {
@@ -66,6 +67,21 @@ class WaitingInAPartitionTest {
     }
 
     story.redeem("sin", id, 100).gets("cut_off", 200);
+  }
+
+  /** See journal/bug-kept-refusal-after-a-top-up.md. */
+  @Test
+  @ExpectedToFail(
+      value = "the news of a top-up takes a trip to reach the site that has kept the refusal",
+      withExceptions = AssertionError.class)
+  void aKeptRefusalIsNotRepeatedRightAfterAFarTopUp() {
+    cutOff("jnb");
+    String id = story.ownId();
+    story.redeem("sin", id, 10);
+    story.pass(1200);
+    story.buy("iad", story.mintedId("iad"), 10).answer();
+
+    assertThat(story.redeem("sin", id, 10).answer()).isNotEqualTo("cut_off");
   }
 
   @Test
