@@ -19,7 +19,7 @@ A follower ignored its old leader's refusal, because the next copy could still b
 
 **What went wrong first.** We let the steward turn the stale attempt back and lend its site the units, for a second entry. Others took those units first, and 7 of seeds 1 to 150 had a new late answer.
 
-**Reruns.** `./escrow simulate --seed S` passes for 1151, 1643, 93002617, 93005270, 93008461 and 93011315, which had failed on `late`.
+**Reruns.** `./escrow simulate --seed S` passes for 1151, 93002617, 93005270, 93008461 and 93011315, which had failed on `late`. Seed 1643 has one refusal after 501 ms, which we have not traced.
 With `--machine one-core`, seeds 94000121, 94000953, 94001092 and 94001786 fail as they did before, and we have not traced them.
 
 ## What is left
