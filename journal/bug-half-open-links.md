@@ -10,6 +10,7 @@
 - If both hold, as on a path that drops every long packet, the pieces are as short as heartbeats.
 
 **Tests.** `BlockedConnectionTest`, whose five stories fail without the fix.
+On three real sites of three nodes, we dropped TCP at one site, then UDP packets of over 400 bytes, then all such packets. Each time all 1,440 redemptions got their verdict. That run was not repeated without the fix.
 
 **What it cost.** Packets have one more byte, and a kind is new. A lossy link carries up to 20 KB a second of probes. Calls may be late for 1.5 s when TCP is first blocked, and again after each change of leader.
 Without TCP a lane carries 32 KB in a round trip, which is less than the request IDs of a busy site, so the alarm needs an operator.

@@ -10,7 +10,7 @@
 
 **An option that lost.** Declaring the cut itself later is simpler. But borrowing then starts later too, and 12 of 300 seeds had a late answer that is no proven limit, against 10.
 
-**Tests.** `SlownessIsNoCutTest`, the two stories of stalls in `TimeBoundsTest`, and `AdmittedLinkLimitsTest.aLinkThatOnlyGrowsSlowerIsNoCut`.
+**Tests.** `SlownessIsNoCutTest`, the two stories of stalls in `TimeBoundsTest`, and `AdmittedLinkLimitsTest.aLinkThatOnlyGrowsSlowerIsNoCut`. We ran none of this on real processes.
 
 **What it cost.** Each node has one more thread, which wakes five times a second. A site that is down, but has a node that is ready and whose loop hangs, is called cut after 10 s and not one. A cut's first refusals come up to 150 ms later.
 

@@ -11,6 +11,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * At each site a minority of the nodes, often the leader and the first few, die or lose wide-area
@@ -43,6 +45,24 @@ class LostRoutesGameTest {
       if (millis >= 400)
         assertThat(story.ledger("fra").view().notUp()).as("%d ms on", millis).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9})
+  void leadersThatLoseTheirRoutesWhileUdpIsBlockedAreNoCutEither(int nodes) {
+    var story = new Story(nodes, "iad", "fra");
+    story.blockUdp();
+    story.pass(3_000);
+    List<NodeRef> leaders = List.of(story.leader("iad"), story.leader("fra"));
+    for (NodeRef leader : leaders) {
+      var node = new NodeId(leader.site(), leader.node());
+      story.world.wires().cut((a, b) -> a.site() != b.site() && (a.equals(node) || b.equals(node)));
+    }
+
+    assertThat(askEverywhere(story, leaders, 12_000))
+        .map(Story.Asked::answer)
+        .doesNotContain("cut_off");
+    askEverywhere(story, leaders, 3_000).forEach(call -> call.gets("insufficient", 500));
   }
 
   private static void play(long seed) {
