@@ -7,9 +7,10 @@
 **The fix.**
 - A connection that makes no headway for 1.5 s, while datagrams get there and back, is blocked (`ConnectionWatch`). Datagrams then take everything, with 32 KB of each lane in flight. What is too long for one goes in `Pieces`, relayed packets too.
 - An end that has missed a load asks for a padded probe. If six are lost while other packets arrive, loads go on the connection until a probe passes (`LongDatagrams`). This replaces the lanes' count of lost frames.
+  Meanwhile heartbeats go apart from the loads. At first they did not, so the link kept falling silent and its probes never came to a verdict.
 - If both hold, as on a path that drops every long packet, the pieces are as short as heartbeats.
 
-**Tests.** `BlockedConnectionTest`, whose five stories fail without the fix.
+**Tests.** `BlockedConnectionTest`, five of whose stories were seen to fail without the fix.
 On three real sites of three nodes, we dropped TCP at one site, then UDP packets of over 400 bytes, then all such packets. Each time all 1,440 redemptions got their verdict. That run was not repeated without the fix.
 
 **What it cost.** Packets have one more byte, and a kind is new. A lossy link carries up to 20 KB a second of probes. Calls may be late for 1.5 s when TCP is first blocked, and again after each change of leader.

@@ -465,7 +465,8 @@ final class Link {
       transmit(Channel.SITES, bytes, nowNanos);
     } else if (fits) {
       datagrams = packet.datagrams();
-      beaconNanos = nowNanos;
+      // If long datagrams are being lost, one with a load cannot stand for a heartbeat.
+      beaconNanos = load.isEmpty() || !longDatagrams.areInDoubt() ? nowNanos : beaconNanos;
       transmit(Channel.EXPRESS, bytes, nowNanos);
     } else if (connection.isBlocked()) {
       datagrams = packet.datagrams();

@@ -75,6 +75,10 @@ final class LongDatagrams {
     return true;
   }
 
+  boolean areInDoubt() {
+    return farRequest != NO_REQUEST;
+  }
+
   boolean areLost() {
     return lost;
   }
