@@ -54,7 +54,7 @@ final class Payments {
     boolean dated = !(payment instanceof Found);
     Key id = dated ? ids.useRepeatedBy(payer, payment.id()) : payment.id();
     site.clocks.recording(payer, dated);
-    long lapsedSecond = site.clocks.lapsedForArrival(payer);
+    long lapsedSecond = dated ? site.clocks.lapsedForArrival(payer) : lapsedForReply(payer);
     Charge earlier = ids.anywhere(id, lapsedSecond);
     // A site pays for an ID again only after the retention period.
     if (earlier == null || earlier.site() == payer || isVoid(id, earlier, payment, lapsedSecond)) {
@@ -68,6 +68,18 @@ final class Payments {
     }
     makeVoid(smaller);
     return smaller.units();
+  }
+
+  /**
+   * An inquiry is also made for an ID whose record has lapsed, by a date that may be a step ahead
+   * of this site's clock. The reply's date may be earlier, and must not revive a record from before
+   * the fence, since the lost steward may have returned that duplicate.
+   */
+  private long lapsedForReply(int payer) {
+    Clocks clocks = site.clocks;
+    long lapsingSecond = clocks.horizon(clocks.retentionSeconds() - clocks.stepSeconds());
+    long beforeFence = Math.min(lapsingSecond, site.fencedMillis / 1000 + 1);
+    return Math.max(clocks.lapsedForArrival(payer), beforeFence);
   }
 
   void makeVoid(Voided payment) {

@@ -318,8 +318,10 @@ final class RequestIds {
   }
 
   @Nullable Charge paidByLostSteward(Key id) {
-    Charge payment = liveNote(paidByStewardKey(id));
-    return payment != null && site.topology.roster().isFenced(payment.site()) ? payment : null;
+    Charge payment = charges.get(paidByStewardKey(id));
+    return payment != null && !lapsed(payment) && site.topology.roster().isFenced(payment.site())
+        ? payment
+        : null;
   }
 
   /** Notes that an heir has booked a payment for the ID that was made under a lost steward. */
@@ -327,13 +329,9 @@ final class RequestIds {
     charges.put(paidBeforeFenceKey(id), new Charge(1, site.self, site.nowSecond()));
   }
 
+  /** This does not lapse, since a reply that a cut has delayed still finds the ID's records. */
   boolean wasPaidBeforeFence(Key id) {
-    return liveNote(paidBeforeFenceKey(id)) != null;
-  }
-
-  private @Nullable Charge liveNote(Key key) {
-    Charge note = charges.get(key);
-    return note == null || lapsed(note) ? null : note;
+    return charges.get(paidBeforeFenceKey(id)) != null;
   }
 
   // The notes beside an ID's record have the keys of payers that cannot exist.

@@ -1,0 +1,118 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Invariants.check;
+import static dev.escrow.core.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * An heir's inquiries near the end of an ID's retention period. The first heir is lost before the
+ * steward, so the second has not been told which duplicates the steward returned.
+ */
+class LateInquiriesTest {
+  private static final int STEWARD = 0;
+  private static final int FIRST_HEIR = 1;
+  private static final int HEIR = 2;
+  private static final int WEST = 3;
+  private static final int EAST = 4;
+  private static final int SOUTH = 5;
+  private static final Key ACME = Sites.key("acme");
+  private static final Request JOB = new Request.Redeem(ACME, own("job"), 5);
+  private static final long MINUTE = 60_000;
+  private static final long HOUR = 60 * MINUTE;
+
+  private final Sites sites = new Sites(6, 50, new EvenSplit());
+  private int lost;
+
+  @BeforeEach
+  void buy() {
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 600, STEWARD));
+  }
+
+  private void pass(long millis) {
+    for (int part = 0; part < 10; part++) {
+      sites.runUntilSettled();
+      sites.elapse(millis / 10);
+    }
+    sites.runUntilSettled();
+  }
+
+  private void chargeAt(int site) {
+    check(new Answer.Yes(5, site, false).equals(sites.send(site, JOB).answer), "it pays itself");
+  }
+
+  private void fence(int site) {
+    pass(MINUTE);
+    IntStream.range(0, sites.count()).forEach(payer -> sites.confirm(payer, STEWARD, Lane.BULK));
+    lost |= 1 << site;
+    sites.cutOff(lost);
+    sites.send(HEIR, new Request.Fence(site, true));
+    sites.runUntilSettled();
+  }
+
+  private void loseTheFirstHeirAndTheSteward() {
+    fence(FIRST_HEIR);
+    fence(STEWARD);
+  }
+
+  private long heldBySurvivors() {
+    return IntStream.range(HEIR, sites.count())
+        .mapToLong(site -> sites.ledger(site).held(ACME))
+        .sum();
+  }
+
+  @Test
+  void aRetryIsReturnedOnceThoughACutDelaysASecondPayersReplyForADay() {
+    List.of(WEST, EAST).forEach(this::chargeAt);
+    loseTheFirstHeirAndTheSteward();
+    long before = heldBySurvivors();
+    chargeAt(SOUTH);
+    sites.deliver(SOUTH, HEIR, Lane.BULK);
+    sites.deliver(HEIR, EAST, Lane.BULK);
+    sites.cutOff(lost | 1 << EAST);
+    pass(25 * HOUR);
+    sites.cutOff(lost);
+    pass(MINUTE);
+
+    assertThat(heldBySurvivors()).isEqualTo(before);
+  }
+
+  @Test
+  void aLookupJustAfterTheHeirsOwnChargeHasLapsedReturnsNothing() {
+    chargeAt(HEIR);
+    pass(HOUR);
+    chargeAt(WEST);
+    loseTheFirstHeirAndTheSteward();
+    long before = heldBySurvivors();
+    pass(23 * HOUR - 3 * MINUTE);
+    pass(2 * MINUTE);
+
+    sites.settle(HEIR, new Request.Lookup(ACME, own("job")));
+    pass(MINUTE);
+
+    assertThat(heldBySurvivors()).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first payer has let the ID lapse by the time that the heir asks for it",
+      withExceptions = AssertionError.class)
+  void aRetryIsReturnedThoughACutDelaysItsReportBeyondThePeriod() {
+    chargeAt(WEST);
+    loseTheFirstHeirAndTheSteward();
+    long before = heldBySurvivors();
+    pass(23 * HOUR);
+    sites.cutOff(lost | 1 << SOUTH);
+    chargeAt(SOUTH);
+    pass(2 * HOUR);
+    sites.cutOff(lost);
+    pass(MINUTE);
+
+    assertThat(heldBySurvivors()).isEqualTo(before);
+  }
+}
