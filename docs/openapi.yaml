@@ -279,7 +279,9 @@ paths:
     get:
       operationId: findPurchase
       summary: Find whether a purchase under an own ID is credited, blocked or unknown.
-      description: Takes the role `admin`, for all accounts. The account's steward answers.
+      description: >-
+        Takes the role `admin`, for all accounts. The account's steward answers. During a census,
+        a purchase of a suspended account is neither called unknown nor blocked, and gets 503.
       parameters:
         - $ref: "#/components/parameters/Account"
         - $ref: "#/components/parameters/PurchaseId"

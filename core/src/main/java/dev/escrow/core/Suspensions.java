@@ -60,7 +60,10 @@ final class Suspensions {
     return isSuspended(site.topology.firstStewardOf(purchase.account())) ? No.SUSPENDED : null;
   }
 
-  /** Tells whether the purchase is credited, blocked or unknown, after blocking it if asked to. */
+  /**
+   * Tells whether the purchase is credited, blocked or unknown, after blocking it if asked to. It
+   * is not unknown until the census has ended, since a witness may have yet to pass it on.
+   */
   Answer reconcile(Request.Reconcile order) {
     Charge credit = ids.charge(order.id());
     if (credit != null) {
@@ -69,10 +72,14 @@ final class Suspensions {
     if (ids.isBlocked(order.id())) {
       return No.BLOCKED;
     }
+    boolean suspended = isSuspended(site.topology.firstStewardOf(order.account()));
+    if (suspended && site.counting) {
+      return No.UNDECIDED;
+    }
     if (!order.block()) {
       return No.NOT_CHARGED;
     }
-    if (!isSuspended(site.topology.firstStewardOf(order.account()))) {
+    if (!suspended) {
       return No.NOT_SUSPENDED;
     }
     ids.block(order.id());

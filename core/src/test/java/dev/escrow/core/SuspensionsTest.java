@@ -77,6 +77,23 @@ class SuspensionsTest {
   }
 
   @Test
+  void aPurchaseThatAWitnessHasYetToPassOnIsNotBlocked() {
+    int witness = 3;
+    Sites four = new Sites(4, 50, new EvenSplit());
+    four.cutOff(1 << HEIR | 1 << NEXT_HEIR);
+    assertThat(four.settle(STEWARD, purchase("order", 40))).isInstanceOf(Yes.class);
+    four.cutOff(1 << STEWARD | 1 << witness);
+    four.send(HEIR, new Request.Fence(STEWARD, true));
+    four.runUntilSettled();
+
+    assertThat(four.settle(HEIR, find("order"))).isEqualTo(No.UNDECIDED);
+    assertThat(four.settle(HEIR, block("order"))).isEqualTo(No.UNDECIDED);
+    four.isolate(STEWARD);
+    four.runUntilSettled();
+    assertThat(four.settle(HEIR, block("order"))).isEqualTo(new Yes(40, STEWARD, true));
+  }
+
+  @Test
   void theNextHeirSuspendsTheAccountsAfresh() {
     sites.settle(HEIR, block("unheard"));
     sites.settle(HEIR, REOPEN);
@@ -132,8 +149,11 @@ class SuspensionsTest {
       for (int firstSteward : sites.ledger(heir).suspended()) {
         for (Sent attempt : sent) {
           var order = (Request.Purchase) attempt.request();
-          if ((stopped >> attempt.site() & 1) != 0) {
-            sites.send(heir, new Request.Reconcile(order.account(), order.id(), true));
+          var block = new Request.Reconcile(order.account(), order.id(), true);
+          if ((stopped >> attempt.site() & 1) != 0
+              && sites.send(heir, block).answer == No.UNDECIDED
+              && sites.ledger(heir).topology().stewardOf(order.account()) == heir) {
+            return; // The command gives up, and the operator runs it again later.
           }
         }
         assertThat(sites.send(heir, new Request.Reopen(firstSteward)).isYes()).isTrue();
