@@ -47,7 +47,9 @@ class WaitingInAPartitionTest {
     String id = story.ownId();
     story.redeem("sin", id, 10).gets("unavailable", 200);
     story.pass(1000);
-    story.buy(seller, story.mintedId(seller), 10).gets("yes", 200);
+    // Without iad, the nearest site that can witness gru's sale is over 150 ms away.
+    Call topUp = Call.purchase(ACCOUNT, story.mintedId(seller), 10).awaitingDecision();
+    story.ask(story.leader(seller), topUp).gets("yes", away.equals("iad") ? 400 : 200);
     story.pass(250);
 
     assertThat(story.redeem("sin", id, 10).answer()).isNotEqualTo("cut_off");
@@ -79,7 +81,7 @@ class WaitingInAPartitionTest {
     String id = story.ownId();
     story.redeem("sin", id, 10);
     story.pass(1200);
-    story.buy("iad", story.mintedId("iad"), 10).answer();
+    story.buy("gru", story.mintedId("gru"), 10).answer();
 
     assertThat(story.redeem("sin", id, 10).answer()).isNotEqualTo("cut_off");
   }
