@@ -27,3 +27,8 @@ and `models/twins.pml`, which has one twin and leaves out terms and lost disks.
 - The log's messages and files have new formats. A roll call's messages grow by up to 9 bytes a node, and an acknowledgement by one byte.
 - A roll call waits for one sync on a majority. A node that restarts within 100 ms of being heard waits up to 150 ms more, which only the simulator is fast enough to do.
 - In a site of 20 with just 10 nodes that can vote and 6 or more that are silent, restarted nodes wait until some of those return or are declared lost.
+
+**An independent attempt to break it** made both machines count again, by changing the members. A node that was away during the replacement never learned of it if it then copied a checkpoint,
+or if a roll call had admitted the new machine. Once the site had shrunk to three, that node and the old machine committed a second history.
+Now a `Rejoin` entry with all the leader's runs precedes each change of members, and the offer of a checkpoint carries its source's runs. Each has a case in `TwinsTest` that fails without it.
+`ChangingTwinStorm` mixes twins with edits of the members and with nodes that are wrongly declared lost. The cost is one more entry for each change.

@@ -41,7 +41,8 @@ import org.slf4j.LoggerFactory;
  * vote, acknowledgement and answer tells what its sender knows of those, and a run that any of them
  * shows to be superseded is not counted. A majority that includes the earlier run also includes a
  * node that saved this one. That node either says so, or had already passed on to this run what it
- * promises. A run that learns that it is superseded begins again, and {@linkplain Rivals yields}.
+ * promises. The log and its copies carry the runs to the majorities of later members. A run that
+ * learns that it is superseded begins again, and {@linkplain Rivals yields}.
  *
  * <p>This is safe while fewer than half of the disks are old, empty, damaged or declared lost at
  * one time, where a node that runs on two machines counts as an old disk. It is checked in {@code

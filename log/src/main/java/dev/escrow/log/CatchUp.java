@@ -171,6 +171,7 @@ final class CatchUp {
   }
 
   private void consider(Offer offer) {
+    replica.learn(offer.runs());
     Position position = offer.manifest().position();
     if (position.index() <= replica.committed().index() || replica.holds(position)) {
       take(new Entries(ticket, Stretch.emptyAfter(position), true));

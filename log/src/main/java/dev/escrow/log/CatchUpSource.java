@@ -84,7 +84,8 @@ final class CatchUpSource {
     Checkpoint latest = checkpoints.latest();
     if (latest != null && latest.index() > after && !checkpoints.inDoubt()) {
       checkpoints.lend(peer, latest);
-      peers.send(peer, new Offer(ticket, latest.number() + run.getAsLong(), latest.manifest()));
+      long number = latest.number() + run.getAsLong();
+      peers.send(peer, new Offer(ticket, number, latest.manifest(), replica.runs()));
     } else {
       peers.send(peer, new Nothing(ticket));
     }

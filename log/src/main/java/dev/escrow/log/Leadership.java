@@ -480,9 +480,13 @@ final class Leadership {
 
   /**
    * What the {@link Applier} has put off goes first, while those who committed it are the members.
+   * So do the runs, since a majority of later members may include none that saved them.
    */
   private void proposeChange(Content change) {
     replica.commitThrough(consensus.commitIndex());
+    if (change instanceof Content.Change) {
+      propose(new Content.Rejoin(replica.runs()));
+    }
     propose(change);
     if (change instanceof Content.Goal) {
       goalIndex = replica.lastIndex();

@@ -159,8 +159,8 @@ sealed interface Message {
   /** Committed entries. */
   record Entries(long ticket, Stretch stretch, boolean more) implements Answer {}
 
-  /** The entries asked for are gone, and this checkpoint stands for them. */
-  record Offer(long ticket, long checkpoint, Manifest manifest) implements Answer {}
+  /** The entries asked for are gone, and this checkpoint and these runs stand for them. */
+  record Offer(long ticket, long checkpoint, Manifest manifest, Runs runs) implements Answer {}
 
   record Chunk(long ticket, byte[] bytes) implements Answer {}
 

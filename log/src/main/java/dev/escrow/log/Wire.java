@@ -71,7 +71,10 @@ final class Wire {
         m.stretch().write(out.tag(11).word(m.ticket()));
         out.flag(m.more());
       }
-      case Offer m -> m.manifest().write(out.tag(12).word(m.ticket()).count(m.checkpoint()));
+      case Offer m -> {
+        m.manifest().write(out.tag(12).word(m.ticket()).count(m.checkpoint()));
+        m.runs().write(out);
+      }
       case Chunk m -> out.tag(13).word(m.ticket()).blob(m.bytes());
       case Nothing m -> out.tag(14).word(m.ticket());
       case Relayed m -> {
@@ -165,7 +168,7 @@ final class Wire {
       case 9 -> new WantChunk(in.word(), in.count(), in.below(Integer.MAX_VALUE), in.count());
       case 10 -> new Complaint(in.count());
       case 11 -> new Entries(in.word(), Stretch.read(in), in.flag());
-      case 12 -> new Offer(in.word(), in.count(), Manifest.read(in));
+      case 12 -> new Offer(in.word(), in.count(), Manifest.read(in), Runs.read(in));
       case 13 -> new Chunk(in.word(), in.blob());
       case 14 -> new Nothing(in.word());
       case 15 -> new Relayed(Members.readNode(in), Members.read(in), readAppend(in));

@@ -60,6 +60,13 @@ class RandomFaultsTest {
   }
 
   @Test
+  void everyPromiseHoldsWithTwinsWhileTheMembersChange() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 6))
+        .parallel()
+        .forEach(seed -> run(seed, ChangingTwinStorm::new));
+  }
+
+  @Test
   void aMajorityCommitsBesideLinksThatStayBroken() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 6))
         .parallel()

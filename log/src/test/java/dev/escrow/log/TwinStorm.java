@@ -10,13 +10,18 @@ import java.util.TreeSet;
  * A storm in which a minority of the nodes have twins, on empty disks, their own or clones. No
  * other disk is lost, since a twin may answer for its node with an old one.
  */
-final class TwinStorm extends Storm {
-  private final Set<Integer> twinned = new TreeSet<>();
+class TwinStorm extends Storm {
+  final Set<Integer> twinned = new TreeSet<>();
 
   TwinStorm(long seed) {
     super(seed);
     int size = site.founders.size();
     random.ints((size - 1) / 2, 0, size).forEach(twinned::add);
+  }
+
+  /** No node has a twin yet. */
+  TwinStorm(long seed, int spareMachines, int[] sizes) {
+    super(seed, spareMachines, sizes);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.escrow.log;
 import static dev.escrow.log.Site.TWIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.host.Network.Channel;
 import dev.escrow.log.ReplicatedLog.Obstacle;
 import dev.escrow.world.Wires;
 import java.util.List;
@@ -125,6 +126,74 @@ class TwinsTest {
 
     site.awaitMillis("it takes over", () -> site.ready(node + TWIN));
     assertThat(site.log(node + TWIN).obstacle()).isEmpty();
+  }
+
+  /** It never sees the entry that admitted the replacement. */
+  @Test
+  void aNodeThatCopiesACheckpointLearnsWhichMachineWasReplaced() {
+    Site site = Site.running(1, 5);
+    int old = site.followers().get(0);
+    int absent = site.followers().get(1);
+    Wires.Fault away = isolate(site, Set.of(old, absent));
+    site.machine(old + TWIN).start();
+    site.awaitMillis("it is replaced", () -> site.ready(old + TWIN));
+    shrinkTo(site, Set.of(old, absent, site.leader()));
+    site.awaitEntries(3000);
+    Wires.Fault alone = bringBackOnlyTheAbsent(site, old, away);
+
+    assertTheyCannotDecideAlone(site, old, absent, alone);
+  }
+
+  /** No entry admitted the replacement, so the absent node finds none in the log. */
+  @Test
+  void soDoesOneThatMissedTheRollCall() {
+    Site site = Site.running(1, 4);
+    int old = site.followers().get(0);
+    int absent = site.followers().get(1);
+    List<Integer> rest = List.of(site.leader(), site.followers().get(2), old + TWIN);
+    Wires.Fault away = isolate(site, Set.of(old, absent));
+    site.losePower(rest);
+    site.start(rest);
+    site.awaitMillis("it is replaced", () -> rest.stream().allMatch(site::ready));
+    Wires.Fault alone = bringBackOnlyTheAbsent(site, old, away);
+    shrinkTo(site, Set.of(old, absent, rest.getFirst()));
+
+    assertTheyCannotDecideAlone(site, old, absent, alone);
+  }
+
+  private static void shrinkTo(Site site, Set<Integer> members) {
+    site.want(members);
+    site.runMillis(2000);
+    assertThat(site.log(site.leader()).progress().members()).isEqualTo(members);
+  }
+
+  /** What the leader says of the runs outside its log is lost on the way. */
+  private static Wires.Fault bringBackOnlyTheAbsent(Site site, int old, Wires.Fault away) {
+    away.heal();
+    site.world
+        .wires()
+        .filter(
+            (_, _, channel, bytes) ->
+                channel == Channel.LOG && Wire.decode(bytes) instanceof Message.Known);
+    Wires.Fault alone = isolate(site, Set.of(old));
+    site.runMillis(1000);
+    return alone;
+  }
+
+  /** The replaced machine and the node that was absent are two of the three members. */
+  private static void assertTheyCannotDecideAlone(
+      Site site, int old, int absent, Wires.Fault alone) {
+    isolate(site, Set.of(old, absent));
+    alone.heal();
+    site.runMillis(5000);
+
+    assertThat(site.ready(old)).isFalse();
+    site.awaitEntries(10);
+  }
+
+  /** Unlike a cut, this keeps nothing back to be delivered later. */
+  private static Wires.Fault isolate(Site site, Set<Integer> nodes) {
+    return site.dropping((from, to) -> nodes.contains(from) != nodes.contains(to));
   }
 
   /** Gives each twin half of the other nodes, and then heals that and does it the other way. */
