@@ -30,3 +30,7 @@ Each node dials each retired node of its site once a second. The log's entries, 
 
 **Rerun.** On real processes, `OldImagesAloneIT`, `OldImagesIT` and the spots `old_images`, `old_images_stop_at_the_heal` and `site_restarts_in_a_cut` pass.
 The first and third now follow the alarm before they restore a minority of the members, since the site refuses their original edits.
+
+**An independent attempt to break it** found that taking a retired founder back, at the same size, skipped the wait for members that had missed the growth. Two restored nodes of five and the one that was down could then have completed the founders' roll.
+That edit now waits too (`OldImagesTest.aFounderIsNotTakenBackWhileAnotherHasMissedTheGrowth`, which fails without the wait).
+It could not refute the argument about retired machines, except by trusting clocks: an old image would betray itself by its age, but the contract lets clocks be wrong.

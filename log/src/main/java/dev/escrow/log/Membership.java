@@ -83,13 +83,13 @@ record Membership(Members members, Members goal, Members leaving, List<Roll> rol
   /**
    * Whether the site may have one member more, although some nodes may not have heard of the goal.
    * Those answer an earlier roll call just as restored ones do, so fewer would have to be restored.
+   * A site that does not grow can still complete such a roll, by taking a retired node back.
    */
   boolean mayGrowDespite(Members uninformed) {
-    if (members.size() >= goal.size()) {
-      return true;
-    }
-    int minority = members.size() / 2;
+    boolean grows = members.size() < goal.size();
+    int minority = grows ? members.size() / 2 : goal.largestMinority();
     return rolls.stream()
+        .filter(roll -> grows || !roll.isMetBy(members))
         .filter(roll -> roll.isMetBy(goal) && !roll.nodes().nodes().containsAll(goal.nodes()))
         .allMatch(
             roll -> roll.needed() - roll.nodes().where(uninformed::contains).size() > minority);

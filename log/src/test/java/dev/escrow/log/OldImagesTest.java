@@ -103,6 +103,27 @@ class OldImagesTest {
     site.awaitRecovery();
   }
 
+  /** The site keeps its size, but the node that is down would again complete the founders' roll. */
+  @Test
+  void aFounderIsNotTakenBackWhileAnotherHasMissedTheGrowth() {
+    Site site = Site.running(6, 3);
+    int down = site.followers().getFirst();
+    int retired = site.followers().getLast();
+    site.machine(down).losePower();
+    Set<Integer> five = Site.range(0, 6);
+    five.remove(retired);
+    site.start(Site.range(3, 6));
+    site.want(five);
+    site.awaitMillis("it grows", () -> members(site).equals(five));
+
+    site.want(Site.range(0, 5));
+    site.awaitEntries(1000);
+    assertThat(members(site)).doesNotContain(retired);
+
+    site.machine(down).start();
+    site.awaitRecovery();
+  }
+
   /**
    * They see just what the site would see if it had lost power when the images were taken. {@link
    * History} objects first if they elect another leader for a term that had one.
