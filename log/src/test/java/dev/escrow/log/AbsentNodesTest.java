@@ -230,6 +230,7 @@ class AbsentNodesTest {
     site.awaitEntries(100);
     site.losePower(site.founders);
     cut.heal();
+    site.runMillis(200); // New messages would wait behind what the cut has held back.
     return holders;
   }
 
