@@ -14,3 +14,6 @@
 
 **Cost.** Two small messages for each follower behind a relay every 375 ms, and a new format of the log's messages. Such a fault still stops a site for about 3 s, and longer if the next leader has broken links too.
 Calls to a follower that is cut from its leader fail for the first 2 s or so. A site that cannot commit because too many nodes are dead may change its leader every few seconds.
+
+**An independent attempt to break it** found that a retired leader called on the same unreachable successor for ever, so it never left, and it stopped taking entries for half a second at each try.
+A leader now prefers successors that have not yet failed to take over. `BrokenLinksInASiteTest.aRetiredLeaderLeavesThoughItCannotReachSomeSuccessors` fails without that in sites of 12 and 20.

@@ -33,6 +33,9 @@ final class Followers {
     long backedTick = Long.MIN_VALUE / 2;
     long nextResendTick;
     long nextRejoinTick;
+
+    /** Relays may bring it the entries, and yet the call to take over may not reach it. */
+    int failedHandOvers;
   }
 
   private final int self;
@@ -196,10 +199,13 @@ final class Followers {
     return passed >= replica.members().majority();
   }
 
-  /** The healthy member that is furthest on, from among the preferred if possible, or nobody. */
+  /** A healthy member, or nobody: if possible a preferred one, not yet tried, and furthest on. */
   int successor(Members preferred) {
     return members(this::healthy).stream()
-        .max(Comparator.comparing(preferred::contains).thenComparingLong(this::countedIndex))
+        .max(
+            Comparator.comparing(preferred::contains)
+                .thenComparingInt(node -> -get(node).failedHandOvers)
+                .thenComparingLong(this::countedIndex))
         .orElse(ReplicatedLog.NOBODY);
   }
 }

@@ -269,7 +269,9 @@ final class Leadership {
       peers.sendAll(followers.members(node -> !followers.heardLately(node)), new Message.Probe());
     }
     if (handOverTicksLeft > 0) {
-      handOverTicksLeft--;
+      if (--handOverTicksLeft == 0 && successor != ReplicatedLog.NOBODY) {
+        followers.get(successor).failedHandOvers++;
+      }
       urgeSuccessor();
     } else if (syncer.congested() || slowDiskTicks >= SLOW_DISK_TICKS) {
       tryHandOver("this node's disk is slow or full");
