@@ -33,4 +33,5 @@ The first and third now follow the alarm before they restore a minority of the m
 
 **An independent attempt to break it** found that taking a retired founder back, at the same size, skipped the wait for members that had missed the growth. Two restored nodes of five and the one that was down could then have completed the founders' roll.
 That edit now waits too (`OldImagesTest.aFounderIsNotTakenBackWhileAnotherHasMissedTheGrowth`, which fails without the wait).
-It could not refute the argument about retired machines, except by trusting clocks: an old image would betray itself by its age, but the contract lets clocks be wrong.
+The argument about retired machines holds for designs that do not trust clocks. One that did could let a site restart alone only while its log is younger than some hours, and make large edits wait for longer than that.
+Every longer outage of a cut-off site would then need an operator, and a restored clock would defeat it. That is not built.

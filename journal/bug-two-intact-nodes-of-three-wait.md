@@ -14,3 +14,6 @@ A design could escape only by giving up a promise: by waiting for all three node
 A node that stops cleanly could first tell a peer how far it had come. That is not built, and would not help after a crash.
 
 **Test.** `AdmittedLinkLimitsTest.twoIntactNodesOfThreeServe`, which is expected to fail.
+
+**An independent attempt to break it** found no way round the argument when B loses power. If only B's process dies, A might infer from the orderly end of their connection that it has missed nothing of B's.
+That is not built, and could not be relied on, since a killed process's connections are often reset instead.

@@ -124,14 +124,11 @@ class OldImagesTest {
     site.awaitRecovery();
   }
 
-  /**
-   * They see just what the site would see if it had lost power when the images were taken. {@link
-   * History} objects first if they elect another leader for a term that had one.
-   */
+  /** They see just what the site would see if it had lost power when the images were taken. */
   @Test
   @ExpectedToFail(
       value = "A retired machine that runs on its old disk, and reaches no newer node, counts",
-      withExceptions = {AssertionError.class, NodeFailedException.class})
+      withExceptions = AssertionError.class)
   void norDoesItStartWithTheHelpOfARetiredMachine() {
     Site site = Site.running(7, 3);
     List<MemoryDisk.Snapshot> images = takeImages(site, 3);
@@ -163,7 +160,14 @@ class OldImagesTest {
     restored.forEach(node -> site.disk(node).restore(images.get(node)));
     site.want(oldList);
     site.start(restored);
-    site.runMillis(3000);
+    try {
+      site.runMillis(3000);
+    } catch (NodeFailedException e) {
+      if (String.valueOf(e.getMessage()).endsWith("a term has one leader")) {
+        return true; // They have elected another leader for a term that had one.
+      }
+      throw e;
+    }
     return restored.stream().anyMatch(site::ready);
   }
 }
