@@ -5,8 +5,10 @@ import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.api.v1.CallBatch;
 import dev.escrow.server.security.Role;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
@@ -108,9 +110,10 @@ class GreedyCallersTest {
       for (int call = 0; call < 1_000; call++) {
         caller.open(EXCHANGE, greedy);
       }
-      caller.flush();
+      awaitAllRead(caller, "after-" + connection);
     }
-    await("it gets no more", () -> endOfAStreamWith(greedy).equals("overloaded"));
+    // An earlier probe could hold the token's last place, and then leave it free for every other.
+    assertThat(endOfAStreamWith(greedy)).isEqualTo("overloaded");
   }
 
   @Test
@@ -140,6 +143,19 @@ class GreedyCallersTest {
     server.keyring.revoking(greedy).write(server.keys);
 
     await("both are closed", () -> grpc.isClosed() && isClosed(http));
+  }
+
+  /** Repeats another token's call behind all that was sent, since a busy door may turn it away. */
+  private void awaitAllRead(RawGrpc caller, String account) {
+    int stream = caller.open(EXCHANGE, server.admin);
+    Call call = Call.balance(account);
+    var batch = CallBatch.newBuilder().addCalls(CallBatches.toMessage(0, call, 1)).build();
+    await(
+        "all has been read",
+        () -> {
+          caller.send(stream, batch.toByteArray());
+          return caller.flush() && server.node.calls().contains(call);
+        });
   }
 
   private String endOfAStreamWith(String token) {

@@ -57,6 +57,12 @@ final class RawGrpc implements AutoCloseable {
     }
   }
 
+  /** Sends a whole message, which must fit in a frame. */
+  void send(int stream, byte[] message) {
+    var prefixed = ByteBuffer.allocate(5 + message.length).put((byte) 0).putInt(message.length);
+    frame(DATA, 0, stream, prefixed.put(message).array());
+  }
+
   void reset(int stream) {
     frame(RESET, 0, stream, ByteBuffer.allocate(4).putInt(8).array());
   }
