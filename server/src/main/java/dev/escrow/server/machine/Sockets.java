@@ -11,6 +11,7 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -37,6 +38,9 @@ import java.util.function.Consumer;
 public final class Sockets {
   private static final boolean EPOLL = Epoll.isAvailable();
 
+  /** More than the ports admit, since {@link Arrivals} needs one trip to reach every socket. */
+  private static final int SOCKETS_PER_TRIP = 32_768;
+
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
 
@@ -46,7 +50,9 @@ public final class Sockets {
     return new MultiThreadIoEventLoopGroup(
         count,
         new DefaultThreadFactory(name, /* daemon= */ true),
-        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        EPOLL
+            ? EpollIoHandler.newFactory(SOCKETS_PER_TRIP, DefaultSelectStrategyFactory.INSTANCE)
+            : NioIoHandler.newFactory());
   }
 
   public static SocketChannel connecting() {

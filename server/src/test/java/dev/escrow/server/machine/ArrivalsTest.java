@@ -1,0 +1,82 @@
+package dev.escrow.server.machine;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.Epoll;
+import java.lang.management.ManagementFactory;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.SocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ArrivalsTest {
+  /** Netty's own limit for one trip is 4,096. */
+  private static final int SOCKETS = 4_200;
+
+  @ChannelHandler.Sharable
+  private static final class Counter extends SimpleChannelInboundHandler<Object> {
+    int reads;
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Object message) {
+      reads++;
+    }
+  }
+
+  /** Or after a pause, some calls would be dated too late, and some hang-ups would be missed. */
+  @Test
+  void aSweepReadsEverySocketThoughThousandsAreReady() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    assumeTrue(system.getMaxFileDescriptorCount() > 2 * SOCKETS);
+    EventLoopGroup threads = Sockets.threads("door", 1);
+    var resumed = new CompletableFuture<Boolean>();
+    try (var sender = new DatagramSocket()) {
+      var counter = new Counter();
+      Bootstrap sockets =
+          new Bootstrap()
+              .group(threads)
+              .channelFactory((ChannelFactory<Channel>) Sockets::datagrams)
+              .handler(counter);
+      List<SocketAddress> addresses = new ArrayList<>();
+      for (int i = 0; i < SOCKETS; i++) {
+        addresses.add(
+            sockets.bind(InetAddress.getLoopbackAddress(), 0).sync().channel().localAddress());
+      }
+      EventLoop thread = threads.next();
+      var paused = new CompletableFuture<Boolean>();
+      thread.execute(
+          () -> {
+            paused.complete(true);
+            resumed.join();
+          });
+      paused.join();
+      for (SocketAddress address : addresses) {
+        sender.send(new DatagramPacket(new byte[1], 1, address));
+      }
+      var reads = new CompletableFuture<Integer>();
+      Arrivals.afterSweep(thread, () -> reads.complete(counter.reads));
+      resumed.complete(true);
+
+      assertThat(reads.get(30, SECONDS)).isEqualTo(SOCKETS);
+    } finally {
+      resumed.complete(true);
+      threads.shutdownGracefully(0, 0, SECONDS).sync();
+    }
+  }
+}
