@@ -299,7 +299,7 @@ public final class Lobby {
       public void confirmWaiting(long ticket, Consumer<Boolean> reply) {
         Runnable look =
             () -> {
-              boolean inTime = loop.nanos() - tickets.givenUpNanos((int) ticket) < 0;
+              boolean inTime = !tickets.mayBeGivenUp((int) ticket, loop.nanos());
               loop.execute(() -> reply.accept(inTime && isWaiting()));
             };
         Arrivals.afterSweep(thread, look);

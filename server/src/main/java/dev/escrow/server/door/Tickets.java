@@ -43,9 +43,9 @@ final class Tickets {
     return arrivedNanos[ticket];
   }
 
-  /** From then on, its caller may have stopped waiting without saying so. */
-  long givenUpNanos(int ticket) {
-    return givenUpNanos[ticket];
+  /** Whether its caller may have stopped waiting without saying so, or has had its reply. */
+  boolean mayBeGivenUp(int ticket, long nowNanos) {
+    return ticket >= givenUpNanos.length || nowNanos - givenUpNanos[ticket] >= 0;
   }
 
   /** Returns the caller's tag. */
@@ -57,6 +57,7 @@ final class Tickets {
       free.trim();
       tags = new long[0];
       arrivedNanos = new long[0];
+      givenUpNanos = new long[0];
       kinds = new byte[0];
     }
     return tag;
