@@ -22,6 +22,14 @@ A caller that shuts its side of the connection after sending looks like one that
 
 **What went wrong first.** We took a port's queue for empty when a trip had accepted fewer than 16 connections, but Netty on epoll accepts one a trip. `PausedDoorsTest` found that.
 
+**An independent attempt to break it** ran `PausedDoorsTest` with TLS too, and hung up behind a full pipeline. Both held. It found three bugs, which are fixed.
+- Netty read at most 4,096 sockets on a trip. So after a pause, a hang-up on any other could be missed, and its call dated too late. A trip now reaches more sockets than the ports admit (`ArrivalsTest`).
+- The date of an undated stream stood still while the stream was held back, so that after 3 s its redemptions could all be stale and seem given up. A batch is now dated by the flow-control window that let it in (`KeptBatches`, `PausedDoorsTest`).
+  That window is therefore fixed at 1 MiB, where gRPC used to widen it for a far caller.
+- A session kept the times of its largest burst, which no limit on memory counted (`TicketsTest`).
+
+It did not test the JDK's selectors, which serve where there is no epoll. By our reading they can miss a hang-up behind a full pipeline, and on any system so can a trip that leaves over a megabyte of one connection unread.
+
 ## What cannot be cured
 A proxy, or the network, may hold a plain HTTP request until its caller has timed out, been refused and topped up. The node then gets the same bytes, at the same time, as it would from a caller who retries after that top-up, and the contract requires that retry to work.
 No design can treat the two differently. We tried to refute this with a probe, since a closed socket answers `100 Continue` with a reset. But a proxy that holds the request acknowledges the probe itself. A token that each retry must carry would work, and is a date by another name, which plain callers do not send.

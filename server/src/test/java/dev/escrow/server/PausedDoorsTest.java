@@ -4,35 +4,45 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
+import dev.escrow.api.Window;
 import dev.escrow.api.v1.CallBatch;
 import dev.escrow.api.v1.EscrowGrpc;
 import dev.escrow.api.v1.RedeemRequest;
 import dev.escrow.server.ScriptedNode.Seen;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A call that has waited unread is dated no later than it arrived, and its caller is said to wait
  * only if it does. A refusal that the caller got meanwhile is final because of those two.
  */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class PausedDoorsTest {
   private static final long PAUSE_MILLIS = 200;
 
+  private final boolean tls;
   @AutoClose private final TestServer server;
 
-  PausedDoorsTest(@TempDir Path folder) {
-    server = TestServer.plain(folder);
+  PausedDoorsTest(boolean tls, @TempDir Path folder) {
+    this.tls = tls;
+    server = tls ? TestServer.secured(folder) : TestServer.plain(folder);
   }
 
   @Test
   void callsInALongQueueOfConnectionsAreDatedBeforeThePause() throws Exception {
+    assumeFalse(tls, "no call can be sent before the node has shaken hands");
     List<RawHttp> callers = new ArrayList<>();
     Runnable resume = server.pauseDoors();
     long pausedNanos = System.nanoTime();
@@ -87,12 +97,25 @@ class PausedDoorsTest {
     assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isTrue();
 
     Runnable resume = server.pauseDoors();
+    http.socket.setSoTimeout(1); // TLS would wait for the node's farewell.
     http.close();
     var waiting = server.node.confirmWaiting(call);
     Thread.sleep(PAUSE_MILLIS);
     resume.run();
 
     assertThat(waiting.get(10, SECONDS)).isFalse();
+  }
+
+  @Test
+  void aHangUpBehindAFullPipelineCounts() throws Exception {
+    RawHttp http = server.http();
+    http.send(redemption(http).repeat(300));
+    Seen call = awaitCalls(256).getFirst();
+    assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isTrue();
+    http.send(redemption(http).repeat(100));
+    http.close();
+
+    assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isFalse();
   }
 
   @Test
@@ -129,6 +152,31 @@ class PausedDoorsTest {
     assertThat(timedOut.earliestNanos() - pausedNanos).isNegative();
     assertThat(server.node.confirmWaiting(timedOut).get(10, SECONDS)).isFalse();
     assertThat(server.node.confirmWaiting(patient).get(10, SECONDS)).isTrue();
+  }
+
+  /** If its date stood still, every call would soon be stale, and would seem to be given up. */
+  @Test
+  void anUndatedStreamThatIsAlwaysHeldBackIsDatedByItsWindow() throws Exception {
+    var stream = new TestStream(server.grpc(server.admin));
+    int open = Window.WIDEST;
+    stream.send(Collections.nCopies(open, Call.redeem("held", "job", 1)));
+    awaitCalls(open);
+    // Each batch has over a tenth of a window, and is taken once as many calls are answered.
+    int calls = 400;
+    int batches = 30;
+    for (int i = 0; i < 2 * batches; i++) {
+      stream.send(Collections.nCopies(calls, Call.redeem("held", "j".repeat(255), 1)));
+    }
+    Thread.sleep(PAUSE_MILLIS);
+    long releasedNanos = System.nanoTime();
+    for (int i = 1; i <= batches; i++) {
+      server.node.release(calls);
+      awaitCalls(open + i * calls);
+    }
+
+    List<Seen> seen = awaitCalls(open + batches * calls);
+    assertThat(seen.get(open + calls).earliestNanos() - releasedNanos).isNegative();
+    assertThat(seen.getLast().earliestNanos() - releasedNanos).isPositive();
   }
 
   private static String redemption(RawHttp http) {

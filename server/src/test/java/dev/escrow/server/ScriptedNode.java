@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,11 @@ public final class ScriptedNode implements Backend, Orders {
           held.reversed().forEach(Runnable::run);
           held.clear();
         });
+  }
+
+  /** Answers so many of the latest calls that are held. */
+  void release(int count) {
+    loop.execute(() -> IntStream.range(0, count).forEach(_ -> held.removeLast().run()));
   }
 
   @Override

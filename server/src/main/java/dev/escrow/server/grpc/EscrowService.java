@@ -100,7 +100,12 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
     var out = (ServerCallStreamObserver<ReplyBatch>) replies;
     var stream =
         new Exchange(
-            lobby, currentThread(), Credentials.ACCESS.get(), Credentials.CHARGE.get(), out);
+            lobby,
+            currentThread(),
+            Credentials.ACCESS.get(),
+            Credentials.CHARGE.get(),
+            KeptBatches.OF_STREAM.get(),
+            out);
     streams.add(stream);
     stream.start(() -> streams.remove(stream));
     return stream;

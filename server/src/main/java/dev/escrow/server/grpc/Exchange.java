@@ -40,6 +40,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private final Lobby.Session session;
   private final ReplyBatches.Writer replies;
   private final Distance distance;
+  private final KeptBatches kept;
   private boolean heldBack;
   private long heldBackUntilNanos;
   private long chargedBytes;
@@ -60,11 +61,13 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
       ScheduledExecutorService thread,
       Supplier<Access> access,
       LongConsumer charge,
+      KeptBatches kept,
       ServerCallStreamObserver<ReplyBatch> out) {
     this.lobby = lobby;
     this.thread = thread;
     this.access = access;
     this.charge = charge;
+    this.kept = kept;
     this.out = out;
     this.session = lobby.open(thread, this);
     this.replies = new ReplyBatches.Writer(lobby.view().site(), lobby.view().number());
@@ -162,6 +165,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     if (!reading.equals(requestedAmid)) {
       earliestNanos = reading.orElse(earliestNanos);
     }
+    earliestNanos = kept.earliestOfTaken(earliestNanos, nowNanos);
     if (batch.hasSentNodeNanos() && batch.getSentNodeNanos() - nowNanos < 0) {
       session.noteArrival(batch.getSentNodeNanos(), 0);
     } else {

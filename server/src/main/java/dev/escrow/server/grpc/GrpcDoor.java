@@ -58,6 +58,8 @@ public final class GrpcDoor {
             .addService(ServerInterceptors.intercept(health.getHealthService(), healthLimit))
             .addTransportFilter(healthLimit)
             .addStreamTracerFactory(new HealthLimit.Size())
+            .addStreamTracerFactory(new KeptBatches.ForStreams())
+            .flowControlWindow(KeptBatches.WINDOW_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .handshakeTimeout(10, SECONDS)

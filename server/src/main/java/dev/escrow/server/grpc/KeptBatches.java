@@ -1,0 +1,60 @@
+package dev.escrow.server.grpc;
+
+import dev.escrow.api.v1.EscrowGrpc;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.ServerStreamTracer;
+import java.util.ArrayDeque;
+
+/**
+ * Bounds how long gRPC can have kept the batches of a stream that is held back. It keeps no more
+ * than the stream's flow-control window, so a batch came after those a window ahead of it were
+ * taken. Only a tracer sees how many bytes a batch took on the wire.
+ */
+final class KeptBatches extends ServerStreamTracer {
+  static final int WINDOW_BYTES = 1 << 20;
+  static final Context.Key<KeptBatches> OF_STREAM = Context.key("kept batches");
+
+  private static final int BYTES_BETWEEN_MARKS = WINDOW_BYTES / 64;
+
+  /** No more than so many bytes had been taken by then. */
+  private record Mark(long bytes, long nanos) {}
+
+  private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+  private long takenBytes;
+
+  /** Notes that a batch has been taken, and improves on the earliest that it can have come. */
+  long earliestOfTaken(long earliestNanos, long nowNanos) {
+    long latestNanos = earliestNanos;
+    while (!marks.isEmpty() && takenBytes - marks.getFirst().bytes > WINDOW_BYTES) {
+      long markNanos = marks.removeFirst().nanos;
+      latestNanos = markNanos - latestNanos > 0 ? markNanos : latestNanos;
+    }
+    if (marks.isEmpty() || takenBytes - marks.getLast().bytes >= BYTES_BETWEEN_MARKS) {
+      marks.add(new Mark(takenBytes, nowNanos));
+    }
+    return latestNanos;
+  }
+
+  @Override
+  public void inboundWireSize(long bytes) {
+    takenBytes += bytes;
+  }
+
+  @Override
+  public Context filterContext(Context context) {
+    return context.withValue(OF_STREAM, this);
+  }
+
+  /** Gives one to each batching stream. */
+  static final class ForStreams extends ServerStreamTracer.Factory {
+    private static final ServerStreamTracer NONE = new ServerStreamTracer() {};
+
+    @Override
+    public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
+      return method.equals(EscrowGrpc.getExchangeMethod().getFullMethodName())
+          ? new KeptBatches()
+          : NONE;
+    }
+  }
+}
