@@ -1,5 +1,7 @@
 package dev.escrow.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.escrow.api.Reply;
 import dev.escrow.node.Cluster;
 import dev.escrow.node.Translator;
@@ -52,6 +54,7 @@ public final class Simulation {
   private final LeaderChanges leaderChanges;
   private final Clients clients;
   private final @Nullable AuditAfterFence fenceAudit;
+  private final @Nullable RefusalsAroundFence fenceRefusals;
   private final Driver driver;
   private final Alarm driverAlarm;
   private final Set<String> toldExamples = new HashSet<>();
@@ -101,6 +104,15 @@ public final class Simulation {
                     new AuditAfterFence(
                         scenario, loss.site(), world, cluster, histories, clients, translator))
             .orElse(null);
+    fenceRefusals =
+        scenario
+            .loss()
+            .map(
+                loss ->
+                    new RefusalsAroundFence(
+                        timeline, translator, this::loadNanos, workload.sites(), loss.site()))
+            .orElse(null);
+    if (fenceRefusals != null) histories.addReader(fenceRefusals);
     driver = new Driver(workload, Shard.WHOLE, timeline, clients);
     driverAlarm = new Alarm(world, driver::nextDueNanos, driver::advance);
   }
@@ -121,12 +133,16 @@ public final class Simulation {
       if (fenceAudit != null) return finishAfterFence(fenceAudit);
       runUntil(() -> driver.isDone() && isOperatorDone.getAsBoolean(), "finish");
     } catch (RuntimeException e) {
-      return new Outcome.BrokeDown(e, (world.nanos() - loadStartNanos) / 1e9, timeline.events());
+      return new Outcome.BrokeDown(e, loadNanos() / 1e9, timeline.events());
     }
     var report = new Report(workload, driver.results(), timeline, insights);
     leaderChanges.describe(report.tree(), loadStartNanos);
     if (isCharged()) utilization.describe(report.tree().putObject("utilization"));
     return new Outcome.Finished(report, world.trace());
+  }
+
+  private long loadNanos() {
+    return world.nanos() - loadStartNanos;
   }
 
   private boolean isCharged() {
@@ -140,6 +156,7 @@ public final class Simulation {
     runUntil(isOperatorDone, "finish its operations");
     long auditNanos = world.nanos() + Driver.QUIET_NANOS;
     runUntil(() -> world.nanos() >= auditNanos, "settle");
+    requireNonNull(fenceRefusals).checkFinality();
     runUntil(audit.start()::isDone, "finish its audit");
     return new Outcome.SurvivedFence(timeline.events(), world.trace());
   }
@@ -250,6 +267,7 @@ public final class Simulation {
       if (fenceAudit != null) fenceAudit.answered(attempt, reply);
       driver.answered(attempt, reply, world.nanos());
     }
+    if (fenceRefusals != null) fenceRefusals.ended(attempt, world.nanos() - sentNanos);
     driverAlarm.set();
   }
 
