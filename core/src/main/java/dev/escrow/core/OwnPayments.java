@@ -6,7 +6,8 @@ import dev.escrow.core.bytes.Encoder;
 /**
  * Tells a steward's heir of the steward's own spending, which no holder would know of: each own ID,
  * and in order behind those the totals that include them. What a cut has held up is let through
- * only a little faster than it grows, since nothing waits for it and the heir has its own callers.
+ * slowly, since the heir has its own callers. New IDs pass it, since they are the likeliest to be
+ * retried if this site is lost.
  */
 final class OwnPayments {
   private static final int CATCH_UP_PER_MILLI = 4;
@@ -34,7 +35,8 @@ final class OwnPayments {
     if (heir == Topology.NOBODY) {
       return;
     }
-    if (waiting.start() == waiting.end() && site.view.of(heir) != Reach.CUT) {
+    boolean isNext = news instanceof Message.Paid || waiting.start() == waiting.end();
+    if (isNext && site.view.of(heir) != Reach.CUT) {
       site.streams.send(heir, Lane.BULK, news);
     } else {
       waiting.append(MessageCodec.recordOf(news));
