@@ -177,8 +177,10 @@ class FinalRefusalsTest {
         List.of(story.leader("iad"), story.follower("iad", 1), story.follower("sin", 1))) {
       String id = story.mintedId("iad");
       story.redeem("iad", id, 10).gets("insufficient", 500);
-      story.buy("iad", story.ownId(), 10).gets("yes", 286); // 236 of them are to sin and back.
+      Story.Asked topUp = story.buy("iad", story.ownId(), 10);
+      story.pass(5); // The retry must follow the refusal closely, so it does not await the witness.
       story.ask(node, Call.redeem(ACCOUNT, id, 10)).gets("yes", 500);
+      topUp.gets("yes", 286); // 236 of them are to sin and back.
     }
   }
 
