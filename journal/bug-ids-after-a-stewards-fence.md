@@ -20,6 +20,18 @@ The random games also showed that a site confirmed a grant which it did not take
 - The formats of messages and checkpoints have changed.
 
 **What failed.** After a cut, the backlog of a steward's own IDs kept its heir's one core so busy that the median wait there rose from 17 ms to over 100 (`RecoveryTest`). Halving the message did not help, and pacing left the 99th percentile near 50 ms, where 43 are allowed.
-So a large backlog now waits for the ten seconds in which the books settle, and is then paced. The heir still carries the steady load, which in that test is 50,000 IDs a second.
+So a large backlog waits for the ten seconds in which the books settle, and is then paced. At first new IDs waited behind it too. That passed the test, but only by moving their load out of the second that it measures,
+and a connected steward that was lost meanwhile took them with it. New IDs now pass the backlog.
+
+**What remains.**
+- The heir carries its steward's own IDs, which in `RecoveryTest` are 50,000 a second. With no fault at all its 99th percentile is then 49 ms, and after the heal 58, where the test allows 43.
+  That assertion is unchanged, and is expected to fail (`afterThatHealTheSlowestCallsWaitAsUsualToo`).
+- Only the heir is told of the steward's own IDs. Those of a time when the heir was cut off reach it at 4,000 a second, from ten seconds after the heal. If the steward is lost before then, they are new again,
+  though other sites were in reach (`SurvivorsKnowledgeTest.soIsOneThatItChargedWhileOnlyItsHeirWasCutOff`, expected to fail). A witness for IDs could cure that, and has not been built.
 
 **Rerun.** On real processes, `check/spot retries_after_a_stewards_fence` holds.
+
+**An independent attempt to break it** made rights in two ways, each with two fences in a row and an ID near the end of its period (`LateInquiriesTest`). The note that a payment from before the fence had been booked lapsed,
+while a reply that a cut had delayed still found the ID's records by its date. And a reply's date revived the heir's own lapsed charge from before the fence. The note no longer lapses, and no reply is matched with such a charge.
+It also found the wait of new IDs above (`soIsOneThatItChargedJustAfterABusyCut`), and gave the withdrawn grant a test. Each of these tests fails without its fix.
+A game with two fences and jumps of up to a day (`InquiriesInAnyOrderTest`) found nothing in 1,154 seeds, not even those two faults.

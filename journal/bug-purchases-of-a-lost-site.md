@@ -28,3 +28,7 @@ If only its heir had been cut off, every purchase of that cut was missing. A hol
 - A handover at the forwarding site cost a purchase a second trip (`HandOverTest`), until the briefing carried the frames.
 
 **Rerun.** On real processes, `check/spot last_purchases_of_a_lost_steward` holds: `purchased` was 972, of which 968 had been acknowledged.
+
+**An independent attempt to break it** found that an operator could block an acknowledged purchase whose witness was cut off from the heir. The customer was then to be paid for it, and its units came back in the write-off as well.
+A purchase is now neither called unknown nor blocked until the census has ended (`SuspensionsTest.aPurchaseThatAWitnessHasYetToPassOnIsNotBlocked`), so reopening waits for as long as a member is cut off.
+By reading, a witness's `Heard` never ends the wait for a steward that is in reach, and a copy of a sale makes no rights however often it comes.

@@ -22,3 +22,7 @@ from the retry of one that was credited and spent. A yes may credit it twice, wh
 | Let a steward that is alone credit no own-ID purchase | It would end the third fault, and the first for own IDs. But the deciding site would then leave its own callers undecided in every cut, which the contract forbids, to guard against a loss that may never come |
 
 **Two losses** can likewise take both copies of something: a purchase and its witness, a holder's IDs and its steward, or a steward's books and its heir. More copies would only move that limit.
+`aPurchaseOutlivesItsSellerAndItsWitness` shows the first, and is expected to fail.
+
+**An independent attempt to break it** could not refute the three arguments. They cover only a site that is cut off from all others, and so not the IDs that a steward charged
+[while only its heir was cut off](bug-ids-after-a-stewards-fence.md). The third rests on reading the contract's "one site per account" as a site that must decide in a cut.

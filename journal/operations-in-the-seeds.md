@@ -25,12 +25,13 @@ Without a fence, all of the contract's checks apply. The fault timeline takes a 
 That excuses `cut_off` before a join, and makes ordinary waits look late, so late answers are not counted.
 
 With a fence, the checks that read the logs go on: replicas agree, a majority has synced, no rights are made, and no `insufficient` is said while the surviving sites hold enough.
-No purchase may be credited twice. At the end, surviving sites must replay their yeses, and one site must redeem all that remains and the credit. `LossesBounded` holds each account to three bounds:
+No purchase may be credited twice. `cut_off` needs a cut, among the survivors once the census has ended, and no charge may follow a refusal or a 404 that ruled it out (`RefusalsAroundFence`).
+At the end, surviving sites must replay their yeses, and one site must redeem all that remains and the credit. `LossesBounded` holds each account to three bounds:
 
 | Figure | At least | At most |
 |---|---|---|
-| `purchased` | The survivors' sales, and each sale of the lost site whose record reached the steward or heir | All sales |
-| Charged: `purchased` less what is held and written off | The cost of all IDs, less what the lost site paid and what a hidden duplicate could explain | That cost, plus the two kinds of duplicate that stay paid twice |
+| `purchased` | The survivors' sales, and each sale of the lost site that was acknowledged in reach or whose record reached the steward or heir | All sales |
+| Charged: `purchased` less what is held and written off | The cost of all IDs, less what the lost site paid and what a hidden duplicate could explain | That cost |
 | Rights that are at no site | 0 | The transfers and grants whose records did not arrive, plus duplicates that the lost site was party to |
 
 Three planted bugs show that the checks can fail: when they were written, `no-suspension` and `sale-untold` failed seed 1, and `duplicate-untold` seed 38.
