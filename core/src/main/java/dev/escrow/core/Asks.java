@@ -94,6 +94,11 @@ final class Asks {
     race(account, true);
   }
 
+  /** The steward is gathering them in order to refuse a request, which no ask here can beat. */
+  void onDrain(Key account) {
+    raced.putLast(account, site.nowMillis);
+  }
+
   /**
    * Another site has asked too. An empty account may have thousands of hopeless asks, which binding
    * would strand in a cut. So they are bound only if a confirmation could not reach a loser in

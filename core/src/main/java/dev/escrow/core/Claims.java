@@ -418,7 +418,7 @@ final class Claims {
         lines.entrySet(),
         entry -> {
           entry.getKey().encode(out);
-          out.word(entry.getValue().inDoubt);
+          out.word(entry.getValue().inDoubt).count(entry.getValue().nextDrainMillis);
           Arrays.stream(entry.getValue().recalled).forEach(out::count);
           out.all(entry.getValue().claims(), claim -> claim.id.encode(out));
         });
@@ -442,6 +442,7 @@ final class Claims {
           Line line = new Line();
           lines.put(Key.decode(in), line);
           line.inDoubt = in.word();
+          line.nextDrainMillis = in.count();
           Arrays.setAll(line.recalled, _ -> in.count());
           in.repeat(() -> enqueue(requireNonNull(byId.get(Key.decode(in)))));
         });

@@ -13,6 +13,7 @@ import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Dated;
+import dev.escrow.core.Message.Drain;
 import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Grant;
@@ -403,6 +404,7 @@ public final class Ledger {
       case Lend m -> holdings.onLend(m);
       case Recall m -> holdings.onRecall(from, m);
       case Race m -> race(m.account());
+      case Drain m -> drain(m.account());
       case Help m -> help(from, m);
       case ToppedUp m -> redemptions.onTopUp(m);
       case Release m -> holdings.onRelease(m);
@@ -450,6 +452,11 @@ public final class Ledger {
 
   private void race(Key account) {
     asks.onRace(account);
+    holdings.offerBought(account, purchases.unheardUnits(account));
+  }
+
+  private void drain(Key account) {
+    asks.onDrain(account);
     holdings.offerBought(account, purchases.unheardUnits(account));
   }
 

@@ -34,6 +34,9 @@ final class Line {
    */
   long inDoubt;
 
+  /** The other sites are not sent another {@link Message.Drain} before this. */
+  long nextDrainMillis;
+
   /** The sites that have added a claim since the last review, which comes in the same entry. */
   int newAskers;
 

@@ -227,6 +227,9 @@ sealed interface Message {
    */
   record Race(Key account) implements About {}
 
+  /** The steward needs all of the account's rights, so new ones should come with their news. */
+  record Drain(Key account) implements About {}
+
   /** The oldest pledge of an {@link Offer} is void from here on. */
   record Release(Key account) implements About, Leisurely {}
 

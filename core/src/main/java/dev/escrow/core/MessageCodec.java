@@ -218,6 +218,7 @@ final class MessageCodec {
               .count(m.purchased())
               .count(m.intended());
       case Previewed m -> out.tag(RARE).tag(3).count(m.millis());
+      case Message.Drain m -> begin(RARE, m).tag(7);
     }
   }
 
@@ -441,6 +442,7 @@ final class MessageCodec {
       case 4 -> new Intent(named(account), in.count());
       case 5 -> new Intents(named(account), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Room(in.count(), in.below(Topology.MAX_SITES), in.count(), in.count());
+      case 7 -> new Message.Drain(named(account));
       default -> throw new MalformedException("unknown kind of rare message");
     };
   }

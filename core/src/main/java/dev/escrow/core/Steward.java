@@ -7,6 +7,7 @@ import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Confirm;
+import dev.escrow.core.Message.Drain;
 import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Holding;
@@ -419,7 +420,22 @@ final class Steward {
     gathering = draining ? Units.PLENTY : gathering;
     recall(book, line, gathering - book.pool());
     announce(book.account, newRacers);
+    if (draining) {
+      drainPurchases(book, line);
+    }
     return gathering;
+  }
+
+  /**
+   * Recalls alone would never bring all rights into the pool while purchases follow each other
+   * within a round trip.
+   */
+  private void drainPurchases(Book book, Line line) {
+    boolean boughtLately = site.nowMillis < book.settlesMillis() + Topology.TRAVEL_BUDGET_MILLIS;
+    if (boughtLately && book.ceiling() > book.pool() && site.nowMillis >= line.nextDrainMillis) {
+      line.nextDrainMillis = site.nowMillis + Ledger.TICK_MILLIS;
+      site.sendToAll(site.upSites() & ~(1 << site.self), new Drain(book.account));
+    }
   }
 
   private @Nullable No refusal(Claim claim, long notCut) {
