@@ -11,3 +11,7 @@ so the IDs from before that reading age by as much. The wall clock is still not 
 
 **What remains.** The time off does not count for the IDs of the last 64th of a period before it, nor until the site has heard from another. If there is no other, or all were off, **no design can do better:**
 the site's disks and clocks are those of one that restarts at once with its wall clock far ahead, which must drop no ID. `RetentionTest.ownIdsAgeWhileTheOnlySiteIsOff` is expected to fail.
+
+**An independent attempt to break it** had IDs dropped early, so that a retry was charged twice. If a site's clock lost over a 64th of the period with no change of leader, the others took each of its later readings for one that had been held up,
+and their dates then aged even its newest IDs by all the lost time. A suspension of all its machines did that, and so did a drift of 0.1% through a cut under a short period.
+A reading that seems held up is now not used for dates at all, and a site that a date shows to have lost time says so. `RetentionTest.norDoThose…` and `aSlowClockShortensNoPeriod…` fail without that.

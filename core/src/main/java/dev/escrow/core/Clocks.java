@@ -220,9 +220,12 @@ final class Clocks {
     long ageMillis = site.nowMillis - peer.heardMillis - (clock.millis() - peer.readingMillis);
     boolean heldUp =
         clock.steadySinceMillis() <= peer.readingMillis && ageMillis > 1000 * stepSeconds();
-    peer.readingMillis = clock.millis();
-    peer.heardMillis = site.nowMillis - (heldUp ? ageMillis : 0);
-    peer.wallLeadMillis = clock.wallMillis() - peer.heardMillis;
+    if (!heldUp) {
+      // Otherwise dates go on from the last, which is safe even if the peer has lost time unawares.
+      peer.readingMillis = clock.millis();
+      peer.heardMillis = site.nowMillis;
+    }
+    peer.wallLeadMillis = clock.wallMillis() - site.nowMillis + (heldUp ? ageMillis : 0);
     date(from);
   }
 
@@ -238,12 +241,23 @@ final class Clocks {
       outageSecond = date.surelySecond;
       outageSeconds = lostSeconds;
     }
+    if (lostSeconds > stepSeconds() && dated.readingMillis() >= steadySinceMillis) {
+      // The clock runs slow, or stood still while the whole site was suspended.
+      steadySinceMillis = site.nowMillis + 1;
+      forEachOther(this::date);
+    }
   }
 
-  /** While the peer's clock loses no time, a date that came promptly bounds all later ones. */
+  /**
+   * While the peer's clock loses no time, a date that came promptly bounds all later ones. The
+   * bound never falls behind the date itself, as it would in the end if that clock ran slow.
+   */
   private void boundFromAbove(Peer peer, Dated dated) {
     long passedMillis = dated.millis() - peer.bulkDate.millis();
-    long latestMillis = peer.bulkDateMillis + passedMillis + passedMillis / SLOWEST_CLOCK;
+    long latestMillis =
+        Math.max(
+            peer.bulkDateMillis + passedMillis + passedMillis / SLOWEST_CLOCK,
+            dated.readingMillis() + dated.elapsedMillis());
     boolean steady = dated.steadySinceMillis() == peer.bulkDate.steadySinceMillis();
     peer.bulkDateMillis = steady ? Math.min(latestMillis, site.nowMillis) : site.nowMillis;
     peer.bulkDate = dated;

@@ -167,6 +167,39 @@ class RetentionTest {
     assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, true));
   }
 
+  @Test
+  void norDoThoseThatItChargesAfterItsMachinesWereSuspended() {
+    buy("first", 100);
+    pass(2, HOUR);
+    sites.elapseUnevenly(EAST, 30 * HOUR, 0);
+    pass(5, HOUR);
+    sites.settle(WEST, job(5));
+    sites.settle(EAST, job(5));
+    pass(24, HOUR);
+
+    assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, true));
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(95);
+  }
+
+  /** Clocks drift apart by so much while one is being slewed. */
+  @ParameterizedTest
+  @ValueSource(ints = {999, 990})
+  void aSlowClockShortensNoPeriodAndHidesNoDuplicate(int millisInASecond) {
+    buy("first", 100);
+    setRetentionEverywhere(60);
+    for (int second = 0; second < 10_000; second++) {
+      sites.cutOff(second > 10 && second < 2_000 ? 1 << EAST : 0);
+      sites.elapseUnevenly(EAST, 1_000, millisInASecond);
+      sites.runUntilQuiet();
+    }
+    sites.settle(WEST, job(5));
+    sites.settle(EAST, job(5));
+    pass(60, 1_000);
+
+    assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, true));
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(95);
+  }
+
   /** Its disks and its clocks are those of a site that restarts with its wall clock far ahead. */
   @Test
   @ExpectedToFail(

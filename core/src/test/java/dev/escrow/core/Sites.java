@@ -189,6 +189,14 @@ final class Sites {
     elect(off, topology);
   }
 
+  /** Time passes, of which one site's monotonic clock shows less, and its leader cannot tell. */
+  void elapseUnevenly(int slow, long millis, long shownMillis) {
+    wallMillis += millis;
+    for (int site = 0; site < count(); site++) {
+      apply(site, site == slow ? shownMillis : millis, List.of(), List.of(), List.of());
+    }
+  }
+
   /** Gives the site a new leader whose cluster file has that retention period. */
   void setRetention(int site, long seconds) {
     elect(site, new Topology(topology.sites(), topology.stewards(), topology.rttMillis(), seconds));
