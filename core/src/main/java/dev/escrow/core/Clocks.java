@@ -1,5 +1,7 @@
 package dev.escrow.core;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Dated;
 import dev.escrow.core.Message.Preview;
@@ -7,7 +9,9 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the members tell each other of time, by which request IDs end.
@@ -71,6 +75,9 @@ final class Clocks {
     /** The date of what comes next in each of its lanes. */
     final Date[] dates = {Date.NONE, Date.NONE};
 
+    /** A date for the urgent lane to it, which waits until the asks from before it have ended. */
+    @Nullable Dated withheld;
+
     /** The records before this second are known to match nothing more in its bulk lane. */
     long previewedSecond;
 
@@ -84,7 +91,7 @@ final class Clocks {
   }
 
   private final Site site;
-  private final IntPredicate hasOverdueAsk;
+  private final IntToLongFunction overdueAskMillis;
   private final Peer[] peers = new Peer[Topology.MAX_SITES];
   private long retentionSeconds;
   private long toldRetentionSeconds;
@@ -105,12 +112,12 @@ final class Clocks {
   private Lane arrivingLane = Lane.URGENT;
 
   /**
-   * @param hasOverdueAsk whether an attempt has awaited that steward for over a step. The payment
-   *     from its grant must bear the attempt's date
+   * @param overdueAskMillis when the oldest attempt began that has awaited that steward for over a
+   *     step, or the largest long. The payment from its grant must bear the attempt's date
    */
-  Clocks(Site site, IntPredicate hasOverdueAsk) {
+  Clocks(Site site, IntToLongFunction overdueAskMillis) {
     this.site = site;
-    this.hasOverdueAsk = hasOverdueAsk;
+    this.overdueAskMillis = overdueAskMillis;
     Arrays.setAll(peers, _ -> new Peer());
     retentionSeconds = site.topology.retentionSeconds();
   }
@@ -197,8 +204,15 @@ final class Clocks {
     long elapsedMillis = peer.heardMillis < 0 ? 0 : site.nowMillis - peer.heardMillis;
     var date = new Dated(peer.readingMillis, elapsedMillis, site.nowMillis, steadySinceMillis);
     site.streams.send(to, Lane.BULK, date);
-    if (!hasOverdueAsk.test(to)) {
+    long askMillis = overdueAskMillis.applyAsLong(to);
+    if (askMillis == Long.MAX_VALUE) {
       site.streams.send(to, Lane.URGENT, date);
+      peer.withheld = null;
+    } else if (peer.withheld == null) {
+      peer.withheld = date;
+    } else if (peer.withheld.millis() <= askMillis) {
+      site.streams.send(to, Lane.URGENT, peer.withheld);
+      peer.withheld = date;
     }
   }
 
@@ -341,6 +355,9 @@ final class Clocks {
       peer.bulkDate.encode(out.count(peer.bulkDateMillis).signed(peer.lateUntilSecond));
       Arrays.stream(peer.dates).forEach(date -> date.encode(out));
     }
+    out.all(
+        IntStream.range(0, peers.length).filter(to -> peers[to].withheld != null).boxed().toList(),
+        to -> requireNonNull(peers[to].withheld).encode(out.count(to)));
   }
 
   void load(Decoder in) {
@@ -362,5 +379,6 @@ final class Clocks {
       peer.bulkDate = Dated.decode(in);
       Arrays.setAll(peer.dates, _ -> Date.decode(in));
     }
+    in.repeat(() -> peers[in.below(Topology.MAX_SITES)].withheld = Dated.decode(in));
   }
 }

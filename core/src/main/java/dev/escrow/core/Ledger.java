@@ -100,7 +100,7 @@ public final class Ledger {
     Table books = new Table();
     Nicknames nicknames = new Nicknames(this::topology, self, this::holdings, books);
     Streams streams = new Streams(topology.roster(), self, shelf, nicknames);
-    site = new Site(topology, self, streams, observer, digest, this::hasOverdueAsk);
+    site = new Site(topology, self, streams, observer, digest, this::overdueAskMillis);
     redemptionIds = new RequestIds(site, IdKind.REDEMPTION, shelf);
     purchaseIds = new RequestIds(site, IdKind.PURCHASE, shelf);
     Bequests bequests = new Bequests(site, shelf.spool(Streams.SPOOLS + 1));
@@ -127,8 +127,8 @@ public final class Ledger {
     return holdings;
   }
 
-  private boolean hasOverdueAsk(int steward) {
-    return redemptions.hasOverdueAsk(steward);
+  private long overdueAskMillis(int steward) {
+    return redemptions.overdueAskMillis(steward);
   }
 
   /**

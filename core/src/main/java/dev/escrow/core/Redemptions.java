@@ -305,10 +305,13 @@ final class Redemptions {
     return site.nowMillis - attempt.sinceMillis > 1000 * site.clocks.stepSeconds();
   }
 
-  boolean hasOverdueAsk(int steward) {
+  long overdueAskMillis(int steward) {
     return parked.values().stream()
         .takeWhile(this::isOverdue)
-        .anyMatch(attempt -> site.topology.stewardOf(attempt.request.account()) == steward);
+        .filter(attempt -> site.topology.stewardOf(attempt.request.account()) == steward)
+        .mapToLong(Attempt::sinceMillis)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   boolean isParked(long ticket, Request request) {

@@ -1,6 +1,6 @@
 package dev.escrow.core;
 
-import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 
 /** What the parts of one ledger share: where they are, what time it is, and who can be reached. */
 final class Site {
@@ -39,7 +39,7 @@ final class Site {
       Streams streams,
       Observer observer,
       RunningDigest digest,
-      IntPredicate hasOverdueAsk) {
+      IntToLongFunction overdueAskMillis) {
     this.digest = digest;
     this.topology = topology;
     this.self = self;
@@ -48,7 +48,7 @@ final class Site {
     congestion = new Congestion(this);
     backpressure = new Backpressure(this);
     listings = new Listings(this);
-    clocks = new Clocks(this, hasOverdueAsk);
+    clocks = new Clocks(this, overdueAskMillis);
   }
 
   long nowSecond() {
