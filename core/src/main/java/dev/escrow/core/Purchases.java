@@ -112,6 +112,11 @@ final class Purchases {
       site.answer(ticket, settled == null ? Answer.No.OVERLOADED : Answer.No.UNDECIDED);
       return;
     }
+    if (settled == null && !stewardKeepsUp(request.account())) {
+      boolean silent = site.stewardReach(request.account()) == Reach.SILENT;
+      site.answer(ticket, silent ? Answer.No.UNDECIDED : Answer.No.OVERLOADED);
+      return;
+    }
     if (needsWitness) {
       unheard.put(id, new Unheard(saleOf(request, holdings.addSold(request.account(), 0)), true));
     }
@@ -126,6 +131,11 @@ final class Purchases {
       hold(waiting, ticket, answer);
       advance(waiting, /* askAnother= */ true);
     }
+  }
+
+  /** {@link Backpressure} limits no lane to a site that is cut off, or to this one. */
+  private boolean stewardKeepsUp(Key account) {
+    return site.backpressure.admits(1 << site.topology.stewardOf(account), quota.isModest(account));
   }
 
   private boolean isForwarded(Purchase request) {

@@ -37,6 +37,18 @@ class BackpressureTest {
   }
 
   @Test
+  void soAreMintedPurchasesButNotTheirRetriesNorThoseOfACut() {
+    List<Request> orders = Stream.generate(this::purchase).limit(5_000).toList();
+    sites.sendAll(EAST, orders);
+    waitInTheQueueAt(STEWARD);
+    assertThat(sites.send(EAST, purchase()).answer).isEqualTo(No.OVERLOADED);
+    assertThat(sites.send(EAST, orders.getFirst()).answer).isNull();
+
+    sites.isolate(EAST);
+    assertThat(sites.send(EAST, purchase()).isYes()).isTrue();
+  }
+
+  @Test
   void theLaneThenHoldsWhatTheStewardHasLatelyTaken() {
     redeem(HOT, 5_000);
     waitInTheQueueAt(STEWARD);
@@ -114,6 +126,10 @@ class BackpressureTest {
     var receipt =
         new Receipt(receiver, Lane.URGENT, received, theirs.checksum(EAST, Lane.URGENT), 0, queued);
     sites.apply(EAST, 0, List.of(receipt), List.of(), List.of());
+  }
+
+  private Request purchase() {
+    return new Request.Purchase(HOT, "hot", sites.minted("order-" + ids++, EAST), 1, EAST);
   }
 
   private List<Pending> redeem(Key account, int calls) {
