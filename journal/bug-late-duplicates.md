@@ -26,7 +26,7 @@ On real processes, `check/spot duplicate_across_a_long_cut` now holds.
 
 **What it cost.**
 - **Disk and availability.** While any site is cut off or down, a steward's redemption IDs grow without expiring, from the third hour on by default. If its disks fill, it turns new IDs away until the heal, a fence or more space.
-  Any design must keep the own IDs of that time somewhere. Ours keeps the minted ones too, since they share their files. A steward at the last level of shortage takes no messages at all, so it now needs space to be added.
+  Any design must keep the own IDs of that time somewhere. Ours keeps the minted ones too, since they share their files.
 - A date for each site whenever a leader changes, and five small messages for each pair of sites and direction in each step, which is 22 minutes by default. The rules' version is 6.
 - A shorter `retention_s` takes effect only once every site has it.
 

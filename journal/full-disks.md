@@ -34,5 +34,4 @@ It also refused calls only as they arrived, so one that was already queued when 
 ## What remains
 
 - A merge's inputs are freed only by the next checkpoint, and [its output counts as used from the start](bug-merge-room.md). So on a tight disk a merge can turn callers away while it runs.
-- A steward that leaves IDs with their senders for a whole retention period can miss a duplicate, just as in a cut of that length.
 - Clients retry a 429 until their deadline, and at the first two levels each retry passes through the log.

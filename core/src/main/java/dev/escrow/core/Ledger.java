@@ -536,9 +536,10 @@ public final class Ledger {
     return site.counting;
   }
 
-  /** Whether this steward could forget IDs if it heard from the sites that may yet repeat them. */
-  public boolean keepsIdsForOthers() {
-    return redemptionIds.keptFor() != 0;
+  /** Whether this steward keeps IDs only for sites that are in reach, and may yet repeat them. */
+  public boolean keepsIdsForSitesInReach() {
+    int sites = redemptionIds.keptFor();
+    return sites != 0 && (sites & site.view.cut()) == 0;
   }
 
   /** What the next entry should carry for a census to go on, if anything. */

@@ -174,8 +174,8 @@ final class Drafts {
     space = majoritySpace;
     boolean counting = ledger.isCounting();
     boolean freesSpace =
-        space == DiskSpace.CRITICAL
-            && (counting || ledger.keepsIdsForOthers() || inbox.holdsAMarker());
+        ledger.keepsIdsForSitesInReach()
+            || (space == DiskSpace.CRITICAL && (counting || inbox.holdsAMarker()));
     inbox.setPaused(
         Lane.BULK, !space.isBetterThan(counting ? DiskSpace.EXHAUSTED : DiskSpace.VERY_LOW));
     inbox.setPaused(Lane.URGENT, !space.isBetterThan(DiskSpace.CRITICAL) && !freesSpace);
