@@ -13,3 +13,6 @@ The answers go by way of the steward, behind their senders' own sales, so they b
 
 **What remains. No design can keep the limit in a partition.** A cut-off site must decide a purchase that names it, and it sees the same whether or not a site across the cut has just sold the most.
 `MostUnitsTest.purchasesOnBothSidesOfACut…` is expected to fail. While any site is cut off, ours goes by its own sales alone. The ledger's sums still do not overflow.
+
+**An independent attempt to break it** found that a site which was added later sold its share to a full account, since nobody had told it that the account was large. The census now does (`MostUnitsTest.norDoesItAtASiteThatWasAddedLater`).
+Until the census has come to the account the new site still can, and `norDoesItAtASiteThatIsStillJoining` is expected to fail. A cure would have it ask before every sale until then.

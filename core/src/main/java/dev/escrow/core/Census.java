@@ -135,7 +135,7 @@ final class Census {
     this.ids = ids;
     counting =
         List.of(
-            over(holdings.table, holdings::handIn),
+            over(holdings.table, this::count),
             over(estates.table, this::inheritIfDue),
             overNames(this::nameToSteward));
     closing = List.of(over(steward.books, losses::close), overNames(this::nameToHeir));
@@ -396,6 +396,14 @@ final class Census {
     long units = ids.paidHere(payment.id());
     if (units > 0) {
       tell.accept(new Recounted(payment.account(), payment.id(), units));
+    }
+  }
+
+  private void count(Key account) {
+    holdings.handIn(account);
+    if (holdings.isLarge(account) && site.topology.stewardOf(account) == site.self) {
+      // A new site has not heard that. No purchase has this ticket, so the answers are ignored.
+      forEachOther(other -> site.send(other, new Message.Intent(account, 0)));
     }
   }
 

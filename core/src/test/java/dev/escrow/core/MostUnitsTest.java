@@ -36,6 +36,30 @@ class MostUnitsTest {
   }
 
   @Test
+  void norDoesItAtASiteThatWasAddedLater() {
+    var sites = new Sites(3, 50, new EvenSplit());
+    sites.settle(STEWARD, order(sites, "first", STEWARD, Units.MAX));
+    int newcomer = sites.join();
+    sites.runUntilSettled();
+
+    assertThat(sites.settle(newcomer, order(sites, "one", newcomer, 1))).isEqualTo(No.ACCOUNT_FULL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the census tells a new site which accounts are near the most",
+      withExceptions = AssertionError.class)
+  void norDoesItAtASiteThatIsStillJoining() {
+    var sites = new Sites(3, 50, new EvenSplit());
+    sites.settle(STEWARD, order(sites, "first", STEWARD, Units.MAX));
+    int newcomer = sites.join();
+    sites.send(newcomer, order(sites, "one", newcomer, 1));
+    sites.runUntilSettled();
+
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(Units.MAX);
+  }
+
+  @Test
   void purchasesThatRaceStayWithinTheMostAndAreRefusedOnlyBeyondIt() {
     for (int seed = 0; seed < 2_000; seed++) {
       var random = new SplittableRandom(seed);
