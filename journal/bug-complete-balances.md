@@ -16,3 +16,4 @@ On real processes, `check/run --lab --seed 7305 --retention 60 --faults cuts,kil
 Its cores were full, so about 1,150 answers were late.
 
 **What it cost.** A few bytes in `Polled`. A gift between two holders that is still on its way when a cut has just healed is listed under the steward, and not under its giver; the totals are right.
+`CompleteBalanceTest.aGiftOnItsWay…` shows that, and is expected to fail.

@@ -35,3 +35,9 @@ and costs nothing (`LateDuplicatesTest.anIdCountsAgainThoughBoth…`, which is e
 
 If a steward is lost and fenced only after an ID's period, a duplicate that it never heard of stays paid twice and unlisted, since the census compares only what the holders still remember
 (`LateDuplicatesTest.aDuplicateIsListedThough…`, also expected to fail). A cure would have every site keep its IDs while a steward is out of reach, and recount a backlog of any age. It is not built either.
+
+**An independent attempt to break it** found two ways in which a full steward never forgot its IDs, and so never recovered. Both are cured.
+- Under a period of less than about three minutes, an ask that waits for the backlog is overdue, so a steady stream of them kept the urgent lane from ever being dated. A date now waits only for the asks from before it (`LateDuplicatesTest.soDoesOneThatAlwaysHasAnAskWaiting`).
+- In a cut a steward spent its last space on messages that could free none, and at the last level it then took none. It now takes them just when every site that it keeps IDs for is in reach (`TightDisksTest.aStewardThatRunsOutOfSpaceInACut…`).
+
+A cut of two hours costs no disk under the default period, since IDs are kept for three hours beyond it anyway.

@@ -21,3 +21,7 @@ The same rule covers borrowing in a partition, which writes to the lane of every
 **Tests.** `StewardOverloadTest`, whose three stories fail without the fix, and `BackpressureTest`. `RefusalsTest.anEmptyAccountBehindABacklogIsNotNoticedByAnother` now delivers the steward's receipts too, as every real packet does.
 
 **What it cost.** The ledger's rules, its entries and its checkpoint changed. Calls that used to wait in vain are now told `overloaded`.
+
+**An independent attempt to break it** flooded the steward with 220,000 minted purchases a second, which the limit did not cover. From the third second on none was answered within its 2 s, and redemptions that needed the steward were turned away until 6 s after the flood.
+New purchases now keep to the same limit (`BackpressureTest.soAreMintedPurchases…`). Over half were then answered throughout, and all was well a second after the flood.
+A flood of 44,000 balance reads a second also crowds out those redemptions, but only until 2 s after its end.
