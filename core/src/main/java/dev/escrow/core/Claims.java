@@ -336,7 +336,9 @@ final class Claims {
   }
 
   private void inquireAbout(int payer, Payment payment) {
-    if (site.inheritedLately(payment.account())) {
+    if (site.inheritedLately(payment.account())
+        || (site.topology.isInherited(payment.account())
+            && site.clocks.lapsedForArrival(payer) < site.fencedMillis / 1000)) {
       doubt(payment.account(), payment.units());
       if (payments.isFirst(payer, payment)) {
         inquiries.inquire(payment.account(), payment.id());

@@ -151,13 +151,13 @@ final class Inquiries {
   void onInquiry(int heir, Inquiry inquiry) {
     Key id = inquiry.id();
     if (heir == site.self) {
-      Charge charge = ids.paidByLostSteward(id);
+      Charge charge = ids.paidByLostStewardLately(id);
       if (charge != null) {
         site.send(heir, new Found(inquiry.account(), id, charge.site(), charge.units(), 0));
       }
-    } else if (ids.paidHere(id) > 0) {
+    } else if (ids.paidHereLately(id) > 0) {
       long bulkEnd = site.streams.bulkEnd(heir);
-      var found = new Found(inquiry.account(), id, site.self, ids.paidHere(id), bulkEnd);
+      var found = new Found(inquiry.account(), id, site.self, ids.paidHereLately(id), bulkEnd);
       site.streams.send(heir, Lane.URGENT, found);
     }
   }

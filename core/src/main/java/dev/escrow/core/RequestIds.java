@@ -144,8 +144,12 @@ final class RequestIds {
     boolean ended =
         id.minted()
             ? charge.second() < clocks.horizon(keptSeconds()) && expired(id)
-            : charge.second() < clocks.horizon(kind.ownIdSeconds(clocks.retentionSeconds()));
+            : charge.second() < ownIdHorizon();
     return ended || charge.second() < endedSecond ? null : charge;
+  }
+
+  private long ownIdHorizon() {
+    return clocks.horizon(kind.ownIdSeconds(clocks.retentionSeconds()));
   }
 
   /** The answer that the ID alone decides, or null if it is new. */
@@ -289,6 +293,12 @@ final class RequestIds {
     return first == null || first.site() != site.self || lapsed(first) ? 0 : first.units();
   }
 
+  /** The same for as long as it replays here, since an inquiry may be about a late report. */
+  long paidHereLately(Key id) {
+    Charge first = charge(RequestId.own(id));
+    return first == null || first.site() != site.self ? 0 : first.units();
+  }
+
   /** Keeps a purchase's own ID from being credited here, for the retention period. */
   void block(RequestId id) {
     charges.put(blockedKey(id.key()), new Charge(1, site.self, site.nowSecond()));
@@ -318,8 +328,16 @@ final class RequestIds {
   }
 
   @Nullable Charge paidByLostSteward(Key id) {
+    Charge payment = paidByLostStewardLately(id);
+    return payment == null || lapsed(payment) ? null : payment;
+  }
+
+  /** The same for as long as the steward would have replayed it. */
+  @Nullable Charge paidByLostStewardLately(Key id) {
     Charge payment = charges.get(paidByStewardKey(id));
-    return payment != null && !lapsed(payment) && site.topology.roster().isFenced(payment.site())
+    return payment != null
+            && site.topology.roster().isFenced(payment.site())
+            && payment.second() >= ownIdHorizon()
         ? payment
         : null;
   }
