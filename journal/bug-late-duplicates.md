@@ -30,14 +30,20 @@ On real processes, `check/spot duplicate_across_a_long_cut` now holds.
 - A date for each site whenever a leader changes, and five small messages for each pair of sites and direction in each step, which is 22 minutes by default. The rules' version is 6.
 - A shorter `retention_s` takes effect only once every site has it.
 
-**What remains.** A record bears the time of its report, and the ID's period runs from then, as the guarantees say. So if the first use was reported late, a new use within a period of that report still counts as a retry,
-and costs nothing (`LateDuplicatesTest.anIdCountsAgainThoughBoth…`, which is expected to fail). So may one whose dates are in doubt, because a leader changed during a cut of over a period. A cure needs each record's own date in the store. It is not built.
+**A late report's own date.** A record bears the time of its report, so a new use within a period of a late report passed for a retry, and cost nothing. A report that is late by more than about a seventh of the period
+now gets a second record with the bounds of its date, and is judged by those (`RequestIds.dateArrival`; `LateDuplicatesTest.anIdCountsAgainThoughBoth…`, which failed before). That doubles the records of such a backlog, and costs a cut of two hours nothing.
+
+**What remains.** Where the dates are in doubt, a new use still counts as a retry. A change of leader in the cut does that (`LateDuplicatesTest.anIdCountsAgainThoughALeaderChanged…`, which is expected to fail), and so can a third use of the ID before the second is reported.
+In 600 games without that allowance and with 34 hours between uses, the date's record brought those with a free use from 137 to 34, and none paid twice.
 
 If a steward is lost and fenced only after an ID's period, a duplicate that it never heard of stays paid twice and unlisted, since the census compares only what the holders still remember
-(`LateDuplicatesTest.aDuplicateIsListedThough…`, also expected to fail). A cure would have every site keep its IDs while a steward is out of reach, and recount a backlog of any age. It is not built either.
+(`LateDuplicatesTest.aDuplicateIsListedThough…`, also expected to fail). A cure would have every site keep its IDs while a steward is out of reach, and recount a backlog of any age. It is not built.
 
 **An independent attempt to break it** found two ways in which a full steward never forgot its IDs, and so never recovered. Both are cured.
 - Under a period of less than about three minutes, an ask that waits for the backlog is overdue, so a steady stream of them kept the urgent lane from ever being dated. A date now waits only for the asks from before it (`LateDuplicatesTest.soDoesOneThatAlwaysHasAnAskWaiting`).
 - In a cut a steward spent its last space on messages that could free none, and at the last level it then took none. It now takes them just when every site that it keeps IDs for is in reach (`TightDisksTest.aStewardThatRunsOutOfSpaceInACut…`).
 
 A cut of two hours costs no disk under the default period, since IDs are kept for three hours beyond it anyway.
+
+After a steward's fence, a retry whose report was late stayed paid twice, since its first payer answered the heir's inquiry only within the period. It now does for three hours more by default (`LateDuplicatesTest.aRetryLateInTheDayOfAFence…`).
+A longer cut still hides the duplicate, and `soIsOneWhoseCutLastsForFive` is expected to fail.

@@ -60,6 +60,9 @@ final class Clocks {
     }
   }
 
+  /** The least and the most that this ledger's clock can have shown when a payment was made. */
+  record Made(long earliestSecond, long latestSecond) {}
+
   private static final class Peer {
     /** Until the peer has spoken, it is taken to agree with this site. 0 before it has joined. */
     long retentionSeconds;
@@ -285,12 +288,19 @@ final class Clocks {
     }
   }
 
-  /** Whether the payment that is being received was surely over a period before that record's. */
-  boolean arrivalLongPrecedes(int from, Charge record) {
-    long latestSecond = peers[from].bulkDateMillis / 1000 + stepSeconds() + 1;
-    return arrivingLane == Lane.BULK
-        && record.second() > peers[record.site()].lateUntilSecond
-        && record.second() - 2 * stepSeconds() > latestSecond + retentionSeconds;
+  /** When the payment that is being received was made, as far as its lane's date tells. */
+  Made arrival(int from) {
+    Peer peer = peers[from];
+    long latestSecond = peer.bulkDateMillis / 1000 + stepSeconds() + 1;
+    return new Made(
+        Math.min(peer.dates[arrivingLane.ordinal()].surelySecond, site.nowSecond()),
+        arrivingLane == Lane.BULK ? Math.min(latestSecond, site.nowSecond()) : site.nowSecond());
+  }
+
+  /** When a record's payment was made, if the record alone must tell. */
+  Made madeAt(Charge record) {
+    boolean prompt = record.second() > peers[record.site()].lateUntilSecond;
+    return new Made(prompt ? record.second() - 2 * stepSeconds() : 0, record.second());
   }
 
   private Date dateOf(Dated dated) {

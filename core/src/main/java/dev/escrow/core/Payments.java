@@ -58,7 +58,10 @@ final class Payments {
     Charge earlier = ids.anywhere(id, lapsedSecond);
     // A site pays for an ID again only after the retention period.
     if (earlier == null || earlier.site() == payer || isVoid(id, earlier, payment, lapsedSecond)) {
-      ids.rememberAnywhere(id, payment.units(), payer, lapsedSecond);
+      boolean anew = ids.rememberAnywhere(id, payment.units(), payer, lapsedSecond);
+      if (anew && payment instanceof Message.Charged && id.equals(payment.id())) {
+        ids.dateArrival(id, payer);
+      }
       return 0;
     }
     Voided smaller = new Voided(payment.account(), payment.id(), payer, payment.units());

@@ -3,6 +3,7 @@ package dev.escrow.core;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.escrow.core.Clocks.Made;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayDeque;
@@ -44,6 +45,11 @@ final class RequestIds {
       return mark;
     }
   }
+
+  // The units of a note of a date: none, or two ages of up to two years.
+  private static final long NO_DATE = 1;
+  private static final int AGE_BITS = 26;
+  private static final long MAX_AGE = (1L << AGE_BITS) - 1;
 
   private final Site site;
   private final Clocks clocks;
@@ -144,7 +150,8 @@ final class RequestIds {
     boolean ended =
         id.minted()
             ? charge.second() < clocks.horizon(keptSeconds()) && expired(id)
-            : charge.second() < ownIdHorizon();
+            : charge.second() < ownIdHorizon()
+                || (holders() != 0 && madeBy(id.key(), charge) < ownIdHorizon());
     return ended || charge.second() < endedSecond ? null : charge;
   }
 
@@ -208,13 +215,59 @@ final class RequestIds {
     Charge earlier = anywhere(id, 0);
     if (earlier != null) {
       charges.put(earlierKey(id), new Charge(earlier.units(), earlier.site(), site.nowSecond()));
+      if (charges.get(dateKey(id)) != null) {
+        charges.put(dateKey(id), new Charge(NO_DATE, site.self, site.nowSecond()));
+      }
     }
   }
 
   /** The key of the use of this ID to which the payment that is being received belongs. */
   Key useRepeatedBy(int payer, Key id) {
     Charge first = charges.get(id);
-    return first != null && clocks.arrivalLongPrecedes(payer, first) ? earlierKey(id) : id;
+    long latestSecond = clocks.arrival(payer).latestSecond();
+    return first != null && made(id, first).earliestSecond() > latestSecond + retentionSeconds()
+        ? earlierKey(id)
+        : id;
+  }
+
+  /**
+   * Notes when the payment was made that has just become the ID's only record. Most reports come
+   * within the eighth of a period by which an own ID may outlive it, and need no note.
+   */
+  void dateArrival(Key id, int payer) {
+    Made made = clocks.arrival(payer);
+    long lateSeconds = site.nowSecond() - made.earliestSecond();
+    if (lateSeconds > retentionSeconds() / 8 + 2 * clocks.stepSeconds()) {
+      noteDate(id, payer, made);
+    }
+  }
+
+  /** The note goes with the record of the same site and second. Its units hold two ages. */
+  private void noteDate(Key id, int payer, Made made) {
+    long mostAge = Math.min(MAX_AGE, site.nowSecond() - made.earliestSecond());
+    long leastAge = Math.min(mostAge, site.nowSecond() - made.latestSecond());
+    long units = NO_DATE + 1 + (mostAge << AGE_BITS | leastAge);
+    charges.put(dateKey(id), new Charge(units, payer, site.nowSecond()));
+  }
+
+  private Made made(Key id, Charge first) {
+    Charge note = charges.get(dateKey(id));
+    if (note == null
+        || note.units() == NO_DATE
+        || note.site() != first.site()
+        || note.second() != first.second()) {
+      return clocks.madeAt(first);
+    }
+    long ages = note.units() - NO_DATE - 1;
+    long mostAge = ages >> AGE_BITS;
+    return new Made(
+        mostAge == MAX_AGE ? 0 : note.second() - mostAge, note.second() - (ages & MAX_AGE));
+  }
+
+  /** The latest second at which any payment of the ID's present use can have been made. */
+  private long madeBy(Key id, Charge first) {
+    Charge later = laterCharge(id, first);
+    return later == null ? made(id, first).latestSecond() : later.second();
   }
 
   private static Key earlierKey(Key id) {
@@ -232,18 +285,18 @@ final class RequestIds {
   /** The same at a moment when the records before that second had lapsed. */
   @Nullable Charge anywhere(Key id, long lapsedSecond) {
     Charge first = charges.get(id);
-    if (first == null) {
-      return null;
-    }
-    Charge latest = requireNonNullElse(laterCharge(id, first), first);
-    return latest.second() < lapsedSecond ? null : latest;
+    return first == null || madeBy(id, first) < lapsedSecond
+        ? null
+        : requireNonNullElse(laterCharge(id, first), first);
   }
 
-  void rememberAnywhere(Key id, long units, int chargedAt, long lapsedSecond) {
+  /** Returns whether the charge begins a new use of the ID. */
+  boolean rememberAnywhere(Key id, long units, int chargedAt, long lapsedSecond) {
     Charge first = charges.get(id);
     boolean anew =
         first == null
             || first.second() < lapsedSecond
+            || madeBy(id, first) < lapsedSecond
             || (first.site() == chargedAt && laterCharge(id, first) == null);
     if (anew && first != null) {
       setAsideEarlierUse(id);
@@ -253,14 +306,25 @@ final class RequestIds {
       charges.put(payerKey(id, chargedAt), new Charge(1, site.self, site.nowSecond()));
     }
     charges.put(anew ? id : laterKey(id), new Charge(units, chargedAt, site.nowSecond()));
+    return anew;
   }
 
   /** Keeps the ID's records for another period, if a payment that is on its way repeats them. */
   void renew(Key id, long lapsedSecond) {
     if (anywhere(id, lapsedSecond) != null) {
       Charge first = requireNonNull(charges.get(id));
-      Charge later = laterCharge(id, first);
+      Made made = new Made(made(id, first).earliestSecond(), madeBy(id, first));
       clocks.recording(first.site(), false);
+      rewrite(id);
+      noteDate(id, first.site(), made);
+      rewrite(earlierKey(id));
+    }
+  }
+
+  private void rewrite(Key id) {
+    Charge first = charges.get(id);
+    if (first != null) {
+      Charge later = laterCharge(id, first);
       charges.put(id, new Charge(first.units(), first.site(), site.nowSecond()));
       if (later != null) {
         charges.put(laterKey(id), new Charge(later.units(), later.site(), site.nowSecond()));
@@ -366,9 +430,13 @@ final class RequestIds {
     return payerKey(id, Topology.MAX_SITES + 2);
   }
 
+  private static Key dateKey(Key id) {
+    return payerKey(id, Topology.MAX_SITES + 3);
+  }
+
   /** The keys that are usually looked up once an ID's first charge has been found. */
   static List<Key> keysFollowing(Key id, Charge first) {
-    return List.of(laterKey(id), payerKey(id, first.site()));
+    return List.of(laterKey(id), payerKey(id, first.site()), dateKey(id));
   }
 
   static Key payerKey(Key id, int payer) {
