@@ -97,6 +97,13 @@ class WrongRefusalTest {
   @Test
   void aRetryOfAChargedIdIsNotToldInsufficientElsewhere() {
     var h = new History();
+    h.redeem(100).at(EAST, 0).yes(5).at(FAR, 10).gets(INSUFFICIENT, 200);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void norIsAChargedIdThatIsSentForMoreThanWasEverBought() {
+    var h = new History();
     h.redeem(100).at(EAST, 0).yes(5).at(FAR, 10, 101).gets(INSUFFICIENT, 200);
     h.failsOnce(Check.WRONG_REFUSAL);
   }
