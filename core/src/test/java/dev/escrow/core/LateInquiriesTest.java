@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An heir's inquiries near the end of an ID's retention period. The first heir is lost before the
@@ -99,9 +98,6 @@ class LateInquiriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first payer has let the ID lapse by the time that the heir asks for it",
-      withExceptions = AssertionError.class)
   void aRetryIsReturnedThoughACutDelaysItsReportBeyondThePeriod() {
     chargeAt(WEST);
     loseTheFirstHeirAndTheSteward();
