@@ -2,6 +2,7 @@ package dev.escrow.server.peer;
 
 import static dev.escrow.core.Invariants.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.escrow.host.Network;
 import dev.escrow.host.NodeId;
@@ -21,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +41,10 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class PeerNetwork implements Network {
   private static final int MAX_CONNECTIONS = 4_096;
+
+  /** Two machines that run as one peer, and a process whose end this node has not yet noticed. */
+  private static final int MAX_RUNS_PER_PEER = 3;
+
   private static final Channel[] CHANNELS = Channel.values();
 
   /** Bulk copies have a connection of their own, so that nothing waits behind them. */
@@ -63,7 +69,7 @@ public final class PeerNetwork implements Network {
   private final Datagrams datagrams;
   private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
   private final Map<Lane, Link> links = new HashMap<>();
-  private final Map<Sender, Inlet> inlets = new HashMap<>();
+  private final Map<Sender, Inlet> inlets = new LinkedHashMap<>();
   private final Map<io.netty.channel.Channel, NodeId> connectedPeers = new HashMap<>();
 
   /** The pulse's thread reads these two as well. */
@@ -258,6 +264,14 @@ public final class PeerNetwork implements Network {
     }
   }
 
+  /** A peer's connections are not weighed, so it must not get one for each run that it invents. */
+  private void shutOldestIfTooMany(Lane lane) {
+    List<Sender> runs = inlets.keySet().stream().filter(run -> run.lane().equals(lane)).toList();
+    if (runs.size() > MAX_RUNS_PER_PEER) {
+      requireNonNull(inlets.remove(runs.getFirst())).shut();
+    }
+  }
+
   private boolean comesEarlier(NodeId peer) {
     return peer.site() == self.site() ? peer.number() < self.number() : peer.site() < self.site();
   }
@@ -366,7 +380,9 @@ public final class PeerNetwork implements Network {
       inlets
           .entrySet()
           .removeIf(old -> old.getKey().lane().equals(lane) && !old.getValue().socket.isActive());
+      inlets.remove(sender); // So that the order is that of the connections.
       inlets.put(sender, this);
+      shutOldestIfTooMany(lane);
       seals.learn(from, claim.run(), claim.datagramNumber());
       Link link = link(lane);
       if (!lane.bulk()) {

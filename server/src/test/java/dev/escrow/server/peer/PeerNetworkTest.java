@@ -3,6 +3,7 @@ package dev.escrow.server.peer;
 import static dev.escrow.server.Clusters.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.escrow.host.Network;
@@ -175,6 +176,40 @@ class PeerNetworkTest {
 
     await("both", () -> listed.heard.size() == 1 && twin.heard.size() == 1);
     listed.sendUntilHeard(other, Channel.CALLS);
+  }
+
+  @Test
+  void aPeerThatInventsRunsKeepsOnlyItsNewestConnections() throws IOException {
+    Peer node = new Peer(file, IAD_0, null);
+    Address address = file.member(IAD_0).peer();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int run = 1; run <= 10; run++) {
+        sockets.add(new Socket(address.host(), address.port()));
+        var hello = new Hello(file.identityUpTo(1), FRA_3, IAD_0, false, run, 1, 0, NO_SIZES, 0);
+        sockets.getLast().getOutputStream().write(stream(hello, Channel.SITES));
+        await("it is heard", () -> node.heard.size() == sockets.size());
+      }
+
+      for (Socket older : sockets.subList(0, 7)) {
+        older.setSoTimeout(20_000);
+        assertThatCode(older.getInputStream()::readAllBytes)
+            .as("its end")
+            .doesNotThrowAnyException();
+      }
+      node.send(FRA_3, Channel.SITES, "answer");
+      for (Socket newer : sockets.subList(7, 10)) {
+        newer.setSoTimeout(20_000);
+        newer.getInputStream().skipNBytes(2 * Frames.HEADER_BYTES + Hello.BYTES);
+        assertThat(newer.getInputStream().readNBytes("answer".length()))
+            .asString(UTF_8)
+            .isEqualTo("answer");
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   @Test
