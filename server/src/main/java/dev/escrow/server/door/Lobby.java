@@ -310,8 +310,9 @@ public final class Lobby {
         if (!replies.isEmpty()) {
           IntArrayList theirTickets = answered;
           List<Reply> batch = replies;
-          answered = new IntArrayList(batch.size());
-          replies = new ArrayList<>(batch.size());
+          int room = Math.min(batch.size(), Tickets.KEPT_TICKETS);
+          answered = new IntArrayList(room);
+          replies = new ArrayList<>(room);
           nodeBehind = backend.behind();
           thread.execute(() -> deliver(theirTickets, batch));
         }

@@ -12,10 +12,13 @@ final class Tickets {
   private static final Call.Kind[] KINDS = Call.Kind.values();
 
   /** A ticket's place in each array, and its reply's in the session's lists. */
-  private static final int BYTES_PER_TICKET = 32;
+  private static final int BYTES_PER_TICKET = 40;
 
-  /** Arrays that a burst has made longer than this are given up once they are empty. */
-  private static final int KEPT_TICKETS = 1_023;
+  /**
+   * Arrays that a burst has made longer than this are given up once they are empty. What is kept
+   * counts against its caller, and thousands of idle streams must not use up a token's room.
+   */
+  static final int KEPT_TICKETS = 63;
 
   private final IntArrayList free = new IntArrayList();
   private long[] tags = {};
