@@ -9,6 +9,7 @@ import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.TaggedCall;
 import dev.escrow.server.security.Role;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
@@ -18,6 +19,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whatever strangers or one token do, the node holds only so much for them, and serves others. */
 class GreedyCallersTest {
@@ -101,6 +104,48 @@ class GreedyCallersTest {
       caller.begin(caller.open(BALANCE, greedy), 400_000);
     }
     await("it is hung up on", caller::isClosed);
+  }
+
+  /** gRPC copies each thousand small pieces to the heap, and frees their buffers. */
+  @ParameterizedTest
+  @CsvSource({EXCHANGE + ", false", BALANCE + ", true"})
+  void soIsOneWhoseMessagesComeInSmallPieces(String method, boolean whole) throws Exception {
+    RawGrpc caller = connect();
+    for (int call = 0; call < 300 && caller.flush(); call++) {
+      caller.trickle(caller.open(method, greedy), 1_000, 500, whole);
+    }
+    await("it is hung up on", caller::isClosed);
+  }
+
+  @Test
+  void soIsOneWhoseSmallPiecesWaitBehindRepliesThatItDoesNotRead() throws Exception {
+    var forbidden =
+        CallBatch.newBuilder().addAllCalls(nCopies(2_000, TaggedCall.getDefaultInstance()));
+    List<RawGrpc> callers = new ArrayList<>();
+    for (int connection = 0; connection < 200; connection++) {
+      RawGrpc caller = connect();
+      callers.add(caller);
+      caller.acknowledgeSettings();
+      int stream = caller.open(EXCHANGE, greedy);
+      caller.send(stream, forbidden.build().toByteArray());
+      caller.trickle(stream, 1_000, 900, false);
+      caller.flush();
+    }
+    await("some are hung up on", () -> callers.stream().anyMatch(RawGrpc::isClosed));
+  }
+
+  @Test
+  void strangersCannotKeepManyPiecesOfOneByte() throws Exception {
+    List<RawGrpc> strangers = new ArrayList<>();
+    for (int connection = 0; connection < 50; connection++) {
+      RawGrpc stranger = connect();
+      strangers.add(stranger);
+      for (int call = 0; call < 4; call++) {
+        stranger.trickle(stranger.open("grpc.health.v1.Health/Watch", ""), 990, 1, false);
+      }
+      stranger.flush();
+    }
+    await("some are hung up on", () -> strangers.stream().anyMatch(RawGrpc::isClosed));
   }
 
   @Test

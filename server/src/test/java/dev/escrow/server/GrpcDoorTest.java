@@ -4,6 +4,7 @@ import static dev.escrow.server.Clusters.await;
 import static java.util.Collections.nCopies;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.escrow.api.Call;
@@ -251,6 +252,21 @@ class GrpcDoorTest {
     call.write(ServerReflectionRequest.newBuilder().setListServices("").build());
 
     assertThat(String.valueOf(call.read())).contains(EscrowGrpc.SERVICE_NAME);
+  }
+
+  @Test
+  void reflectionRefusesALongRequestHoweverWellItIsCompressed() throws Exception {
+    var call =
+        ServerReflectionGrpc.newBlockingV2Stub(server.grpc(server.admin))
+            .withCompression("gzip")
+            .serverReflectionInfo();
+    call.write(
+        ServerReflectionRequest.newBuilder()
+            .setHost("a".repeat(900_000))
+            .setListServices("")
+            .build());
+
+    assertThatThrownBy(call::read).hasMessageContaining("too long");
   }
 
   private static RedeemRequest redemption(String account) {

@@ -17,6 +17,7 @@ final class RawGrpc implements AutoCloseable {
   private static final int HEADERS = 1;
   private static final int RESET = 3;
   private static final int SETTINGS = 4;
+  private static final int ACK = 1;
   private static final int END_HEADERS = 4;
 
   private final Socket socket = new Socket();
@@ -57,10 +58,24 @@ final class RawGrpc implements AutoCloseable {
     }
   }
 
-  /** Sends a whole message, which must fit in a frame. */
+  /** Until then the node gives each stream only a small window. */
+  void acknowledgeSettings() {
+    frame(SETTINGS, ACK, 0, new byte[0]);
+  }
+
+  /** The message must fit in one frame. */
   void send(int stream, byte[] message) {
-    var prefixed = ByteBuffer.allocate(5 + message.length).put((byte) 0).putInt(message.length);
-    frame(DATA, 0, stream, prefixed.put(message).array());
+    var body = ByteBuffer.allocate(5 + message.length).put((byte) 0).putInt(message.length);
+    frame(DATA, 0, stream, body.put(message).array());
+  }
+
+  /** Sends a whole message of zeros in equal pieces, or all but its last byte. */
+  void trickle(int stream, int pieces, int pieceBytes, boolean whole) {
+    int length = pieces * pieceBytes + (whole ? 0 : 1);
+    frame(DATA, 0, stream, ByteBuffer.allocate(5).put((byte) 0).putInt(length).array());
+    for (int piece = 0; piece < pieces; piece++) {
+      frame(DATA, 0, stream, new byte[pieceBytes]);
+    }
   }
 
   void reset(int stream) {

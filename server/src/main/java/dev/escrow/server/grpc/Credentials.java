@@ -17,8 +17,11 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerTransportFilter;
 import io.grpc.StatusRuntimeException;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Exception;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -57,10 +60,36 @@ final class Credentials extends ServerTransportFilter implements ServerIntercept
     return connection.toBuilder().set(CHECKER, guard.newChecker()).build();
   }
 
-  /** Counts HTTP/2's streams, since one that gRPC has ended may stay until its caller ends it. */
+  /**
+   * Counts HTTP/2's streams, since one that gRPC has ended may stay until its caller ends it, and
+   * the bytes of messages that no call has asked for yet, as far as the connection's buffers cannot
+   * hold them. {@link UnreadMessages} counts those that were asked for.
+   */
   static long objectBytes(Channel socket) {
     Http2ConnectionHandler http2 = socket.pipeline().get(Http2ConnectionHandler.class);
-    return http2 == null ? 0 : (long) http2.connection().numActiveStreams() * CALL_BYTES;
+    if (http2 == null) {
+      return 0;
+    }
+    Http2Connection streams = http2.connection();
+    long bufferedBytes =
+        ((ByteBufAllocatorMetricProvider) socket.alloc()).metric().usedDirectMemory();
+    return (long) streams.numActiveStreams() * CALL_BYTES
+        + Math.max(0, unconsumedBytes(streams) - bufferedBytes);
+  }
+
+  /** gRPC reopens the connection's own window at once, so only those of its streams tell. */
+  private static long unconsumedBytes(Http2Connection streams) {
+    long[] bytes = {0};
+    try {
+      streams.forEachActiveStream(
+          stream -> {
+            bytes[0] += streams.local().flowController().unconsumedBytes(stream);
+            return true;
+          });
+    } catch (Http2Exception e) {
+      throw new IllegalStateException("adding cannot fail", e);
+    }
+    return bytes[0];
   }
 
   @Override

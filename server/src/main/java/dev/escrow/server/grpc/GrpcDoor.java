@@ -54,12 +54,14 @@ public final class GrpcDoor {
             .addTransportFilter(credentials)
             .addService(ServerInterceptors.intercept(service, credentials))
             .addService(
-                ServerInterceptors.intercept(ProtoReflectionServiceV1.newInstance(), credentials))
+                ServerInterceptors.intercept(
+                    ProtoReflectionServiceV1.newInstance(), new ReflectionLimit(), credentials))
             .addService(ServerInterceptors.intercept(health.getHealthService(), healthLimit))
             .addTransportFilter(healthLimit)
             .addStreamTracerFactory(new HealthLimit.Size())
             .addStreamTracerFactory(new KeptBatches.ForStreams())
             .flowControlWindow(KeptBatches.WINDOW_BYTES)
+            .addStreamTracerFactory(UnreadMessages.chargedTo(limit))
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .handshakeTimeout(10, SECONDS)
