@@ -23,7 +23,6 @@ import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Exception;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -34,8 +33,8 @@ final class Credentials extends ServerTransportFilter implements ServerIntercept
   /** What the call's token is worth at the moment of asking. */
   static final Context.Key<Supplier<Access>> ACCESS = Context.key("access");
 
-  /** Adds bytes to what the call's connection is taken to hold. */
-  static final Context.Key<LongConsumer> CHARGE = Context.key("charge");
+  /** The standing of the call's connection. */
+  static final Context.Key<ConnectionLimit.Place> PLACE = Context.key("place");
 
   /** About what gRPC and HTTP/2 keep on the heap for a call. */
   private static final int CALL_BYTES = 4 << 10;
@@ -109,7 +108,7 @@ final class Credentials extends ServerTransportFilter implements ServerIntercept
       case Access.Granted grant -> {
         calls.take(grant.id(), 1);
         Context.current().addListener(_ -> calls.take(grant.id(), -1), Runnable::run);
-        Context context = Context.current().withValues(ACCESS, access, CHARGE, place::charge);
+        Context context = Context.current().withValues(ACCESS, access, PLACE, place);
         yield Contexts.interceptCall(context, call, headers, next);
       }
     };

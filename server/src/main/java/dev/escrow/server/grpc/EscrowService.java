@@ -103,7 +103,7 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
             lobby,
             currentThread(),
             Credentials.ACCESS.get(),
-            Credentials.CHARGE.get(),
+            Credentials.PLACE.get()::charge,
             KeptBatches.OF_STREAM.get(),
             out);
     streams.add(stream);
@@ -132,6 +132,7 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
             });
     long now = lobby.nanos();
     long deadlineNanos = now + timeoutNanos(Integer.toUnsignedLong(waitSeconds));
+    Credentials.PLACE.get().owesReplyWithin(deadlineNanos - now);
     Context.current().addListener(_ -> session.hangUp(), Runnable::run);
     session.noteArrival();
     Call offered = waitSeconds == 0 ? call : call.awaitingDecision();

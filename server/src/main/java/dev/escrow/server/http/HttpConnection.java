@@ -194,6 +194,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         long now = lobby.nanos();
         long waitNanos = RequestHeaders.waitNanos(head.headers().getAll(PREFER));
         if (waitNanos > 0) {
+          if (place != null && access instanceof Access.Granted) {
+            place.owesReplyWithin(waitNanos);
+          }
           session.offer(tag, call.awaitingDecision(), access, now, now + waitNanos);
         } else {
           session.offer(tag, call, access, now, now + CallBatches.DEFAULT_TIMEOUT_NANOS);

@@ -107,6 +107,7 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private @Nullable String token;
     private @Nullable BooleanSupplier tokenIsGood;
     private int lapsedSeconds;
+    private long lastReplyDueNanos = System.nanoTime();
 
     /** Null once the connection is exempt or on its way out. Guarded by the limit. */
     private @Nullable Pool<Place> pool;
@@ -132,6 +133,14 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
       if (!tokenId.equals(token)) {
         token = tokenId;
         moveTo(callers, tokenId);
+      }
+    }
+
+    /** A call that came with a good token is answered though that token lapses while it waits. */
+    public void owesReplyWithin(long nanos) {
+      long dueNanos = System.nanoTime() + nanos;
+      if (dueNanos - lastReplyDueNanos > 0) {
+        lastReplyDueNanos = dueNanos;
       }
     }
 
@@ -173,7 +182,7 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
       if (token != null) {
         token = null;
         moveTo(strangers, address);
-      } else if (++lapsedSeconds >= GRACE_SECONDS) {
+      } else if (System.nanoTime() - lastReplyDueNanos > 0 && ++lapsedSeconds >= GRACE_SECONDS) {
         closeSocket();
       }
     }
