@@ -1,0 +1,170 @@
+package dev.escrow.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparing;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.Rules;
+import dev.escrow.core.Topology;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.log.RaftLog;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Pins how the messages between nodes are written, which {@link Formats} cannot see. Each decoder
+ * reads the same pseudorandom inputs in every build, and all that it makes of them has a checksum.
+ */
+class EncodingsTest {
+  private static final int INPUTS = 30_000;
+  private static final int INPUT_BYTES = 160;
+
+  private final StringBuilder description = new StringBuilder();
+  private final Set<Class<?>> seen = new HashSet<>();
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "core.Entry, core.Entry, decode, Rules.VERSION, 4bfb56c2",
+    "core.Request, core.Request, decode, Rules.VERSION, e68efbc5",
+    "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
+    "core.Message, core.MessageCodec, skim, Rules.VERSION, 74063987",
+    "log.Message, log.Wire, decode, Wire.VERSION, 3198aeab",
+    "log.Content, log.Content, read, Wire.VERSION, f676b40f",
+    "node.Packet, node.Packet, decode, Formats.VERSION, cc81b67d",
+    "node.Packet$Envelope, node.Packet$Envelope, decode, Formats.VERSION, 85e9913f",
+    "node.Beacon, node.Beacon, decode, Formats.VERSION, 30d5b934",
+    "node.Forwarded, node.Forwarded, decode, Formats.VERSION, ee128cd",
+    "node.Forwarded$News, node.Forwarded$News, decode, Formats.VERSION, 8a2a76fb",
+    "node.Parcel, node.Parcel, decode, Formats.VERSION, baacab9f",
+    "node.ReplicaSummary, node.ReplicaSummary, decode, Formats.VERSION, bf421848",
+  })
+  void anEncodingChangesOnlyWithItsVersion(
+      String message, String owner, String method, String version, String pinned)
+      throws ReflectiveOperationException {
+    Method decoder =
+        Stream.of(Class.forName("dev.escrow." + owner).getDeclaredMethods())
+            .filter(each -> each.getName().equals(method))
+            .findAny()
+            .orElseThrow();
+    decoder.setAccessible(true);
+    var random = new Random(1);
+    var checksum = new CRC32C();
+    for (int input = 0; input < INPUTS; input++) {
+      description.setLength(0);
+      describe(decode(decoder, input(owner, random)));
+      checksum.update(description.toString().getBytes(UTF_8));
+    }
+
+    assertThat(seen)
+        .as("the kinds read")
+        .containsAll(kindsOf(Class.forName("dev.escrow." + message)));
+    for (Class<?> type : seen) {
+      assertThat(type.getMethod("toString").getDeclaringClass())
+          .as("what describes %s", type)
+          .isNotEqualTo(Object.class);
+    }
+    assertThat(Long.toHexString(checksum.getValue()))
+        .as("Unless only a name has changed, raise %s before you pin the new checksum", version)
+        .isEqualTo(pinned);
+  }
+
+  /** Most bytes are small, or few inputs would be valid. */
+  private static byte[] input(String owner, Random random) {
+    byte[] bytes = new byte[INPUT_BYTES];
+    int[] bounds = {2, 2, 2, 2, 2, 4, 16, 32, 64, 256};
+    for (int at = 0; at < bytes.length; at++) {
+      bytes[at] = (byte) random.nextInt(bounds[random.nextInt(bounds.length)]);
+    }
+    switch (owner) {
+      case "core.Entry", "node.Packet$Envelope" -> bytes[0] = Rules.VERSION;
+      case "log.Wire" -> {
+        bytes[0] = (byte) RaftLog.MESSAGE_FORMAT;
+        bytes[1] = (byte) random.nextInt(32);
+      }
+      case "core.MessageCodec" -> {
+        bytes[0] = (byte) random.nextInt(128);
+        bytes[1 + 16] = (byte) random.nextInt(16); // After an account, a kind's own tag.
+      }
+      default -> {}
+    }
+    return bytes;
+  }
+
+  /** The messages that it gives before the input proves to be malformed, if it does. */
+  private static List<Object> decode(Method decoder, byte[] bytes)
+      throws ReflectiveOperationException {
+    List<Object> messages = new ArrayList<>();
+    List<Object> arguments = new ArrayList<>();
+    for (Class<?> type : decoder.getParameterTypes()) {
+      if (type == Decoder.class) {
+        arguments.add(new Decoder(bytes));
+      } else if (type == Consumer.class) {
+        arguments.add((Consumer<Object>) messages::add);
+      } else {
+        arguments.add(type == int.class ? Topology.MAX_SITES : bytes);
+      }
+    }
+    try {
+      messages.add(decoder.invoke(null, arguments.toArray()));
+    } catch (InvocationTargetException e) {
+      if (!(e.getCause() instanceof MalformedException)) {
+        throw e;
+      }
+    }
+    return messages;
+  }
+
+  /** Fields go by their names, so that two of one type cannot change places unnoticed. */
+  private void describe(@Nullable Object value) throws ReflectiveOperationException {
+    description.append('(');
+    switch (value) {
+      case null -> {}
+      case byte[] bytes -> description.append(HexFormat.of().formatHex(bytes));
+      case int[][] table -> description.append(Arrays.deepToString(table));
+      case Optional<?> optional -> describe(optional.orElse(null));
+      case List<?> items -> {
+        for (Object item : items) {
+          describe(item);
+        }
+      }
+      case Record record -> {
+        seen.add(record.getClass());
+        description.append(record.getClass().getSimpleName());
+        RecordComponent[] fields = record.getClass().getRecordComponents();
+        Arrays.sort(fields, comparing(RecordComponent::getName));
+        for (RecordComponent field : fields) {
+          field.getAccessor().setAccessible(true);
+          description.append(field.getName());
+          describe(field.getAccessor().invoke(record));
+        }
+      }
+      default -> {
+        seen.add(value.getClass());
+        description.append(value);
+      }
+    }
+    description.append(')');
+  }
+
+  private static List<Class<?>> kindsOf(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(kind -> kindsOf(kind).stream()).toList()
+        : List.of(type);
+  }
+}
