@@ -16,3 +16,6 @@ Operators' commands trust only the keys in `nodes.pem`. Public keys for tokens w
 Callers other than those commands still accept the old certificate at the old addresses, so the procedure takes those out of their lists.
 
 **Rerun.** With the same greetings from a fenced site that had not been dismissed, all four real nodes stayed ready, and a redemption got its yes.
+
+**An independent attempt to break it.** The greetings were sent again in the present format. All four nodes greeted back, so they had read them, and all stayed ready.
+Any machine with a listed key could keep one unweighed connection for each run that it invented, and got a copy of every message on each. A peer now keeps only its three newest (`PeerNetworkTest`).

@@ -11,6 +11,10 @@ It is in each connection's first frame, and in the keys of datagrams and relayed
 **Tests.** `FormatsTest`, `PeerNetworkTest` and `SealsTest`.
 
 **Cost.** The versions of frames and datagrams are now 6 and 7. Releases that differ in those messages cannot be mixed in a rolling upgrade.
-A change that alters only how a field is written or what it means is still caught only if its author raises a version.
+A change in what a field means, with the same bytes, is still refused only if its author raises a version.
 
 **Rerun.** With the same swap, the restarted follower was refused, logged why, and answered both reads with `unavailable`.
+
+**An independent attempt to break it.** The checksum does not see how a field is written. `EncodingsTest` now pins that for entries, the streams' messages, the log's messages, packets, beacons, calls and answers,
+so such a change fails the build and names the version to raise. It does not cover the few headers that are read where they are used, such as that of a forwarded batch.
+No check of bytes can see a change of meaning. Only refusing every other build would, and that would rule out rolling upgrades.

@@ -17,3 +17,6 @@ Objects are estimated, so the heap can hold a few times the figure that is count
 
 **Rerun** on real nodes with TLS. 600 connections of compressed health calls left the node ready. The connection that never read was closed after 474,000 calls.
 8,300 connections with watches left 2,150 files open, and a caller with a token was served. All 260 and 300 pipelined requests were answered. 90 s of pipelining on eight connections took resident memory from 234 to 312 MB, where it had reached 989.
+
+**An independent attempt to break it.** Health requests in pieces of one byte took the live heap from 13 to 86 MB, against room for 16 MiB. Each piece is now charged, and the same attack reaches 20 MB.
+Long headers, empty frames and unknown fields held no more than about their room. 2,000 idle TLS connections added about 30 MB of resident memory.
