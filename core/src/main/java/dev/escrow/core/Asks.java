@@ -28,6 +28,11 @@ final class Asks {
   /** An account that has had only refusals for this long is taken to be empty. */
   private static final long HOPE_MILLIS = 1_000;
 
+  /** Far longer than a grant takes to cross its withdrawal, over any link that works. */
+  private static final long CROSSING_MILLIS = 3_000;
+
+  private record Withdrawal(Key account, long millis) {}
+
   /** One account's open asks. */
   private static final class Open {
     // Those that are not bound yet.
@@ -41,6 +46,9 @@ final class Asks {
 
     /** When that grant came, or else the first of these asks. */
     long hopefulMillis;
+
+    /** Those up to this one were open when a grant for the account was declined. */
+    long doubtedTicket;
   }
 
   private final Site site;
@@ -50,6 +58,9 @@ final class Asks {
 
   /** When other sites last raced for each account, oldest first. */
   private final SequencedMap<Key, Long> raced = new LinkedHashMap<>();
+
+  /** The asks that were lately withdrawn, by ticket and oldest first. */
+  private final SequencedMap<Long, Withdrawal> withdrawn = new LinkedHashMap<>();
 
   private long newestTicket;
   private long doubtedTicket;
@@ -159,19 +170,28 @@ final class Asks {
 
   void withdraw(long ticket, Redeem request) {
     close(ticket, request);
+    withdrawn.put(ticket, new Withdrawal(request.account(), site.nowMillis));
     tellSteward(request.account(), new Withdraw(ticket));
   }
 
   /**
    * An open grant has crossed its withdrawal. A steward takes a site's own grants for spent when it
-   * judges that site's other asks, so it may wrongly refuse those that are open now.
+   * judges that site's other asks, so it may wrongly refuse those of the account that are open now.
+   * Any caller can bring this about by hanging up, so other accounts are spared if they can be.
    */
-  void declineGrant() {
-    doubtedTicket = newestTicket;
+  void declineGrant(long ticket) {
+    Withdrawal withdrawal = withdrawn.get(ticket);
+    Open open = withdrawal == null ? null : byAccount.get(withdrawal.account);
+    if (withdrawal == null) {
+      doubtedTicket = newestTicket;
+    } else if (open != null) {
+      open.doubtedTicket = newestTicket;
+    }
   }
 
-  boolean mayRestOnDeclinedGrant(long ticket) {
-    return ticket <= doubtedTicket;
+  /** Only for an ask that is still open. */
+  boolean mayRestOnDeclinedGrant(long ticket, Key account) {
+    return ticket <= Math.max(doubtedTicket, requireNonNull(byAccount.get(account)).doubtedTicket);
   }
 
   private Open close(long ticket, Redeem request) {
@@ -193,6 +213,10 @@ final class Asks {
     while (!raced.isEmpty()
         && site.nowMillis - raced.firstEntry().getValue() > Topology.TRAVEL_BUDGET_MILLIS) {
       raced.pollFirstEntry();
+    }
+    while (!withdrawn.isEmpty()
+        && site.nowMillis - withdrawn.firstEntry().getValue().millis > CROSSING_MILLIS) {
+      withdrawn.pollFirstEntry();
     }
   }
 
@@ -232,7 +256,14 @@ final class Asks {
           Open open = entry.getValue();
           entry.getKey().encode(out);
           out.count(open.count).count(open.refusedUnits).count(open.hopefulMillis);
+          out.count(open.doubtedTicket);
           out.all(open.hopeful, out::count).all(open.hopeless, out::count);
+        });
+    out.all(
+        withdrawn.entrySet(),
+        entry -> {
+          entry.getValue().account.encode(out.count(entry.getKey()));
+          out.count(entry.getValue().millis);
         });
   }
 
@@ -248,8 +279,10 @@ final class Asks {
           open.count = in.count();
           open.refusedUnits = in.count();
           open.hopefulMillis = in.count();
+          open.doubtedTicket = in.count();
           open.hopeful.addAll(in.all(in::count));
           open.hopeless.addAll(in.all(in::count));
         });
+    in.repeat(() -> withdrawn.put(in.count(), new Withdrawal(Key.decode(in), in.count())));
   }
 }

@@ -354,7 +354,7 @@ final class Redemptions {
     Attempt attempt = unpark(grant.ticket());
     if (attempt == null) {
       if (grant.open()) {
-        asks.declineGrant(); // Its withdrawal is on the way, and will undo it.
+        asks.declineGrant(grant.ticket()); // Its withdrawal is on the way, and will undo it.
       }
       return;
     }
@@ -428,6 +428,7 @@ final class Redemptions {
 
   private void takeRefusal(Attempt attempt, No reason, long lacking) {
     Redeem request = attempt.request;
+    boolean doubted = asks.mayRestOnDeclinedGrant(attempt.ticket, request.account());
     asks.refused(attempt.ticket, request, reason);
     Charge charge = ids.charge(request.id());
     if (charge != null) {
@@ -441,7 +442,7 @@ final class Redemptions {
           // The steward may see a cut that this site does not, and cannot be sure what is here.
           case CUT_OFF ->
               !site.partitioned() || reads.heldHere(request.account()) >= request.units();
-          case INSUFFICIENT -> asks.mayRestOnDeclinedGrant(attempt.ticket);
+          case INSUFFICIENT -> doubted;
           default -> false;
         };
     refuse(attempt, unfounded ? No.UNDECIDED : reason, lacking);
@@ -480,7 +481,7 @@ final class Redemptions {
       asks.withdraw(attempt.ticket, attempt.request);
     }
     if (held.remove(attempt.request.account(), attempt.ticket)) {
-      asks.declineGrant();
+      asks.declineGrant(attempt.ticket);
     }
     unpark(attempt.ticket);
     answer(attempt, reason);

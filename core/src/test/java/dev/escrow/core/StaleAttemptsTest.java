@@ -88,6 +88,35 @@ class StaleAttemptsTest {
     assertThat(sites.settle(EAST, new Redeem(ACME, own("rival"), 1000))).isInstanceOf(Yes.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallerThatHasGoneCostsNoOtherAccountItsRefusal(boolean grantHasCome) {
+    long ticket = prepareARace();
+    sites.send(EAST, ALL.withAge(500, 0));
+    if (grantHasCome) {
+      sites.runUntilQuiet();
+    } else {
+      gatherAtTheSteward();
+    }
+    Pending other = sites.send(EAST, new Redeem(Sites.key("globex"), own("other"), 1));
+    sites.confirm(EAST, new Confirmation(ticket, false, 1));
+    sites.reload(EAST);
+    sites.runUntilQuiet();
+
+    assertThat(other.answer).isEqualTo(No.INSUFFICIENT);
+  }
+
+  /** One round of recalls, after which the grant is on its way. */
+  private void gatherAtTheSteward() {
+    for (int site = 1; site < sites.count(); site++) {
+      sites.deliver(site, STEWARD, Lane.URGENT);
+    }
+    for (int site = 1; site < sites.count(); site++) {
+      sites.deliver(STEWARD, site, Lane.URGENT);
+      sites.deliver(site, STEWARD, Lane.URGENT);
+    }
+  }
+
   @Test
   void aGrantThatIsNeverConfirmedIsGivenBack() {
     prepareARace();
