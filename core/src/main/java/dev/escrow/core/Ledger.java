@@ -205,7 +205,7 @@ public final class Ledger {
       }
       steward.flush();
       inquiries.flush();
-    } while (receiveFromSelf());
+    } while (receiveFromSelf() || redemptions.yieldAGrant(steward));
     redemptions.endEntry();
     site.streams.sealAll();
     site.congestion.endEntry();

@@ -65,6 +65,9 @@ final class Redemptions {
   /** How long a grant is held for a confirmation, which takes a round trip. */
   private static final long HOLD_MILLIS = 1_000;
 
+  /** The promised 500 ms, less the commits on a refusal's way. */
+  private static final long LOSERS_PATIENCE_MILLIS = 460;
+
   /**
    * @param toppedUp its account's {@link LateRefusals#toppedUp} as it began to wait
    */
@@ -408,6 +411,37 @@ final class Redemptions {
         behindAGrant = true;
       }
     }
+  }
+
+  /**
+   * Gives back a grant of this site's own steward, if a request that it has beaten could not be
+   * refused in time. That request then wins. A forwarded attempt's age is about the round trip to
+   * its caller, and so how long its confirmation takes.
+   *
+   * <p>It is called when no verdict is on its way here, so that none can rest on the grant unseen.
+   *
+   * @return whether it gave one back
+   */
+  boolean yieldAGrant(Steward steward) {
+    for (Key account : held.accounts()) {
+      List<HeldVerdicts.Verdict> verdicts = held.of(account);
+      if (site.topology.stewardOf(account) != site.self
+          || !verdicts.stream().allMatch(HeldVerdicts.Verdict::grant)) {
+        continue;
+      }
+      Attempt attempt = requireNonNull(parked.get(verdicts.getLast().ticket()));
+      Redeem request = attempt.request;
+      long confirmedMillis = attempt.sinceMillis + request.ageMillis();
+      if (request.forwarded()
+          && needsConfirmation(attempt)
+          && steward.hasClaimThatLacks(
+              account, request.units(), confirmedMillis - LOSERS_PATIENCE_MILLIS)) {
+        held.remove(account, attempt.ticket);
+        abandon(attempt, No.STALE);
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean wantsTicks() {

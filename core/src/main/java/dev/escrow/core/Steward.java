@@ -445,6 +445,20 @@ final class Steward {
     return site.nowMillis - claim.dueMillis > MAX_WAIT_MILLIS ? No.UNDECIDED : null;
   }
 
+  /** Whether a claim that was due before then waits for want of at most so many units. */
+  boolean hasClaimThatLacks(Key account, long units, long beforeMillis) {
+    Line line = claims.lines.get(account);
+    if (line == null) {
+      return false;
+    }
+    long ceiling = read(account).ceiling();
+    return line.claims().stream()
+        .limit(Line.FRONT)
+        .takeWhile(claim -> claim.dueMillis < beforeMillis)
+        .mapToLong(claim -> claim.lacking(ceiling))
+        .anyMatch(lacking -> lacking > 0 && lacking <= units);
+  }
+
   private boolean awaitsConfirmation(Claim claim, long ceiling) {
     long lacking = claim.lacking(ceiling);
     return lacking > 0 && claims.couldStillWin(claim, claim.askers.getFirst().site(), lacking);
