@@ -2,6 +2,7 @@ package dev.escrow.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.core.Sites.Pending;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +36,63 @@ class RosterInAnyOrderTest {
     RosterGame.playSeeds(SEEDS, random -> new Game(random, false, false));
   }
 
-  private static final class Game extends RosterGame {
+  /** A census must count a grant that is held for a stale attempt, whatever comes of that. */
+  @Test
+  void grantsToStaleAttemptsAreNeitherLostNorWrittenOff() {
+    RosterGame.playSeeds(SEEDS, random -> new StaleGame(random, true, true));
+    RosterGame.playSeeds(SEEDS, random -> new StaleGame(random, false, false));
+  }
+
+  /** Half of the redemptions are stale, and their callers are asked for at any time. */
+  private static final class StaleGame extends Game {
+    private record Ticket(int site, long number) {}
+
+    private final List<Ticket> stale = new ArrayList<>();
+
+    StaleGame(SplittableRandom random, boolean tidy, boolean oneCensusAtATime) {
+      super(random, tidy, oneCensusAtATime);
+    }
+
+    @Override
+    Pending send(int site, Request request) {
+      if (!(request instanceof Request.Redeem redeem) || random.nextBoolean()) {
+        return sites.send(site, request);
+      }
+      var lookup = new Request.Lookup(redeem.account(), redeem.id());
+      int reader = lookup.decidedBy(sites.ledger(site).topology(), site);
+      sites.send(reader, lookup);
+      sites.deliver(reader, site, Lane.URGENT);
+      sites.elapse(2);
+      stale.add(new Ticket(site, sites.ledger(site).nextTicket()));
+      return sites.send(site, request.withAge(500, 0));
+    }
+
+    @Override
+    void step() {
+      super.step();
+      stale.removeIf(ticket -> !sites.ledger(ticket.site).isParkedAsStale(ticket.number));
+      if (!stale.isEmpty() && random.nextInt(30) == 0) {
+        Ticket ticket = stale.get(random.nextInt(stale.size()));
+        var news = new Confirmation(ticket.number, random.nextInt(4) > 0, 1);
+        if (isLost(ticket.site)) {
+          sites.confirm(ticket.site, news);
+        } else {
+          sites.confirmBesideFrames(ticket.site, news);
+        }
+      }
+    }
+
+    @Override
+    void quieten() {
+      super.quieten();
+      stale.forEach(
+          ticket ->
+              sites.confirm(ticket.site, new Confirmation(ticket.number, random.nextBoolean(), 1)));
+      super.quieten();
+    }
+  }
+
+  private static class Game extends RosterGame {
     private final boolean tidy;
     private final List<Sent> unansweredPurchases = new ArrayList<>();
 
@@ -87,13 +144,17 @@ class RosterInAnyOrderTest {
       if (tidy && unheard && (oneCensusAtATime ? isLost(decider) : anyIsLost)) {
         return;
       }
-      sent.add(new Sent(decider, request, sites.send(decider, request)));
+      sent.add(new Sent(decider, request, send(decider, request)));
       if (buying && decider == site) {
         unansweredPurchases.add(sent.getLast());
       }
       if (tidy && unheard) {
-        quieten();
+        super.quieten();
       }
+    }
+
+    Pending send(int site, Request request) {
+      return sites.send(site, request);
     }
 
     @Override

@@ -144,18 +144,26 @@ final class Sites {
 
   /** In one entry with all that waits for the site on the urgent lanes. */
   Pending sendBesideFrames(int site, Request request) {
+    Pending answer = new Pending();
+    pending.get(site).put(ledger(site).nextTicket(), answer);
+    apply(site, 0, List.of(), urgentFramesFor(site), List.of(request));
+    return answer;
+  }
+
+  void confirmBesideFrames(int site, Confirmation confirmation) {
+    apply(site, 0, List.of(), urgentFramesFor(site), List.of(), List.of(confirmation));
+  }
+
+  private List<Frame> urgentFramesFor(int site) {
     List<Frame> frames = new ArrayList<>();
     for (int from = 0; from < count(); from++) {
       Outbox outbox = ledger(from).streams().outbox(site, Lane.URGENT);
       long first = ledger(site).streams().cursor(from, Lane.URGENT);
-      if (first < outbox.end()) {
+      if (first >= outbox.start() && first < outbox.end()) {
         frames.add(outbox.frame(first, Integer.MAX_VALUE));
       }
     }
-    Pending answer = new Pending();
-    pending.get(site).put(ledger(site).nextTicket(), answer);
-    apply(site, 0, List.of(), frames, List.of(request));
-    return answer;
+    return frames;
   }
 
   List<Pending> sendAll(int site, List<Request> requests) {
