@@ -13,5 +13,7 @@ That made 9 attempts late in three of seeds 1 to 130 (62, 66 and 93).
 
 **What went wrong first.** Any top-up ended the refusal. A trickle of small ones could then keep a large request undecided for the whole partition.
 
+**An independent attempt to break it** read the fix and found nothing. It did not measure the announcements under load.
+
 **What is left.** A retry that is sent before the news of the top-up has crossed, which takes up to 170 ms, can still be told `cut_off`. To close that gap, the purchase or the retry would have to wait for a round trip, where promise 5 allows each 200 ms.
 `WaitingInAPartitionTest.aKeptRefusalIsNotRepeatedRightAfterAFarTopUp` shows it, and is expected to fail.

@@ -9,3 +9,5 @@
 **Tests.** `TimeBoundsTest.aDatagramThatIsLostOnAnotherLinkDoesNotCostAFarCallItsVerdict` and `AdmittedLinkLimitsTest.aFarCallIsDecidedAlthoughSomeDatagramsAreAlwaysLost` failed before. The second now asks for a verdict on most retries, and not on just one.
 
 **Cost.** While a link flaps more often than once a second, a forwarded call may take its forwarding time on top of the 500 ms. A rare loss on a call's own way still costs it one retry.
+
+**An independent attempt to break it** only read the fix and its tests, and found nothing.

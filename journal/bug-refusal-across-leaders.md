@@ -13,3 +13,6 @@ and a node says that only to the leader of its present term. So it does not matt
 **Cost.** A second copy that arrives while its first is parked waits for one question to its node.
 
 **What went wrong first.** With no exception at all, a far call that lost its refusal in a handover took 548 ms, which `FoundBySeedsTest` does not allow.
+
+**An independent attempt to break it** made one call for each of 150 IDs while leaders handed over, paused or were cut off at both ends, briefings were lost and links failed (`OneCallGameTest`).
+In 850 seeds no refused call was charged. The game does fail if a follower takes every refusal of its old leader.

@@ -19,9 +19,17 @@ A follower ignored its old leader's refusal, because the next copy could still b
 
 **What went wrong first.** We let the steward turn the stale attempt back and lend its site the units, for a second entry. Others took those units first, and 7 of seeds 1 to 150 had a new late answer.
 
-**Reruns.** `./escrow simulate --seed S` passes for 1151, 93002617, 93005270, 93008461 and 93011315, which had failed on `late`. Seed 1643 has one refusal after 501 ms, which we have not traced.
-With `--machine one-core`, seeds 94000121, 94000953, 94001092 and 94001786 fail as they did before, and we have not traced them.
+**An independent attempt to break it** found that a declined grant cast doubt on the open refusals of *every* account at its site. So one caller who kept hanging up could keep others' refusals `unavailable`.
+A site now remembers for 3 s whose asks it has withdrawn, and doubts only that account's (`Asks`, `StaleAttemptsTest.aCallerThatHasGoneCostsNoOtherAccountItsRefusal`).
+It also played stale attempts across fences and joins (`RosterInAnyOrderTest`), and found nothing. That game passes too if grants are held into a census, so it does not show that they must not be.
+
+**A bug of this fix.** If a stale far attempt won the last units, the loser could not be refused until the winner was confirmed, and those two round trips could exceed 500 ms (seed 93009084).
+A steward that holds such a grant itself now takes it back if the loser would be late, and the other request wins (`Redemptions.yieldAGrant`, `TimeBoundsTest.aRaceWithAStaleFarAttemptAtTheStewardIsDecidedInTime`).
+
+**Reruns.** Seeds 1151, 1643, 93002617, 93005270, 93008461, 93009084 and 93011315 had failed on `late`, and now pass. Seed 1643 began to pass with other changes, and we did not trace it.
 
 ## What is left
-If a stale far attempt wins the last units, the loser cannot be refused until the winner is confirmed. When both are far from the steward, those two round trips can exceed 500 ms. Seed 93009084 still fails for that, with one refusal after 510 ms.
-`TimeBoundsTest.theLoserOfARaceWithAStaleFarAttemptIsRefusedInTime` shows it, and is expected to fail. The steward could instead ask for such a grant back and give it to the other request. We have not built that.
+- If the stale winner's site is not the steward, the loser still waits for the confirmation, and can be late. Asking for that grant back would take a new message and a round trip of its own, and we have not built it.
+  The steward also keeps a grant on which it has already refused one of its own callers. `TimeBoundsTest.theLoserOfARaceWithAStaleFarAttemptIsRefusedInTime` shows the first case, and is expected to fail.
+- With `--machine one-core`, seeds 94000121, 94000953, 94001092 and 94001786 still fail on `late` (`LateSeedsTest`, which is expected to fail). All four pass with `--machine steady-one-core`, whose machines never stall.
+  So the likely cause is a stall of up to 200 ms, which other sites take for the silence that begins a cut. We have not traced them further.
