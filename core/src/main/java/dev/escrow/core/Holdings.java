@@ -410,13 +410,14 @@ final class Holdings {
    */
   void onBorrow(int borrower, Borrow borrow, long unheard) {
     Key account = borrow.account();
+    boolean withheld = site.strict && held(account) > unheard;
     long spare = site.strict ? 0 : Math.max(0, held(account) - unheard);
     long wanted = borrow.first() ? placement.gift(spare, borrow.units()) : borrow.units();
     long units = debit(account, Math.min(spare, wanted));
     if (units > 0) {
       table.findOrAdd(account).add(CHANGE, -units);
     }
-    site.transfer(borrower, new Gift(account, borrow.round(), units), units);
+    site.transfer(borrower, new Gift(account, borrow.round(), units, withheld), units);
   }
 
   void onGift(Gift gift) {

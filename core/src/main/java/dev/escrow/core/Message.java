@@ -346,5 +346,8 @@ sealed interface Message {
    */
   record Borrow(Key account, long round, long units, boolean first) implements About {}
 
-  record Gift(Key account, long round, long units) implements About {}
+  /**
+   * @param withheld whether the sender could have spared some rights, had a census not forbidden it
+   */
+  record Gift(Key account, long round, long units, boolean withheld) implements About {}
 }

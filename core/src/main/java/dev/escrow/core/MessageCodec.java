@@ -168,7 +168,7 @@ final class MessageCodec {
       case Ping _ -> out.tag(17);
       case Help m -> begin(18, m).count(m.units());
       case Borrow m -> begin(19, m).count(m.round()).count(m.units()).flag(m.first());
-      case Gift m -> begin(20, m).count(m.round()).count(m.units());
+      case Gift m -> begin(20, m).count(m.round()).count(m.units()).flag(m.withheld());
       case Race m -> begin(21, m);
       case Bound m -> out.tag(22).count(m.ticket());
       case Tally m -> begin(25, m).count(m.spent());
@@ -386,7 +386,7 @@ final class MessageCodec {
       case 17 -> new Ping();
       case 18 -> new Help(named(account), in.count());
       case 19 -> new Borrow(named(account), in.count(), in.count(), in.flag());
-      case 20 -> new Gift(named(account), in.count(), in.count());
+      case 20 -> new Gift(named(account), in.count(), in.count(), in.flag());
       case 21 -> new Race(named(account));
       case 22 -> new Bound(in.count());
       case 23 -> new Charged(named(account), Key.decode(in), 1);

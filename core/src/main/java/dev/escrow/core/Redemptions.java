@@ -559,7 +559,7 @@ final class Redemptions {
     holdings.onGift(gift);
     Borrowing borrowing = borrowings.get(gift.account());
     if (borrowing != null) {
-      borrowing.answered(gift.round(), giver);
+      borrowing.answered(gift.round(), giver, gift.withheld());
       changedBorrowings.add(gift.account());
     }
   }
@@ -600,7 +600,8 @@ final class Redemptions {
         borrowing.withdrawn.navigableKeySet(),
         ticket -> {
           Redeem request = requireNonNull(borrowing.withdrawn.get(ticket));
-          if (isReadyForRetry(request, noMoreWillCome.test(ticket))) {
+          if (borrowing.wasWithheldFrom(ticket)
+              || isReadyForRetry(request, noMoreWillCome.test(ticket))) {
             borrowing.withdrawn.remove(ticket);
           }
         });
@@ -615,7 +616,8 @@ final class Redemptions {
           } else if (noMoreWillCome.test(ticket)) {
             // The rights may be here, from a purchase that the steward has yet to hear of.
             long lacking = attempt.request.units() - holdings.held(account);
-            refuse(attempt, lacking <= 0 ? No.UNDECIDED : No.CUT_OFF, lacking);
+            boolean unfounded = lacking <= 0 || borrowing.wasWithheldFrom(ticket);
+            refuse(attempt, unfounded ? No.UNDECIDED : No.CUT_OFF, lacking);
           }
         });
     long wanted = 0;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each story begins with 10,000 units in the steward's pool, which lends none unasked. */
 class CensusTest {
@@ -102,6 +103,42 @@ class CensusTest {
     assertThat(sites.ledger(HEIR).writtenOff(0).losses())
         .containsExactly(new Loss("acme", BOUGHT, 0));
     assertThat(sites.settle(EAST, redeem("too much", 500))).isEqualTo(Answer.No.INSUFFICIENT);
+  }
+
+  @Test
+  void aSiteThatSitsOutACutRefusesOnlyWhatItsNeighboursLack() {
+    sitOutACutOfTheSteward();
+
+    assertThat(sites.settle(EAST, redeem("job", 10))).isNotNull().isNotEqualTo(Answer.No.CUT_OFF);
+    assertThat(sites.settle(WEST, redeem("too much", 501))).isEqualTo(Answer.No.CUT_OFF);
+
+    sites.elapse(600_000);
+    assertThat(sites.settle(EAST, redeem("job", 10))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A site that sits out a cut lends nothing, so its neighbour's caller must wait",
+      withExceptions = AssertionError.class)
+  void aSiteThatSitsOutACutStillLends() {
+    sitOutACutOfTheSteward();
+
+    assertThat(sites.settle(EAST, redeem("job", 10))).isInstanceOf(Yes.class);
+  }
+
+  /** A cut takes five minutes of a join's census, and the next one finds the sites strict again. */
+  private void sitOutACutOfTheSteward() {
+    buyAt(WEST, 500);
+    sites.join();
+    for (long millis : List.of(300_000L, 0L)) {
+      sites.heal();
+      for (int trip = 0; trip < 3; trip++) {
+        deliverEachLinkOnce();
+      }
+      sites.elapse(millis);
+      sites.isolate(STEWARD);
+      sites.runUntilQuiet();
+    }
   }
 
   @Test
