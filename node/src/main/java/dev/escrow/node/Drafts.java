@@ -37,6 +37,8 @@ final class Drafts {
   /** IDs for so many entries keep a disk busy. More would only delay the lookups of callers. */
   private static final int ENTRIES_AHEAD = 4;
 
+  private static final long TRICKLE_NANOS = 1_000_000_000;
+
   /** The contents of the next entry, with what the store holds for their IDs. */
   record Draft(
       List<Attempt> attempts,
@@ -44,6 +46,7 @@ final class Drafts {
       @Nullable Unsettled unsettled,
       IdPrefetch prefetch) {}
 
+  private final Loop loop;
   private final Ledger ledger;
   private final Store store;
   private final Attempts attempts;
@@ -60,6 +63,7 @@ final class Drafts {
   private long begunNanos;
   private long lastLookupNanos;
   private @Nullable Draft ready;
+  private long trickledNanos;
   private Behind behind = Behind.NONE;
 
   /**
@@ -73,7 +77,9 @@ final class Drafts {
       Inbox inbox,
       EntrySize size,
       Runnable onBulkReady) {
+    this.loop = loop;
     this.ledger = ledger;
+    trickledNanos = loop.nanos();
     this.store = store;
     this.attempts = attempts;
     this.inbox = inbox;
@@ -168,17 +174,25 @@ final class Drafts {
    * nothing is lost.
    *
    * <p>The last of the space is kept for what frees space. A census needs both lanes, and its end
-   * drops a fenced site's outboxes. A steward needs the urgent lane in order to forget IDs.
+   * drops a fenced site's outboxes. A steward needs the urgent lane in order to forget IDs. Even
+   * the last level must hear of a fence and of the others' dates, but only as fast as checkpoints
+   * surely trim the log.
    */
   void watchSpace(DiskSpace majoritySpace) {
     space = majoritySpace;
     boolean counting = ledger.isCounting();
     boolean freesSpace =
-        ledger.keepsIdsForSitesInReach()
-            || (space == DiskSpace.CRITICAL && (counting || inbox.holdsAMarker()));
+        space == DiskSpace.CRITICAL
+            && (counting || ledger.keepsIdsForSitesInReach() || inbox.holdsAMarker());
     inbox.setPaused(
         Lane.BULK, !space.isBetterThan(counting ? DiskSpace.EXHAUSTED : DiskSpace.VERY_LOW));
     inbox.setPaused(Lane.URGENT, !space.isBetterThan(DiskSpace.CRITICAL) && !freesSpace);
+    if (space == DiskSpace.EXHAUSTED && loop.nanos() - trickledNanos >= TRICKLE_NANOS) {
+      trickledNanos = loop.nanos();
+      if (ledger.keepsIdsForSitesInReach() || (!counting && inbox.holdsAMarker())) {
+        inbox.trickle();
+      }
+    }
     if (!space.isBetterThan(DiskSpace.CRITICAL)) {
       for (ArrayDeque<Attempt> queue : List.of(fresh, overdue)) {
         List<Attempt> turnedAway = queue.stream().filter(this::lacksSpaceFor).toList();

@@ -34,6 +34,9 @@ final class Inbox {
   private final Set<Lane> paused = EnumSet.noneOf(Lane.class);
   private boolean hurried;
 
+  /** How much of the urgent lane may be taken although it is paused. */
+  private int trickleBytes;
+
   /** So many of the urgent lane's first frames are known to hold no marker. */
   private int unmarkedFrames;
 
@@ -95,6 +98,11 @@ final class Inbox {
     }
   }
 
+  /** Lets about one piece of the urgent lane through its pause. */
+  void trickle() {
+    trickleBytes = PIECE_BYTES;
+  }
+
   /** Whether a census's marker waits in the urgent lane. Each frame is read only once for this. */
   boolean holdsAMarker() {
     ArrayDeque<Frame> urgent = lanes.get(Lane.URGENT.ordinal());
@@ -105,7 +113,8 @@ final class Inbox {
   }
 
   private int takeable(Lane lane) {
-    return paused.contains(lane) ? 0 : lanes.get(lane.ordinal()).size();
+    boolean trickles = lane == Lane.URGENT && trickleBytes > 0;
+    return paused.contains(lane) && !trickles ? 0 : lanes.get(lane.ordinal()).size();
   }
 
   /** Whether something here should have an entry of its own, and not wait for the next. */
@@ -164,6 +173,9 @@ final class Inbox {
     while (takeable(lane) > 0 && leftBytes > 0) {
       frames.add(lanes.get(lane.ordinal()).remove());
       leftBytes -= frames.getLast().bytes();
+      if (lane == Lane.URGENT) {
+        trickleBytes = Math.max(0, trickleBytes - frames.getLast().bytes());
+      }
     }
     return frames;
   }
