@@ -16,6 +16,9 @@ final class Followers {
   /** It gives up only after this long, since its followers may all have stalled on one entry. */
   private static final int GIVE_UP_TICKS = 36;
 
+  /** A node that asks for leave counts as damaged for this long. It asks every second. */
+  private static final int DAMAGED_TICKS = 200;
+
   static final class Follower {
     long run;
     boolean counts;
@@ -31,6 +34,7 @@ final class Followers {
     long heardTick;
     long countedTick;
     long backedTick = Long.MIN_VALUE / 2;
+    long wantedLeaveTick = Long.MIN_VALUE / 2;
     long nextResendTick;
     long nextRejoinTick;
 
@@ -100,6 +104,17 @@ final class Followers {
   /** Whether it could help to commit the next entry. */
   boolean healthy(int node) {
     return node == self || (get(node).counts && streaming(node));
+  }
+
+  /** Notes that a node, which may be the leader, is damaged. Tells whether it can be spared. */
+  boolean grantLeave(int node) {
+    get(node).wantedLeaveTick = now;
+    Members all = replica.members();
+    return all.where(other -> healthy(other) && !damaged(other)).size() >= all.majority();
+  }
+
+  private boolean damaged(int node) {
+    return now - get(node).wantedLeaveTick < DAMAGED_TICKS;
   }
 
   /** The members other than the leader that pass a test. */

@@ -151,6 +151,10 @@ final class Leadership {
     return followers.members(followers::heardLately);
   }
 
+  boolean grantLeave(int node) {
+    return followers.grantLeave(node) && established();
+  }
+
   int majorityOverdueTicks() {
     int ticks = 0;
     // The answers to the latest heartbeat may still be on their way.

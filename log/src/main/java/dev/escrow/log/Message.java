@@ -86,6 +86,12 @@ sealed interface Message {
   /** From a leader that was replaced while it was running and in reach. */
   record Deposed() implements Message {}
 
+  /** From a follower that has found damage on its disk, and would like to stop and mend it. */
+  record WantLeave() implements Message {}
+
+  /** The leader has a sound majority without that follower. */
+  record Leave() implements Message {}
+
   /** The leader no longer has in memory what the follower lacks, and names a node to copy from. */
   record Behind(int source) implements Message {}
 

@@ -102,6 +102,7 @@ public final class RaftLog implements ReplicatedLog {
 
   private @Nullable Leadership leadership;
   private final Map<Integer, Long> lastMemberTick = new HashMap<>();
+  private Runnable onLeave = () -> {};
   private Members wanted = Members.NONE;
   private int listedCount;
   private Reign announced = new Reign(NOBODY, 0, false);
@@ -230,6 +231,16 @@ public final class RaftLog implements ReplicatedLog {
     }
     awaitingHandOver.add(done);
     handOverDeadlineTick = ticks + (leadership.handOver() ? Leadership.HAND_OVER_TICKS : 0);
+  }
+
+  @Override
+  public void askLeave(Runnable granted) {
+    onLeave = granted;
+    if (leadership == null && leader() != NOBODY) {
+      peers.send(leader(), new Message.WantLeave());
+    } else if (leadership != null && leadership.grantLeave(peers.self())) {
+      granted.run();
+    }
   }
 
   /**
@@ -414,6 +425,12 @@ public final class RaftLog implements ReplicatedLog {
         admission.learn(vote.runs());
         elections.count(from, vote);
       }
+      case Message.WantLeave _ -> {
+        if (leadership != null && leadership.grantLeave(from)) {
+          peers.send(from, new Message.Leave());
+        }
+      }
+      case Message.Leave _ -> onLeave.run();
       case Message.Deposed _ -> elections.noteMistake();
       case Message.TakeOver takeOver -> elections.takeOver(from, takeOver);
       case Message.RollCall call -> {

@@ -66,6 +66,12 @@ public interface ReplicatedLog {
   void handOver(Runnable done);
 
   /**
+   * Asks whether this node, whose disk is damaged, may stop. It calls {@code granted} only if the
+   * leader has a majority of nodes that have not asked the same, and must otherwise be repeated.
+   */
+  void askLeave(Runnable granted);
+
+  /**
    * Has the site move, a node at a time, to these members. Only a leader acts on it, and not if the
    * site would have {@linkplain Obstacle.Outgrown outgrown} some earlier members.
    *

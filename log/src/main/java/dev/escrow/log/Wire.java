@@ -84,6 +84,8 @@ final class Wire {
       case Message.Deposed _ -> out.tag(18);
       case Message.Known m -> m.runs().write(out.tag(19).count(m.term()));
       case Message.Probe _ -> out.tag(20);
+      case Message.WantLeave _ -> out.tag(21);
+      case Message.Leave _ -> out.tag(22);
       case ForRelay m -> write(m.standing(), out.tag(16));
       case Reports m ->
           out.tag(17).all(m.gathered(), r -> write(r.standing(), out.count(r.node())));
@@ -177,6 +179,8 @@ final class Wire {
       case 18 -> new Message.Deposed();
       case 19 -> new Message.Known(Position.readTerm(in), Runs.read(in));
       case 20 -> new Message.Probe();
+      case 21 -> new Message.WantLeave();
+      case 22 -> new Message.Leave();
       default -> throw new MalformedException("unknown kind of message");
     };
   }

@@ -56,6 +56,8 @@ class DecodersTest {
         new Message.Vote(Message.Poll.ELECTION, 9, -3, true, 5, RUNS),
         new Message.Known(9, RUNS),
         new Message.Probe(),
+        new Message.WantLeave(),
+        new Message.Leave(),
         new Message.TakeOver(9, HERE),
         new Message.Behind(19),
         new Message.RollCall(-4, 10, 5, RUNS),

@@ -115,7 +115,10 @@ public final class Node {
     translator = new Translator(cluster);
     store =
         new Store(
-            host, settings.store(), () -> settings.log().roomToSaveBytes(ledger().imageBytes()));
+            host,
+            settings.store(),
+            () -> settings.log().roomToSaveBytes(ledger().imageBytes()),
+            this::askLeave);
     log =
         new RaftLog(host, new LinkedHashSet<>(cluster.listed(site)), new Replica(), settings.log());
     recent = new RecentCharges(loop.nanos());
@@ -470,6 +473,10 @@ public final class Node {
     return log.leader() != ReplicatedLog.NOBODY
         && log.leader() != host.self().number()
         && log.leaderSilenceNanos() < withinNanos;
+  }
+
+  private void askLeave(Runnable granted) {
+    log.askLeave(granted);
   }
 
   private Ledger emptyLedger() {

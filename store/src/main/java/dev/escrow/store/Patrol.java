@@ -2,24 +2,34 @@ package dev.escrow.store;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.escrow.core.bytes.MalformedException;
 import java.util.Iterator;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads all of a workspace's files through, slowly and again and again. Otherwise a page that
  * nobody asks for could rot on one disk after another, until no node had a sound copy. Damage stops
- * the node as when a lookup meets it, and the node mends itself from a peer at its next start.
+ * the node, which mends itself from a peer at its next start. No answer depends on that page yet,
+ * so the node serves on for as long as its site cannot spare it.
  */
 final class Patrol {
+  private static final Logger LOG = LoggerFactory.getLogger(Patrol.class);
   private static final long REST_NANOS = HOURS.toNanos(6);
+  private static final long ASK_EVERY_NANOS = SECONDS.toNanos(1);
 
   // About 4 MiB a second, so a day of the busiest site's IDs takes some eight hours.
   private static final int STEP_BYTES = 256 << 10;
   private static final long STEP_NANOS = MILLISECONDS.toNanos(60);
 
   private final Workspace workspace;
+  private final Consumer<Runnable> askLeave;
 
-  Patrol(Workspace workspace) {
+  Patrol(Workspace workspace, Consumer<Runnable> askLeave) {
+    this.askLeave = askLeave;
     this.workspace = workspace;
   }
 
@@ -55,6 +65,26 @@ final class Patrol {
             own.close();
           }
         },
-        end -> workspace.after(STEP_NANOS, () -> step(file, end, rest)));
+        end -> workspace.after(STEP_NANOS, () -> step(file, end, rest)),
+        damage -> {
+          LOG.error(
+              "The store is damaged, so this node stops once it can be spared: {}",
+              damage.getMessage());
+          stopOnceSpared(file, damage, rest);
+        });
+  }
+
+  /** The file may expire first. */
+  private void stopOnceSpared(FrameFile file, MalformedException damage, Iterator<FrameFile> rest) {
+    if (!workspace.uses(file)) {
+      nextFile(rest);
+      return;
+    }
+    workspace.after(ASK_EVERY_NANOS, () -> stopOnceSpared(file, damage, rest));
+    Runnable stop =
+        () -> {
+          throw workspace.fatal(damage);
+        };
+    askLeave.accept(() -> workspace.after(0, stop));
   }
 }

@@ -83,6 +83,7 @@ public final class Store {
   }
 
   private final Settings settings;
+  private final Consumer<Runnable> askLeave;
   private final ReadCounts reads = new ReadCounts();
   private final List<Charges> chargesByKind;
   private final Shelf shelf = new CurrentShelf();
@@ -91,15 +92,19 @@ public final class Store {
   private Filters filters;
 
   public Store(Host host) {
-    this(host, Settings.DEFAULTS, () -> 0);
+    this(host, Settings.DEFAULTS, () -> 0, Runnable::run);
   }
 
   /**
    * @param keptFreeBytes the room on the disk that merges must leave. A merge's inputs stay until
    *     the next checkpoint, so this must be enough to save one
+   * @param askLeave runs its argument if the node can be spared now. That stops the node, so that
+   *     it can mend damage which nothing has needed to read yet
    */
-  public Store(Host host, Settings settings, LongSupplier keptFreeBytes) {
+  public Store(
+      Host host, Settings settings, LongSupplier keptFreeBytes, Consumer<Runnable> askLeave) {
     this.settings = settings;
+    this.askLeave = askLeave;
     workspace = new Workspace(host.loop(), host.disk(), keptFreeBytes);
     filters = new Filters(workspace, settings.filterBytes());
     chargesByKind =
@@ -203,7 +208,7 @@ public final class Store {
    */
   public Iterator<byte[]> restore(@Nullable String folder) {
     workspace = workspace.startAfresh();
-    new Patrol(workspace).scheduleRound();
+    new Patrol(workspace, askLeave).scheduleRound();
     filters = new Filters(workspace, settings.filterBytes());
     chargesByKind.forEach(charges -> charges.reset(workspace, filters));
     spools.values().forEach(spool -> spool.reset(workspace));

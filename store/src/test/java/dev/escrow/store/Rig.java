@@ -32,7 +32,8 @@ final class Rig {
     world = new World(seed);
     machine =
         world.addMachine(
-            new NodeId(0, 0), host -> store = new Store(host, settings, () -> keptFreeBytes));
+            new NodeId(0, 0),
+            host -> store = new Store(host, settings, () -> keptFreeBytes, Runnable::run));
     disk = machine.disk();
     machine.start();
     restore(null);

@@ -71,7 +71,11 @@ final class StoreBenchmark {
               usual.spoolBytes(),
               usual.scrubBytes());
       var store =
-          new Store(new Host(new NodeId(0, 0), loop, disk, new NoNetwork()), settings, () -> 0);
+          new Store(
+              new Host(new NodeId(0, 0), loop, disk, new NoNetwork()),
+              settings,
+              () -> 0,
+              Runnable::run);
       store.shelf().charges(IdKind.REDEMPTION).keepFor(Long.parseLong(args[2]));
       long goal = Long.parseLong(args[1]) * 1_000_000;
       loop.execute(new StoreBenchmark(loop, store, goal, finished)::runBatch);
