@@ -19,3 +19,6 @@ The offer of a checkpoint to a peer names them all in one message, which has roo
 
 **Rerun.** On real nodes with files of 1 KiB and a limit of 16,384, all three served on with 20,483 files of backlog.
 With 18,107 files, none of 1.5 million redemptions took over 200 ms, and the longest took 50 ms.
+
+**An independent attempt to break it** found nothing. It read the handling of closed files and the deletion of checkpoints in the background for races, and added `SpoolReadersTest`,
+which has three readers meet trims, full disks, restores and losses of power while blocks are read ahead. 500 seeds pass.
