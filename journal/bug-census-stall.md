@@ -31,6 +31,6 @@ An heir that has no room for the recounted IDs holds the census up until older o
 **Rerun.** The first story on real nodes, with reads delayed by 100 µs: the census took 30 s, and its 1,450 local redemptions had a median of 13 ms and a longest wait of 85 ms.
 
 **An independent attempt to break it** found two lasting stalls at level 4, which took no messages: a site never heard of a fence that was ordered elsewhere, and a steward never forgot its IDs.
-That level now takes 4 KiB of the urgent lane each second, while a census's marker waits there or while every site for which it keeps IDs is in reach. Opening the lane fully was tried first, but leaves nothing to stop it above the reserve.
-`TightDisksTest` has both cases, which failed before, and a steward that outlasts a cut at that level. The steward's test had let a checkpoint lift its disks to level 2, and now holds them at each level.
+That level now takes 4 KiB of the urgent lane each second, while a census's marker waits there or while every site for which it keeps IDs is in reach. Opening the lane fully was tried first, but what had queued up then took the site below its reserve for good (`aFullStewardOutlastsALongCutAndThenForgetsItsIds`).
+`TightDisksTest` has both cases, which failed before. The steward's test had let a checkpoint lift its disks to level 2, and now holds them at each level.
 A census still waits a retention period for a member at level 4, so `aCensusEndsSoonThoughAMemberHasNoRoomForIt` is expected to fail. None of this was run on real processes.
