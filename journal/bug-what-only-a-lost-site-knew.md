@@ -26,3 +26,7 @@ from the retry of one that was credited and spent. A yes may credit it twice, wh
 
 **An independent attempt to break it** could not refute the three arguments. They cover only a site that is cut off from all others, and so not the IDs that a steward charged
 [while only its heir was cut off](bug-ids-after-a-stewards-fence.md). The third rests on reading the contract's "one site per account" as a site that must decide in a cut.
+
+It also found a fourth fault on real processes, twice in one run of `check/run --seed 84201 --duration 60 --lose steward --cut-first --cut-in-census`. A steward refuses the loser of a race on the winner's promise not to withdraw.
+If a cut catches the grant and the steward is then lost, nobody wins, and the units are written off. So the refusal was wrong in hindsight, and the credit makes it good.
+Waiting for the winner's confirmation would cure that and make far losers late. It has not been tried, and `oneOfTwoRacersWinsThoughTheirStewardIsLostWithItsGrantOnTheWay` is expected to fail.
