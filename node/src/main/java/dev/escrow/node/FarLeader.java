@@ -172,8 +172,11 @@ final class FarLeader {
     wallAheadMinutes = packet.wallMinutes() - wallMinutes;
   }
 
-  /** A path is kept until it falls silent or the straight one works. Datagrams choose it. */
-  void heardBy(Path path, boolean inDatagram, long nowNanos) {
+  /**
+   * A path is kept until it falls silent or the straight one works. Datagrams choose it, unless a
+   * later packet has overtaken them, since then a quicker path is known.
+   */
+  void heardBy(Path path, Packet packet, boolean inDatagram, long nowNanos) {
     // A connection carries both directions, so one that brings a packet can take the next back.
     met |= !inDatagram && path.equals(Path.STRAIGHT);
     if (inDatagram) {
@@ -183,7 +186,7 @@ final class FarLeader {
     }
     if (path.equals(Path.STRAIGHT)
         || path.equals(pathIn)
-        || nowNanos - pathInNanos >= Reachability.SILENT_AFTER_NANOS) {
+        || (nowNanos - pathInNanos >= Reachability.SILENT_AFTER_NANOS && lagNanos(packet) <= 0)) {
       pathIn = path;
       pathInNanos = nowNanos;
       datagramNanos = inDatagram ? nowNanos : datagramNanos;

@@ -235,7 +235,7 @@ final class Links {
       link.receive(packet, envelope.kind(), firstHand && !passedOn, now);
       if (origin.site() == link.site && packet.leader() == link.leader.node()) {
         var path = new Path(exit, firstHand ? Path.LEADER : from.number());
-        link.leader.heardBy(path, envelope.kind() == Envelope.Kind.EXPRESS, now);
+        link.leader.heardBy(path, packet, envelope.kind() == Envelope.Kind.EXPRESS, now);
       }
       if (link.reach() != Reach.UP) {
         // The log must learn that the link is up no later than it gets the link's frames.

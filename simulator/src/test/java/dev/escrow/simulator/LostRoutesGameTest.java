@@ -54,15 +54,37 @@ class LostRoutesGameTest {
     story.blockUdp();
     story.pass(3_000);
     List<NodeRef> leaders = List.of(story.leader("iad"), story.leader("fra"));
-    for (NodeRef leader : leaders) {
-      var node = new NodeId(leader.site(), leader.node());
-      story.world.wires().cut((a, b) -> a.site() != b.site() && (a.equals(node) || b.equals(node)));
-    }
+    leaders.forEach(leader -> loseRoutes(story, leader));
 
     assertThat(askEverywhere(story, leaders, 12_000))
         .map(Story.Asked::answer)
         .doesNotContain("cut_off");
     askEverywhere(story, leaders, 3_000).forEach(call -> call.gets("insufficient", 500));
+  }
+
+  /** Its late packets keep coming for a while, and must not win the traffic back. */
+  @Test
+  void aFollowerThatGrowsSlowStopsCarryingItsLeadersTraffic() {
+    for (String far : List.of("sin", "syd")) {
+      for (int nodes : List.of(5, 7)) {
+        for (int nth = 1; nth < nodes; nth++) {
+          var story = new Story(nodes, far, "gru");
+          NodeRef asker = story.leader("gru");
+          loseRoutes(story, story.leader(far));
+          loseRoutes(story, asker);
+          story.pass(3_000);
+          story.delayFrom(story.follower(far, nth), 700);
+          story.pass(1_000);
+
+          askEverywhere(story, List.of(asker), 3_000).forEach(call -> call.gets("insufficient", 500));
+        }
+      }
+    }
+  }
+
+  private static void loseRoutes(Story story, NodeRef at) {
+    var node = new NodeId(at.site(), at.node());
+    story.world.wires().cut((a, b) -> a.site() != b.site() && (a.equals(node) || b.equals(node)));
   }
 
   private static void play(long seed) {
