@@ -300,7 +300,7 @@ public final class Node {
           "the request IDs have outgrown this node's memory, so as leader it reads its disk too often and callers wait; add memory, to one node at a time (see `escrow size`)");
     }
     return new NodeStatus(
-        serving() && hasBeacons && hadLeaderLately(),
+        serving() && hasBeacons && hadLeaderWithin(UNREADY_AFTER_NANOS),
         log.leader(),
         log.term(),
         progress,
@@ -320,9 +320,9 @@ public final class Node {
         .collect(Collectors.joining(", "));
   }
 
-  /** Whether this node has led, or has heard from a leader, in the last few seconds. */
-  private boolean hadLeaderLately() {
-    return Math.min(log.leaderSilenceNanos(), loop.nanos() - ledNanos) < UNREADY_AFTER_NANOS;
+  /** Whether this node has led, or has heard from a leader, so lately. */
+  private boolean hadLeaderWithin(long nanos) {
+    return Math.min(log.leaderSilenceNanos(), loop.nanos() - ledNanos) < nanos;
   }
 
   /** This and {@link #serving} are the parts of the {@link #status} that go with every reply. */
@@ -418,7 +418,8 @@ public final class Node {
     hasServed |= serving();
     hasBeacons |= serving() && beaconsHavePassed();
     forwarding.tick();
-    spokesman.standBy(cluster.topology().size(), serving());
+    spokesman.standBy(
+        cluster.topology().size(), serving() && hadLeaderWithin(PeerLiveness.LONGEST_STALL_NANOS));
     if (leader != null) {
       leader.tick();
       if (!ledger.stopped()) {

@@ -67,7 +67,7 @@ final class PeerLiveness {
    */
   private static final long UNDATED_NANOS = Millis.toNanos(800);
 
-  private static final long LONGEST_STALL_NANOS = Millis.toNanos(10_000);
+  static final long LONGEST_STALL_NANOS = Millis.toNanos(10_000);
 
   /** Heartbeats that outlast beacons by this much show that the network blocks UDP. */
   private static final long BLOCKED_AFTER_NANOS = Millis.toNanos(1_500);

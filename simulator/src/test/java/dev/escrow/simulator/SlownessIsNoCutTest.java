@@ -2,6 +2,7 @@ package dev.escrow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.workload.faults.NodeRef;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +63,29 @@ class SlownessIsNoCutTest {
     story.overwork(story.leader("iad"), 12_000);
 
     assertThat(answersAtFra(story, 12_000)).doesNotContain("cut_off");
+  }
+
+  @Test
+  void aSiteThatHasLongBeenDownStaysCutOffWhileItsLastNodeIsBusy() {
+    assertThat(answersWhileTheLastNodeIsBusy(11_000)).containsOnly("cut_off");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "For 10 s one busy node speaks for its site, whose other nodes may only be busy too",
+      withExceptions = AssertionError.class)
+  void aSiteThatHasJustGoneDownIsCutOffWhileItsLastNodeIsBusy() {
+    assertThat(answersWhileTheLastNodeIsBusy(2_000)).containsOnly("cut_off");
+  }
+
+  private static List<String> answersWhileTheLastNodeIsBusy(long downMillis) {
+    var story = new Story(3, "iad", "fra");
+    NodeRef last = story.follower("iad", 1);
+    story.cutPower(story.follower("iad", 2));
+    story.cutPower(story.leader("iad"));
+    story.pass(downMillis);
+    story.overwork(last, 2_000);
+    return answersAtFra(story, 3_000);
   }
 
   private static List<String> answersAtFra(Story story, long millis) {
