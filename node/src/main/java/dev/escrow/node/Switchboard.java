@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
 final class Switchboard {
   private static final Logger LOGGER = LoggerFactory.getLogger(Switchboard.class);
 
+  /** It is far more than any site sends, and leaves room for a {@link Parcel}'s wrapping. */
+  private static final int MAX_PACKET_BYTES = Network.MAX_MESSAGE_BYTES - 64;
+
   private final Node node;
   private final Host host;
   private final int site;
@@ -136,7 +139,7 @@ final class Switchboard {
       receivePacket(from, packet);
     } else if (envelope.kind() == Envelope.Kind.PARCEL) {
       receiveParcel(from, envelope, Parcel.decode(in));
-    } else if (envelope.kind() == Envelope.Kind.PIECE) {
+    } else if (envelope.kind() == Envelope.Kind.PIECE && !isFenced(from.site())) {
       pieces.add(from, in).ifPresent(whole -> receivePacket(from, whole));
     }
   }
@@ -146,11 +149,19 @@ final class Switchboard {
       throw new MalformedException("a parcel that is not on its way into or out of this site");
     }
     if (envelope.to() == site) {
-      receivePacket(from, new NodeId(envelope.from(), parcel.farNode()), parcel.message());
-    } else if (!ticker.justResumed()) {
+      var origin = new NodeId(envelope.from(), parcel.farNode());
+      if (!refuses(origin)) {
+        receivePacket(from, origin, parcel.message());
+      }
+    } else if (!ticker.justResumed() && maySpeakForSite(from)) {
       var to = new NodeId(envelope.to(), parcel.farNode());
       host.network().send(to, parcel.channel(), parcel.message());
     }
+  }
+
+  /** Other sites refuse a retired node sooner than its own does, so it gets no courier. */
+  private boolean maySpeakForSite(NodeId sender) {
+    return !node.cluster().hasRetired(sender) || log.members().contains(sender.number());
   }
 
   private void receivePacket(NodeId from, byte[] packet) {
@@ -173,13 +184,16 @@ final class Switchboard {
       receiveFromOwnSite(from.number(), envelope.kind(), in);
       return;
     }
+    if (packet.length > MAX_PACKET_BYTES) {
+      throw new MalformedException("a packet that is too long to be passed on");
+    }
     boolean relayed = envelope.kind() == Envelope.Kind.RELAYED && envelope.to() == site;
     boolean passedOn = from.site() == site || relayed;
     if (envelope.from() == site || (!passedOn && envelope.from() != from.site())) {
       throw new MalformedException("a packet that is not from the site that it names");
     }
     if (relayed
-        && (isFenced(from.site()) || refuses(authenticator.authorOf(packet, envelope.from())))) {
+        && (isFenced(origin.site()) || refuses(authenticator.authorOf(packet, envelope.from())))) {
       return;
     }
     Leader leader = node.leader();

@@ -6,6 +6,8 @@ import dev.escrow.core.Frame;
 import dev.escrow.core.Request;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
 import dev.escrow.node.Packet.Envelope;
 import dev.escrow.node.Packet.Load;
 import dev.escrow.node.Packet.Position;
@@ -34,6 +36,11 @@ public final class Forgeries {
 
   public static byte[] fenced(int from, int to) {
     return new Envelope(Envelope.Kind.FENCED, from, to).encode(new Encoder()).take();
+  }
+
+  /** It asks a follower to send the packet on to that node. */
+  public static byte[] parcel(int from, NodeId to, byte[] packet) {
+    return new Parcel(to.number(), Channel.SITES, packet).encode(from, to.site());
   }
 
   public static byte[] beacon(int from, long clockMillis) {

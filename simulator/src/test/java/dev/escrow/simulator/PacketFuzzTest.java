@@ -9,6 +9,8 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.node.Decoders;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -28,6 +30,14 @@ class PacketFuzzTest {
   @Test
   void datagrams() {
     fuzz(sentOn(Channel.EXPRESS), bytes -> Decoders.packet(bytes, SITES.length));
+  }
+
+  /** They are of one packet, so that some pieces fit together. */
+  @Test
+  void parcelsAndPieces() {
+    byte[] longest =
+        Collections.max(sentOn(Channel.EXPRESS), Comparator.comparingInt(bytes -> bytes.length));
+    fuzz(Decoders.wrapped(longest), Decoders.unwrapping(SITES.length));
   }
 
   @Test

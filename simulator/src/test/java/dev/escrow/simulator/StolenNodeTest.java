@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.core.ForgedFrames;
 import dev.escrow.core.Reach;
+import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.log.ForgedAppends;
@@ -15,6 +16,7 @@ import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -201,6 +203,43 @@ class StolenNodeTest {
   }
 
   @Test
+  void aRetiredNodeCannotHaveAFollowerSpeakToAnotherSiteForIt() {
+    NodeRef retired = story.follower("iad", 1);
+    NodeRef courier = story.follower("iad", 2);
+    retire(retired);
+    story.pass(3000);
+
+    var victim = new NodeId(FRA, story.leader("fra").node());
+    forge(retired, courier, Channel.SITES, Forgeries.parcel(IAD, victim, Forgeries.fenced(IAD, FRA)));
+
+    assertNoSiteStops();
+  }
+
+  @Test
+  void aRetiredNodeIsNotHeardThroughAFollowerThatHasAnOldFile() {
+    NodeRef retired = story.follower("iad", 1);
+    Cluster file = fileWithout(retired);
+    reconfigure(IAD, file);
+    Running leader = running(story.leader("fra"));
+    leader.loop().execute(() -> leader.node().reconfigure(file));
+    story.pass(3000);
+
+    forge(retired, story.follower("fra", 1), Channel.SITES, Forgeries.fenced(IAD, FRA));
+
+    assertNoSiteStops();
+  }
+
+  @Test
+  void theLongestPacketDoesNotStopTheFollowerThatGetsIt() {
+    byte[] longest = Arrays.copyOf(Forgeries.fenced(IAD, FRA), Network.MAX_MESSAGE_BYTES);
+
+    forge(story.follower("iad", 1), story.follower("fra", 1), Channel.SITES, longest);
+    story.pass(10_000);
+
+    assertServesAll("fra", 10_000);
+  }
+
+  @Test
   void aRetiredLeaderIsHeardUntilItsSuccessorIs() {
     NodeRef retired = story.leader("iad");
     Cluster file = fileWithout(retired);
@@ -333,7 +372,10 @@ class StolenNodeTest {
   }
 
   private void forge(NodeRef liar, String toSite, Channel channel, byte[] message) {
-    NodeRef victim = story.leader(toSite);
+    forge(liar, story.leader(toSite), channel, message);
+  }
+
+  private void forge(NodeRef liar, NodeRef victim, Channel channel, byte[] message) {
     story
         .cluster
         .site(liar.site())
