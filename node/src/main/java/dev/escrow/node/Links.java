@@ -259,7 +259,9 @@ final class Links {
   /** Sends a packet of {@link Challenges}, which may have to find the site's leader first. */
   void sendAside(int site, byte[] packet) {
     if (site < links.size()) {
-      links.get(site).leader.send(Channel.SITES, packet, /* heard= */ false, host.loop().nanos());
+      Link link = links.get(site);
+      Channel channel = link.connection.isBlocked() ? Channel.EXPRESS : Channel.SITES;
+      link.leader.send(channel, packet, /* heard= */ false, host.loop().nanos());
     }
   }
 

@@ -101,7 +101,7 @@ final class Spokesman {
     } else if (speaks && firstFew().contains(spokesman)) {
       deferredNanos = host.loop().nanos();
     }
-    send(site, List.of(spokesman), envelope(Envelope.Kind.ALIVE, site).word(askedNanos).take());
+    sendInSite(List.of(spokesman), envelope(Envelope.Kind.ALIVE, site).word(askedNanos).take());
   }
 
   void heardAnswer(int node, long askedNanos) {
@@ -126,7 +126,7 @@ final class Spokesman {
     if (ageNanos(self) >= ASK_EVERY_NANOS) {
       heardAnswer(self, now);
       boolean speaks = majorityAgeNanos(members) < 2 * ASK_EVERY_NANOS;
-      send(site, members, envelope(Envelope.Kind.LEADERLESS, site).word(now).flag(speaks).take());
+      sendInSite(members, envelope(Envelope.Kind.LEADERLESS, site).word(now).flag(speaks).take());
     }
     long majorityAgeNanos = majorityAgeNanos(members);
     if (majorityAgeNanos < GOOD_FOR_NANOS) {
@@ -160,9 +160,13 @@ final class Spokesman {
     host.network().beaconWhileBusy(List.copyOf(listeners), Beacon.ofBusyNode(site).encode());
   }
 
-  /** A site that hears this stops, so it is said only by a node whose log holds the fence. */
+  /**
+   * A site that hears this stops, so it is said only by a node whose log holds the fence. It goes
+   * both ways, since either TCP or UDP may be blocked.
+   */
   void sayFenced(NodeId to) {
     tell(to, Envelope.Kind.FENCED);
+    host.network().send(to, Channel.EXPRESS, envelope(Envelope.Kind.FENCED, to.site()).take());
   }
 
   /** So that two sites that have fenced each other find out, though neither has more to say. */
@@ -172,7 +176,9 @@ final class Spokesman {
       remindedNanos = now;
       for (int other = 0; other < cluster.topology().size(); other++) {
         if (roster.isFenced(other)) {
-          send(other, cluster.gateways(other), envelope(Envelope.Kind.FENCED, other).take());
+          for (int gateway : cluster.gateways(other)) {
+            sayFenced(new NodeId(other, gateway));
+          }
         }
       }
     }
@@ -236,9 +242,9 @@ final class Spokesman {
     return new Envelope(kind, site, toSite).encode(new Encoder());
   }
 
-  private void send(int toSite, List<Integer> nodes, byte[] message) {
+  private void sendInSite(List<Integer> nodes, byte[] message) {
     for (int node : nodes) {
-      NodeId to = new NodeId(toSite, node);
+      NodeId to = new NodeId(site, node);
       if (!to.equals(host.self())) {
         host.network().send(to, Channel.SITES, message);
       }

@@ -132,15 +132,18 @@ final class Switchboard {
   private void receiveDatagram(NodeId from, byte[] packet) {
     Decoder in = new Decoder(packet);
     Envelope envelope = Envelope.decode(in, node.cluster().topology().size());
-    if (envelope.kind() == Envelope.Kind.EXPRESS) {
-      receiveBeacon(from, in.blob());
-      receivePacket(from, packet);
-    } else if (envelope.kind() == Envelope.Kind.ALIVE) {
-      receivePacket(from, packet);
-    } else if (envelope.kind() == Envelope.Kind.PARCEL) {
-      receiveParcel(from, envelope, Parcel.decode(in));
-    } else if (envelope.kind() == Envelope.Kind.PIECE && !isFenced(from.site())) {
-      pieces.add(from, in).ifPresent(whole -> receivePacket(from, whole));
+    switch (envelope.kind()) {
+      case EXPRESS -> {
+        receiveBeacon(from, in.blob());
+        receivePacket(from, packet);
+      }
+      case ALIVE, FENCED, CHALLENGE, RESPONSE, PARCEL -> receivePacket(from, packet);
+      case PIECE -> {
+        if (!isFenced(from.site())) {
+          pieces.add(from, in).ifPresent(whole -> receivePacket(from, whole));
+        }
+      }
+      default -> {}
     }
   }
 

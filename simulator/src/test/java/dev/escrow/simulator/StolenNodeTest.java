@@ -141,6 +141,28 @@ class StolenNodeTest {
   }
 
   @Test
+  void withoutTcpAFencedSiteStillStops() {
+    blockTcp();
+    Wires.Fault cut = story.isolate("fra");
+    story.pass(3000);
+    fence(story.leader("iad"), "fra", /* asMinority= */ false);
+    cut.heal();
+
+    awaitStop("fra");
+    assertStaysStopped("fra");
+  }
+
+  @Test
+  void withoutTcpALieIsStillDenied() {
+    blockTcp();
+    forge(story.follower("iad", 1), "fra", Channel.EXPRESS, Forgeries.fenced(IAD, FRA));
+    awaitStop("fra");
+
+    story.pass(1000);
+    story.redeem("fra", story.ownId(), 10_000).gets("yes", 500);
+  }
+
+  @Test
   void aDenialThatWasSentBeforeARealFenceDoesNotUndoIt() {
     forge(story.follower("iad", 1), "fra", Channel.SITES, Forgeries.fenced(IAD, FRA));
     awaitStop("fra");
@@ -388,6 +410,11 @@ class StolenNodeTest {
     Running node = running(at);
     node.loop().execute(() -> node.node().orders().fence(site, asMinority, _ -> {}));
     story.pass(500);
+  }
+
+  private void blockTcp() {
+    story.world.wires().filter((a, b, channel, _) -> a.site() != b.site() && !channel.isDatagram());
+    story.pass(3000);
   }
 
   private void retire(NodeRef node) {
