@@ -31,6 +31,9 @@ final class FarLeader {
   /** A leader that has been replaced has lost its majority, and knows it, in far less time. */
   private static final long OUTLIVED_NANOS = Millis.toNanos(2_000);
 
+  /** No change of leader leaves the straight path unused for so long. */
+  private static final long DETOUR_ALARM_NANOS = Millis.toNanos(10_000);
+
   static final long MAX_CLOCK_ERROR_MINUTES = 61;
 
   private final Network network;
@@ -76,6 +79,9 @@ final class FarLeader {
   /** When the site was last known to hear this node. */
   private long heardNanos;
 
+  /** When it last did so without other nodes' help, or not at all. */
+  private long unaidedNanos;
+
   private long clockAheadNanos;
   private long wallAheadMinutes;
   private long probes;
@@ -92,6 +98,7 @@ final class FarLeader {
       int site,
       long nowNanos) {
     introducedNanos = pathInNanos = datagramNanos = anyDatagramNanos = heardNanos = nowNanos;
+    unaidedNanos = nowNanos;
     scoutedNanos = nowNanos - SCOUT_NANOS;
     this.couriers = couriers;
     this.followers = followers;
@@ -123,6 +130,10 @@ final class FarLeader {
 
   boolean wallClockIsFarOff() {
     return Math.abs(wallAheadMinutes) > MAX_CLOCK_ERROR_MINUTES;
+  }
+
+  boolean hasLongNeededCouriers() {
+    return heardNanos - unaidedNanos >= DETOUR_ALARM_NANOS;
   }
 
   /** Whether, at that time, the connection to it may not have been open yet. */
@@ -242,6 +253,7 @@ final class FarLeader {
   void send(Channel channel, byte[] packet, boolean heard, long nowNanos) {
     network.send(new NodeId(site, node), channel, packet);
     heardNanos = heard ? nowNanos : heardNanos;
+    unaidedNanos = heard && !pathOut.equals(Path.STRAIGHT) ? unaidedNanos : nowNanos;
     sendAside(pathOut, channel, packet);
     List<Integer> gateways = cluster.gateways(site);
     boolean needsNoIntroduction = isKnown() && (channel.isDatagram() || gateways.contains(node));

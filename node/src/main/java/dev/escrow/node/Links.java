@@ -185,6 +185,12 @@ final class Links {
       if (link.leader.wallClockIsFarOff()) {
         alarms.add("the clocks here and at " + other + " differ by over an hour; set them right");
       }
+      if (link.leader.hasLongNeededCouriers() && link.reach() == Reach.UP) {
+        alarms.add(
+            "this node's packets get to the leader of "
+                + other
+                + " only through other nodes; mend the route between the two");
+      }
       if (link.connection.isLongBlocked()) {
         alarms.add(
             "TCP does not get to "

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import dev.escrow.host.NodeId;
 import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -82,9 +83,21 @@ class LostRoutesGameTest {
     }
   }
 
-  private static void loseRoutes(Story story, NodeRef at) {
+  @Test
+  void aLeaderThatHasLostItsRoutesRaisesAnAlarm() {
+    var story = new Story(3, "iad", "fra");
+    Wires.Fault lost = loseRoutes(story, story.leader("iad"));
+    story.pass(12_000);
+    assertThat(story.alarms("iad")).singleElement().asString().contains("through other nodes");
+
+    lost.heal();
+    story.pass(1_000);
+    assertThat(story.alarms("iad")).isEmpty();
+  }
+
+  private static Wires.Fault loseRoutes(Story story, NodeRef at) {
     var node = new NodeId(at.site(), at.node());
-    story.world.wires().cut((a, b) -> a.site() != b.site() && (a.equals(node) || b.equals(node)));
+    return story.world.wires().cut((a, b) -> a.site() != b.site() && (a.equals(node) || b.equals(node)));
   }
 
   private static void play(long seed) {
