@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * At each site a minority of the nodes, often the leader and the first few, die or lose wide-area
@@ -45,6 +46,23 @@ class LostRoutesGameTest {
       story.pass(5);
       if (millis >= 400)
         assertThat(story.ledger("fra").view().notUp()).as("%d ms on", millis).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Past the gateways a spokesman picks nodes at random, and may pick dead ones in a row",
+      withExceptions = AssertionError.class)
+  void aSiteIsHeardEachTimeItsLeaderIsBusyThoughTheFarGatewaysAreDown() {
+    var story = new Story(7, "iad", "fra");
+    IntStream.range(0, 3).forEach(node -> story.cutPower(new NodeRef(1, node)));
+    for (int stall = 0; stall < 30; stall++) {
+      story.pass(3_000);
+      story.overwork(story.leader("iad"), 500);
+      for (int millis = 0; millis < 500; millis += 5) {
+        story.pass(5);
+        assertThat(story.ledger("fra").view().notUp()).isZero();
+      }
     }
   }
 
