@@ -288,7 +288,7 @@ final class PeerLiveness {
 
   void brief(Encoder out, long nowNanos) {
     LongStream.of(
-            heardNanos, heardDirectNanos, echoedNanos, stalledNanos, provenNanos, graceEndNanos)
+            heardNanos, heardDirectNanos, echoedNanos, stalledNanos, provenNanos, graceEndNanos, doubtEndNanos)
         .forEach(nanos -> out.signed(nanos - nowNanos));
     says.encode(out).flag(hadReports).flag(isLost());
     lostNanos.ifPresent(nanos -> out.signed(nanos - nowNanos));
@@ -301,6 +301,7 @@ final class PeerLiveness {
     stalledNanos = briefing.time();
     provenNanos = briefing.time();
     graceEndNanos = briefing.time();
+    doubtEndNanos = briefing.time();
     says = Hearing.decode(briefing.in());
     hadReports = briefing.in().flag();
     lostNanos = briefing.in().flag() ? OptionalLong.of(briefing.time()) : OptionalLong.empty();

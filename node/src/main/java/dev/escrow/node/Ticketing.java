@@ -89,8 +89,6 @@ final class Ticketing {
       retry.accept(attempt);
     } else if (ticket >= firstTicket && answer == Answer.No.STALE) {
       turnedBack.set((int) (ticket - firstTicket));
-    } else if (attempt != null && answer == Answer.No.CUT_OFF && cutIsInDoubt.getAsBoolean()) {
-      refusedEarly.add(attempt);
     } else if (attempt != null) {
       deliver(attempt, answer);
     } else if (ticket < firstOwnTicket) {
@@ -101,6 +99,8 @@ final class Ticketing {
   private void deliver(Attempt attempt, Answer answer) {
     if (answer == Answer.No.STALE) {
       stale.turnedBack(attempt);
+    } else if (answer == Answer.No.CUT_OFF && cutIsInDoubt.getAsBoolean()) {
+      refusedEarly.add(attempt);
     } else {
       attempts.answer(attempt, recent.correct(attempt, answer));
     }

@@ -2,6 +2,7 @@ package dev.escrow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.api.Call;
 import dev.escrow.workload.faults.NodeRef;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,18 @@ class SlownessIsNoCutTest {
     story.overwork(story.leader("sin"), 3_000);
 
     assertThat(answersAtFra(story, 5_000)).doesNotContain("cut_off");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {875, 900, 925, 950, 975, 1_000, 1_025})
+  void aJumpInDelayIsNoCutThoughTheLeadPassesWhileRefusalsAreHeld(long afterMillis) {
+    var story = new Story(3, "iad", "fra");
+    story.delayOneWay("iad", "fra", 950);
+    story.delayOneWay("fra", "iad", 950);
+    NodeRef leader = story.leader("fra");
+    story.world.schedule(afterMillis * 1_000_000, () -> story.passTheLead(leader));
+
+    assertThat(answersAt(story.follower("fra", 2), story, 3_000)).doesNotContain("cut_off");
   }
 
   @Test
@@ -89,12 +102,16 @@ class SlownessIsNoCutTest {
   }
 
   private static List<String> answersAtFra(Story story, long millis) {
+    return answersAt(story.leader("fra"), story, millis);
+  }
+
+  private static List<String> answersAt(NodeRef node, Story story, long millis) {
     return story
         .everyMilli(
             (int) millis / 20,
             _ -> {
               story.pass(19);
-              return story.redeem("fra", story.ownId(), 1);
+              return story.ask(node, Call.redeem(Story.ACCOUNT, story.ownId(), 1));
             })
         .stream()
         .map(Story.Asked::answer)
