@@ -288,7 +288,13 @@ final class PeerLiveness {
 
   void brief(Encoder out, long nowNanos) {
     LongStream.of(
-            heardNanos, heardDirectNanos, echoedNanos, stalledNanos, provenNanos, graceEndNanos, doubtEndNanos)
+            heardNanos,
+            heardDirectNanos,
+            echoedNanos,
+            stalledNanos,
+            provenNanos,
+            graceEndNanos,
+            doubtEndNanos)
         .forEach(nanos -> out.signed(nanos - nowNanos));
     says.encode(out).flag(hadReports).flag(isLost());
     lostNanos.ifPresent(nanos -> out.signed(nanos - nowNanos));

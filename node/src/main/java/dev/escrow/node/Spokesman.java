@@ -138,7 +138,8 @@ final class Spokesman {
 
   /**
    * Runs on each tick. Overload is no cut, so if this node's loop stalls, a few nodes of each other
-   * site are told that it is still there. A node that does not serve could not end a cut, and neither could what is left of a site that has long been down.
+   * site are told that it is still there. A node that does not serve could not end a cut, and
+   * neither could what is left of a site that has long been down.
    */
   void standBy(int sites, boolean serving) {
     long now = host.loop().nanos();

@@ -51,7 +51,8 @@ class LostRoutesGameTest {
 
   @Test
   @ExpectedToFail(
-      value = "Past the gateways a spokesman picks nodes at random, and may pick dead ones in a row",
+      value =
+          "Past the gateways a spokesman picks nodes at random, and may pick dead ones in a row",
       withExceptions = AssertionError.class)
   void aSiteIsHeardEachTimeItsLeaderIsBusyThoughTheFarGatewaysAreDown() {
     var story = new Story(7, "iad", "fra");
@@ -95,7 +96,8 @@ class LostRoutesGameTest {
           story.delayFrom(story.follower(far, nth), 700);
           story.pass(1_000);
 
-          askEverywhere(story, List.of(asker), 3_000).forEach(call -> call.gets("insufficient", 500));
+          askEverywhere(story, List.of(asker), 3_000)
+              .forEach(call -> call.gets("insufficient", 500));
         }
       }
     }
@@ -115,7 +117,10 @@ class LostRoutesGameTest {
 
   private static Wires.Fault loseRoutes(Story story, NodeRef at) {
     var node = new NodeId(at.site(), at.node());
-    return story.world.wires().cut((a, b) -> a.site() != b.site() && (a.equals(node) || b.equals(node)));
+    return story
+        .world
+        .wires()
+        .cut((a, b) -> a.site() != b.site() && (a.equals(node) || b.equals(node)));
   }
 
   private static void play(long seed) {

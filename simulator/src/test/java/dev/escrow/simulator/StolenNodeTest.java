@@ -232,7 +232,8 @@ class StolenNodeTest {
     story.pass(3000);
 
     var victim = new NodeId(FRA, story.leader("fra").node());
-    forge(retired, courier, Channel.SITES, Forgeries.parcel(IAD, victim, Forgeries.fenced(IAD, FRA)));
+    forge(
+        retired, courier, Channel.SITES, Forgeries.parcel(IAD, victim, Forgeries.fenced(IAD, FRA)));
 
     assertNoSiteStops();
   }
