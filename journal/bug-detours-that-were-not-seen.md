@@ -12,3 +12,5 @@ A packet on a connection now marks its `Leg` as working for 700 ms, at whichever
 
 **What it cost.** A report has one more field for each silent link, so a beacon holds 125 of those and not 150. A late packet on a connection can put off a verdict by up to 700 ms, now at third sites too.
 It also ends a standing verdict, so in `SimulationTest.aHealThatAStepInDelayHidesCountsOnceItsNewsCanHaveCrossed` sites of three nodes no longer need the check's excuse. That test now runs sites of one node as well, which do.
+
+**An independent attempt to break it** was only a reading, which found nothing.

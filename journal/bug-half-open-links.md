@@ -15,7 +15,13 @@ On three real sites of three nodes, we dropped TCP at one site, then UDP packets
 
 **What it cost.** Packets have one more byte, and a kind is new. A lossy link carries up to 20 KB a second of probes. Calls may be late for 1.5 s when TCP is first blocked, and again after each change of leader.
 Without TCP a lane carries 32 KB in a round trip, which is less than the request IDs of a busy site, so the alarm needs an operator.
+The handover and the request IDs each have a story in `BlockedConnectionTest` that is expected to fail.
+
+**An independent attempt to break it** found that a fenced site never stopped while TCP was blocked, since the news went only on connections.
+It now goes in a datagram too, as do challenges and their responses on a blocked link. Two stories of `StolenNodeTest` fail without that.
 
 ## A seed that was not this bug
 At `07b9ba7`, `./escrow simulate --seed 95000046 --operations --block-udp` ended with one request `unsettled`. Its eight attempts during the faults had grown its backoff to seconds.
 The workload sent the ninth, at 18.2 s, to `gru-0`, which had been retired and switched off at 2 s. When that timed out, the next backoff ran past the audit's start. No running node was asked after the faults had ended, so nothing in the service was stuck.
+
+An independent trace of that run agrees: it was the only attempt in the 10 s before the audit, and the audit found the request uncharged.

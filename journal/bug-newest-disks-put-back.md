@@ -8,3 +8,5 @@
 Forgetting after any long cut would be simpler, but would let a deposed leader's late packets in.
 
 **The test** is `NewestDisksPutBackTest`, which fails without the fix. **It costs** nothing that we know of.
+
+**An independent attempt to break it** was only a reading, which found nothing.

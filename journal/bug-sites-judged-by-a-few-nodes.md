@@ -18,6 +18,14 @@ Between leaders, only the file's first five members spoke, and only to those gat
 That game also passed 500 further seeds. On real processes, `check/spot leader_off_the_wan` now holds.
 
 **What it cost.** Packets have one more field, and two kinds are new. A carried packet takes one or two more hops inside the sites, and is sent twice. While a site is cut off, its followers pass on about 75 small datagrams a second for each link between them.
-A leader that has lost a route raises no alarm. Where all of a site's gateways and many of its other nodes are down, the word of a far site's spokesman can be missed for over 140 ms, and waiting callers are then told `unavailable`.
+Where all of a site's gateways and many of its other nodes are down, the word of a far site's spokesman can be missed for over 140 ms, and waiting callers are then told `unavailable`.
+`LostRoutesGameTest.aSiteIsHeardEachTimeItsLeaderIsBusyThoughTheFarGatewaysAreDown` shows that, and is expected to fail.
 
 The first small frame of a cut's backlog could be looked up with an entry, and so hold callers up. `BacklogLookupsTest` had passed by the order in which frames happened to arrive. After a cut such frames are now looked up in the background.
+
+**An independent attempt to break it** killed, stalled or slowed the busiest follower, or passed the lead, in 150 simulated runs, and sent 300,000 mangled packets from a fenced site. None gave a wrong refusal. That and a reading found these, all now fixed:
+- A follower that grew slow won the traffic back with its late packets, again and again, and callers were told `unavailable` (12 runs). Only a packet that none has overtaken now chooses a path (`LostRoutesGameTest`).
+- A retired node could have a follower send anything to another site for as long as that follower still heard it, and so stop that site. Followers now refuse that. A leader also refuses a retired node's packet that a follower has let in (`StolenNodeTest`).
+- A packet of the greatest length stopped the follower that wrapped it for its leader. It is now refused (`StolenNodeTest`).
+- A fenced site's nodes could each keep a megabyte of pieces in every node's memory, and relay packets by way of a follower that did not know of the fence. Both are now dropped; neither has a test.
+- A leader that had lost a route raised no alarm. It now does after 10 s (`LostRoutesGameTest`).

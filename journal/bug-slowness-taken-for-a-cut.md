@@ -12,7 +12,13 @@
 
 **Tests.** `SlownessIsNoCutTest`, the two stories of stalls in `TimeBoundsTest`, and `AdmittedLinkLimitsTest.aLinkThatOnlyGrowsSlowerIsNoCut`. We ran none of this on real processes.
 
-**What it cost.** Each node has one more thread, which wakes five times a second. A site that is down, but has a node that is ready and whose loop hangs, is called cut after 10 s and not one. A cut's first refusals come up to 150 ms later.
+**What it cost.** Each node has one more thread, which wakes five times a second. A site that is down is not called cut while the loop of a surviving node is stuck, for up to 10 s, if that began within 10 s of its last leader.
+`SlownessIsNoCutTest.aSiteThatHasJustGoneDownIsCutOffWhileItsLastNodeIsBusy` shows that, and is expected to fail. A cut's first refusals come up to 150 ms later.
+
+**An independent attempt to break it** found two faults, each now with a story in `SlownessIsNoCutTest` that fails without its fix.
+A handover while refusals were held let them go, so a jump of 900 ms gave `cut_off` after all. The briefing now carries the time for which they are held.
+And a survivor whose loop stalled lifted its site's cut however long that had been down. A node that has had no leader for 10 s now keeps quiet.
+True cuts between two sites, one way or both, still got their verdict within 200 ms from their first second on, unless a handover or a second cut had just come.
 
 ## What no design can cure
 Each has a story in `SlownessIsNoCutTest` that is expected to fail.
