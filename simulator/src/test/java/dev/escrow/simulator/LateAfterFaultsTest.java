@@ -1,0 +1,58 @@
+package dev.escrow.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Right answers that come late: see journal/bug-late-near-faults.md. */
+class LateAfterFaultsTest {
+  @Test
+  @ExpectedToFail(
+      value = "the heir asks every member about the ID before it refuses",
+      withExceptions = AssertionError.class)
+  void aSiteFarFromTheHeirIsRefusedInTimeAfterAFence() {
+    var story = new Story(1, "fra", "gru", "sin");
+    story.cluster.site(0).getFirst().stop(true);
+    story.pass(3000);
+    var heir = requireNonNull(story.cluster.site(1).getFirst().running());
+    heir.loop().execute(() -> heir.node().orders().fence("fra", false, _ -> {}));
+    story.pass(15_000);
+    if (story.ledger("gru").isCounting() || story.ledger("gru").view().cut() != 0) {
+      throw new IllegalStateException("the census has not ended");
+    }
+
+    Story.Asked refused = story.redeem("sin", story.ownId(), 1);
+    if (!refused.answer().equals("insufficient")) {
+      throw new IllegalStateException("the answer is " + refused.answer());
+    }
+
+    assertThat(refused.tookMillis()).isLessThanOrEqualTo(500);
+  }
+
+  /** Any change of timing can make one seed pass by chance, so they are judged together. */
+  @Test
+  @ExpectedToFail(
+      value = "near cuts and changes of leader, some answers are late for no proven limit",
+      withExceptions = AssertionError.class)
+  void noAnswerIsLateNearFaultsForAnUnexplainedReason() {
+    var seeds = new Seeds(Story.NETWORK, Policies.SHIPPED, false);
+
+    assertThat(
+            LongStream.of(31, 62, 64, 66, 100, 112)
+                .parallel()
+                .mapToObj(seed -> summaryOf(new Simulation(seeds.scenario(seed)).run()))
+                .toList())
+        .noneMatch(summary -> summary.contains("late, unexplained"));
+  }
+
+  /** Anything worse than a late answer is no expected failure. */
+  private static String summaryOf(Outcome outcome) {
+    if (Seeds.judge(outcome) == Seeds.Verdict.FAILED) {
+      throw new IllegalStateException(outcome.reason());
+    }
+    return ((Outcome.Finished) outcome).report().summary();
+  }
+}
