@@ -25,3 +25,11 @@ The same rule covers borrowing in a partition, which writes to the lane of every
 **An independent attempt to break it** flooded the steward with 220,000 minted purchases a second, which the limit did not cover. From the third second on none was answered within its 2 s, and redemptions that needed the steward were turned away until 6 s after the flood.
 New purchases now keep to the same limit (`BackpressureTest.soAreMintedPurchases…`). Over half were then answered throughout, and all was well a second after the flood.
 A flood of 44,000 balance reads a second also crowds out those redemptions, but only until 2 s after its end.
+
+**Rerun.** [An independent check](../check/RESULTS.md#overload) repeated the first case on real processes at `ac4fefd`, and **it still fails.** Twelve one-node sites ran on six cores that were idle as it began,
+beside one process that made the calls through the library, with its default retries, and also played the wide-area network. Before the pause there were 601,021 verdicts in 10 s.
+After it no call was told `insufficient` for 37 s, until 8 s after the load had stopped. Calls ended as `overloaded` or `unavailable`, and other accounts fell from 120 yeses a second to about 30.
+From 20 to 30 s after the pause, 490,780 calls got 167 verdicts. All were `cut_off`, though no cut was ordered; a stall of the process that played the network would explain that. No node died, and another account's books were exact 11.4 s after the load stopped.
+
+A second run is void as a test, because other work took about two of the cores, and it collapsed before the pause. While it was stalled and had the cores to itself, the steward used under a quarter of a core, and the calling process 3.5 to 4.9.
+So the stall may now be kept up by the library's retries, which starve the played network, and not by the steward's queue. That has not been traced. It takes callers and a network on cores of their own to tell.
