@@ -1,13 +1,17 @@
 package dev.escrow.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.escrow.core.Answer;
 import dev.escrow.core.Key;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -21,11 +25,16 @@ import java.util.Set;
  *   <li>Once an account has been still for as long as anything could be in flight, there is no
  *       rest. That time is counted in tides: a tide ends when every record that was in an outbox at
  *       its start has been applied. After a fence, {@link LossesBounded} judges the rest instead.
+ *   <li>A site may hold a grant for a stale attempt without taking it. So that attempt's units may
+ *       be missing while it is parked, but not for long.
  * </ul>
  */
 final class RightsConserved implements Histories.Reader {
   /** A message may beget a reply, and that another, before any site's holding changes. */
   private static final int TIDES_IN_FLIGHT = 4;
+
+  /** A tide takes a sweep at least, so these take several times as long as a grant is held. */
+  private static final int TIDES_HELD = 250;
 
   /** Beyond this an account is left to the contract's checks, which keep nothing for each ID. */
   private static final int MAX_IDS = 200_000;
@@ -50,7 +59,11 @@ final class RightsConserved implements Histories.Reader {
     }
   }
 
+  /** Its units may be missing up to that tide. */
+  private record StaleAttempt(int site, long ticket, Account account, long units, long lastTide) {}
+
   private final Histories histories;
+  private final List<StaleAttempt> stale = new ArrayList<>();
   private final Map<Key, Account> watched = new LinkedHashMap<>();
   private final long[] tideMarks;
   private long tide;
@@ -68,8 +81,17 @@ final class RightsConserved implements Histories.Reader {
   @Override
   public void read(Chapter chapter) {
     chapters++;
+    long ticket = chapter.ledger().nextTicket() - chapter.requests().size();
     for (Request request : chapter.requests()) {
       if (request instanceof Request.Purchase purchase) count(purchase, chapter);
+      if (request instanceof Request.Redeem redeem && chapter.ledger().isParkedAsStale(ticket)) {
+        Account account = watched.get(redeem.account());
+        if (account != null) {
+          stale.add(
+              new StaleAttempt(chapter.site(), ticket, account, redeem.units(), tide + TIDES_HELD));
+        }
+      }
+      ticket++;
     }
     for (Chapter.Verdict verdict : chapter.verdicts()) {
       if (verdict.request() instanceof Request.Redeem redeem
@@ -93,14 +115,33 @@ final class RightsConserved implements Histories.Reader {
     if (!tideHasTurned()) return;
     tide++;
     forEachStream((index, sent, applied) -> tideMarks[index] = sent);
+    stale.replaceAll(this::follow);
+    stale.removeIf(attempt -> attempt.lastTide < tide);
     watched.values().removeIf(account -> account.costs.size() > MAX_IDS);
     watched.forEach(
         (key, account) -> {
           checkBound(key);
           boolean still =
               tide - account.lastStirredTide > TIDES_IN_FLIGHT && histories.fencedSites() == 0;
-          if (still && account.held + account.cost < account.bought) throw broken("lost", account);
+          long missing = account.bought - account.held - account.cost;
+          if (still && missing > 0 && missing > mayBeHeld(account)) throw broken("lost", account);
         });
+  }
+
+  /** Once the attempt has ended, a grant that it declined is on its way back. */
+  private StaleAttempt follow(StaleAttempt attempt) {
+    if (requireNonNull(histories.latest(attempt.site)).isParkedAsStale(attempt.ticket)) {
+      return attempt;
+    }
+    long lastTide = Math.min(attempt.lastTide, tide + TIDES_IN_FLIGHT);
+    return new StaleAttempt(attempt.site, attempt.ticket, attempt.account, attempt.units, lastTide);
+  }
+
+  private long mayBeHeld(Account account) {
+    return stale.stream()
+        .filter(attempt -> attempt.account.equals(account))
+        .mapToLong(StaleAttempt::units)
+        .sum();
   }
 
   /** A purchase counts in the entry that brings it, though its yes may be held back. */

@@ -63,6 +63,13 @@ class SimulationTest {
     assertThat(Seeds.judge(outcome)).as(outcome.reason()).isNotEqualTo(Seeds.Verdict.FAILED);
   }
 
+  /** A site holds a grant for a stale attempt for longer than any message is on its way. */
+  @Test
+  void aGrantThatIsHeldIsNotTakenForLost() {
+    Outcome outcome = new Simulation(seeds.scenario(51_000_076)).run();
+    assertThat(Seeds.judge(outcome)).as(outcome.reason()).isNotEqualTo(Seeds.Verdict.FAILED);
+  }
+
   /** Three of the site's five nodes run, but one of them has just been retired: two of four. */
   @Test
   void aSiteIsDownWithoutAMajorityOfItsMembersWhateverItsOtherNodesDo() {
