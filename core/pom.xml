@@ -9,6 +9,11 @@
   <artifactId>escrow-core</artifactId>
   <description>The ledger of one site: pure decisions, with no I/O, threads or clocks.</description>
 
+  <properties>
+    <!-- These tests keep virtual time, so they can share a machine: one JVM for every ten cores. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

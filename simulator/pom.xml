@@ -9,6 +9,11 @@
   <artifactId>escrow-simulator</artifactId>
   <description>The shipped nodes and client on simulated machines.</description>
 
+  <properties>
+    <!-- These tests keep virtual time, so they can share a machine: one JVM for every ten cores. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.escrow</groupId>
