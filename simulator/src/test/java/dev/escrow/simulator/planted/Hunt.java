@@ -22,6 +22,9 @@ record Hunt(Path project, Path scratch, int lastSeed) {
       Pattern.compile(
           "seed (?<seed>\\d+): (at \\S+ s, )?(.* failed at \\S+ s: (\\S+: )?)?(?<check>.*)");
 
+  /** A run comes to its scenarios with fences last, and some bugs show only in those. */
+  private static final int SEEDS_IN_A_ROUND = 40;
+
   private static final String SHIPPED = System.getProperty("java.class.path");
   private static final String ROW = "%-25s %5s  %s%n";
 
@@ -49,8 +52,16 @@ record Hunt(Path project, Path scratch, int lastSeed) {
   }
 
   private boolean catches(Bug bug) throws IOException, InterruptedException {
+    for (int from = 1; from <= lastSeed; from += SEEDS_IN_A_ROUND) {
+      if (catches(bug, from, Math.min(lastSeed, from + SEEDS_IN_A_ROUND - 1))) return true;
+    }
+    System.out.printf(ROW, bug.name(), "none", "SURVIVED: " + bug.mistake());
+    return false;
+  }
+
+  private boolean catches(Bug bug, int from, int to) throws IOException, InterruptedException {
     Pattern symptom = Pattern.compile(bug.symptom());
-    Process simulator = simulate(classesOf(bug) + File.pathSeparator + SHIPPED, 1, lastSeed);
+    Process simulator = simulate(classesOf(bug) + File.pathSeparator + SHIPPED, from, to);
     try (BufferedReader lines = simulator.inputReader()) {
       for (String line; (line = lines.readLine()) != null; ) {
         Matcher failure = FAILURE.matcher(line);
@@ -64,7 +75,6 @@ record Hunt(Path project, Path scratch, int lastSeed) {
     } finally {
       simulator.destroyForcibly();
     }
-    System.out.printf(ROW, bug.name(), "none", "SURVIVED: " + bug.mistake());
     return false;
   }
 
