@@ -35,3 +35,8 @@ and a connected steward that was lost meanwhile took them with it. New IDs now p
 while a reply that a cut had delayed still found the ID's records by its date. And a reply's date revived the heir's own lapsed charge from before the fence. The note no longer lapses, and no reply is matched with such a charge.
 It also found the wait of new IDs above (`soIsOneThatItChargedJustAfterABusyCut`), and gave the withdrawn grant a test. Each of these tests fails without its fix.
 A game with two fences and jumps of up to a day (`InquiriesInAnyOrderTest`) found nothing in 1,154 seeds, not even those two faults.
+
+**A third way to make rights** was first found by reading, and then reproduced. A reply waits for its sender's bulk lane, which an heir with full disks does not take. Such an heir forgets every record but those that a
+[preview](bug-late-duplicates.md) repeats, and it renewed those without the notes beside them: that a payment from before the fence had been booked, and which payments were void. So the reply found the record, and returned its duplicate again.
+The notes are now renewed with the record. `LateInquiriesTest.aRetryIsReturnedOnceThoughASecondPayersReplyWaits…` and `soIsOneWhoseOwnSitesReplyWaitsThatLong` each made five rights before.
+It costs one more lookup for each site, for the few records that a preview matches, and the rules' version is 7. It was not run on real processes.

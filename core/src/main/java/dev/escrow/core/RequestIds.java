@@ -318,6 +318,18 @@ final class RequestIds {
       rewrite(id);
       noteDate(id, first.site(), made);
       rewrite(earlierKey(id));
+      // Without these notes, a reply to an inquiry could return the same duplicate again.
+      rewriteNote(paidBeforeFenceKey(id), 0);
+      for (int payer = 0; payer < site.topology.size(); payer++) {
+        rewriteNote(payerKey(id, payer), first.second());
+      }
+    }
+  }
+
+  private void rewriteNote(Key key, long sinceSecond) {
+    Charge note = charges.get(key);
+    if (note != null && note.second() >= sinceSecond) {
+      charges.put(key, new Charge(note.units(), note.site(), site.nowSecond()));
     }
   }
 

@@ -111,4 +111,54 @@ class LateInquiriesTest {
 
     assertThat(heldBySurvivors()).isEqualTo(before);
   }
+
+  /** Until then the heir is full, and forgets every ID that the previews do not repeat. */
+  private void takeEastsBacklogAfterTwoDays() {
+    for (int hour = 0; hour < 48; hour++) {
+      sites.disksFull = true;
+      sites.elapse(HOUR);
+      sites.disksFull = false;
+      sites.runUntilQuiet(List.of(Lane.URGENT));
+      for (int holder = WEST; holder <= SOUTH; holder++) {
+        for (int other = HEIR; other <= SOUTH; other++) {
+          sites.confirm(holder, other, Lane.URGENT);
+          sites.confirm(holder, other, Lane.BULK);
+        }
+      }
+    }
+    while (sites.deliver(EAST, HEIR, Lane.BULK, 0)) {
+      sites.reload(HEIR);
+    }
+    pass(MINUTE);
+  }
+
+  @Test
+  void aRetryIsReturnedOnceThoughASecondPayersReplyWaitsForDaysAtAFullHeir() {
+    List.of(WEST, EAST).forEach(this::chargeAt);
+    loseTheFirstHeirAndTheSteward();
+    pass(MINUTE);
+    long before = heldBySurvivors();
+    chargeAt(SOUTH);
+    sites.send(EAST, new Request.Redeem(ACME, own("other"), 1));
+    sites.send(HEIR, new Request.Lookup(ACME, own("job")));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    takeEastsBacklogAfterTwoDays();
+
+    assertThat(heldBySurvivors()).isEqualTo(before - 1);
+  }
+
+  /** Here the reply tells of a retry that the heir itself has returned. */
+  @Test
+  void soIsOneWhoseOwnSitesReplyWaitsThatLong() {
+    loseTheFirstHeirAndTheSteward();
+    pass(MINUTE);
+    long before = heldBySurvivors();
+    List.of(WEST, EAST, SOUTH).forEach(this::chargeAt);
+    List.of(WEST, EAST).forEach(payer -> sites.deliver(payer, HEIR, Lane.BULK));
+    sites.send(EAST, new Request.Redeem(ACME, own("other"), 1));
+    sites.deliver(HEIR, EAST, Lane.BULK);
+    takeEastsBacklogAfterTwoDays();
+
+    assertThat(heldBySurvivors()).isEqualTo(before - 5 - 1);
+  }
 }
