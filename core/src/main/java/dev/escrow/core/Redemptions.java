@@ -403,6 +403,8 @@ final class Redemptions {
       }
       if (!verdict.grant()) {
         takeRefusal(attempt, No.INSUFFICIENT, 0);
+      } else if (isChargedForOtherUnits(attempt.request)) {
+        abandon(attempt, No.ID_REUSED);
       } else if (!needsConfirmation(attempt)) {
         take(site.topology.stewardOf(account), new Grant(attempt.ticket, site.self, true));
       } else if (site.counting || site.nowMillis - verdict.sinceMillis() > HOLD_MILLIS) {
@@ -411,6 +413,11 @@ final class Redemptions {
         behindAGrant = true;
       }
     }
+  }
+
+  /** A steward may hear of another site's charge of the ID while it holds the grant. */
+  private boolean isChargedForOtherUnits(Redeem request) {
+    return ids.settled(request.id(), request.units()) == No.ID_REUSED;
   }
 
   /**

@@ -118,6 +118,24 @@ class StaleAttemptsTest {
   }
 
   @Test
+  void aHeldGrantIsNoReplayOfASmallerChargeAtAnotherSite() {
+    sites.elapse(100);
+    assertThat(sites.settle(STEWARD, ALL)).isEqualTo(No.INSUFFICIENT);
+    buy(ACME, "order");
+    sites.settle(EAST, new Request.Purchase(ACME, "acme", sites.minted("more", EAST), 5, EAST));
+    var forwarded = new Redeem(ACME, ALL.id(), ALL.units(), true);
+    Pending stale = sites.send(STEWARD, forwarded.withAge(500, 0));
+    sites.runUntilQuiet();
+    assertThat(stale.answer).isNull();
+
+    assertThat(sites.settle(EAST, new Redeem(ACME, ALL.id(), 1)))
+        .isEqualTo(new Yes(1, EAST, false));
+
+    assertThat(stale.answer).isEqualTo(No.ID_REUSED);
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(1004);
+  }
+
+  @Test
   void aGrantThatIsNeverConfirmedIsGivenBack() {
     prepareARace();
     Pending stale = sites.send(EAST, ALL.withAge(500, 0));
