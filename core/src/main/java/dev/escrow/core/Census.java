@@ -201,7 +201,8 @@ final class Census {
       connectedMillis = site.nowMillis;
     }
     if (stage == Stage.CALLED) {
-      if (!memberIsCut) {
+      // A witness's copies of a fenced site's sales must be ahead of its markers.
+      if (!memberIsCut && !estates.deferrals.areDue()) {
         begunMillis = site.nowMillis;
         announce(Stage.CONNECTED);
       }

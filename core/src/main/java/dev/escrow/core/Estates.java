@@ -2,13 +2,13 @@ package dev.escrow.core;
 
 import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Bequest.Totals;
-import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Paid;
 import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Message.Settled;
+import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Table.Row;
@@ -57,6 +57,7 @@ final class Estates {
 
   final Bequests bequests;
   final OwnPayments ownPayments;
+  final Deferrals deferrals;
 
   private final Site site;
   private final RequestIds redemptionIds;
@@ -72,13 +73,15 @@ final class Estates {
       RequestIds purchaseIds,
       Names names,
       Bequests bequests,
-      OwnPayments ownPayments) {
+      OwnPayments ownPayments,
+      Deferrals deferrals) {
     this.site = site;
     this.redemptionIds = redemptionIds;
     this.purchaseIds = purchaseIds;
     this.names = names;
     this.bequests = bequests;
     this.ownPayments = ownPayments;
+    this.deferrals = deferrals;
   }
 
   private static int soldBy(int site) {
@@ -151,24 +154,24 @@ final class Estates {
 
   // As a witness.
 
-  /** The sale waits in this site's outboxes for as long as the steward or its heir is cut off. */
+  /** The sale waits at this site for as long as the steward or its heir is cut off. */
   void onAttest(Sale sale) {
     int steward = site.topology.stewardOf(sale.account());
     if (steward != sale.seller()) {
-      site.streams.send(steward, Lane.BULK, sale);
+      deferrals.passOn(steward, sale);
     }
-    site.streams.send(site.topology.heirOf(steward), Lane.BULK, sale);
+    deferrals.passOn(site.topology.heirOf(steward), sale);
     site.send(sale.seller(), new Message.Heard(sale.id()));
     site.streams.rush(sale.seller(), 0);
   }
 
   // As a steward.
 
-  void onBought(int from, Bought sale) {
+  void onSold(int from, Sold sale, String name) {
     var totals = new Totals(from, sale.sold(), 0);
-    boolean named = booked(sale.account(), sale.name(), sale.units(), totals);
+    boolean named = booked(sale.account(), name, sale.units(), totals);
     if (from != site.self) {
-      bequests.add(Bequest.ofTotals(sale.account(), totals, named ? sale.name() : ""));
+      bequests.add(Bequest.ofTotals(sale.account(), totals, named ? name : ""));
     }
   }
 

@@ -91,6 +91,7 @@ final class Headroom {
   void onIntent(int seller, Intent intent) {
     Key account = intent.account();
     holdings.markLarge(account);
+    holdings.tellOfSales(account);
     long units = 0;
     for (var other : waiting.entrySet()) {
       boolean same = seller == site.self && other.getKey() == intent.ticket();

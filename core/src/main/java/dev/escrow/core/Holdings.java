@@ -17,6 +17,7 @@ import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Table.Row;
@@ -71,12 +72,19 @@ final class Holdings {
   /** Whether the account may be near the most that it can buy: see {@link Headroom}. */
   private static final int LARGE = 10;
 
+  /** Whether the account is among the {@link Deferrals} for its steward. */
+  private static final int DEFERRED = 11;
+
+  /** The next Sold. It goes ahead of any other news of the account in the urgent lane. */
+  private static final int SOLD_UNTOLD = 12;
+
   final Table table = new Table();
 
   private final Site site;
   private final Placement placement;
   private final Claims claims;
   private final OwnPayments ownPayments;
+  private final Deferrals deferrals;
 
   /** What is still owed on each pledge that the steward has not released, oldest first. */
   private final Map<Key, List<Long>> pledges = new LinkedHashMap<>();
@@ -91,7 +99,9 @@ final class Holdings {
 
   private long sweptMillis;
 
-  Holdings(Site site, Placement placement, Claims claims, OwnPayments ownPayments) {
+  Holdings(
+      Site site, Placement placement, Claims claims, OwnPayments ownPayments, Deferrals deferrals) {
+    this.deferrals = deferrals;
     this.ownPayments = ownPayments;
     this.claims = claims;
     this.site = site;
@@ -149,6 +159,10 @@ final class Holdings {
     if (answersToFencedSteward(account, row)) {
       row.set(HEIR, site.topology.stewardOf(account) + 1L);
       var _ = takeReport(account, row);
+      if (row.get(DEFERRED) != 0) {
+        row.set(DEFERRED, 0);
+        row.set(SOLD_UNTOLD, 0);
+      }
       row.set(UNTALLIED, 0);
       if (row.get(HELD) > 0 || row.get(SOLD) > 0 || row.get(SPENT) > 0) {
         site.send(
@@ -264,11 +278,46 @@ final class Holdings {
       handIn(account); // No other site would know of this one's spending.
       return;
     }
+    tellOfSales(account);
     Row row = find(account);
     Report report = row == null ? null : takeReport(account, row);
     if (report != null) {
       site.send(steward, report);
     }
+  }
+
+  /** Sends the sum of the purchases that a cut has held back, if there are any. */
+  void tellOfSales(Key account) {
+    site.streams.sendTogether(site.topology.stewardOf(account), behindSales(account));
+  }
+
+  /** That sum, followed by the news. Its total includes a purchase that is among the news. */
+  private List<Message> behindSales(Key account, Message... news) {
+    List<Message> messages = new ArrayList<>(List.of(news));
+    Row row = find(account);
+    if (row != null && row.get(SOLD_UNTOLD) > 0) {
+      messages.addFirst(new Sold(account, row.get(SOLD_UNTOLD), row.get(SOLD)));
+      row.set(SOLD_UNTOLD, 0);
+    }
+    return messages;
+  }
+
+  /** Leaves the account's news until after the cut, if its steward is cut off. */
+  private boolean defer(Key account) {
+    if (!deferrals.applyTo(site.topology.stewardOf(account))) {
+      return false;
+    }
+    Row row = open(account);
+    if (row.get(DEFERRED) == 0) {
+      row.set(DEFERRED, 1);
+      deferrals.addHolding(account);
+    }
+    return true;
+  }
+
+  void reportDeferred(Key account) {
+    open(account).set(DEFERRED, 0);
+    report(account);
   }
 
   private static @Nullable Report takeReport(Key account, Row row) {
@@ -294,7 +343,7 @@ final class Holdings {
     if (row == null) {
       return;
     }
-    List<Message> messages = new ArrayList<>(List.of(news));
+    List<Message> messages = behindSales(account, news);
     Report report = takeReport(account, row);
     if (report != null) {
       messages.add(report);
@@ -322,7 +371,7 @@ final class Holdings {
     if (site.strict || steward == site.self) {
       handIn(account, news);
     } else {
-      site.streams.sendTogether(steward, List.of(news));
+      site.streams.sendTogether(steward, behindSales(account, news));
     }
   }
 
@@ -333,12 +382,20 @@ final class Holdings {
     return row.get(SOLD);
   }
 
-  /** Takes the rights of a minted purchase, and tells the steward. */
-  void onBought(Bought bought) {
+  /**
+   * Takes the rights of a minted purchase, and returns whether the steward has been told. This
+   * site's first sale to an account is never deferred, since it brings the account's name.
+   */
+  boolean onBought(Bought bought) {
     Key account = bought.account();
     credit(account, bought.units());
     open(account).add(MINTED_TOTAL, bought.units());
+    if (bought.sold() > bought.units() && defer(account)) {
+      open(account).add(SOLD_UNTOLD, bought.units());
+      return false;
+    }
     tell(account, bought);
+    return true;
   }
 
   private void credit(Key account, long units) {
@@ -425,7 +482,9 @@ final class Holdings {
       credit(gift.account(), gift.units());
       table.findOrAdd(gift.account()).add(CHANGE, gift.units());
       // The steward recalls only from sites that it knows to hold something.
-      report(gift.account());
+      if (!defer(gift.account())) {
+        report(gift.account());
+      }
     }
   }
 

@@ -45,6 +45,7 @@ import dev.escrow.core.Message.Return;
 import dev.escrow.core.Message.Room;
 import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Message.Settled;
+import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
@@ -73,6 +74,7 @@ public final class Ledger {
   private final Site site;
   private final RequestIds redemptionIds;
   private final RequestIds purchaseIds;
+  private final Deferrals deferrals;
   private final Holdings holdings;
   private final Asks asks;
   private final Redemptions redemptions;
@@ -108,9 +110,11 @@ public final class Ledger {
     claims =
         new Claims(site, redemptionIds, new Payments(site, redemptionIds, bequests), inquiries);
     var ownPayments = new OwnPayments(site, shelf.spool(Streams.SPOOLS + 2));
-    holdings = new Holdings(site, placement, claims, ownPayments);
+    deferrals = new Deferrals(site, shelf, Streams.SPOOLS + 3);
+    holdings = new Holdings(site, placement, claims, ownPayments, deferrals);
     Names names = new Names(shelf.spool(Streams.SPOOLS));
-    estates = new Estates(site, redemptionIds, purchaseIds, names, bequests, ownPayments);
+    estates =
+        new Estates(site, redemptionIds, purchaseIds, names, bequests, ownPayments, deferrals);
     steward = new Steward(site, books, placement, claims, estates);
     asks = new Asks(site, holdings);
     suspensions = new Suspensions(site, purchaseIds);
@@ -183,6 +187,7 @@ public final class Ledger {
     previews.advance();
     estates.bequests.beginEntry();
     estates.ownPayments.beginEntry();
+    deferrals.release(holdings::reportDeferred);
     census.advance(entry.unsettled());
     holdings.sweep();
     steward.beginEntry();
@@ -249,7 +254,7 @@ public final class Ledger {
     switch (message) {
       case Charged _ -> steward.books.expect(prefix);
       case Bequest _, Sale _ -> estates.table.expect(prefix);
-      case Ask _, Report _, Return _, Offer _, Bought _ -> steward.expect(prefix);
+      case Ask _, Report _, Return _, Offer _, Bought _, Sold _ -> steward.expect(prefix);
       default -> holdings.table.expect(prefix);
     }
   }
@@ -398,7 +403,11 @@ public final class Ledger {
       case Offer m -> steward.onOffer(from, m);
       case Bought m -> {
         steward.onBought(from, m);
-        reads.onBought(from, m);
+        reads.onSold(from, m.account(), m.units());
+      }
+      case Sold m -> {
+        steward.onSold(from, m, "");
+        reads.onSold(from, m.account(), m.units());
       }
       case Pong _ -> steward.onPong(from);
       case Lend m -> holdings.onLend(m);
@@ -417,7 +426,7 @@ public final class Ledger {
       case Sale m -> estates.onSale(m);
       case Poll m -> reads.onPoll(from, m, redemptions.onPoll(m));
       case Polled m -> reads.onPolled(from, m);
-      case Ping _ -> site.send(from, new Pong());
+      case Ping _ -> deferrals.onPing(from);
       case Trace _ -> {}
       case Intent m -> headroom.onIntent(from, m);
       case Intents m -> headroom.onIntents(from, m);
@@ -496,6 +505,9 @@ public final class Ledger {
    * idle ledger needs a few in each retention period in order to forget IDs.
    */
   public long maxIdleMillis() {
+    if (deferrals.areDue() && !stopped()) {
+      return Deferrals.BATCH_MILLIS;
+    }
     return wantsTicks()
         ? TICK_MILLIS
         : Math.min(1000 * site.clocks.stepSeconds(), holdings.maxIdleMillis());
@@ -507,6 +519,7 @@ public final class Ledger {
             || previews.wantsTicks()
             || redemptions.wantsTicks()
             || site.counting
+            || deferrals.areDue()
             || estates.ownPayments.areDue()
             || estates.bequests.areDue())
         && !stopped();
@@ -602,6 +615,7 @@ public final class Ledger {
         steward.notes.old,
         estates.table,
         estates.attested,
+        deferrals.sales,
         losses.table);
   }
 
@@ -630,6 +644,7 @@ public final class Ledger {
     site.backpressure.save(out);
     redemptionIds.save(out);
     purchaseIds.save(out);
+    deferrals.save(out);
     holdings.save(out);
     asks.save(out);
     redemptions.save(out);
@@ -684,6 +699,7 @@ public final class Ledger {
     site.backpressure.load(in);
     redemptionIds.load(in);
     purchaseIds.load(in);
+    deferrals.load(in);
     holdings.load(in);
     asks.load(in);
     redemptions.load(in);

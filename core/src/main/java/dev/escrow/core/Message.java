@@ -70,6 +70,9 @@ sealed interface Message {
    */
   record Bought(Key account, Key id, String name, long units, long sold) implements About {}
 
+  /** Stands for several {@link Bought}s of a cut, and gets no reply: see {@link Deferrals}. */
+  record Sold(Key account, long units, long sold) implements About {}
+
   /**
    * The reply to a {@link Poll}, with how long the holder's bulk lane then was, and its rights.
    *
@@ -196,6 +199,10 @@ sealed interface Message {
    */
   record Sale(Key account, String name, Key id, boolean minted, long units, int seller, long sold)
       implements About, Leisurely {
+    Sale withSold(long total) {
+      return new Sale(account, name, id, minted, units, seller, total);
+    }
+
     void encode(Encoder out) {
       id.encode(out.text(name));
       out.flag(minted).count(units).count(seller).count(sold);

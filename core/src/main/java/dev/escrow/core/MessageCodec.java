@@ -45,6 +45,7 @@ import dev.escrow.core.Message.Return;
 import dev.escrow.core.Message.Room;
 import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Message.Settled;
+import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
@@ -147,6 +148,7 @@ final class MessageCodec {
       case Return m -> encodeReturn(m);
       case Offer m -> begin(6, m).count(m.units()).count(m.pledges());
       case Bought m -> m.id().encode(begin(7, m).text(m.name()).count(m.units()).count(m.sold()));
+      case Sold m -> begin(RARE, m).tag(20).count(m.units()).count(m.sold());
       case Polled m ->
           out.tag(8).count(m.ticket()).count(m.bulkEnd()).count(m.held()).flag(m.undecided());
       case Pong _ -> out.tag(9);
@@ -443,6 +445,7 @@ final class MessageCodec {
       case 5 -> new Intents(named(account), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Room(in.count(), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 7 -> new Message.Drain(named(account));
+      case 20 -> new Sold(named(account), Units.decodePositive(in), in.count());
       default -> throw new MalformedException("unknown kind of rare message");
     };
   }

@@ -174,11 +174,12 @@ final class Purchases {
     Unheard purchase = new Unheard(sale, false);
     unheard.put(sale.id(), purchase);
     if (minted) {
-      holdings.onBought(new Bought(account, sale.id(), sale.name(), units, sale.sold()));
+      boolean told =
+          holdings.onBought(new Bought(account, sale.id(), sale.name(), units, sale.sold()));
       if (asks.isWanted(account)) {
         holdings.offerBought(account, units);
       }
-      if (site.topology.stewardOf(account) != site.self) {
+      if (told && site.topology.stewardOf(account) != site.self) {
         awaitSteward(purchase, site.topology.stewardOf(account));
       }
     } else {

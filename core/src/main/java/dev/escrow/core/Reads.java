@@ -3,7 +3,6 @@ package dev.escrow.core;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.core.Answer.No;
-import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
 import dev.escrow.core.bytes.Decoder;
@@ -136,10 +135,10 @@ final class Reads {
         });
   }
 
-  void onBought(int from, Bought bought) {
-    Watch watch = watches.get(bought.account());
+  void onSold(int from, Key account, long units) {
+    Watch watch = watches.get(account);
     if (watch != null) {
-      watch.sold[from] += bought.units();
+      watch.sold[from] += units;
     }
   }
 

@@ -18,6 +18,7 @@ import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.bytes.Decoder;
@@ -108,12 +109,17 @@ final class Steward {
   }
 
   void onBought(int from, Bought bought) {
-    estates.onBought(from, bought);
-    discount(bought.account(), bought.units());
-    enter(bought.account(), bought.units(), from).addOut(from, bought.units());
+    onSold(from, new Sold(bought.account(), bought.units(), bought.sold()), bought.name());
     if (from != site.self) {
       site.send(from, new Heard(bought.id()));
     }
+  }
+
+  /** The account's name may be empty, if the seller has told it before. */
+  void onSold(int from, Sold sales, String name) {
+    estates.onSold(from, sales, name);
+    discount(sales.account(), sales.units());
+    enter(sales.account(), sales.units(), from).addOut(from, sales.units());
   }
 
   /**

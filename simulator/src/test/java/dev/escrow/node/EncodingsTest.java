@@ -43,7 +43,7 @@ class EncodingsTest {
     "core.Entry, core.Entry, decode, Rules.VERSION, 4bfb56c2",
     "core.Request, core.Request, decode, Rules.VERSION, e68efbc5",
     "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
-    "core.Message, core.MessageCodec, skim, Rules.VERSION, 1cd32130",
+    "core.Message, core.MessageCodec, skim, Rules.VERSION, a297110d",
     "log.Message, log.Wire, decode, Wire.VERSION, 688ee798",
     "log.Content, log.Content, read, Wire.VERSION, f676b40f",
     "node.Packet, node.Packet, decode, Formats.VERSION, cc81b67d",

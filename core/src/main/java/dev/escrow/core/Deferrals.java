@@ -1,0 +1,144 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Message.Pong;
+import dev.escrow.core.Message.Sale;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/**
+ * Holds back the news for a site that is cut off, where a total can stand for all of it. That is so
+ * of minted purchases, of their witnesses' copies and of gifts. What a cut leaves of those then
+ * grows with the number of accounts, and not with its length.
+ *
+ * <p>The totals leave in batches once the site is no longer cut off. A {@link Pong} says that
+ * everything has been sent, so it waits for the last of them.
+ */
+final class Deferrals {
+  /** While totals are leaving, the ledger should get an entry this often. */
+  static final long BATCH_MILLIS = 10;
+
+  /** Every request in an entry waits for its batch. */
+  private static final int BATCH = 4_000;
+
+  private static final int SOLD = 0;
+
+  /** The latest total of each sale that waits, by its account, its seller and its receiver. */
+  final Table sales = new Table();
+
+  private final Site site;
+
+  /** By receiver: each account that has news, followed by the sale if the news is a witness's. */
+  private final Shelf.Spool[] waiting = new Shelf.Spool[Topology.MAX_SITES];
+
+  private final long[] owedPongs = new long[Topology.MAX_SITES];
+
+  /** It takes one spool for each site, from that number on. */
+  Deferrals(Site site, Shelf shelf, int firstSpool) {
+    this.site = site;
+    Arrays.setAll(waiting, to -> shelf.spool(firstSpool + to));
+  }
+
+  /**
+   * Whether news for the site should be held back. A census counts on a strict site's news leaving
+   * at once, and a site that does not know of this one would not ask for a {@link Pong}.
+   */
+  boolean applyTo(int to) {
+    return site.view.of(to) == Reach.CUT && !site.strict && !site.mayBeUnknownTo(to);
+  }
+
+  /** Has the account's holding reported to its steward after the cut. */
+  void addHolding(Key account) {
+    Encoder out = new Encoder();
+    account.encode(out);
+    waiting[site.topology.stewardOf(account)].append(out.take());
+  }
+
+  /** Passes on a witness's copy. Of a minted sale, its receiver keeps only the seller's total. */
+  void passOn(int to, Sale sale) {
+    if (!sale.minted() || !applyTo(to)) {
+      site.streams.send(to, Lane.BULK, sale);
+      return;
+    }
+    Table.Row latest = sales.findOrAdd(keyOf(to, sale));
+    if (latest.get(SOLD) == 0) {
+      Encoder out = new Encoder();
+      sale.account().encode(out);
+      sale.encode(out);
+      waiting[to].append(out.take());
+    }
+    latest.set(SOLD, Math.max(latest.get(SOLD), sale.sold()));
+  }
+
+  private static Key keyOf(int to, Sale sale) {
+    Key account = sale.account();
+    return new Key(
+        Long.rotateLeft(account.high(), sale.seller()), Long.rotateLeft(account.low(), to));
+  }
+
+  void onPing(int from) {
+    owedPongs[from]++;
+    pongIfDone(from);
+  }
+
+  /** Whether something waits for a site that is no longer cut off. */
+  boolean areDue() {
+    for (int rest = site.uncutSites(); rest != 0; rest &= rest - 1) {
+      if (waitFor(Integer.numberOfTrailingZeros(rest))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean waitFor(int to) {
+    return waiting[to].start() < waiting[to].end();
+  }
+
+  /** Sends an entry's batch. What waits for a fenced site is dropped, like its outboxes. */
+  void release(Consumer<Key> reporter) {
+    int left = BATCH;
+    for (int to = 0; to < site.topology.size(); to++) {
+      Shelf.Spool spool = waiting[to];
+      if (waitFor(to) && site.topology.roster().isFenced(to)) {
+        spool.trim(spool.end());
+      } else if (waitFor(to) && site.view.of(to) != Reach.CUT) {
+        long next = spool.start();
+        for (; next < spool.end() && left > 0; next++, left--) {
+          Decoder in = new Decoder(spool.read(next));
+          Key account = Key.decode(in);
+          if (in.hasMore()) {
+            sendLatest(to, Sale.decode(account, in));
+          } else {
+            reporter.accept(account);
+          }
+        }
+        spool.trim(next);
+        pongIfDone(to);
+      }
+    }
+  }
+
+  private void sendLatest(int to, Sale first) {
+    Table.Row latest = sales.findOrAdd(keyOf(to, first));
+    site.streams.send(to, Lane.BULK, first.withSold(latest.get(SOLD)));
+    latest.set(SOLD, 0);
+  }
+
+  private void pongIfDone(int to) {
+    for (; owedPongs[to] > 0 && !waitFor(to); owedPongs[to]--) {
+      site.send(to, new Pong());
+    }
+  }
+
+  void save(Encoder out) {
+    Arrays.stream(owedPongs, 0, site.topology.size()).forEach(out::count);
+  }
+
+  void load(Decoder in) {
+    for (int to = 0; to < site.topology.size(); to++) {
+      owedPongs[to] = in.count();
+    }
+  }
+}
