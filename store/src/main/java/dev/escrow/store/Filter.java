@@ -15,7 +15,10 @@ import java.util.Arrays;
  * <p>During a merge, each key is looked up either in the inputs or in the part of the output that
  * is written. So their filters cover only some partitions, and match no key outside those.
  *
- * @param planes by plane and then by partition
+ * <p>A flipped bit would hide keys, so in memory each word has a parity bit. A word that fails its
+ * parity rules out no key.
+ *
+ * @param planes by plane and then by partition, each {@linkplain #withParity with its parity}
  */
 record Filter(Shape shape, long[][][] planes, int firstPartition, int endPartition) {
   /** In a crowded stretch of slots every key matches, whatever the planes. This is measured. */
@@ -30,6 +33,15 @@ record Filter(Shape shape, long[][][] planes, int firstPartition, int endPartiti
   static long selection(long high, int low) {
     long mixed = (high ^ (high >>> 32) ^ Integer.toUnsignedLong(low)) * 0x9e3779b97f4a7c15L;
     return (mixed ^ (mixed >>> 32)) | 1;
+  }
+
+  /** The words of one partition's plane, followed by a parity bit for each. */
+  static long[] withParity(long[] words) {
+    long[] guarded = Arrays.copyOf(words, words.length + Math.ceilDiv(words.length, Long.SIZE));
+    for (int word = 0; word < words.length; word++) {
+      guarded[words.length + word / Long.SIZE] |= (Long.bitCount(words[word]) & 1L) << word;
+    }
+    return guarded;
   }
 
   /** The share of absent keys that it matches. */
@@ -79,6 +91,7 @@ record Filter(Shape shape, long[][][] planes, int firstPartition, int endPartiti
       matching[count] = key;
       count += partition >= firstPartition && partition < endPartition ? 1 : 0;
     }
+    int parityAt = shape.planeWords();
     for (int plane = 0; plane < planes.length && count > 0; plane++) {
       long[][] partitions = planes[plane];
       int kept = 0;
@@ -86,12 +99,19 @@ record Filter(Shape shape, long[][][] planes, int firstPartition, int endPartiti
         int key = matching[i];
         long[] words = partitions[shape.partitionOf(highs[key])];
         int slot = shape.slotOf(highs[key]);
-        long bits = words[slot >>> 6] >>> slot | words[(slot >>> 6) + 1] << 1 << ~slot;
+        int word = slot >>> 6;
+        long bits = words[word] >>> slot | words[word + 1] << 1 << ~slot;
+        int damaged = damage(words, parityAt, word) | damage(words, parityAt, word + 1);
         matching[kept] = key;
-        kept += ~Long.bitCount(bits & selections[key]) & 1;
+        kept += (~Long.bitCount(bits & selections[key]) & 1) | damaged;
       }
       count = kept;
     }
     return count;
+  }
+
+  /** 1 if the word fails its parity, and otherwise 0. */
+  private static int damage(long[] words, int parityAt, int word) {
+    return (Long.bitCount(words[word]) ^ (int) (words[parityAt + (word >>> 6)] >>> word)) & 1;
   }
 }

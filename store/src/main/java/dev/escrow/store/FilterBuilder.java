@@ -16,6 +16,9 @@ final class FilterBuilder {
   /** For each slot, the equation whose first unknown it is, or 0 if the slot is free. */
   private final long[] equations;
 
+  /** Equations wait for as long as their partition is being written, so their sum is checked. */
+  private long sum;
+
   FilterBuilder(Shape shape) {
     this.shape = shape;
     equations = new long[shape.planeWords() * Long.SIZE];
@@ -34,6 +37,7 @@ final class FilterBuilder {
       equation >>>= skipped;
     }
     equations[slot] = equation;
+    sum += equation;
   }
 
   /** Returns {@link #PLANES_AT_ONCE} planes, from this one on, by back substitution. */
@@ -43,9 +47,11 @@ final class FilterBuilder {
     long second = 0;
     long third = 0;
     long fourth = 0;
+    long sumSoFar = 0;
     for (int word = shape.planeWords() - 1; word >= 0; word--) {
       for (int slot = (word + 1) * Long.SIZE - 1; slot >= word * Long.SIZE; slot--) {
         long equation = equations[slot];
+        sumSoFar += equation;
         long free = (arbitraryBits(slot) >>> firstPlane) & ((equation & 1) - 1);
         first = withNextBit(first, equation, free);
         second = withNextBit(second, equation, free >>> 1);
@@ -57,6 +63,7 @@ final class FilterBuilder {
       planes[2][word] = third;
       planes[3][word] = fourth;
     }
+    Memory.requireIntact(sumSoFar == sum);
     return planes;
   }
 
@@ -73,5 +80,6 @@ final class FilterBuilder {
 
   void clear() {
     Arrays.fill(equations, 0);
+    sum = 0;
   }
 }

@@ -6,6 +6,7 @@ import dev.escrow.core.bytes.MalformedException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * its first key, so the fences tell which one page to read for a key.
  *
  * <p>The fences and some planes are kept in memory, as {@link Filters} decides. A run gives the
- * same answers without them, at the price of more reads. Any thread may {@link #read}.
+ * same answers without them, at the price of more reads, and does without fences that have changed
+ * in memory. Any thread may {@link #read}.
  */
 final class Run {
   private final FrameFile file;
@@ -66,7 +68,10 @@ final class Run {
   @Nullable Charge read(Key key) {
     int partition = shape.partitionOf(key.high());
     int[][] resident = fences;
-    int[] firstSlots = resident != null ? resident[partition] : readFences(partition);
+    int[] firstSlots =
+        resident != null && sum(resident[partition]) == 0
+            ? resident[partition]
+            : readFences(partition);
     int slot = shape.slotOf(key.high());
     // Keys that share their slot with a fence may lie on either side of it.
     int firstPage = Math.max(0, countBelow(firstSlots, slot) - 1);
@@ -81,12 +86,27 @@ final class Run {
     return null;
   }
 
-  private static int countBelow(int[] sorted, int bound) {
+  /** Fences as they are kept in memory, followed by a number that brings their sum to 0. */
+  static int[] withChecksum(int[] firstSlots) {
+    int[] guarded = Arrays.copyOf(firstSlots, firstSlots.length + 1);
+    guarded[firstSlots.length] = -sum(firstSlots);
+    return guarded;
+  }
+
+  private static int sum(int[] numbers) {
+    int sum = 0;
+    for (int number : numbers) {
+      sum += number;
+    }
+    return sum;
+  }
+
+  private static int countBelow(int[] firstSlots, int bound) {
     int low = 0;
-    int high = sorted.length;
+    int high = firstSlots.length - 1; // Without the checksum.
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (sorted[middle] < bound) {
+      if (firstSlots[middle] < bound) {
         low = middle + 1;
       } else {
         high = middle;
@@ -103,14 +123,14 @@ final class Run {
     Page.Range pages = partitions.get(partition);
     int[] firstSlots = new int[pages.pages()];
     file.read(fencesAt(pages), firstSlots.length * Integer.BYTES).asIntBuffer().get(firstSlots);
-    return firstSlots;
+    return withChecksum(firstSlots);
   }
 
   long[] readPlane(int partition, int plane) {
     long[] words = new long[shape.planeWords()];
     long position = planeAt(shape, partitions.get(partition), plane);
     file.read(position, words.length * Long.BYTES).asLongBuffer().get(words);
-    return words;
+    return Filter.withParity(words);
   }
 
   static byte[] payloadOf(int[] firstSlots) {

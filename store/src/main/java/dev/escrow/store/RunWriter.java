@@ -128,17 +128,18 @@ final class RunWriter {
   }
 
   private void addFences() {
-    fences[partition] = firstSlots.build().toArray();
+    int[] slots = firstSlots.build().toArray();
+    fences[partition] = Run.withChecksum(slots);
     long position = partition == 0 ? 0 : Run.startAfter(shape, partitions.getLast());
-    partitions.add(new Page.Range(position, fences[partition].length));
-    file.add(Run.payloadOf(fences[partition]));
+    partitions.add(new Page.Range(position, slots.length));
+    file.add(Run.payloadOf(slots));
   }
 
   private void addPlanes() {
     for (long[] plane : filter.solve(planesWritten)) {
       file.add(Run.payloadOf(plane));
       if (planesWritten < planes.length) {
-        planes[planesWritten][partition] = plane;
+        planes[planesWritten][partition] = Filter.withParity(plane);
       }
       planesWritten++;
     }

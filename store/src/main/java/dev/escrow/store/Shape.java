@@ -42,8 +42,8 @@ record Shape(int partitions, int slots, int planes) {
     return (slots - 1) / Long.SIZE + 2;
   }
 
-  /** The size of one plane of all partitions. */
+  /** The size of one plane of all partitions in memory, with its parity. */
   long planeBytes() {
-    return (long) partitions * planeWords() * Long.BYTES;
+    return (long) partitions * (planeWords() + Math.ceilDiv(planeWords(), Long.SIZE)) * Long.BYTES;
   }
 }

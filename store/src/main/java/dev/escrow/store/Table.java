@@ -17,11 +17,15 @@ import org.jspecify.annotations.Nullable;
  * line of the index and look at nothing else. Slots follow the order of keys and probes do not
  * wrap, so the index is already sorted but for neighbours.
  *
- * <p>A bit that flips here would be written under a good checksum, and copied to other nodes. So
- * the table sums its charges as they are put, and again as they are written.
+ * <p>A bit that flips here would mislead every replica through a leader's {@link Findings}. So each
+ * slot has even parity and each record a checksum, and lookups check both. It would also be written
+ * under a good checksum, so the table sums its charges as they are put, and again as they are
+ * written.
  */
 final class Table {
   private static final int NUMBER_MASK = (1 << 22) - 1;
+  private static final int PARITY_BIT = 1 << 31;
+  private static final int TAG_MASK = ~(NUMBER_MASK | PARITY_BIT);
   private static final int EMPTY = 0;
 
   // A charge's words.
@@ -34,8 +38,13 @@ final class Table {
   /** Marks the low word of a record that was only cached, and so is not written to a run. */
   private static final long CACHED = 1L << Integer.SIZE;
 
+  /** The rest of the low word holds the record's checksum. */
+  private static final long CHECKSUM_MASK = -2 * CACHED;
+
   /** Fresh memory can take 3 ms a megabyte to touch, so it is taken a little at a time. */
   private static final int PAGE_CHARGES = 1 << 13;
+
+  private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private final int capacity;
   private final int[] index;
@@ -138,15 +147,17 @@ final class Table {
 
   /** What a record adds to the sum, which is nothing if it was only cached. */
   private static long termOf(long[] words, int at) {
-    long hash =
-        mix(
-            mix(mix(mix(0, words[at + HIGH]), words[at + LOW]), words[at + UNITS]),
-            words[at + STAMP]);
-    return words[at + LOW] < CACHED ? hash : 0;
+    return (words[at + LOW] & CACHED) == 0 ? hashOf(words, at) : 0;
+  }
+
+  /** A hash of all of a record but its checksum. Its upper bits depend on every one of those. */
+  private static long hashOf(long[] words, int at) {
+    long key = mix(mix(0, words[at + HIGH]), words[at + LOW] & ~CHECKSUM_MASK);
+    return mix(mix(key, words[at + UNITS]), words[at + STAMP]) * MULTIPLIER;
   }
 
   private static long mix(long digest, long word) {
-    return Long.rotateLeft((digest ^ word) * 0x9e3779b97f4a7c15L, 29);
+    return Long.rotateLeft((digest ^ word) * MULTIPLIER, 29);
   }
 
   /** Notes the key's latest charge, which lies elsewhere, unless the table knows the key. */
@@ -159,7 +170,8 @@ final class Table {
 
   private void set(int slot, Key key, long mark, Charge charge) {
     if (index[slot] == EMPTY) {
-      index[slot] = tagOf(key) | ++size;
+      int entry = tagOf(key) | ++size;
+      index[slot] = entry | Integer.bitCount(entry) % 2 * PARITY_BIT;
       if (pages[size / PAGE_CHARGES] == null) {
         pages[size / PAGE_CHARGES] = new long[WORDS * Math.min(PAGE_CHARGES, capacity + 1)];
       }
@@ -170,6 +182,7 @@ final class Table {
     words[at + LOW] = Integer.toUnsignedLong((int) key.low()) | mark;
     words[at + UNITS] = charge.units();
     words[at + STAMP] = Cursor.stamp(charge.second(), charge.site());
+    words[at + LOW] |= hashOf(words, at) & CHECKSUM_MASK;
   }
 
   /** An empty table, which is this one if the capacity is the same. */
@@ -193,13 +206,18 @@ final class Table {
     int tag = tagOf(key);
     for (int slot = homeSlot(key.high()); ; slot++) {
       int entry = index[slot];
-      if (entry == EMPTY
-          || ((entry & ~NUMBER_MASK) == tag
-              && pageOf(entry)[wordOf(entry) + HIGH] == key.high()
-              && (int) pageOf(entry)[wordOf(entry) + LOW] == (int) key.low())) {
+      Memory.requireIntact(Integer.bitCount(entry) % 2 == 0);
+      if (entry == EMPTY || ((entry & TAG_MASK) == tag && holds(entry, key))) {
         return slot;
       }
     }
+  }
+
+  private boolean holds(int entry, Key key) {
+    long[] words = pageOf(entry);
+    int at = wordOf(entry);
+    Memory.requireIntact(((words[at + LOW] ^ hashOf(words, at)) & CHECKSUM_MASK) == 0);
+    return words[at + HIGH] == key.high() && (int) words[at + LOW] == (int) key.low();
   }
 
   private int homeSlot(long high) {
@@ -207,7 +225,7 @@ final class Table {
   }
 
   private static int tagOf(Key key) {
-    return (int) key.low() & ~NUMBER_MASK;
+    return (int) key.low() & TAG_MASK;
   }
 
   private long[] pageOf(int entry) {
@@ -233,10 +251,7 @@ final class Table {
     boolean advance() {
       while (next == count) {
         if (slot == index.length) {
-          if (sumSoFar != sum) {
-            throw new IllegalStateException(
-                "request IDs have changed in memory; check this machine's memory");
-          }
+          Memory.requireIntact(sumSoFar == sum);
           return false;
         }
         gatherStretch();
@@ -272,10 +287,10 @@ final class Table {
         int from = wordOf(order[i]);
         int to = WORDS * count;
         copies[to + HIGH] = words[from + HIGH];
-        copies[to + LOW] = words[from + LOW];
+        copies[to + LOW] = words[from + LOW] & ~CHECKSUM_MASK;
         copies[to + UNITS] = words[from + UNITS];
         copies[to + STAMP] = words[from + STAMP];
-        count += 1 - (int) (words[from + LOW] / CACHED);
+        count += 1 - (int) (copies[to + LOW] / CACHED);
       }
       slot = end;
       next = 0;

@@ -11,7 +11,6 @@ import dev.escrow.core.Key;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower must not answer from what a leader has stored wrongly. */
 class WrongLeaderTest {
@@ -63,9 +62,6 @@ class WrongLeaderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing checks a filter in memory, and only the leader consults its own",
-      withExceptions = AssertionError.class)
   void aLeaderWhoseFilterHasAFlippedBitIsNotBelieved() {
     put(JOB, PAID);
     Run run = ((Charges) leader.charges()).runs().getFirst();
