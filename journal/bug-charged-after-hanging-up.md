@@ -28,10 +28,23 @@ A caller that shuts its side of the connection after sending looks like one that
   That window is therefore fixed at 1 MiB, where gRPC used to widen it for a far caller.
 - A session kept the times of its largest burst, which no limit on memory counted (`TicketsTest`).
 
-It did not test the JDK's selectors, which serve where there is no epoll. By our reading they can miss a hang-up behind a full pipeline, and on any system so can a trip that leaves over a megabyte of one connection unread.
+**A hang-up behind unread bytes was still missed.** The door said yes after one trip round its sockets, whatever that trip had left unread. We reproduced four cases on real sockets.
+
+| Case | Fix |
+|---|---|
+| A gRPC call is cancelled behind more than one trip reads | The door waits until the socket has been found empty. After a backlog it waits 100 ms more, for what its closed window has held back (`Arrivals.awaitRead`) |
+| An HTTP caller closes behind more pipelined requests than the node will read, so that its close never arrives | The door does not vouch for a connection that it is not reading |
+| Without epoll, a close behind a full pipeline is not reported | A full pipeline reads on for 64 KiB without decoding |
+| Without epoll, a trip reaches only about 1,000 sockets | A sweep makes one trip for each 256 sockets |
+
+A pipeline that is always full is now dated by the size of its buffers, as a stream is (`BufferAge`). Otherwise all its calls would be stale after 3 s, and none could be confirmed.
+The tests are in `PausedDoorsTest`, `ArrivalsTest` and `WithoutEpollTest`, and each case failed before. None was run on a cluster.
+
+That has a cost. A caller with over 256 requests and 64 KiB more unanswered on one connection gets `unavailable` for a stale attempt, and so does one there whose `Prefer: wait` needs a second attempt.
+An HTTP socket's receive buffer is fixed at 128 KiB, and a full pipeline holds up to 64 KiB more.
 
 ## What cannot be cured
 A proxy, or the network, may hold a plain HTTP request until its caller has timed out, been refused and topped up. The node then gets the same bytes, at the same time, as it would from a caller who retries after that top-up, and the contract requires that retry to work.
 No design can treat the two differently. We tried to refute this with a probe, since a closed socket answers `100 Continue` with a reset. But a proxy that holds the request acknowledges the probe itself. A token that each retry must carry would work, and is a date by another name, which plain callers do not send.
-The same holds for a caller that gives up while the network holds back the closing of its connection. The client library dates its attempts and waits out their deadlines, so it has neither limit.
+The same holds for a caller that gives up while the network holds back the closing of its connection, as it does for a caller that is over 100 ms away and had more to send after a backlog. The client library dates its attempts and waits out their deadlines, so it has neither limit.
 `FinalRefusalsTest.anUndatedAttemptThatAProxyHeldUntilAfterATopUpIsNotCharged` shows it, and is expected to fail.

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,6 +119,85 @@ class PausedDoorsTest {
     assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isFalse();
   }
 
+  /** The node's window is closed, so the end of the connection waits in the caller's machine. */
+  @Test
+  void aHangUpBehindMoreThanTheNodeWillReadCounts() throws Exception {
+    RawHttp http = server.http();
+    http.socket.setSendBufferSize(4 << 20);
+    http.send(patientRedemption(http).repeat(256));
+    Seen call = awaitCalls(256).getFirst();
+    assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isTrue();
+    http.send("x".repeat(1_500_000));
+    http.socket.setSoTimeout(1);
+    http.socket.shutdownOutput();
+
+    assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isFalse();
+    http.close();
+  }
+
+  @Test
+  void aCancellationBehindMoreThanOneTripReadsCounts() throws Exception {
+    assumeFalse(tls, "this caller has no TLS");
+    try (var grpc = new RawGrpc(server.member.grpc())) {
+      int stream = grpc.open(EscrowGrpc.getExchangeMethod().getFullMethodName(), server.admin);
+      var patient = CallBatches.toMessage(7, Call.redeem("held", "job", 1), SECONDS.toNanos(60));
+      grpc.send(stream, CallBatch.newBuilder().addCalls(patient).build().toByteArray());
+      grpc.flush();
+      Seen call = awaitCalls(1).getFirst();
+      assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isTrue();
+
+      Runnable resume = server.pauseDoors();
+      grpc.pad(16 << 20);
+      grpc.reset(stream);
+      Thread.startVirtualThread(grpc::flush);
+      var waiting = server.node.confirmWaiting(call);
+      Thread.sleep(PAUSE_MILLIS);
+      resume.run();
+
+      assertThat(waiting.get(10, SECONDS)).isFalse();
+    }
+  }
+
+  @Test
+  void aCallerThatStillWaitsBehindABacklogIsConfirmedOnceThatIsRead() throws Exception {
+    try (RawHttp http = server.http()) {
+      http.send(patientRedemption(http));
+      Seen call = awaitCalls(1).getFirst();
+      Runnable resume = server.pauseDoors();
+      String padded = http.start("GET", "/livez") + "Padding: " + "x".repeat(4_000) + "\r\n\r\n";
+      http.send(padded.repeat(20));
+      var waiting = server.node.confirmWaiting(call);
+      Thread.sleep(PAUSE_MILLIS);
+      resume.run();
+
+      assertThat(waiting.get(10, SECONDS)).isTrue();
+    }
+  }
+
+  /** If its date stood still, every call would soon be stale, and none could be confirmed. */
+  @Test
+  void aPipelineThatIsAlwaysFullIsDatedByItsBuffers() throws Exception {
+    try (RawHttp http = server.http()) {
+      String request =
+          http.posting(
+              "/v1/accounts/held/redemptions", "job", "{\"units\": 1}" + " ".repeat(2_000));
+      int rounds = 5;
+      Thread.startVirtualThread(() -> http.send(request.repeat(256 * rounds)));
+      awaitCalls(256);
+      Thread.sleep(PAUSE_MILLIS);
+      long releasedNanos = System.nanoTime();
+      for (int round = 2; round <= rounds; round++) {
+        server.node.release();
+        IntStream.range(0, 256).forEach(_ -> http.read());
+        awaitCalls(256 * round);
+      }
+
+      List<Seen> seen = awaitCalls(256 * rounds);
+      assertThat(seen.get(256 + 50).earliestNanos() - releasedNanos).isNegative();
+      assertThat(seen.getLast().earliestNanos() - releasedNanos).isPositive();
+    }
+  }
+
   @Test
   void aGrpcCallWhoseDeadlinePassedInAPauseIsNotWaitedFor() throws Exception {
     var stub = EscrowGrpc.newBlockingStub(server.grpc(server.admin));
@@ -181,6 +261,10 @@ class PausedDoorsTest {
 
   private static String redemption(RawHttp http) {
     return http.posting("/v1/accounts/held/redemptions", "job", "{\"units\": 1}");
+  }
+
+  private static String patientRedemption(RawHttp http) {
+    return redemption(http).replace("Host:", "Prefer: wait=60\r\nHost:");
   }
 
   private List<Seen> awaitCalls(int count) {

@@ -17,6 +17,7 @@ final class RawGrpc implements AutoCloseable {
   private static final int HEADERS = 1;
   private static final int RESET = 3;
   private static final int SETTINGS = 4;
+  private static final int UNKNOWN = 99;
   private static final int ACK = 1;
   private static final int END_HEADERS = 4;
 
@@ -75,6 +76,13 @@ final class RawGrpc implements AutoCloseable {
     frame(DATA, 0, stream, ByteBuffer.allocate(5).put((byte) 0).putInt(length).array());
     for (int piece = 0; piece < pieces; piece++) {
       frame(DATA, 0, stream, new byte[pieceBytes]);
+    }
+  }
+
+  /** Sends frames that the node reads and ignores. */
+  void pad(int bytes) {
+    for (int left = bytes; left > 0; left -= 16_384) {
+      frame(UNKNOWN, 0, 0, new byte[16_384]);
     }
   }
 

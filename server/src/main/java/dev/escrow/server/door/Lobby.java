@@ -12,6 +12,7 @@ import dev.escrow.node.Orders;
 import dev.escrow.server.machine.Arrivals;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Guard;
+import io.netty.channel.Channel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,8 +71,8 @@ public final class Lobby {
     void flush();
   }
 
-  public Session open(ScheduledExecutorService thread, Listener listener) {
-    return new Session(thread, listener);
+  public Session open(Channel socket, Listener listener) {
+    return new Session(socket, listener);
   }
 
   /** Runs an operator's errand on the loop. Its right to has been checked. */
@@ -110,6 +111,7 @@ public final class Lobby {
 
   /** The calls of one connection or stream, for use on its thread. Each gets exactly one reply. */
   public final class Session {
+    private final Channel socket;
     private final ScheduledExecutorService thread;
     private final Laps laps;
     private final Backlog backlog = new Backlog();
@@ -133,8 +135,9 @@ public final class Lobby {
 
     private volatile boolean hungUp;
 
-    private Session(ScheduledExecutorService thread, Listener listener) {
-      this.thread = thread;
+    private Session(Channel socket, Listener listener) {
+      this.socket = socket;
+      this.thread = socket.eventLoop();
       this.listener = listener;
       laps = lapsByThread.computeIfAbsent(thread, _ -> new Laps(loop, thread));
     }
@@ -294,15 +297,13 @@ public final class Lobby {
         return !hungUp && !closed;
       }
 
-      /** The news that the caller has hung up may still lie in its socket. */
+      /** The news that the caller has hung up may still lie in its socket, or behind that. */
       @Override
       public void confirmWaiting(long ticket, Consumer<Boolean> reply) {
-        Runnable look =
-            () -> {
-              boolean inTime = !tickets.mayBeGivenUp((int) ticket, loop.nanos());
-              loop.execute(() -> reply.accept(inTime && isWaiting()));
-            };
-        Arrivals.afterSweep(thread, look);
+        Arrivals.awaitRead(
+            socket,
+            () -> isWaiting() && !tickets.mayBeGivenUp((int) ticket, loop.nanos()),
+            read -> loop.execute(() -> reply.accept(read && isWaiting())));
       }
 
       @Override

@@ -25,8 +25,6 @@ import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.EventExecutor;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,12 +33,10 @@ import java.util.function.Function;
 /** The service of escrow.proto. Its methods run on the thread of the caller's connection. */
 final class EscrowService extends EscrowGrpc.EscrowImplBase {
   private final Lobby lobby;
-  private final EventLoopGroup threads;
   private final Set<Exchange> streams = ConcurrentHashMap.newKeySet();
 
-  EscrowService(Lobby lobby, EventLoopGroup threads) {
+  EscrowService(Lobby lobby) {
     this.lobby = lobby;
-    this.threads = threads;
   }
 
   void announce() {
@@ -101,7 +97,7 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
     var stream =
         new Exchange(
             lobby,
-            currentThread(),
+            Credentials.PLACE.get().socket(),
             Credentials.ACCESS.get(),
             Credentials.PLACE.get()::charge,
             KeptBatches.OF_STREAM.get(),
@@ -115,7 +111,7 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
       Call call, int waitSeconds, StreamObserver<T> out, Function<Reply, T> toMessage) {
     Lobby.Session session =
         lobby.open(
-            currentThread(),
+            Credentials.PLACE.get().socket(),
             new Lobby.Listener() {
               @Override
               public void reply(long tag, Reply reply) {
@@ -161,14 +157,5 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
     return reply instanceof Reply.PartialBalance partial
         ? Messages.toMessage(partial)
         : Messages.toMessage((Reply.Balance) reply);
-  }
-
-  private EventExecutor currentThread() {
-    for (EventExecutor thread : threads) {
-      if (thread.inEventLoop()) {
-        return thread;
-      }
-    }
-    throw new IllegalStateException("calls arrive on their connection's thread");
   }
 }

@@ -17,6 +17,7 @@ import dev.escrow.server.machine.Arrivals;
 import dev.escrow.server.security.Access;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.Channel;
 import java.util.OptionalLong;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongConsumer;
@@ -58,18 +59,18 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
 
   Exchange(
       Lobby lobby,
-      ScheduledExecutorService thread,
+      Channel socket,
       Supplier<Access> access,
       LongConsumer charge,
       KeptBatches kept,
       ServerCallStreamObserver<ReplyBatch> out) {
     this.lobby = lobby;
-    this.thread = thread;
+    this.thread = socket.eventLoop();
     this.access = access;
     this.charge = charge;
     this.kept = kept;
     this.out = out;
-    this.session = lobby.open(thread, this);
+    this.session = lobby.open(socket, this);
     this.replies = new ReplyBatches.Writer(lobby.view().site(), lobby.view().number());
     this.distance = new Distance(lobby.nanos());
     this.heldBackUntilNanos = lobby.nanos();

@@ -40,7 +40,7 @@ public final class GrpcDoor {
   public GrpcDoor(Address address, Lobby lobby, @Nullable Tls tls, EventLoopGroup threads) {
     TRANSPORT_LOG.setLevel(Level.SEVERE);
     this.lobby = lobby;
-    this.service = new EscrowService(lobby, threads);
+    this.service = new EscrowService(lobby);
     var limit = new ConnectionLimit(MAX_CONNECTIONS, Credentials::objectBytes);
     var credentials = new Credentials(lobby.guard(), limit);
     var healthLimit = new HealthLimit();

@@ -1,10 +1,10 @@
 package dev.escrow.server.grpc;
 
 import dev.escrow.api.v1.EscrowGrpc;
+import dev.escrow.server.door.BufferAge;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
-import java.util.ArrayDeque;
 
 /**
  * Bounds how long gRPC can have kept the batches of a stream that is held back. It keeps no more
@@ -15,30 +15,16 @@ final class KeptBatches extends ServerStreamTracer {
   static final int WINDOW_BYTES = 1 << 20;
   static final Context.Key<KeptBatches> OF_STREAM = Context.key("kept batches");
 
-  private static final int BYTES_BETWEEN_MARKS = WINDOW_BYTES / 64;
-
-  /** No more than so many bytes had been taken by then. */
-  private record Mark(long bytes, long nanos) {}
-
-  private final ArrayDeque<Mark> marks = new ArrayDeque<>();
-  private long takenBytes;
+  private final BufferAge age = new BufferAge(WINDOW_BYTES);
 
   /** Notes that a batch has been taken, and improves on the earliest that it can have come. */
   long earliestOfTaken(long earliestNanos, long nowNanos) {
-    long latestNanos = earliestNanos;
-    while (!marks.isEmpty() && takenBytes - marks.getFirst().bytes > WINDOW_BYTES) {
-      long markNanos = marks.removeFirst().nanos;
-      latestNanos = markNanos - latestNanos > 0 ? markNanos : latestNanos;
-    }
-    if (marks.isEmpty() || takenBytes - marks.getLast().bytes >= BYTES_BETWEEN_MARKS) {
-      marks.add(new Mark(takenBytes, nowNanos));
-    }
-    return latestNanos;
+    return age.earliestOfTaken(earliestNanos, nowNanos);
   }
 
   @Override
   public void inboundWireSize(long bytes) {
-    takenBytes += bytes;
+    age.take(bytes);
   }
 
   @Override

@@ -7,7 +7,9 @@ import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.server.door.BufferAge;
 import dev.escrow.server.door.Lobby;
+import dev.escrow.server.machine.Arrivals;
 import dev.escrow.server.machine.ConnectionLimit;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Guard;
@@ -45,14 +47,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * One HTTP/1.1 connection. Pipelined calls run at once and are answered in order.
  *
- * <p>A caller can make it hold only so much: it stops reading while {@link #MAX_PIPELINED} requests
- * are unanswered, stops answering while the caller does not read, and closes once a whole {@link
- * #PATIENCE_SECONDS} has passed with no answer, be the caller idle, slow to send or deaf.
+ * <p>A caller can make it hold only so much: it stops decoding while {@link #MAX_PIPELINED}
+ * requests are unanswered, stops answering while the caller does not read, and closes once a whole
+ * {@link #PATIENCE_SECONDS} has passed with no answer, be the caller idle, slow to send or deaf.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     implements Lobby.Listener {
   private static final int MAX_PIPELINED = 256;
+  static final int SOCKET_BYTES = 128 << 10;
+
+  /** A paused connection reads on for so long, in order to see its caller hang up. */
+  private static final int READ_AHEAD_BYTES = 64 << 10;
+
+  /** More than can wait undecoded: the socket's, which Linux doubles, those, a read and TLS's. */
+  private static final int MOST_WAITING_BYTES = 512 << 10;
+
   static final int PATIENCE_SECONDS = 60;
   private static final int MAX_BODY_BYTES = 4 << 10;
   private static final int TURN_BYTES = 256;
@@ -82,6 +92,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private final ArrayDeque<Turn> line = new ArrayDeque<>();
   private final Turn[] turnByTag = new Turn[MAX_PIPELINED];
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private final BufferAge age = new BufferAge(MOST_WAITING_BYTES);
+
+  /** The request that is being decoded reached this machine no sooner. */
+  private long earliestNanos;
+
   private @Nullable HttpRequest request;
   private int nextTag;
   private long unfinishedBytes;
@@ -96,8 +111,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     this.lobby = lobby;
     this.router = new Router(lobby);
     this.place = limit.placeOf(socket.remoteAddress());
-    this.session = lobby.open(socket.eventLoop(), this);
+    this.session = lobby.open(socket, this);
     this.checker = lobby.guard().newChecker();
+    earliestNanos = lobby.nanos() - CallBatches.MAX_TIMEOUT_NANOS;
   }
 
   static void serve(Channel socket, Lobby lobby, ConnectionLimit limit) {
@@ -190,8 +206,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       case Router.ToNode(Call call) -> {
         turn.purchase = call.kind() == Call.Kind.PURCHASE;
         turnByTag[tag] = turn;
-        session.noteArrival();
         long now = lobby.nanos();
+        earliestNanos = age.earliestOfTaken(earliestNanos, now);
+        session.noteArrival(earliestNanos, 0);
         long waitNanos = RequestHeaders.waitNanos(head.headers().getAll(PREFER));
         if (waitNanos > 0) {
           if (place != null && access instanceof Access.Granted) {
@@ -225,10 +242,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private void enqueue(Turn turn) {
     line.add(turn);
     ending = !turn.keepAlive;
-    if (line.size() == MAX_PIPELINED) {
-      paused = true;
-      socket.config().setAutoRead(false);
-    }
+    paused |= line.size() == MAX_PIPELINED;
   }
 
   @Override
@@ -282,7 +296,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       ChannelHandlerContext tls = socket.pipeline().context(SslHandler.class);
       ChannelInboundInvoker source = tls == null ? socket.pipeline() : tls;
       source.fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
-      socket.config().setAutoRead(!paused);
     }
   }
 
@@ -322,8 +335,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     socket.close();
   }
 
-  /** Leaves what it has read undecoded while the connection is paused, and asks for no more. */
+  /**
+   * Leaves what it has read undecoded while the connection is paused, and soon asks for no more.
+   */
   private final class Decoder extends HttpRequestDecoder {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+      // What was left undecoded keeps its date, which later reads say nothing about.
+      if (!paused && ((ByteBuf) bytes).isReadable()) {
+        long sinceNanos = Arrivals.earliestNanos().orElse(earliestNanos);
+        earliestNanos = sinceNanos - earliestNanos > 0 ? sinceNanos : earliestNanos;
+      }
+      super.channelRead(context, bytes);
+      socket.config().setAutoRead(!paused || actualReadableBytes() < READ_AHEAD_BYTES);
+    }
+
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
         throws Exception {
@@ -333,12 +359,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         int before = in.readableBytes();
         super.decode(context, in, out);
         unfinishedBytes += before - in.readableBytes();
+        age.take(before - in.readableBytes());
       }
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) throws Exception {
       if (paused) {
+        discardSomeReadBytes();
         context.fireChannelReadComplete();
       } else {
         super.channelReadComplete(context);

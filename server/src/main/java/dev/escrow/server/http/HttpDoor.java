@@ -6,6 +6,8 @@ import dev.escrow.server.machine.Arrivals;
 import dev.escrow.server.machine.ConnectionLimit;
 import dev.escrow.server.machine.Sockets;
 import dev.escrow.server.security.Tls;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.DecoderException;
@@ -26,7 +28,14 @@ public final class HttpDoor {
     Sockets.listen(
         address,
         threads,
-        Arrivals.before(limit),
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel port) {
+            // Connections inherit it, even those that fill up before they are accepted.
+            port.config().setOption(ChannelOption.SO_RCVBUF, HttpConnection.SOCKET_BYTES);
+            port.pipeline().addFirst(Arrivals.before(limit));
+          }
+        },
         socket -> {
           socket.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
           if (tls != null) {

@@ -13,6 +13,8 @@ import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
 import java.util.OptionalLong;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Bounds how long what is read from a socket may have waited there: it came after the socket was
@@ -22,15 +24,27 @@ import java.util.concurrent.ScheduledExecutorService;
  * <p>A thread reads every socket that has anything before it runs a new timer. That leaves each
  * empty, unless its reading is switched off or it has had its fill. A port may take just one
  * connection on each trip, so only a trip without any shows that its queue is empty.
+ *
+ * <p>An empty socket does not show that all has been read which its caller has sent. If the socket
+ * was full, the rest has been waiting in the caller's machine, and takes a round trip to follow.
  */
 public final class Arrivals extends ChannelDuplexHandler {
   private static final long SWEEP_MILLIS = 20;
+
+  /** So much may have closed a socket's window, if it was not read promptly. */
+  private static final int BACKLOG_BYTES = 32 << 10;
+
+  private static final long PROMPT_NANOS = MILLISECONDS.toNanos(2 * SWEEP_MILLIS);
+
+  /** The time for what a closed window has held back to follow. */
+  private static final long FOLLOW_NANOS = MILLISECONDS.toNanos(100);
 
   private static final ThreadLocal<Sweeps> SWEEPS = ThreadLocal.withInitial(Sweeps::new);
 
   /** One thread's trips round its sockets. */
   private static final class Sweeps {
     boolean started;
+    int sockets;
 
     /** The thread has been round since. */
     long sweptNanos = System.nanoTime();
@@ -51,7 +65,11 @@ public final class Arrivals extends ChannelDuplexHandler {
 
   private long leftNanos;
   private int readsThisTrip;
+  private long bytesThisTrip;
   private long trips;
+
+  /** When the socket was last found with a backlog. */
+  private long backlogNanos = System.nanoTime() - FOLLOW_NANOS;
 
   /** Netty asks for more after each trip. Any other request ends a time without reading. */
   private boolean expectsRequest;
@@ -75,22 +93,57 @@ public final class Arrivals extends ChannelDuplexHandler {
     return SWEEPS.get().reading;
   }
 
-  /** Runs the task on the thread once that has made a whole trip round its sockets. */
+  /** Runs the task on the thread once that has been round all of its sockets. */
   public static void afterSweep(ScheduledExecutorService thread, Runnable task) {
     // A timer that is set during a trip would run at the end of that one.
     thread.execute(
+        () -> afterTrips(1 + SWEEPS.get().sockets / Sockets.SOCKETS_PER_TRIP, thread, task));
+  }
+
+  private static void afterTrips(int trips, ScheduledExecutorService thread, Runnable task) {
+    Runnable next = trips == 1 ? task : () -> afterTrips(trips - 1, thread, task);
+    var _ = thread.schedule(next, 0, NANOSECONDS);
+  }
+
+  /**
+   * Tells, on the connection's thread, whether all has been read that its caller has sent by now,
+   * unless the network is holding it. It waits for a backlog to be read for as long as that is
+   * worthwhile, but not for a connection whose reading is switched off.
+   */
+  public static void awaitRead(Channel socket, BooleanSupplier worthwhile, Consumer<Boolean> read) {
+    Runnable look =
         () -> {
-          var _ = thread.schedule(task, 0, NANOSECONDS);
-        });
+          Arrivals arrivals = socket.pipeline().get(Arrivals.class);
+          if (arrivals == null || !socket.config().isAutoRead() || !worthwhile.getAsBoolean()) {
+            read.accept(false);
+          } else if (arrivals.wasEmptied()
+              && System.nanoTime() - arrivals.backlogNanos >= FOLLOW_NANOS) {
+            read.accept(true);
+          } else {
+            Runnable again = () -> awaitRead(socket, worthwhile, read);
+            var _ = socket.eventLoop().schedule(again, SWEEP_MILLIS, MILLISECONDS);
+          }
+        };
+    afterSweep(socket.eventLoop(), look);
+  }
+
+  private boolean wasEmptied() {
+    return !leftSome || SWEEPS.get().sweptNanos - leftNanos > 0;
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     Sweeps sweeps = SWEEPS.get();
+    sweeps.sockets++;
     if (!sweeps.started) {
       sweeps.started = true;
       sweeps.sweep(context.executor());
     }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    SWEEPS.get().sockets--;
   }
 
   @Override
@@ -110,8 +163,11 @@ public final class Arrivals extends ChannelDuplexHandler {
     if (fromSocket
         && readsThisTrip++ == 0
         && context.channel().config().isAutoRead()
-        && (!leftSome || sweeps.sweptNanos - leftNanos > 0)) {
+        && wasEmptied()) {
       earliestNanos = sweeps.sweptNanos;
+    }
+    if (message instanceof ByteBuf bytes) {
+      bytesThisTrip += bytes.readableBytes();
     }
     if (message instanceof Channel connection) {
       connection.pipeline().addFirst(new Arrivals(earliestNanos));
@@ -130,6 +186,10 @@ public final class Arrivals extends ChannelDuplexHandler {
     var config = context.channel().config();
     if (readsThisTrip > 0) {
       leftNanos = System.nanoTime();
+      if (bytesThisTrip >= BACKLOG_BYTES
+          && (leftSome || leftNanos - earliestNanos > PROMPT_NANOS)) {
+        backlogNanos = leftNanos;
+      }
       if (context.channel() instanceof ServerChannel) {
         leftSome = true;
         long trip = ++trips;
@@ -139,6 +199,7 @@ public final class Arrivals extends ChannelDuplexHandler {
         leftSome = readsThisTrip >= buffers.maxMessagesPerRead();
       }
       readsThisTrip = 0;
+      bytesThisTrip = 0;
     }
     context.fireChannelReadComplete();
     expectsRequest = config.isAutoRead();

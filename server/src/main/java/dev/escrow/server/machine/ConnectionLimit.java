@@ -118,6 +118,10 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
       address = remote instanceof InetSocketAddress internet ? internet.getAddress() : this;
     }
 
+    public Channel socket() {
+      return socket;
+    }
+
     /** Adds to what the connection is taken to hold on the heap, or takes from it. */
     public void charge(long bytes) {
       chargedBytes += bytes;

@@ -38,8 +38,11 @@ import java.util.function.Consumer;
 public final class Sockets {
   private static final boolean EPOLL = Epoll.isAvailable();
 
-  /** More than the ports admit, since {@link Arrivals} needs one trip to reach every socket. */
-  private static final int SOCKETS_PER_TRIP = 32_768;
+  /**
+   * How many ready sockets a thread surely reaches on one trip; the rest come first on the next.
+   * With epoll that is more than the ports admit. The JDK's selectors have limits of their own.
+   */
+  static final int SOCKETS_PER_TRIP = EPOLL ? 32_768 : 256;
 
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;

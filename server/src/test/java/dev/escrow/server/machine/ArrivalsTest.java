@@ -13,7 +13,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.Epoll;
 import java.lang.management.ManagementFactory;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -24,8 +23,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class ArrivalsTest {
-  /** Netty's own limit for one trip is 4,096. */
+public class ArrivalsTest {
+  /** Netty's own limit for one trip is 4,096, and that of the JDK's selectors is lower. */
   private static final int SOCKETS = 4_200;
 
   @ChannelHandler.Sharable
@@ -38,12 +37,15 @@ class ArrivalsTest {
     }
   }
 
+  public static boolean hasFilesEnough() {
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    return system.getMaxFileDescriptorCount() > 2 * SOCKETS;
+  }
+
   /** Or after a pause, some calls would be dated too late, and some hang-ups would be missed. */
   @Test
-  void aSweepReadsEverySocketThoughThousandsAreReady() throws Exception {
-    assumeTrue(Epoll.isAvailable());
-    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    assumeTrue(system.getMaxFileDescriptorCount() > 2 * SOCKETS);
+  public void aSweepReadsEverySocketThoughThousandsAreReady() throws Exception {
+    assumeTrue(hasFilesEnough());
     EventLoopGroup threads = Sockets.threads("door", 1);
     var resumed = new CompletableFuture<Boolean>();
     try (var sender = new DatagramSocket()) {
@@ -52,7 +54,7 @@ class ArrivalsTest {
           new Bootstrap()
               .group(threads)
               .channelFactory((ChannelFactory<Channel>) Sockets::datagrams)
-              .handler(counter);
+              .handler(Arrivals.before(counter));
       List<SocketAddress> addresses = new ArrayList<>();
       for (int i = 0; i < SOCKETS; i++) {
         addresses.add(
