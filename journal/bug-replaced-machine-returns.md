@@ -32,3 +32,8 @@ and `models/twins.pml`, which has one twin and leaves out terms and lost disks.
 or if a roll call had admitted the new machine. Once the site had shrunk to three, that node and the old machine committed a second history.
 Now a `Rejoin` entry with all the leader's runs precedes each change of members, and the offer of a checkpoint carries its source's runs. Each has a case in `TwinsTest` that fails without it.
 `ChangingTwinStorm` mixes twins with edits of the members and with nodes that are wrongly declared lost. The cost is one more entry for each change.
+
+**A fast clock on the old machine silenced its replacement's datagrams.** Against replay, a peer opens only datagrams with a higher number than the last, and the numbers come from the sender's clock.
+One last number served both machines. Now each process has its own (`Seals`), for a node's 16 that were heard last. Two cases of `SealsTest` show it, and the one that needs no new method failed before. It was not run on real processes.
+A process that a peer has not yet heard, and whose clock is behind, is believed once it connects, as after any restart with the clock set back.
+The datagrams' version rises to 8. A datagram that a dead process sent last, and that never arrived, can now be delivered once though its successor has been heard.

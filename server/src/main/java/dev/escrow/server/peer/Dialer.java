@@ -44,7 +44,6 @@ final class Dialer {
   private final NettyLoop loop;
   private final Complaints complaints;
   private final BiConsumer<NodeId, SiteSizes.Report> sizesHearer;
-  private final long run;
   private ClusterFile file;
   private long serial;
   private long wanSentBytes;
@@ -66,7 +65,6 @@ final class Dialer {
     this.loop = loop;
     this.complaints = complaints;
     this.sizesHearer = sizesHearer;
-    this.run = loop.random().nextLong();
   }
 
   void reconfigure(ClusterFile changed) {
@@ -158,7 +156,7 @@ final class Dialer {
             self,
             to,
             bulk,
-            run,
+            seals.run(),
             ++serial,
             roundTripMillis,
             sizes.reportFor(to, file),

@@ -9,7 +9,9 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
@@ -25,14 +27,20 @@ import org.jspecify.annotations.Nullable;
  * a clock that is set from the wall clock as the process starts. A receiver that has just started
  * takes only numbers beyond its own start. Wall clocks can be wrong, so the first {@link Hello} of
  * each of a peer's processes says where its numbers stand.
+ *
+ * <p>Two machines may run as one peer, with clocks that differ. So the last numbers are kept for
+ * each process, and only one that is not yet known must be beyond those of the others.
  */
 final class Seals {
-  private static final byte VERSION = 7;
+  private static final byte VERSION = 8;
 
   /** The version, the sender's site and number, and the channel. They are not encrypted. */
   private static final int HEAD_BYTES = 4;
 
-  /** The number, then random bytes that keep a nonce unique even if the wall clock went back. */
+  /**
+   * The number, then the low half of the sender's {@link #run}, which tells its processes apart and
+   * keeps a nonce unique even if the wall clock went back.
+   */
   private static final int NONCE_BYTES = Long.BYTES + Integer.BYTES;
 
   private static final int TAG_BYTES = 16;
@@ -40,19 +48,46 @@ final class Seals {
   private static final Channel[] CHANNELS = Channel.values();
   private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(Seals::newCipher);
 
+  private static final int PROCESSES_KEPT = 16;
+
   record Opened(NodeId from, Channel channel, byte[] message) {}
+
+  /** What has been heard of one peer's numbers. */
+  private static final class Heard {
+    /** The number of each process's last datagram, by channel. The latest to be heard is last. */
+    final SequencedMap<Integer, long[]> lastByProcess = new LinkedHashMap<>();
+
+    /** The numbers of a process that is not known must be beyond this. */
+    long floor;
+
+    Heard(long floor) {
+      this.floor = floor;
+    }
+
+    long lastOf(int process, int channel) {
+      long[] last = lastByProcess.get(process);
+      return last == null ? floor : last[channel];
+    }
+
+    /** Gives the process's last numbers, which start at the floor. */
+    long[] note(int process) {
+      long[] last = lastByProcess.computeIfAbsent(process, _ -> onEveryChannel(floor));
+      lastByProcess.putLast(process, last);
+      if (lastByProcess.size() > PROCESSES_KEPT) {
+        lastByProcess.pollFirstEntry();
+      }
+      return last;
+    }
+  }
 
   private final NodeId self;
   private final PairKeys keys;
-  private final int salt = new SecureRandom().nextInt();
+  private final long run = new SecureRandom().nextLong();
   private final long startNanos = System.nanoTime();
   private final long firstNumber;
   private final AtomicLong lastNumber = new AtomicLong();
 
-  /** The number of the last datagram from each peer, by channel. */
-  private final Map<NodeId, long[]> lastOpened = new HashMap<>();
-
-  private final Map<NodeId, Long> runs = new HashMap<>();
+  private final Map<NodeId, Heard> heardByPeer = new HashMap<>();
 
   Seals(NodeId self, PairKeys keys, Instant now) {
     this.self = self;
@@ -65,6 +100,11 @@ final class Seals {
     }
   }
 
+  /** Tells this process from the node's others. */
+  long run() {
+    return run;
+  }
+
   /** A number that is higher than that of every datagram sealed so far. For any thread. */
   long nextNumber() {
     long clock = firstNumber + (System.nanoTime() - startNanos);
@@ -72,10 +112,16 @@ final class Seals {
   }
 
   /** Takes the word of a {@link Hello} that the peer's later datagrams are beyond this number. */
-  void learn(NodeId peer, long run, long number) {
-    if (!Long.valueOf(run).equals(runs.put(peer, run))) {
-      lastOpened.put(peer, onEveryChannel(number));
+  void learn(NodeId peer, long peersRun, long number) {
+    Heard heard = heardOf(peer);
+    if (!heard.lastByProcess.containsKey((int) peersRun)) {
+      heard.floor = number;
+      heard.note((int) peersRun);
     }
+  }
+
+  private Heard heardOf(NodeId peer) {
+    return heardByPeer.computeIfAbsent(peer, _ -> new Heard(firstNumber));
   }
 
   /** The whole datagram, or null if there is no key for the peer. For any thread. */
@@ -86,7 +132,7 @@ final class Seals {
     }
     var datagram = ByteBuffer.allocate(BODY_OFFSET + message.length + TAG_BYTES);
     datagram.put(VERSION).put((byte) self.site()).put((byte) self.number());
-    datagram.put((byte) channel.ordinal()).putLong(nextNumber()).putInt(salt);
+    datagram.put((byte) channel.ordinal()).putLong(nextNumber()).putInt((int) run);
     try {
       cipherFor(Cipher.ENCRYPT_MODE, pair.sending(), datagram.array())
           .doFinal(message, 0, message.length, datagram.array(), BODY_OFFSET);
@@ -107,16 +153,18 @@ final class Seals {
     if (pair == null || channel >= CHANNELS.length || !CHANNELS[channel].isDatagram()) {
       return null;
     }
-    long[] last = lastOpened.computeIfAbsent(from, _ -> onEveryChannel(firstNumber));
+    Heard heard = heardOf(from);
     long number = ByteBuffer.wrap(datagram).getLong(HEAD_BYTES);
-    if (number <= last[channel]) {
+    int process = ByteBuffer.wrap(datagram).getInt(HEAD_BYTES + Long.BYTES);
+    if (number <= heard.lastOf(process, channel)) {
       return null;
     }
     try {
       byte[] message =
           cipherFor(Cipher.DECRYPT_MODE, pair.receiving(), datagram)
               .doFinal(datagram, BODY_OFFSET, datagram.length - BODY_OFFSET);
-      last[channel] = number;
+      heard.note(process)[channel] = number;
+      heard.floor = Math.max(heard.floor, number);
       return new Opened(from, CHANNELS[channel], message);
     } catch (AEADBadTagException _) {
       return null;

@@ -25,10 +25,10 @@ class SealsTest {
   @Test
   void aDatagramOpensOnceThoughItsSenderSaysHelloAgain() {
     long hello = sender.nextNumber();
-    receiver.learn(SENDER, 1, hello);
+    receiver.learn(SENDER, sender.run(), hello);
     byte[] sealed = grant(sender);
     assertThat(open(receiver, sealed)).isEqualTo(GRANT);
-    receiver.learn(SENDER, 1, hello);
+    receiver.learn(SENDER, sender.run(), hello);
     assertThat(open(receiver, sealed)).isNull();
   }
 
@@ -66,13 +66,49 @@ class SealsTest {
 
   @Test
   void aSenderWhoseClockWentBackIsBelievedOnceItHasSaidHello() {
-    receiver.learn(SENDER, 1, sender.nextNumber());
+    receiver.learn(SENDER, sender.run(), sender.nextNumber());
     Seals restarted = started(SENDER, NOON.minusSeconds(600));
     long hello = restarted.nextNumber();
     byte[] sealed = grant(restarted);
     assertThat(open(receiver, sealed)).isNull();
-    receiver.learn(SENDER, 2, hello);
+    receiver.learn(SENDER, restarted.run(), hello);
     assertThat(open(receiver, sealed)).isEqualTo(GRANT);
+  }
+
+  @Test
+  void aReplacedMachineWithAFastClockDoesNotSilenceItsReplacement() {
+    Seals replaced = started(SENDER, NOON.plusSeconds(3_600));
+    byte[] earlier = grant(sender);
+    assertThat(open(receiver, earlier)).isEqualTo(GRANT);
+    byte[] ahead = grant(replaced);
+    assertThat(open(receiver, ahead)).isEqualTo(GRANT);
+
+    assertThat(open(receiver, grant(sender))).isEqualTo(GRANT);
+    assertThat(open(receiver, earlier)).isNull();
+    assertThat(open(receiver, ahead)).isNull();
+  }
+
+  @Test
+  void norDoesItIfItSaysHelloLastAndAgain() {
+    receiver.learn(SENDER, sender.run(), sender.nextNumber());
+    Seals replaced = started(SENDER, NOON.plusSeconds(3_600));
+    for (int connection = 0; connection < 2; connection++) {
+      receiver.learn(SENDER, replaced.run(), replaced.nextNumber());
+
+      assertThat(open(receiver, grant(replaced))).isEqualTo(GRANT);
+      assertThat(open(receiver, grant(sender))).isEqualTo(GRANT);
+    }
+  }
+
+  @Test
+  void theDatagramsOfAProcessThatIsForgottenDoNotOpenAgain() {
+    byte[] old = grant(sender);
+    assertThat(open(receiver, old)).isEqualTo(GRANT);
+    for (int restart = 1; restart <= 40; restart++) {
+      assertThat(open(receiver, grant(started(SENDER, NOON.plusSeconds(60L * restart)))))
+          .isEqualTo(GRANT);
+      assertThat(open(receiver, old)).isNull();
+    }
   }
 
   @Test
