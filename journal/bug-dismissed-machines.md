@@ -19,3 +19,7 @@ Callers other than those commands still accept the old certificate at the old ad
 
 **An independent attempt to break it.** The greetings were sent again in the present format. All four nodes greeted back, so they had read them, and all stayed ready.
 Any machine with a listed key could keep one unweighed connection for each run that it invented, and got a copy of every message on each. A peer now keeps only its three newest (`PeerNetworkTest`).
+
+**A node that was renamed in place** kept a certificate for a name that no file lists, which is how a newer node is recognised. So it was believed about the size of its site, and could make the site unready.
+Now such a certificate must be in `nodes.pem`, or be dated after all that are. `escrow init` dates each new certificate after those in the list, even if its own clock has gone back by up to 12 hours.
+`PeerNetworkTest.aNodeThatWasRenamedCannotPassForANewerNode` failed before, on real sockets with TLS. No format changes.

@@ -398,7 +398,7 @@ public final class PeerNetwork implements Network {
 
     private boolean isNewerNodeOfThisSite() {
       return tls == null
-          || Tls.provesUnlisted(socket.pipeline().get(SslHandler.class), file, self.site());
+          || tls.provesUnlisted(socket.pipeline().get(SslHandler.class), file, self.site());
     }
 
     private void require(boolean holds, String complaint) {

@@ -68,11 +68,12 @@ public final class Authority {
       }
       Path list = folder.resolve(NODES_FILE);
       Map<String, PublicKey> listed = Files.exists(list) ? NodeKeys.in(list) : Map.of();
+      Instant validFrom = nextValidFrom(folder);
       var certificates = new StringBuilder();
       for (NodeId node : file.nodeIds()) {
         Path certificate = folder.resolve(file.member(node).name() + ".pem");
         if (!Files.exists(certificate)) {
-          certify(folder, file, node, listed.get(Tls.uri(file, node)));
+          certify(folder, file, node, listed.get(Tls.uri(file, node)), validFrom);
         }
         certificates.append(
             Pem.text(Pem.CERTIFICATE, Pem.certificates(certificate)[0].getEncoded()));
@@ -86,11 +87,29 @@ public final class Authority {
   /** Gives the node a new key, so that the new {@link #NODES_FILE} shuts the old one out. */
   public static void revoke(Path folder, ClusterFile file, NodeId node) {
     try {
-      certify(folder, file, node, /* listedKey= */ null);
+      certify(folder, file, node, /* listedKey= */ null, nextValidFrom(folder));
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new SetupException("cannot make a certificate in " + folder, e);
     }
     certify(folder, file);
+  }
+
+  /**
+   * Peers tell a new certificate from a superseded one by its date. So that is later than any in
+   * the list, even within one second, or if this machine's clock has gone back by some hours.
+   */
+  private static Instant nextValidFrom(Path folder) {
+    Instant validFrom = Instant.now().minus(CLOCK_ERROR);
+    Instant latestAllowed = validFrom.plus(CLOCK_ERROR.dividedBy(2));
+    if (Files.exists(folder.resolve(NODES_FILE))) {
+      for (X509Certificate listed : NodeKeys.certificatesIn(folder.resolve(NODES_FILE)).values()) {
+        Instant after = listed.getNotBefore().toInstant().plusSeconds(1);
+        if (after.isAfter(validFrom) && after.isBefore(latestAllowed)) {
+          validFrom = after;
+        }
+      }
+    }
+    return validFrom;
   }
 
   private static void found(Path folder)
@@ -98,14 +117,14 @@ public final class Authority {
     PublicKey key = makeKey(folder.resolve(KEY_FILE));
     var name = new X500Principal("CN=escrow authority " + SecretFiles.randomHex(4));
     X509v3CertificateBuilder certificate =
-        draft(name, name, key, AUTHORITY_LIFE)
+        draft(name, name, key, Instant.now().minus(CLOCK_ERROR), AUTHORITY_LIFE)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     sign(certificate, Pem.privateKey(folder.resolve(KEY_FILE)), folder.resolve(CERTIFICATE_FILE));
   }
 
   private static void certify(
-      Path folder, ClusterFile file, NodeId node, @Nullable PublicKey listedKey)
+      Path folder, ClusterFile file, NodeId node, @Nullable PublicKey listedKey, Instant validFrom)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     X509Certificate authority = Pem.certificates(folder.resolve(CERTIFICATE_FILE))[0];
     PrivateKey authorityKey = Pem.privateKey(folder.resolve(KEY_FILE));
@@ -123,7 +142,7 @@ public final class Authority {
     PublicKey key = listedKey != null && Files.exists(keyFile) ? listedKey : makeKey(keyFile);
     var subject = new X500Principal("CN=" + member.name());
     X509v3CertificateBuilder certificate =
-        draft(authority.getSubjectX500Principal(), subject, key, NODE_LIFE)
+        draft(authority.getSubjectX500Principal(), subject, key, validFrom, NODE_LIFE)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -144,14 +163,13 @@ public final class Authority {
   }
 
   private static X509v3CertificateBuilder draft(
-      X500Principal issuer, X500Principal subject, PublicKey key, Duration life)
+      X500Principal issuer, X500Principal subject, PublicKey key, Instant validFrom, Duration life)
       throws IOException, GeneralSecurityException {
-    Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(SecretFiles.randomHex(16), 16),
-            Date.from(now.minus(CLOCK_ERROR)),
-            Date.from(now.plus(life)),
+            Date.from(validFrom),
+            Date.from(Instant.now().plus(life)),
             subject,
             key)
         .addExtension(

@@ -47,7 +47,7 @@ final class NodeKeys {
     return keys;
   }
 
-  private static Map<String, X509Certificate> certificatesIn(Path path) {
+  static Map<String, X509Certificate> certificatesIn(Path path) {
     Map<String, X509Certificate> certificates = new HashMap<>();
     for (X509Certificate certificate : Pem.certificates(path)) {
       Tls.uriIn(certificate).ifPresent(uri -> certificates.put(uri, certificate));
@@ -57,6 +57,11 @@ final class NodeKeys {
 
   @Nullable Listed find(String uri) {
     return byUri.get(uri);
+  }
+
+  /** Whether a certificate of that date was issued after the list was made. */
+  boolean allPrecede(Instant validFrom) {
+    return byUri.values().stream().allMatch(listed -> listed.validFrom.isBefore(validFrom));
   }
 
   /** Reads the file again. If it cannot be used, the list stays as it was. */

@@ -164,15 +164,20 @@ public final class Tls {
 
   /**
    * Whether the other end holds a certificate for a node of this site that the file does not name.
-   * A file keeps the names of retired nodes, so such a node is newer than the file.
+   * A file keeps the names of retired nodes, so such a node is newer than the file, unless it has
+   * been renamed. Then its certificate is no longer listed, and is older than one that is.
    */
-  public static boolean provesUnlisted(SslHandler handler, ClusterFile file, int site) {
+  public boolean provesUnlisted(SslHandler handler, ClusterFile file, int site) {
     String prefix = uriPrefix(file, site);
     List<String> listed = file.sites().get(site).nodeNames();
     try {
       var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
       return uriIn(certificate)
           .filter(uri -> uri.startsWith(prefix) && !listed.contains(uri.substring(prefix.length())))
+          .filter(
+              uri ->
+                  lists(uri, certificate.getPublicKey())
+                      || nodes.allPrecede(certificate.getNotBefore().toInstant()))
           .isPresent();
     } catch (SSLPeerUnverifiedException e) {
       return false;

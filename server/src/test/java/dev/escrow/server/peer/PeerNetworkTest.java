@@ -275,6 +275,37 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aNodeThatWasRenamedCannotPassForANewerNode() {
+    Tls oldName = tls(IAD_1);
+    ClusterFile renamed = withIad1Renamed();
+    Authority.certify(folder, renamed);
+    Peer receiver = new Peer(renamed, IAD_0, Tls.load(folder, renamed, IAD_0));
+
+    new Peer(file, IAD_3, oldName).send(IAD_0, Channel.LOG, "entries");
+
+    await("refusals", () -> receiver.counter("escrow_peer_refused_connections_total") >= 2);
+    assertThat(receiver.loop.call(receiver.network::reportedSize)).isEqualTo(SiteSize.UNKNOWN);
+  }
+
+  /** However soon after the restored node's list it was certified. */
+  @Test
+  void aNodeThatIsNewerThanTheListOfCertificatesIsHeardAboutTheSizeOfItsSite() {
+    Authority.certify(folder, withIad(2));
+    Peer restored = new Peer(withIad(2), IAD_0, Tls.load(folder, withIad(2), IAD_0));
+
+    new Peer(file, IAD_3, tls(IAD_3)).reportJoined(4);
+
+    restored.awaitReport(new SiteSize(4, 4));
+  }
+
+  private ClusterFile withIad1Renamed() {
+    var nodes = new ArrayList<>(file.sites().getFirst().nodes().subList(0, 2));
+    ClusterFile.Member old = nodes.get(1);
+    nodes.set(1, new ClusterFile.Member("renamed", old.peer(), old.http(), old.grpc()));
+    return withIad(nodes, List.of());
+  }
+
+  @Test
   void aRetiredNodeHearsOfItsSitesSizeEvenFromASiteThatRefusesItsCertificate() {
     new Peer(withIad(4, "iad-0"), FRA_0, tls(FRA_0));
 
