@@ -3,6 +3,7 @@ package dev.escrow.server.config;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Records kept as JSON files that people may edit: read strictly, and replaced atomically. */
 public final class JsonFiles {
+  /** No token key is shorter, nor is a cluster's secret as {@code escrow init} makes it. */
+  private static final int SECRET_LENGTH = 32;
+
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -34,15 +38,38 @@ public final class JsonFiles {
 
   public static <T> T read(Path path, Class<T> type) {
     try {
-      return required(JSON.readValue(Files.readAllBytes(path), type), path + ": the content");
-    } catch (JsonProcessingException e) {
-      String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
-      throw e.getCause() instanceof SetupException invalid
-          ? new SetupException(path + ": " + place(e) + invalid.getMessage())
-          : new SetupException(path + line + ": " + place(e) + mistake(e));
+      return parse(Files.readAllBytes(path), type, path);
     } catch (IOException e) {
       throw new SetupException("cannot read " + path, e);
     }
+  }
+
+  private static <T> T parse(byte[] content, Class<T> type, Path path) throws IOException {
+    try {
+      return required(JSON.readValue(content, type), path + ": the content");
+    } catch (JsonProcessingException e) {
+      String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
+      String complaint =
+          e.getCause() instanceof SetupException invalid
+              ? ": " + place(e) + invalid.getMessage()
+              : line + ": " + place(e) + mistake(e);
+      throw new SetupException(path + withoutSecrets(complaint, content));
+    }
+  }
+
+  /** Any name or value that is long enough may be a secret that was pasted in the wrong place. */
+  private static String withoutSecrets(String complaint, byte[] content) throws IOException {
+    String safe = complaint;
+    try (JsonParser parser = JSON.createParser(content)) {
+      while (parser.nextToken() != null) {
+        if (parser.getTextLength() >= SECRET_LENGTH) {
+          safe = safe.replace(parser.getText(), "(withheld)");
+        }
+      }
+    } catch (JsonProcessingException _) {
+      // The complaint can quote nothing from here on.
+    }
+    return safe;
   }
 
   /** Only the owner can read the file, since most of these hold a secret. */

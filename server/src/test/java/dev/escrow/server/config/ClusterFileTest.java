@@ -2,14 +2,18 @@ package dev.escrow.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.escrow.host.NodeId;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterFileTest {
   private static final String VALID =
@@ -66,5 +70,23 @@ class ClusterFileTest {
         .isInstanceOf(SetupException.class)
         .hasMessageContainingAll(path.toString(), message)
         .hasMessageNotContaining("\n");
+  }
+
+  /** The message goes to the node's log. The token keys are read in the same way. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "fac459f150f16aae72fa691aced1d11f",
+        "fac459f150f16aae72fa691aced1d11f7f7f241d1b5eb52aba1d58eaf5fb2851",
+        "fac459f1's words, with 'spaces' and +/= in them"
+      })
+  void quotesNoSecretWhereverItIsPasted(String secret) throws Exception {
+    for (MatchResult text : Pattern.compile("\"[^\"]+\"").matcher(VALID).results().toList()) {
+      Files.writeString(
+          path, VALID.substring(0, text.start() + 1) + secret + VALID.substring(text.end() - 1));
+
+      assertThat(String.valueOf(catchThrowable(() -> ClusterFile.read(path))))
+          .doesNotContain("fac459f1");
+    }
   }
 }
