@@ -40,7 +40,8 @@ import java.util.regex.Pattern;
  * <p>It batches calls, picks the node, and retries with the same ID until a call is decided or its
  * time is up. Every outcome is a {@link Reply}, never an exception. {@code unavailable} means that
  * the call may have counted: keep the ID, and send it again or look it up. A yes can say {@code
- * replayed} on an ID's first use, when one of these retries fetched it.
+ * replayed} on an ID's first use, when one of these retries fetched it. While a site fails most
+ * calls, their retries are held to a small share of the calls, so that it can recover.
  *
  * <p>Futures complete, and listeners run, on the client's one thread, which must not be blocked.
  */

@@ -364,7 +364,7 @@ final class Steward {
 
   /** Decides the claims that can be decided, and returns what the rest are gathering. */
   private long serve(Book book, Line line) {
-    int depth = reviewingAll ? Integer.MAX_VALUE : Line.FRONT;
+    int depth = reviewingAll && mayDecideAny(book) ? Integer.MAX_VALUE : Line.FRONT;
     List<Claim> passedOver = new ArrayList<>();
     long gathering;
     boolean draining;
@@ -430,6 +430,15 @@ final class Steward {
       drainPurchases(book, line);
     }
     return gathering;
+  }
+
+  /**
+   * Otherwise a claim can only run out of time, and those that do are at the front. An empty
+   * account's line is longest just then, while some site is silent. Walking all of it would make
+   * this site fall silent too, again and again, so that it would never have heard from every other.
+   */
+  private boolean mayDecideAny(Book book) {
+    return book.pool() > 0 || heardFromEverySite() || site.partitioned();
   }
 
   /**

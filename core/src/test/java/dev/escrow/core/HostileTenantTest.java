@@ -59,6 +59,13 @@ class HostileTenantTest {
   }
 
   @Test
+  void anEmptyAccountsLongLineCostsNoMoreThanAShortOneWhileASiteIsSilent()
+      throws ReflectiveOperationException {
+    IntToLongFunction steps = Steps.metered(SilencesBesideClaims.class, IntToLongFunction.class);
+    assertThat(steps.applyAsLong(20_000)).isLessThan(2 * steps.applyAsLong(100));
+  }
+
+  @Test
   void manyAmountsForAnIdCostNoMoreThanOne() throws ReflectiveOperationException {
     IntToLongFunction steps = Steps.metered(AmountsForAnId.class, IntToLongFunction.class);
     assertThat(steps.applyAsLong(396)).isLessThan(2 * steps.applyAsLong(1));
@@ -170,6 +177,26 @@ class HostileTenantTest {
           () -> new Request.Purchase(HOSTILE, "name", ownId(random), 1, STEWARD);
       return Steps.of(
           () -> sites.sendAll(STEWARD, Stream.generate(one).limit(ENTRY_REQUESTS).toList()));
+    }
+  }
+
+  /** The steward's steps through a second of silences, while so many claims wait for its end. */
+  static final class SilencesBesideClaims implements IntToLongFunction {
+    @Override
+    public long applyAsLong(int claims) {
+      var random = new SplittableRandom(1);
+      var sites = new Sites(SITES, 100, new EvenSplit());
+      sites.see(STEWARD, 1 << LAGGARD, 0);
+      Supplier<Request> one = () -> new Request.Redeem(HOSTILE, ownId(random), 1);
+      sites.sendAll(EAST, Stream.generate(one).limit(claims).toList());
+      sites.deliver(EAST, STEWARD, Lane.URGENT);
+      return Steps.of(
+          () -> {
+            for (int silent = 1; silent < LAGGARD; silent++) {
+              sites.see(STEWARD, 1 << silent, 0);
+              sites.apply(STEWARD, Ledger.TICK_MILLIS, List.of(), List.of(), List.of());
+            }
+          });
     }
   }
 

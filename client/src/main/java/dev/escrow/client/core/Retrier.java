@@ -17,6 +17,8 @@ import java.util.random.RandomGenerator;
  * refused, the caller told so, and the earlier attempt charged afterwards. That wait is the price
  * of losing an attempt, so the first is given little time to enter, and each later one twice as
  * much. One that has entered may wait longer than that for rights from another site.
+ *
+ * <p>After its back-off a retry may wait longer still, for the {@link RetryBudget}.
  */
 public final class Retrier {
   private static final long FIRST_WRITE_NANOS = MILLISECONDS.toNanos(250);
@@ -38,6 +40,8 @@ public final class Retrier {
   private final Dispatcher dispatcher;
   private final Timers timers;
   private final RandomGenerator random;
+  private final RetryBudget budget;
+  private long nextNumber;
   private int openCalls;
   private boolean closed;
   private Runnable whenClosed = () -> {};
@@ -46,6 +50,7 @@ public final class Retrier {
     this.dispatcher = dispatcher;
     this.timers = timers;
     this.random = random;
+    budget = new RetryBudget(timers);
   }
 
   /**
@@ -54,6 +59,7 @@ public final class Retrier {
    */
   public void call(Call call, long deadlineNanos, Consumer<Reply> done) {
     openCalls++;
+    budget.callBegan();
     new Effort(call, deadlineNanos, done.andThen(reply -> callEnded())).attempt();
   }
 
@@ -67,6 +73,7 @@ public final class Retrier {
     this.whenClosed = whenClosed;
     closed = true;
     finishClosingIfIdle();
+    budget.dismissAll();
   }
 
   private void callEnded() {
@@ -88,6 +95,7 @@ public final class Retrier {
 
   /** One call, across its attempts. */
   private final class Effort implements AttemptListener {
+    private final long number = nextNumber++;
     private final Call call;
     private final long deadlineNanos;
     private final Consumer<Reply> done;
@@ -97,6 +105,8 @@ public final class Retrier {
     private long backoffNanos = FIRST_BACKOFF_NANOS;
     private boolean mayHaveCounted;
     private boolean turnedAway;
+    private int retries;
+    private boolean awaitedBudget;
     private String detail = "";
 
     Effort(Call call, long deadlineNanos, Consumer<Reply> done) {
@@ -117,9 +127,9 @@ public final class Retrier {
     @Override
     public void answered(int node, Reply reply) {
       if (!(reply instanceof Reply.Problem problem)) {
-        done.accept(reply);
+        decided(reply);
       } else if (!problem.code().unresolved()) {
-        done.accept(verdict(problem));
+        decided(verdict(problem));
       } else if (problem.code() == Code.OVERLOADED) {
         turnedAway = true;
         detail = problem.detail();
@@ -127,6 +137,13 @@ public final class Retrier {
       } else {
         outwait(problem.detail());
       }
+    }
+
+    private void decided(Reply reply) {
+      if (retries > 0) {
+        budget.decidedAfter(retries);
+      }
+      done.accept(reply);
     }
 
     /** A door that turns a retry away, as when a token expires, knows of no earlier attempt. */
@@ -176,12 +193,26 @@ public final class Retrier {
     }
 
     private void wake() {
+      long leftNanos = deadlineNanos - timers.nanos();
+      if (closed || leftNanos <= 0 || budget.spend()) {
+        retryOrEnd();
+        return;
+      }
+      if (!awaitedBudget) {
+        awaitedBudget = true;
+        timers.schedule(leftNanos, () -> budget.dismiss(number));
+      }
+      budget.await(number, call.account(), this::retryOrEnd);
+    }
+
+    private void retryOrEnd() {
       if (closed) {
         done.accept(new Reply.Problem(Code.UNAVAILABLE, "the client was closed"));
       } else if (deadlineNanos - timers.nanos() <= 0) {
         Code code = turnedAway && !mayHaveCounted ? Code.OVERLOADED : Code.UNAVAILABLE;
         done.accept(new Reply.Problem(code, detail));
       } else {
+        retries++;
         attempt();
       }
     }

@@ -1,0 +1,130 @@
+package dev.escrow.client.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Keeps retries that come to nothing to a small share of the calls. Back-off alone slows each call,
+ * but the calls pile up, and their retries are then many times the load that a site has just failed
+ * to carry.
+ *
+ * <p>A retry costs a token (as in Finagle's retry budget), and waits here until there is one. Calls
+ * and time earn a few. A retry that gets a verdict earns its own back and a little more, so a
+ * backlog leaves at a rate that grows with each round trip for as long as the site keeps up.
+ */
+final class RetryBudget {
+  private static final double TOKENS_PER_CALL = 0.1;
+  private static final double TOKENS_PER_SECOND = 20;
+
+  /** With more, a backlog overshoots what the site can carry, and stalls it again. */
+  private static final double TOKENS_PER_USEFUL_RETRY = 1.25;
+
+  /** In a partition, even a site that is well may need so many for a far site's verdict. */
+  private static final int MOST_USEFUL_RETRIES = 2;
+
+  /** Tokens fade in about this time. So a second's calls are saved up, which covers an election. */
+  private static final double SAVED_SECONDS = 10;
+
+  private static final double IDLE_TOKENS = TOKENS_PER_SECOND * SAVED_SECONDS;
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+
+  /** An account with fewer retries waiting goes first, so that a hot one holds up no other. */
+  private static final int FEW_RETRIES = 16;
+
+  private static final long AHEAD = 1L << 62;
+
+  private record Retry(String account, Runnable task) {}
+
+  private final Timers timers;
+
+  /** The last goes first. It is the newest call, since the oldest have no time left to succeed. */
+  private final TreeMap<Long, Retry> waiting = new TreeMap<>();
+
+  private final Map<String, Integer> waitingByAccount = new HashMap<>();
+  private double tokens = IDLE_TOKENS;
+  private long agedNanos;
+  private boolean tickScheduled;
+
+  RetryBudget(Timers timers) {
+    this.timers = timers;
+    agedNanos = timers.nanos();
+  }
+
+  void callBegan() {
+    earn(TOKENS_PER_CALL);
+  }
+
+  void decidedAfter(int retries) {
+    earn(Math.min(retries, MOST_USEFUL_RETRIES) * TOKENS_PER_USEFUL_RETRY);
+  }
+
+  /** Pays for a retry that need not wait, and tells whether it could. */
+  boolean spend() {
+    earn(0);
+    if (tokens < 1 || !waiting.isEmpty()) {
+      return false;
+    }
+    tokens--;
+    return true;
+  }
+
+  /**
+   * Runs the task once: when its retry has been paid for, or sooner if it is dismissed.
+   *
+   * @param number the call's, which is higher for a later call
+   */
+  void await(long number, String account, Runnable task) {
+    boolean few = waitingByAccount.merge(account, 1, Integer::sum) <= FEW_RETRIES;
+    waiting.put(few ? AHEAD + number : number, new Retry(account, task));
+    scheduleTick();
+  }
+
+  /** Does nothing unless that call is waiting. */
+  void dismiss(long number) {
+    release(number);
+    release(AHEAD + number);
+  }
+
+  void dismissAll() {
+    while (!waiting.isEmpty()) {
+      release(waiting.lastKey());
+    }
+  }
+
+  private void earn(double more) {
+    long nowNanos = timers.nanos();
+    double kept = Math.exp((agedNanos - nowNanos) / (SAVED_SECONDS * SECONDS.toNanos(1)));
+    agedNanos = nowNanos;
+    tokens = IDLE_TOKENS + (tokens - IDLE_TOKENS) * kept + more;
+  }
+
+  private void scheduleTick() {
+    if (!tickScheduled && !waiting.isEmpty()) {
+      tickScheduled = true;
+      timers.schedule(TICK_NANOS, this::tick);
+    }
+  }
+
+  private void tick() {
+    tickScheduled = false;
+    earn(0);
+    while (tokens >= 1 && !waiting.isEmpty()) {
+      tokens--;
+      release(waiting.lastKey());
+    }
+    scheduleTick();
+  }
+
+  private void release(long place) {
+    Retry retry = waiting.remove(place);
+    if (retry != null) {
+      waitingByAccount.computeIfPresent(
+          retry.account, (account, count) -> count == 1 ? null : count - 1);
+      retry.task.run();
+    }
+  }
+}
