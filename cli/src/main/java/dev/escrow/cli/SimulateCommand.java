@@ -77,7 +77,8 @@ final class SimulateCommand implements Callable<Integer> {
       names = "--machine",
       paramLabel = "KIND",
       description =
-          "What packets and work cost each node: instant, one-core, two-core or steady-one-core.")
+          "What packets and work cost each node: instant, one-core, two-core, steady-one-core or"
+              + " slow-one-core.")
   String machine = MachineKind.INSTANT.toString();
 
   @Option(names = "--report", paramLabel = "FILE", description = "Write a run's report as JSON.")

@@ -10,7 +10,9 @@ public enum MachineKind {
   ONE_CORE(Hardware.ONE_CORE),
   TWO_CORE(Hardware.TWO_CORE),
   /** It never stalls, so that the slowest waits of a short run are the service's own doing. */
-  STEADY_ONE_CORE(Hardware.ONE_CORE.withoutStalls());
+  STEADY_ONE_CORE(Hardware.ONE_CORE.withoutStalls()),
+  /** The same at half the speed. Real machines of one kind have differed fourfold. */
+  SLOW_ONE_CORE(Hardware.ONE_CORE.withoutStalls().slowedBy(2));
 
   @SuppressWarnings("ImmutableEnumChecker") // A record of numbers.
   private final Hardware hardware;

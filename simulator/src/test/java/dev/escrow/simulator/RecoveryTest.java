@@ -23,9 +23,10 @@ class RecoveryTest {
   private static double usualMedianMillis;
   private static double usualTailMillis;
   private static JsonNode afterAHeal;
+  private static JsonNode afterAnOutage;
 
   @BeforeAll
-  static void measureTheUsualWaitAndAHeal() throws IOException {
+  static void measureTheUsualWaitAHealAndAnOutage() throws IOException {
     Files.copy(Path.of("../workloads/wan-3.json"), folder.resolve("wan-3.json"));
     JsonNode waits = localWaits(run(1, 1000, ""));
     usualMedianMillis = waits.get("p50").asDouble();
@@ -35,6 +36,11 @@ class RecoveryTest {
         {"at_s": 1, "for_s": 20, "do": "cut", "a": ["iad"], "b": "rest"}
         """;
     afterAHeal = run(21 + 2, 100_000, cut);
+    String outage =
+        """
+        {"at_s": 1, "for_s": 8, "do": "power_loss", "site": "iad", "nodes": "all"}
+        """;
+    afterAnOutage = run(10 + 2, 1000, outage);
   }
 
   /** The followers take half a second to elect another. The old leader returns and catches up. */
@@ -71,12 +77,16 @@ class RecoveryTest {
    * are late. Only the fresh calls' 200 ms is checked.
    */
   @Test
-  void afterAnOutageWhoseCallersHaveSavedUpTheirRetries() throws IOException {
-    String fault =
-        """
-        {"at_s": 1, "for_s": 8, "do": "power_loss", "site": "iad", "nodes": "all"}
-        """;
-    assertThat(localWaits(run(10 + 2, 1000, fault)).get("max").asDouble()).isLessThan(200);
+  void afterAnOutageWhoseCallersHaveSavedUpTheirRetries() {
+    assertThat(localWaits(afterAnOutage).get("max").asDouble()).isLessThan(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The retries that an outage saves up come back faster than one core can serve them",
+      withExceptions = AssertionError.class)
+  void afterThatOutageNoRetryIsTurnedAway() {
+    assertThat(afterAnOutage.at("/violations/late").asInt(-1)).isZero();
   }
 
   private static void assertUsualMedian(JsonNode report) {

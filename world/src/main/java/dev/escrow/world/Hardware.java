@@ -49,6 +49,19 @@ public record Hardware(
         hasSecondCore, packetNanos, kilobyteNanos, wakeNanos, syncNanos, workFactor, speedRatio, 0);
   }
 
+  /** As when a machine's host takes the rest of its time. */
+  public Hardware slowedBy(int factor) {
+    return new Hardware(
+        hasSecondCore,
+        factor * packetNanos,
+        factor * kilobyteNanos,
+        factor * wakeNanos,
+        factor * syncNanos,
+        factor * workFactor,
+        speedRatio,
+        stallsPerSecond);
+  }
+
   public boolean isInstant() {
     return equals(INSTANT);
   }
