@@ -33,17 +33,44 @@ On real processes, `check/spot duplicate_across_a_long_cut` now holds.
 **A late report's own date.** A record bears the time of its report, so a new use within a period of a late report passed for a retry, and cost nothing. A report that is late by more than about a seventh of the period
 now gets a second record with the bounds of its date, and is judged by those (`RequestIds.dateArrival`; `LateDuplicatesTest.anIdCountsAgainThoughBoth…`, which failed before). That doubles the records of such a backlog, and costs a cut of two hours nothing.
 
-**What remains.** Where the dates are in doubt, a new use still counts as a retry. A change of leader in the cut does that (`LateDuplicatesTest.anIdCountsAgainThoughALeaderChanged…`, which is expected to fail), and so can a third use of the ID before the second is reported.
-In 600 games without that allowance and with 34 hours between uses, the date's record brought those with a free use from 137 to 34, and none paid twice.
-
-If a steward is lost and fenced only after an ID's period, a duplicate that it never heard of stays paid twice and unlisted, since the census compares only what the holders still remember
-(`LateDuplicatesTest.aDuplicateIsListedThough…`, also expected to fail). A cure would have every site keep its IDs while a steward is out of reach, and recount a backlog of any age. It is not built.
-
 **An independent attempt to break it** found two ways in which a full steward never forgot its IDs, and so never recovered. Both are cured.
 - Under a period of less than about three minutes, an ask that waits for the backlog is overdue, so a steady stream of them kept the urgent lane from ever being dated. A date now waits only for the asks from before it (`LateDuplicatesTest.soDoesOneThatAlwaysHasAnAskWaiting`).
 - In a cut a steward spent its last space on messages that could free none, and at the last level it then took none. It now takes them just when every site that it keeps IDs for is in reach (`TightDisksTest.aStewardThatRunsOutOfSpaceInACut…`).
 
 A cut of two hours costs no disk under the default period, since IDs are kept for three hours beyond it anyway.
 
-After a steward's fence, a retry whose report was late stayed paid twice, since its first payer answered the heir's inquiry only within the period. It now does for three hours more by default (`LateDuplicatesTest.aRetryLateInTheDayOfAFence…`).
-A longer cut still hides the duplicate, and `soIsOneWhoseCutLastsForFive` is expected to fail.
+## Across a fence
+
+**How it showed.** A steward that was fenced only after an ID's period left its duplicate paid twice and unlisted. So did a retry after a fence whose report came over 27 hours after the first charge.
+
+**The cause.** Once a steward is lost, only the payers know its IDs, and they forgot by their own clocks.
+
+**The fix.** Each date says whether any lane *to* its sender has lately been held up by over four steps. A site forgets a redemption's ID only when every member has sent a later date without that mark, and never in a census (`Clocks.comparableSince`).
+A recounted or found payment may then be of any age, so it carries its `Age`, and the heir judges it like a late report. An inquiry carries the date by which the heir found the ID new, and the reply repeats it.
+
+**Tests.** `LateDuplicatesTest.aDuplicateIsListedThough…` and `soIsOneWhoseCutLastsForFive` were expected to fail, and pass unchanged. `LateFencesInAnyOrderTest` retries IDs across cuts, outages and a fence, each of days, and holds the books to the unit.
+It showed that a steward must keep the mark for a step after it has caught up, since its heir has yet to hear which duplicates it returned.
+
+**What it cost.** In a cut of over three hours every site's IDs grow, not only the stewards'. A site that reaches the first level of shortage gives them up, and answers 429 until the space is free, which took under ten seconds in `TightDisksTest.aHolderWhoseDisksFill…`.
+The stories that need a backlog without its IDs now let the site give those up first.
+A late fence recounts the whole backlog, of which most used to be skipped. An inquiry is three bytes longer. The rules' version is 7 and the node's formats' is 2.
+
+## When a clock has lost time
+
+**How it showed.** A change of leader in a cut left its dates in doubt, so a new use of an ID was free. And a site that was suspended, and woke inside a cut, dated its payments too early, so that a duplicate stayed paid twice.
+
+**The cause.** A payment's upper bound counted forwards from the last prompt date, and so rested on the sender's word that it had lost no time. After an election it could not give that word, and after a suspension it gave it wrongly.
+
+**The fix.** The bound now counts backwards. A frame from a backlog carries its lane's newest date, and a payment is at least as old as the sender's clock has run since, whatever that clock has lost.
+The forward count only confirms time that the sender knows it was off. A suspended steward learns of its loss from the same date, before it judges the backlog.
+After its own election a steward asks the wall clock how much it lost. If that is under a step, and the newest date bears it out, it allows a step and trusts the dates. The wall clock alone still drops no ID.
+The newest date was first taken from the urgent lane, which failed because the bulk lane can arrive first.
+
+**Tests.** `LateDuplicatesTest.anIdCountsAgainThoughALeaderChanged…` was expected to fail, and passes unchanged. `soItDoesWhicheverSitesLeaderChanges…` and `aRetryIsPaidForOnceThoughASiteWoke…` failed before.
+
+**What it cost.** Up to 31 bytes in a frame that holds a date or is older than one. A site that pays and is *then* suspended in a cut cannot be told from one that pays on waking, so a new use within a period of its waking counts as a retry.
+
+## What remains
+
+- If the steward is off for over a step while a first report is held up, a new use can still count as a retry (`LateDuplicatesTest.andIfItsStewardIsOff…`, expected to fail).
+- A site whose disks are full keeps nothing for a fence (`soItIsThoughItsPayersDisksFilledMeanwhile`, expected to fail). Otherwise every site would turn all new IDs away through a long cut, for a fence that may never come.

@@ -369,7 +369,7 @@ final class Census {
       for (long number = next.record; number < frame.end(); number++) {
         byte[] record = frame.records().get((int) (number - frame.first()));
         for (Payment payment : site.streams.paymentsIn(next.fencedSite, next.lane, record)) {
-          ifPaidHere(payment, ours -> site.sendToAll(members, ours));
+          ifPaidHere(payment, 0, ours -> site.sendToAll(members, ours));
         }
       }
       pass = next.pass();
@@ -389,14 +389,16 @@ final class Census {
     if (heir == site.self) {
       steward.onRecounted(from, payment);
     } else if (from != site.self && reached(site.self, site.topology.roster(), Stage.COUNTED)) {
-      ifPaidHere(payment, ours -> site.streams.send(heir, Lane.URGENT, ours));
+      long lapsedSecond = site.clocks.arrival(from, payment.age()).lapsedSecond();
+      ifPaidHere(payment, lapsedSecond, ours -> site.streams.send(heir, Lane.URGENT, ours));
     }
   }
 
-  private void ifPaidHere(Payment payment, Consumer<Recounted> tell) {
-    long units = ids.paidHere(payment.id());
-    if (units > 0) {
-      tell.accept(new Recounted(payment.account(), payment.id(), units));
+  private void ifPaidHere(Payment payment, long sinceSecond, Consumer<Recounted> tell) {
+    Charge ours = ids.paidHere(payment.id());
+    if (ours != null && ours.second() >= sinceSecond) {
+      Age age = site.clocks.ageOf(ours);
+      tell.accept(new Recounted(payment.account(), payment.id(), ours.units(), age));
     }
   }
 

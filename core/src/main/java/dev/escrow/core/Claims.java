@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Claim.Asker;
+import dev.escrow.core.Clocks.Dating;
+import dev.escrow.core.Clocks.Made;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Found;
@@ -96,8 +98,8 @@ final class Claims {
 
   void onAsk(int from, Ask ask) {
     Asker asker = new Asker(from, ask.ticket());
-    Charge charge =
-        ask.minted() ? null : ids.anywhere(ask.id(), site.clocks.lapsedFor(from, Lane.URGENT));
+    long lapsedSecond = site.clocks.lapsedFor(from, Lane.URGENT);
+    Charge charge = ask.minted() ? null : ids.anywhere(ask.id(), lapsedSecond);
     if (charge != null) {
       replay(asker, ask.units(), charge.units(), charge.site());
       return;
@@ -112,8 +114,8 @@ final class Claims {
       claim = new Claim(ask.account(), ask.id(), ask.minted(), ask.units(), dueMillis);
       byId.put(claim.id, claim);
       enqueue(claim).newAskers |= 1 << from;
-      if (!claim.minted && site.inheritedLately(claim.account)) {
-        inquiries.inquire(claim.account, claim.id);
+      if (!claim.minted && mayPredateAFence(claim.account, lapsedSecond)) {
+        inquiries.inquire(claim.account, claim.id, lapsedSecond);
       }
       awaitInquiries(claim);
     }
@@ -314,7 +316,7 @@ final class Claims {
   /** Books a charge that a site made from its own rights, and tells whether any return. */
   boolean onCharged(Book book, int from, Charged charged) {
     inquireAbout(from, charged);
-    long extra = paidTwice(from, charged);
+    long extra = paidTwice(from, charged, site.clocks.arrival(from));
     book.charge(charged.units() - extra, charged.units());
     return extra > 0;
   }
@@ -326,7 +328,7 @@ final class Claims {
    */
   void onTaken(Book book, int from, Taken taken) {
     inquireAbout(from, taken);
-    long uncovered = taken.units() - paidTwice(from, taken);
+    long uncovered = taken.units() - paidTwice(from, taken, site.clocks.arrival(from));
     long fromForfeit = Math.min(uncovered, forfeited.getOrDefault(taken.id(), 0L));
     forfeited.computeIfPresent(taken.id(), (_, units) -> units - fromForfeit);
     book.row.add(Book.CEILING, -fromForfeit);
@@ -335,13 +337,18 @@ final class Claims {
     }
   }
 
+  /** Whether a request of that date may repeat a payment that only a lost steward had heard of. */
+  private boolean mayPredateAFence(Key account, long lapsedSecond) {
+    return site.inheritedLately(account)
+        || (site.topology.isInherited(account) && lapsedSecond < site.fencedMillis / 1000);
+  }
+
   private void inquireAbout(int payer, Payment payment) {
-    if (site.inheritedLately(payment.account())
-        || (site.topology.isInherited(payment.account())
-            && site.clocks.lapsedForArrival(payer) < site.fencedMillis / 1000)) {
+    long lapsedSecond = site.clocks.lapsedForArrival(payer);
+    if (mayPredateAFence(payment.account(), lapsedSecond)) {
       doubt(payment.account(), payment.units());
       if (payments.isFirst(payer, payment)) {
-        inquiries.inquire(payment.account(), payment.id());
+        inquiries.inquire(payment.account(), payment.id(), lapsedSecond);
       }
     }
   }
@@ -350,11 +357,22 @@ final class Claims {
    * Learns of a payment from before a fence by an inquiry, which is made only for an ID that has
    * none on record. What it duplicates was therefore paid to this steward, which can return it.
    * Only the first counts, since the lost steward may have returned any other.
+   *
+   * <p>For the same reason it is never matched with a use of the ID that had lapsed when the
+   * inquiry was made, or that has since been set aside.
    */
-  void onFound(Book book, Found payment) {
-    if (!payments.isKnown(payment.payer(), payment.id()) && !ids.wasPaidBeforeFence(payment.id())) {
-      ids.markPaidBeforeFence(payment.id());
-      book.charge(-paidTwice(payment.payer(), payment), 0);
+  void onFound(Book book, Found payment, Made made) {
+    Key id = payment.id();
+    var dating = new Dating(made, payment.lapsedSecond());
+    boolean isOfPresentUse =
+        made.latestSecond() >= payment.lapsedSecond()
+            && ids.useRepeatedBy(id, made).equals(id)
+            && !ids.isInUseSinceBefore(id, payment.lapsedSecond());
+    if (isOfPresentUse
+        && !payments.isKnown(payment.payer(), id, dating)
+        && !ids.wasPaidBeforeFence(id)) {
+      ids.markPaidBeforeFence(id);
+      book.charge(-paidTwice(payment.payer(), payment, dating), 0);
     }
   }
 
@@ -364,23 +382,29 @@ final class Claims {
    * missing, and lists it.
    */
   void onRecounted(Book book, int from, Recounted payment) {
-    recount(book, from, payment);
+    Dating dating = site.clocks.arrival(from, payment.age());
+    recount(book, from, payment, dating);
     Charge stewards = ids.paidByLostSteward(payment.id());
-    if (stewards != null) {
-      recount(book, stewards.site(), new Recounted(book.account, payment.id(), stewards.units()));
+    if (stewards != null && stewards.second() >= dating.lapsedSecond()) {
+      long second = stewards.second();
+      var made = new Made(Math.min(dating.made().earliestSecond(), second), second);
+      var theirs = new Recounted(book.account, payment.id(), stewards.units(), payment.age());
+      recount(book, stewards.site(), theirs, new Dating(made, dating.lapsedSecond()));
     }
   }
 
-  private void recount(Book book, int payer, Recounted payment) {
-    if (!payments.isKnown(payer, payment.id())) {
+  /** A payment that is older than the records here may be one that the steward had made void. */
+  private void recount(Book book, int payer, Recounted payment, Dating dating) {
+    if (!ids.haveBeenForgotten(dating.made().latestSecond())
+        && !payments.isKnown(payer, payment.id(), dating)) {
       ids.markPaidBeforeFence(payment.id());
-      book.row.add(Book.CEILING, paidTwice(payer, payment));
+      book.row.add(Book.CEILING, paidTwice(payer, payment, dating));
     }
   }
 
   /** How much of a payment had been paid already. Those who wait for its ID are answered. */
-  private long paidTwice(int payer, Payment payment) {
-    long voided = payments.add(payer, payment);
+  private long paidTwice(int payer, Payment payment, Dating dating) {
+    long voided = payments.add(payer, payment, dating);
     Claim claim = byId.isEmpty() ? null : byId.get(payment.id());
     if (claim == null) {
       return voided;

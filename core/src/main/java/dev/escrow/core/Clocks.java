@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * runs fast, so a date is never too late, however long it was held up and whatever the wall clocks
  * say. A steward judges a payment by its date, and forgets no ID that a payment may yet repeat.
  *
- * <p>A date also bounds what follows it from above, as long as the sender's clock has lost no time.
- * That tells a late report of an ID's earlier use from a retry of its present one.
+ * <p>A payment is bounded from above too, by how far its site's clock has run since. That tells a
+ * late report of an ID's earlier use from a retry of its present one.
+ *
+ * <p>If a steward is fenced, the payers' own records must find its duplicates. So every site keeps
+ * its IDs while any member's lanes are held up, and through a census.
  *
  * <p>A ledger's clock stands still while its site is off. The others' dates then show how old its
  * IDs have grown meanwhile.
@@ -36,6 +39,9 @@ final class Clocks {
 
   /** No monotonic clock runs slow by more than one part in so many. */
   private static final int SLOWEST_CLOCK = 1_000;
+
+  /** A lane whose date is older than so many steps is held up. */
+  private static final int PROMPT_STEPS = 4;
 
   /**
    * A moment on this ledger's clock, or later.
@@ -61,7 +67,22 @@ final class Clocks {
   }
 
   /** The least and the most that this ledger's clock can have shown when a payment was made. */
-  record Made(long earliestSecond, long latestSecond) {}
+  record Made(long earliestSecond, long latestSecond) {
+    void encode(Encoder out) {
+      out.count(earliestSecond).count(latestSecond);
+    }
+
+    static Made decode(Decoder in) {
+      return new Made(in.count(), in.count());
+    }
+  }
+
+  /**
+   * What a payment is judged by.
+   *
+   * @param lapsedSecond it repeats no payment from before then
+   */
+  record Dating(Made made, long lapsedSecond) {}
 
   private static final class Peer {
     /** Until the peer has spoken, it is taken to agree with this site. 0 before it has joined. */
@@ -78,13 +99,26 @@ final class Clocks {
     /** The date of what comes next in each of its lanes. */
     final Date[] dates = {Date.NONE, Date.NONE};
 
+    /** Nothing more in that lane will ask or tell of a record here before this second. */
+    final long[] vouchedSeconds = new long[Lane.ALL.size()];
+
+    /** The newest of its dates that any frame has shown, and when that came. */
+    Dated newestDate = Dated.NEVER;
+
+    long newestDateMillis;
+
+    /** A newest date that came on time, though this site's leader had changed since its reading. */
+    Dated borneOut = Dated.NEVER;
+
     /** A date for the urgent lane to it, which waits until the asks from before it have ended. */
     @Nullable Dated withheld;
 
     /** The records before this second are known to match nothing more in its bulk lane. */
     long previewedSecond;
 
-    /** The last date in its bulk lane, and at most what this clock showed when that was written. */
+    /**
+     * The last date in its bulk lane, and when it was written if its clock lost no time unawares.
+     */
     Dated bulkDate = Dated.NEVER;
 
     long bulkDateMillis;
@@ -103,14 +137,25 @@ final class Clocks {
   /** The clock has lost no time since this reading. */
   private long steadySinceMillis;
 
+  /** Since this one it has lost only so much, which is at most a step. */
+  private long nearlySteadySinceMillis;
+
+  private long slippedMillis;
+
+  private long lostMillis;
+  private long wallMillis;
+
+  /** It is a step after a lane was last held up, so that a steward has time to tell its heir. */
+  private long behindUntilMillis;
+
   /** The records before this second are older than this ledger's clock says, by so much. */
   private long outageSecond;
 
   private long outageSeconds;
 
   // These follow from each entry.
-  private long wallMillis;
   private long agreedWallMillis;
+  private boolean disksFull;
   private boolean lostTime;
   private Lane arrivingLane = Lane.URGENT;
 
@@ -146,15 +191,32 @@ final class Clocks {
     return agreedWallMillis;
   }
 
-  /** A new leader cannot tell how long ago the last entry was, nor can one that was stalled. */
-  void mayHaveLostTime() {
+  /**
+   * A new leader cannot be sure how long ago the last entry was, nor can one that was stalled. The
+   * wall clock suggests it, and is believed only where the other sites' clocks bear it out.
+   *
+   * @param resumedWallMillis the wall clock at the moment from which this entry counts its time
+   */
+  void mayHaveLostTime(long resumedWallMillis) {
+    long gapMillis = resumedWallMillis - wallMillis;
+    lostMillis += Math.max(0, gapMillis);
+    slippedMillis += Math.abs(gapMillis);
     steadySinceMillis = Math.max(steadySinceMillis, site.nowMillis) + 1;
+    if (slippedMillis > 1000 * stepSeconds()) {
+      hasLostMuchTime();
+    }
     lostTime = true;
   }
 
+  private void hasLostMuchTime() {
+    nearlySteadySinceMillis = steadySinceMillis;
+    slippedMillis = 0;
+  }
+
   /** Follows the time of an entry. */
-  void advance(long wallMillis) {
+  void advance(long wallMillis, boolean disksFull) {
     this.wallMillis = wallMillis;
+    this.disksFull = disksFull;
     long own = site.topology.retentionSeconds();
     long[] walls = new long[Integer.bitCount(others()) + 1];
     walls[0] = wallMillis;
@@ -171,6 +233,9 @@ final class Clocks {
     Arrays.sort(walls);
     long median = walls[(walls.length - 1) / 2];
     agreedWallMillis = Math.clamp(median, wallMillis - WALL_ERROR_MILLIS, wallMillis);
+    if (aLaneIsHeldUp()) {
+      behindUntilMillis = site.nowMillis + 1000 * stepSeconds();
+    }
   }
 
   /**
@@ -205,7 +270,14 @@ final class Clocks {
   private void date(int to) {
     Peer peer = peers[to];
     long elapsedMillis = peer.heardMillis < 0 ? 0 : site.nowMillis - peer.heardMillis;
-    var date = new Dated(peer.readingMillis, elapsedMillis, site.nowMillis, steadySinceMillis);
+    var date =
+        new Dated(
+            peer.readingMillis,
+            elapsedMillis,
+            site.nowMillis,
+            steadySinceMillis,
+            lostMillis,
+            site.nowMillis < behindUntilMillis);
     site.streams.send(to, Lane.BULK, date);
     long askMillis = overdueAskMillis.applyAsLong(to);
     if (askMillis == Long.MAX_VALUE) {
@@ -219,11 +291,43 @@ final class Clocks {
     }
   }
 
+  /** Full disks hold up a site's lanes for long, and must not fill those of all the others. */
+  private boolean aLaneIsHeldUp() {
+    long promptSecond =
+        Math.max(site.nowSecond() - PROMPT_STEPS * stepSeconds(), nearlySteadySinceMillis / 1000);
+    for (int rest = disksFull ? 0 : others(); rest != 0; rest &= rest - 1) {
+      for (Date date : peers[Integer.numberOfTrailingZeros(rest)].dates) {
+        if (date.surelySecond < promptSecond) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   void beginFrame(Frame frame) {
     arrivingLane = frame.lane();
     if (peers[frame.from()].heardMillis < 0) {
       peers[frame.from()].heardMillis = site.nowMillis;
       peers[frame.from()].bulkDateMillis = site.nowMillis;
+    }
+    Dated newest = frame.newestDate();
+    if (newest != null) {
+      onNewest(peers[frame.from()], newest);
+    }
+  }
+
+  /** A site that lost time unawares thus learns of it before it judges a backlog's older dates. */
+  private void onNewest(Peer peer, Dated dated) {
+    noticeLostTime(dated);
+    if (dated.millis() > peer.newestDate.millis()
+        || dated.lostMillis() > peer.newestDate.lostMillis()) {
+      peer.newestDate = dated;
+      peer.newestDateMillis = site.nowMillis;
+    }
+    if (dated.readingMillis() < steadySinceMillis
+        && dated.second() >= site.nowSecond() - 2 * stepSeconds()) {
+      peer.borneOut = dated;
     }
   }
 
@@ -247,20 +351,31 @@ final class Clocks {
   }
 
   void onDated(int from, Dated dated) {
-    Date date = dateOf(dated);
-    peers[from].dates[arrivingLane.ordinal()] = date;
+    Peer peer = peers[from];
     if (arrivingLane == Lane.BULK) {
-      boundFromAbove(peers[from], dated);
+      boundFromAbove(peer, dated);
     }
-    long lostSeconds = date.second - site.nowSecond();
+    Date date = dateOf(peer, dated);
+    peer.dates[arrivingLane.ordinal()] = date;
+    if (!dated.behind()) {
+      peer.vouchedSeconds[arrivingLane.ordinal()] =
+          date.horizon(retentionSeconds + (PROMPT_STEPS + 1) * stepSeconds());
+    }
+    noticeLostTime(dated);
+  }
+
+  private void noticeLostTime(Dated dated) {
+    long readingSecond = dated.readingMillis() / 1000;
+    long lostSeconds = dated.second() - site.nowSecond();
     if (lostSeconds > stepSeconds()
-        && (date.surelySecond > outageSecond || lostSeconds > outageSeconds)) {
-      outageSecond = date.surelySecond;
+        && (readingSecond > outageSecond || lostSeconds > outageSeconds)) {
+      outageSecond = readingSecond;
       outageSeconds = lostSeconds;
     }
-    if (lostSeconds > stepSeconds() && dated.readingMillis() >= steadySinceMillis) {
+    if (lostSeconds > stepSeconds() && dated.readingMillis() >= nearlySteadySinceMillis) {
       // The clock runs slow, or stood still while the whole site was suspended.
-      steadySinceMillis = site.nowMillis + 1;
+      steadySinceMillis = Math.max(steadySinceMillis, site.nowMillis + 1);
+      hasLostMuchTime();
       forEachOther(this::date);
     }
   }
@@ -288,13 +403,61 @@ final class Clocks {
     }
   }
 
-  /** When the payment that is being received was made, as far as its lane's date tells. */
-  Made arrival(int from) {
+  /** Of the payment that is being received, as far as its lane's date tells. */
+  Dating arrival(int from) {
     Peer peer = peers[from];
-    long latestSecond = peer.bulkDateMillis / 1000 + stepSeconds() + 1;
-    return new Made(
-        Math.min(peer.dates[arrivingLane.ordinal()].surelySecond, site.nowSecond()),
-        arrivingLane == Lane.BULK ? Math.min(latestSecond, site.nowSecond()) : site.nowSecond());
+    long earliestSecond = peer.dates[arrivingLane.ordinal()].surelySecond;
+    long latestSecond =
+        arrivingLane == Lane.BULK ? latestBulkMillis(peer) / 1000 + 1 : site.nowSecond();
+    return new Dating(
+        new Made(
+            Math.min(earliestSecond, site.nowSecond()), Math.min(latestSecond, site.nowSecond())),
+        lapsedForArrival(from));
+  }
+
+  /**
+   * What follows the bulk lane's date is at least as old as the peer's clock has run since, which
+   * its newest date shows. It is older by the time that the clock knows it has lost meanwhile, if
+   * the earlier dates agree. They alone would not do, since a site that is suspended loses time
+   * unawares.
+   */
+  private long latestBulkMillis(Peer peer) {
+    long stepMillis = 1000 * stepSeconds();
+    long runMillis = peer.newestDate.millis() - peer.bulkDate.millis();
+    long lostSinceMillis = peer.newestDate.lostMillis() - peer.bulkDate.lostMillis();
+    if (runMillis < 0 || lostSinceMillis < 0) {
+      return site.nowMillis;
+    }
+    long byRunMillis = peer.newestDateMillis - runMillis + stepMillis;
+    return Math.min(
+        runMillis < stepMillis ? site.nowMillis : shownByMillis(byRunMillis),
+        Math.max(peer.bulkDateMillis + stepMillis, byRunMillis - lostSinceMillis));
+  }
+
+  /** The most that this clock showed at a moment that was found by counting true time backwards. */
+  private long shownByMillis(long millis) {
+    long slippedByMillis = Math.max(nearlySteadySinceMillis, millis + 1000 * stepSeconds());
+    return Math.max(millis, Math.min(steadySinceMillis, slippedByMillis));
+  }
+
+  /** Of a payment that the message which is being received says is so old. */
+  Dating arrival(int from, Age age) {
+    Made sent =
+        from == site.self ? new Made(site.nowSecond(), site.nowSecond()) : arrival(from).made;
+    long latestSecond = shownByMillis(1000 * (sent.latestSecond - age.leastSeconds())) / 1000 + 1;
+    latestSecond = Math.clamp(latestSecond, 0, sent.latestSecond);
+    long earliestSecond = Math.clamp(sent.earliestSecond - age.mostSeconds(), 0, latestSecond);
+    return new Dating(new Made(earliestSecond, latestSecond), earliestSecond - retentionSeconds);
+  }
+
+  /** The age of a payment that this site made itself. */
+  Age ageOf(Charge record) {
+    long seconds = site.nowSecond() - record.second();
+    return new Age(
+        Math.max(0, seconds - 1 + (record.second() < outageSecond ? outageSeconds : 0)),
+        1000 * record.second() < nearlySteadySinceMillis
+            ? Age.UNBOUNDED
+            : seconds + stepSeconds() + 1);
   }
 
   /** When a record's payment was made, if the record alone must tell. */
@@ -303,12 +466,23 @@ final class Clocks {
     return new Made(prompt ? record.second() - 2 * stepSeconds() : 0, record.second());
   }
 
-  private Date dateOf(Dated dated) {
-    long second = (dated.readingMillis() + dated.elapsedMillis()) / 1000;
-    boolean steady =
-        dated.readingMillis() >= steadySinceMillis && second <= site.nowSecond() + stepSeconds();
-    return new Date(
-        second, steady ? Math.min(second, site.nowSecond()) : dated.readingMillis() / 1000);
+  /** After a change of leader here, a later date must bear out that little time was lost. */
+  private Date dateOf(Peer peer, Dated dated) {
+    long second = dated.second();
+    long readingSecond = dated.readingMillis() / 1000;
+    if (second > site.nowSecond() + stepSeconds()) {
+      return new Date(second, readingSecond);
+    }
+    if (dated.readingMillis() >= steadySinceMillis) {
+      return new Date(second, Math.min(second, site.nowSecond()));
+    }
+    boolean borneOut =
+        dated.readingMillis() >= nearlySteadySinceMillis
+            && dated.readingMillis() == peer.borneOut.readingMillis()
+            && second <= peer.borneOut.second();
+    return borneOut && second - stepSeconds() > readingSecond
+        ? new Date(second - stepSeconds(), second - stepSeconds())
+        : new Date(second, readingSecond);
   }
 
   /** All that waited in the site's bulk lane has been compared with the records of that moment. */
@@ -336,13 +510,31 @@ final class Clocks {
 
   /** The same for a payment that waits further back in the bulk lane. */
   long lapsedFor(int from, Preview payment) {
-    return Math.max(lapsedFor(from, Lane.BULK), dateOf(payment.date()).horizon(retentionSeconds));
+    return Math.max(
+        lapsedFor(from, Lane.BULK), dateOf(peers[from], payment.date()).horizon(retentionSeconds));
   }
 
   /** No payment that has yet to come from the site can repeat a record before the result. */
   long owedSince(int holder) {
     long bulk = Math.max(lapsedFor(holder, Lane.BULK), peers[holder].previewedSecond);
     return Math.min(bulk, lapsedFor(holder, Lane.URGENT));
+  }
+
+  /**
+   * No census and no heir will have use for a record before the result. A site whose disks are full
+   * keeps nothing for them, since it would turn its callers away for a fence that may never come.
+   */
+  long comparableSince() {
+    if (disksFull) {
+      return Long.MAX_VALUE;
+    }
+    long second = site.counting ? 0 : Long.MAX_VALUE;
+    for (int rest = others(); rest != 0; rest &= rest - 1) {
+      for (long vouched : peers[Integer.numberOfTrailingZeros(rest)].vouchedSeconds) {
+        second = Math.min(second, vouched);
+      }
+    }
+    return second;
   }
 
   int others() {
@@ -358,12 +550,21 @@ final class Clocks {
   void save(Encoder out) {
     out.count(retentionSeconds).count(toldRetentionSeconds).count(stepMillis);
     out.count(steadySinceMillis).count(outageSecond).count(outageSeconds);
+    out.count(nearlySteadySinceMillis).count(slippedMillis).count(lostMillis).signed(wallMillis);
+    out.count(behindUntilMillis);
     for (int other = 0; other < site.topology.size(); other++) {
       Peer peer = peers[other];
+      out.signed(peer.lateUntilSecond);
+      if (other == site.self) {
+        continue;
+      }
       out.count(peer.retentionSeconds).signed(peer.wallLeadMillis).count(peer.readingMillis);
       out.signed(peer.heardMillis).signed(peer.previewedSecond);
-      peer.bulkDate.encode(out.count(peer.bulkDateMillis).signed(peer.lateUntilSecond));
+      peer.bulkDate.save(out.count(peer.bulkDateMillis));
       Arrays.stream(peer.dates).forEach(date -> date.encode(out));
+      peer.newestDate.save(out.count(peer.newestDateMillis));
+      peer.borneOut.save(out);
+      Arrays.stream(peer.vouchedSeconds).forEach(out::signed);
     }
     out.all(
         IntStream.range(0, peers.length).filter(to -> peers[to].withheld != null).boxed().toList(),
@@ -377,17 +578,29 @@ final class Clocks {
     steadySinceMillis = in.count();
     outageSecond = in.count();
     outageSeconds = in.count();
+    nearlySteadySinceMillis = in.count();
+    slippedMillis = in.count();
+    lostMillis = in.count();
+    wallMillis = in.signed();
+    behindUntilMillis = in.count();
     for (int other = 0; other < site.topology.size(); other++) {
       Peer peer = peers[other];
+      peer.lateUntilSecond = in.signed();
+      if (other == site.self) {
+        continue;
+      }
       peer.retentionSeconds = in.count();
       peer.wallLeadMillis = in.signed();
       peer.readingMillis = in.count();
       peer.heardMillis = in.signed();
       peer.previewedSecond = in.signed();
       peer.bulkDateMillis = in.count();
-      peer.lateUntilSecond = in.signed();
-      peer.bulkDate = Dated.decode(in);
+      peer.bulkDate = Dated.load(in);
       Arrays.setAll(peer.dates, _ -> Date.decode(in));
+      peer.newestDateMillis = in.count();
+      peer.newestDate = Dated.load(in);
+      peer.borneOut = Dated.load(in);
+      Arrays.setAll(peer.vouchedSeconds, _ -> in.signed());
     }
     in.repeat(() -> peers[in.below(Topology.MAX_SITES)].withheld = Dated.decode(in));
   }

@@ -1,5 +1,6 @@
 package dev.escrow.core;
 
+import dev.escrow.core.Message.Dated;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
@@ -7,13 +8,26 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive records of one stream, on their way from a site. A repeat does no harm.
  *
  * @param checksum of the whole stream, up to the frame's end
+ * @param newestDate the stream's last as the frame left, unless that came before these records. It
+ *     shows how long they have waited: see {@link Clocks}
  */
-public record Frame(int from, Lane lane, long first, List<byte[]> records, int checksum) {
+public record Frame(
+    int from,
+    Lane lane,
+    long first,
+    List<byte[]> records,
+    int checksum,
+    @Nullable Dated newestDate) {
+  Frame(int from, Lane lane, long first, List<byte[]> records, int checksum) {
+    this(from, lane, first, records, checksum, null);
+  }
+
   public long end() {
     return first + records.size();
   }
@@ -28,7 +42,7 @@ public record Frame(int from, Lane lane, long first, List<byte[]> records, int c
 
   /** A little more than it takes when encoded. */
   public int wireBytes() {
-    return bytes() + 2 * records.size() + 16;
+    return bytes() + 2 * records.size() + 16 + (newestDate == null ? 0 : Dated.MAX_BYTES);
   }
 
   /**
@@ -55,7 +69,8 @@ public record Frame(int from, Lane lane, long first, List<byte[]> records, int c
         bytes += records.get(end).length;
         running = extend(running, records.get(end));
       }
-      pieces.add(new Frame(from, lane, first + start, records.subList(start, end), running));
+      pieces.add(
+          new Frame(from, lane, first + start, records.subList(start, end), running, newestDate));
     }
     return pieces;
   }
@@ -68,12 +83,23 @@ public record Frame(int from, Lane lane, long first, List<byte[]> records, int c
   }
 
   public void encode(Encoder out) {
-    out.count(from).count(lane.ordinal()).count(first).all(records, out::blob).checksum(checksum);
+    out.count(from).count(2L * lane.ordinal() + (newestDate == null ? 0 : 1));
+    out.count(first).all(records, out::blob).checksum(checksum);
+    if (newestDate != null) {
+      newestDate.encode(out);
+    }
   }
 
   public static Frame decode(Decoder in) {
+    int from = in.below(Topology.MAX_SITES);
+    int kind = in.below(2 * Lane.ALL.size());
     return new Frame(
-        in.below(Topology.MAX_SITES), Lane.decode(in), in.count(), in.all(in::blob), in.checksum());
+        from,
+        Lane.ALL.get(kind / 2),
+        in.count(),
+        in.all(in::blob),
+        in.checksum(),
+        kind % 2 == 0 ? null : Dated.decode(in));
   }
 
   /** Whether it holds a marker of a census. */

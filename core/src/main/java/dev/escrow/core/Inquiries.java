@@ -1,5 +1,6 @@
 package dev.escrow.core;
 
+import dev.escrow.core.Clocks.Made;
 import dev.escrow.core.Message.Answered;
 import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Inquired;
@@ -9,7 +10,7 @@ import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Finds the payments that a lost steward had heard of. Its heir has no record of most of them, but
@@ -21,7 +22,7 @@ import java.util.function.Consumer;
  */
 final class Inquiries {
   /** A reply that has overtaken its sender's bulk lane, and the last round answered before it. */
-  private record Early(Found found, long answeredBefore) {}
+  private record Early(Found found, Made made, long answeredBefore) {}
 
   private final Site site;
   private final RequestIds ids;
@@ -47,15 +48,16 @@ final class Inquiries {
   // As an heir.
 
   /** Asks about an ID in the bulk lane, since there may be one for every request. */
-  void inquire(Key account, Key id) {
+  void inquire(Key account, Key id, long lapsedSecond) {
     openRound();
-    sendToMembers(new Inquiry(account, id));
+    sendToMembers(new Inquiry(account, id, lapsedSecond));
   }
 
   /** Asks in no round, but ahead of a lookup's poll, whose replies then follow the answers. */
   void inquireForLookup(Key account, Key id) {
     if (site.inheritedLately(account) && ids.anywhere(id) == null) {
-      site.sendToAll(site.uncutSites(), new Inquiry(account, id));
+      long lapsedSecond = site.clocks.lapsedFor(site.self, Lane.URGENT);
+      site.sendToAll(site.uncutSites(), new Inquiry(account, id, lapsedSecond));
     }
   }
 
@@ -119,20 +121,24 @@ final class Inquiries {
    * A payment that was made after the fence is reported in one lane or the other. Its reply waits
    * for both, so a payment that is still unknown by then was made before the fence.
    */
-  void onFound(int from, Found found, Consumer<Found> booker) {
-    early.computeIfAbsent(from, _ -> new ArrayDeque<>()).add(new Early(found, answered[from]));
+  void onFound(int from, Found found, BiConsumer<Found, Made> booker) {
+    Made made = site.clocks.arrival(from, found.age()).made();
+    early
+        .computeIfAbsent(from, _ -> new ArrayDeque<>())
+        .add(new Early(found, made, answered[from]));
     catchUpWith(from, booker);
   }
 
   /** Follows each of the site's frames. */
-  void catchUpWith(int from, Consumer<Found> booker) {
+  void catchUpWith(int from, BiConsumer<Found, Made> booker) {
     ArrayDeque<Early> waiting = early.get(from);
     if (waiting == null) {
       return;
     }
     long cursor = site.streams.cursor(from, Lane.BULK);
     while (!waiting.isEmpty() && waiting.getFirst().found.bulkEnd() <= cursor) {
-      booker.accept(waiting.removeFirst().found);
+      Early reply = waiting.removeFirst();
+      booker.accept(reply.found, reply.made);
       hasNews = true;
     }
     if (waiting.isEmpty()) {
@@ -147,17 +153,28 @@ final class Inquiries {
 
   // As a member.
 
-  /** The heir answers for the lost steward, which had told it of its own payments. */
+  /**
+   * A payment of any age is told of, since the heir judges that. The heir itself answers for the
+   * lost steward, which had told it of its own payments.
+   */
   void onInquiry(int heir, Inquiry inquiry) {
     Key id = inquiry.id();
-    if (heir == site.self) {
-      Charge charge = ids.paidByLostStewardLately(id);
-      if (charge != null) {
-        site.send(heir, new Found(inquiry.account(), id, charge.site(), charge.units(), 0));
+    Charge paid = heir == site.self ? ids.paidByLostSteward(id) : ids.paidHere(id);
+    if (paid != null) {
+      Age age = site.clocks.ageOf(paid);
+      if (heir == site.self) {
+        age = new Age(age.leastSeconds(), Age.UNBOUNDED);
       }
-    } else if (ids.paidHereLately(id) > 0) {
-      long bulkEnd = site.streams.bulkEnd(heir);
-      var found = new Found(inquiry.account(), id, site.self, ids.paidHereLately(id), bulkEnd);
+      long bulkEnd = heir == site.self ? 0 : site.streams.bulkEnd(heir);
+      var found =
+          new Found(
+              inquiry.account(),
+              id,
+              paid.site(),
+              paid.units(),
+              age,
+              bulkEnd,
+              inquiry.lapsedSecond());
       site.streams.send(heir, Lane.URGENT, found);
     }
   }
@@ -171,6 +188,7 @@ final class Inquiries {
           reply -> {
             reply.found.account().encode(out);
             reply.found.encode(out);
+            reply.made.encode(out);
             out.count(reply.answeredBefore);
           });
     }
@@ -181,7 +199,8 @@ final class Inquiries {
     for (int member = 0; member < site.topology.size(); member++) {
       asked[member] = in.count();
       answered[member] = in.count();
-      var waiting = in.all(() -> new Early(Found.decode(Key.decode(in), in), in.count()));
+      var waiting =
+          in.all(() -> new Early(Found.decode(Key.decode(in), in), Made.decode(in), in.count()));
       if (!waiting.isEmpty()) {
         early.put(member, new ArrayDeque<>(waiting));
       }

@@ -171,9 +171,9 @@ public final class Ledger {
     }
     site.nowMillis += entry.elapsedMillis();
     if (entries > 1 && (wasAway || entry.timing() != null)) {
-      site.clocks.mayHaveLostTime();
+      site.clocks.mayHaveLostTime(entry.wallMillis() - entry.elapsedMillis());
     }
-    site.clocks.advance(entry.wallMillis());
+    site.clocks.advance(entry.wallMillis(), entry.disksFull());
     redemptionIds.advance();
     purchaseIds.advance();
     View view = viewOf(entry.view());

@@ -101,23 +101,27 @@ sealed interface Message {
    * A payment that a lost steward had not {@link Settled}. Every member is told, and one that has
    * paid for the same ID tells the heir so in the same words.
    */
-  record Recounted(Key account, Key id, long units) implements Payment {}
+  record Recounted(Key account, Key id, long units, Age age) implements Payment {}
 
   /**
    * The reply to an {@link Inquiry} from a site that knows of a payment.
    *
    * @param bulkEnd how long the sender's bulk lane then was
+   * @param lapsedSecond that of the inquiry
    */
-  record Found(Key account, Key id, int payer, long units, long bulkEnd) implements Payment {
+  record Found(Key account, Key id, int payer, long units, Age age, long bulkEnd, long lapsedSecond)
+      implements Payment {
     void encode(Encoder out) {
       id.encode(out);
-      out.count(payer).count(units).count(bulkEnd);
+      age.encode(out.count(payer).count(units));
+      out.count(bulkEnd).signed(lapsedSecond);
     }
 
     static Found decode(Key account, Decoder in) {
       Key id = Key.decode(in);
       int payer = in.below(Topology.MAX_SITES);
-      return new Found(account, id, payer, Units.decodePositive(in), in.count());
+      long units = Units.decodePositive(in);
+      return new Found(account, id, payer, units, Age.decode(in), in.count(), in.signed());
     }
   }
 
@@ -275,8 +279,12 @@ sealed interface Message {
     }
   }
 
-  /** A lost steward's heir asks who has paid for an own ID: see {@link Inquiries}. */
-  record Inquiry(Key account, Key id) implements About, Leisurely {}
+  /**
+   * A lost steward's heir asks who has paid for an own ID: see {@link Inquiries}.
+   *
+   * @param lapsedSecond on the heir's clock. Its records from then on have no payment for the ID
+   */
+  record Inquiry(Key account, Key id, long lapsedSecond) implements About, Leisurely {}
 
   /** Ends a round of inquiries. */
   record Inquired(long round) implements Message {}
@@ -312,17 +320,47 @@ sealed interface Message {
    * reading, and less than a step after the sender's showed {@code millis}.
    *
    * @param steadySinceMillis the sender's clock has lost no time since then
+   * @param lostMillis all the time that it is known to have lost, going by the wall clock
+   * @param behind whether some of the sender's own incoming lanes are held up. It may then yet ask
+   *     or tell of an ID that is older than this date suggests
    */
-  record Dated(long readingMillis, long elapsedMillis, long millis, long steadySinceMillis)
+  record Dated(
+      long readingMillis,
+      long elapsedMillis,
+      long millis,
+      long steadySinceMillis,
+      long lostMillis,
+      boolean behind)
       implements Leisurely {
-    static final Dated NEVER = new Dated(0, 0, 0, 0);
+    static final Dated NEVER = new Dated(0, 0, 0, 0, 0, false);
+
+    /** When encoded, for as long as the clocks show less than a century. */
+    static final int MAX_BYTES = 31;
+
+    /** On the receiver's clock, had that lost no time since the reading. */
+    long second() {
+      return (readingMillis + elapsedMillis) / 1000;
+    }
 
     void encode(Encoder out) {
       out.count(readingMillis).count(elapsedMillis).count(millis).count(steadySinceMillis);
+      out.count(lostMillis).flag(behind);
     }
 
     static Dated decode(Decoder in) {
-      return new Dated(in.count(), in.count(), in.count(), in.count());
+      return new Dated(in.count(), in.count(), in.count(), in.count(), in.count(), in.flag());
+    }
+
+    /** For a checkpoint, which has room for many dates that never came. */
+    void save(Encoder out) {
+      out.flag(!equals(NEVER));
+      if (!equals(NEVER)) {
+        encode(out);
+      }
+    }
+
+    static Dated load(Decoder in) {
+      return in.flag() ? decode(in) : NEVER;
     }
   }
 

@@ -177,7 +177,10 @@ final class MessageCodec {
       case Bequest m -> m.encode(begin(27, m));
       case Step m -> m.encode(out.tag(CENSUS).tag(0));
       case Holding m -> begin(CENSUS, m).tag(1).count(m.held()).count(m.sold()).count(m.spent());
-      case Recounted m -> m.id().encode(begin(CENSUS, m).tag(2).count(m.units()));
+      case Recounted m -> {
+        m.id().encode(begin(CENSUS, m).tag(2).count(m.units()));
+        m.age().encode(out);
+      }
       case Restated m -> out.tag(CENSUS).tag(3).count(m.heir()).count(m.firstStewards());
       case Voided m -> m.id().encode(begin(CENSUS, m).tag(4).count(m.payer()).count(m.units()));
       case Settled m ->
@@ -191,7 +194,7 @@ final class MessageCodec {
       case Sale m -> m.encode(begin(CENSUS, m).tag(10));
       case Attest m -> m.sale().encode(begin(CENSUS, m.sale()).tag(11));
       case Paid m -> m.encode(out.tag(CENSUS).tag(12));
-      case Inquiry m -> m.id().encode(begin(CENSUS, m).tag(13));
+      case Inquiry m -> m.id().encode(begin(CENSUS, m).tag(13).signed(m.lapsedSecond()));
       case Found m -> m.encode(begin(CENSUS, m).tag(14));
       case Inquired m -> out.tag(CENSUS).tag(15).count(m.round());
       case Answered m -> out.tag(CENSUS).tag(16).count(m.round());
@@ -412,7 +415,7 @@ final class MessageCodec {
       case 1 -> new Holding(named(account), in.count(), in.count(), in.count());
       case 2 -> {
         long units = Units.decodePositive(in);
-        yield new Recounted(named(account), Key.decode(in), units);
+        yield new Recounted(named(account), Key.decode(in), units, Age.decode(in));
       }
       case 3 -> new Restated(in.below(Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES));
       case 4 -> {
@@ -427,7 +430,10 @@ final class MessageCodec {
       case 10 -> Sale.decode(named(account), in);
       case 11 -> new Attest(Sale.decode(named(account), in));
       case 12 -> Paid.decode(in);
-      case 13 -> new Inquiry(named(account), Key.decode(in));
+      case 13 -> {
+        long lapsedSecond = in.signed();
+        yield new Inquiry(named(account), Key.decode(in), lapsedSecond);
+      }
       case 14 -> Found.decode(named(account), in);
       case 15 -> new Inquired(in.count());
       case 16 -> new Answered(in.count());

@@ -1,5 +1,6 @@
 package dev.escrow.core;
 
+import dev.escrow.core.Message.Dated;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.nio.ByteBuffer;
@@ -25,6 +26,11 @@ public final class Outbox {
 
   /** The records from this one on hold nothing but dates. */
   private long newsEnd;
+
+  private Dated newestDate = Dated.NEVER;
+
+  /** The records from this one on hold no date. */
+  private long datesEnd;
 
   Outbox(int self, Lane lane, Shelf.Spool spool) {
     this.self = self;
@@ -64,7 +70,8 @@ public final class Outbox {
         lastChecksum = checksumIn(kept);
       }
     } while (bytes < maxBytes && first + records.size() < end());
-    return new Frame(self, lane, first, records, lastChecksum);
+    return new Frame(
+        self, lane, first, records, lastChecksum, first < datesEnd ? newestDate : null);
   }
 
   void append(byte[] record) {
@@ -85,6 +92,11 @@ public final class Outbox {
 
   void nextHoldsNews() {
     newsEnd = end() + 1;
+  }
+
+  void nextHolds(Dated date) {
+    newestDate = date;
+    datesEnd = end() + 1;
   }
 
   void nextHoldsAPayment() {
@@ -114,6 +126,10 @@ public final class Outbox {
 
   void save(Encoder out) {
     out.checksum(checksum).count(confirmed).count(settled).count(paymentsEnd).count(newsEnd);
+    out.count(datesEnd);
+    if (datesEnd > 0) {
+      newestDate.encode(out);
+    }
   }
 
   void load(Decoder in) {
@@ -122,5 +138,9 @@ public final class Outbox {
     settled = in.count();
     paymentsEnd = in.count();
     newsEnd = in.count();
+    datesEnd = in.count();
+    if (datesEnd > 0) {
+      newestDate = Dated.decode(in);
+    }
   }
 }

@@ -1,6 +1,6 @@
 package dev.escrow.core;
 
-import dev.escrow.core.Message.Found;
+import dev.escrow.core.Clocks.Dating;
 import dev.escrow.core.Message.Payment;
 import dev.escrow.core.Message.Voided;
 
@@ -28,9 +28,9 @@ final class Payments {
    * Whether a payment that a census has turned up was added before, here or by a lost steward. It
    * is judged by its date, as {@link #add} would judge it.
    */
-  boolean isKnown(int payer, Key id) {
-    long lapsedSecond = site.clocks.lapsedForArrival(payer);
-    Charge counted = ids.anywhere(id, lapsedSecond);
+  boolean isKnown(int payer, Key id, Dating dating) {
+    long lapsedSecond = dating.lapsedSecond();
+    Charge counted = ids.anywhere(ids.useRepeatedBy(id, dating.made()), lapsedSecond);
     return (counted != null && counted.site() == payer)
         || ids.voided(id, payer, lapsedSecond) != null;
   }
@@ -45,22 +45,21 @@ final class Payments {
   /**
    * Adds a payment by its date, however late it comes, and returns the units that it makes void.
    */
-  long add(int payer, Payment payment) {
+  long add(int payer, Payment payment, Dating dating) {
     if (payer == site.self) {
       return 0; // It pays only for an ID of which it has no record, and has just made the first.
     }
     bequests.heardFrom(payer);
-    // The reply to an inquiry tells of a payment that is older than its lane's date.
-    boolean dated = !(payment instanceof Found);
-    Key id = dated ? ids.useRepeatedBy(payer, payment.id()) : payment.id();
-    site.clocks.recording(payer, dated);
-    long lapsedSecond = dated ? site.clocks.lapsedForArrival(payer) : lapsedForReply(payer);
+    Key id = ids.useRepeatedBy(payment.id(), dating.made());
+    site.clocks.recording(
+        payer, payment instanceof Message.Charged || payment instanceof Message.Taken);
+    long lapsedSecond = dating.lapsedSecond();
     Charge earlier = ids.anywhere(id, lapsedSecond);
     // A site pays for an ID again only after the retention period.
     if (earlier == null || earlier.site() == payer || isVoid(id, earlier, payment, lapsedSecond)) {
       boolean anew = ids.rememberAnywhere(id, payment.units(), payer, lapsedSecond);
-      if (anew && payment instanceof Message.Charged && id.equals(payment.id())) {
-        ids.dateArrival(id, payer);
+      if (anew && !(payment instanceof Message.Taken) && id.equals(payment.id())) {
+        ids.dateArrival(id, payer, dating.made());
       }
       return 0;
     }
@@ -71,18 +70,6 @@ final class Payments {
     }
     makeVoid(smaller);
     return smaller.units();
-  }
-
-  /**
-   * An inquiry is also made for an ID whose record has lapsed, by a date that may be a step ahead
-   * of this site's clock. The reply's date may be earlier, and must not revive a record from before
-   * the fence, since the lost steward may have returned that duplicate.
-   */
-  private long lapsedForReply(int payer) {
-    Clocks clocks = site.clocks;
-    long lapsingSecond = clocks.horizon(clocks.retentionSeconds() - clocks.stepSeconds());
-    long beforeFence = Math.min(lapsingSecond, site.fencedMillis / 1000 + 1);
-    return Math.max(clocks.lapsedForArrival(payer), beforeFence);
   }
 
   void makeVoid(Voided payment) {

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>They are forgotten by the ledger's own clock, so a wrong wall clock can never drop one early.
  * And no minted ID is accepted whose time lies among those of the forgotten ones, so a wrong wall
  * clock can never have one charged again. A steward keeps its records beyond that for as long as a
- * payment that repeats one may be on its way ({@link Clocks}), but answers no caller from them.
+ * payment that repeats one may be on its way, and any site while an heir may ask about one ({@link
+ * Clocks}). No caller is answered from those.
  */
 final class RequestIds {
   /** The minted times of the IDs that were charged between two moments, under one wall clock. */
@@ -91,7 +92,7 @@ final class RequestIds {
         forgottenMintedMillis.add(mark.oldestMillis, mark.newestMillis);
       }
     }
-    long needlessSecond = endedSecond;
+    long needlessSecond = releasedSecond();
     for (int rest = endedSecond > forgottenSecond ? holders() : 0; rest != 0; rest &= rest - 1) {
       int holder = Integer.numberOfTrailingZeros(rest);
       needlessSecond = Math.min(needlessSecond, clocks.owedSince(holder));
@@ -136,9 +137,20 @@ final class RequestIds {
     return sites;
   }
 
-  /** Whether every ID that was charged by then has ended, for good. */
+  /** The records before the result have ended, and are no longer kept for a census or an heir. */
+  private long releasedSecond() {
+    return kind == IdKind.REDEMPTION && endedSecond > forgottenSecond
+        ? Math.max(forgottenSecond, Math.min(endedSecond, clocks.comparableSince()))
+        : endedSecond;
+  }
+
+  /** Whether every ID that was charged by then has ended, and will not be recounted. */
   boolean haveEnded(long second) {
-    return second < endedSecond;
+    return second < releasedSecond();
+  }
+
+  boolean haveBeenForgotten(long second) {
+    return second < forgottenSecond;
   }
 
   /** The record that answers a caller who sends the ID to this site. */
@@ -221,21 +233,26 @@ final class RequestIds {
     }
   }
 
-  /** The key of the use of this ID to which the payment that is being received belongs. */
-  Key useRepeatedBy(int payer, Key id) {
+  /** The key of the use of this ID to which a payment of that time belongs. */
+  Key useRepeatedBy(Key id, Made payment) {
     Charge first = charges.get(id);
-    long latestSecond = clocks.arrival(payer).latestSecond();
-    return first != null && made(id, first).earliestSecond() > latestSecond + retentionSeconds()
+    return first != null
+            && made(id, first).earliestSecond() > payment.latestSecond() + retentionSeconds()
         ? earlierKey(id)
         : id;
+  }
+
+  /** Whether the ID's present use was first recorded before that second, and has not lapsed. */
+  boolean isInUseSinceBefore(Key id, long lapsedSecond) {
+    Charge first = charges.get(id);
+    return first != null && first.second() < lapsedSecond && madeBy(id, first) >= lapsedSecond;
   }
 
   /**
    * Notes when the payment was made that has just become the ID's only record. Most reports come
    * within the eighth of a period by which an own ID may outlive it, and need no note.
    */
-  void dateArrival(Key id, int payer) {
-    Made made = clocks.arrival(payer);
+  void dateArrival(Key id, int payer, Made made) {
     long lateSeconds = site.nowSecond() - made.earliestSecond();
     if (lateSeconds > retentionSeconds() / 8 + 2 * clocks.stepSeconds()) {
       noteDate(id, payer, made);
@@ -363,16 +380,10 @@ final class RequestIds {
         payerKey(payment.id(), payer), new Charge(payment.units(), payer, site.nowSecond()));
   }
 
-  /** What this site itself paid for a caller's own ID, or 0. */
-  long paidHere(Key id) {
+  /** This site's own payment for a caller's own ID, however old. */
+  @Nullable Charge paidHere(Key id) {
     Charge first = charges.get(id);
-    return first == null || first.site() != site.self || lapsed(first) ? 0 : first.units();
-  }
-
-  /** The same for as long as it replays here, since an inquiry may be about a late report. */
-  long paidHereLately(Key id) {
-    Charge first = charge(RequestId.own(id));
-    return first == null || first.site() != site.self ? 0 : first.units();
+    return first != null && first.site() == site.self ? first : null;
   }
 
   /** Keeps a purchase's own ID from being credited here, for the retention period. */
@@ -403,19 +414,10 @@ final class RequestIds {
     charges.put(paidByStewardKey(id), new Charge(units, steward, site.nowSecond()));
   }
 
+  /** However old. The record bears the time at which the steward told of the payment. */
   @Nullable Charge paidByLostSteward(Key id) {
-    Charge payment = paidByLostStewardLately(id);
-    return payment == null || lapsed(payment) ? null : payment;
-  }
-
-  /** The same for as long as the steward would have replayed it. */
-  @Nullable Charge paidByLostStewardLately(Key id) {
     Charge payment = charges.get(paidByStewardKey(id));
-    return payment != null
-            && site.topology.roster().isFenced(payment.site())
-            && payment.second() >= ownIdHorizon()
-        ? payment
-        : null;
+    return payment != null && site.topology.roster().isFenced(payment.site()) ? payment : null;
   }
 
   /** Notes that an heir has booked a payment for the ID that was made under a lost steward. */
@@ -458,10 +460,6 @@ final class RequestIds {
   private @Nullable Charge laterCharge(Key id, Charge first) {
     Charge charge = charges.get(laterKey(id));
     return charge != null && charge.second() >= first.second() ? charge : null;
-  }
-
-  private boolean lapsed(Charge charge) {
-    return charge.second() < lapsedSecond();
   }
 
   private long lapsedSecond() {

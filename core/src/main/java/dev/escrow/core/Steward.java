@@ -193,8 +193,8 @@ final class Steward {
     reviewLine(charged.account());
   }
 
-  void onFound(Found payment) {
-    claims.onFound(open(payment.account()), payment);
+  void onFound(Found payment, Clocks.Made made) {
+    claims.onFound(open(payment.account()), payment, made);
     changed.add(payment.account());
   }
 

@@ -159,7 +159,9 @@ public final class Streams {
       if (message instanceof Message.Charged || message instanceof Message.Taken) {
         outboxes[index].nextHoldsAPayment();
       }
-      if (!(message instanceof Message.Dated)) {
+      if (message instanceof Message.Dated date) {
+        outboxes[index].nextHolds(date);
+      } else {
         outboxes[index].nextHoldsNews();
       }
       writtenLanes |= 1L << index;
@@ -243,6 +245,9 @@ public final class Streams {
 
   void save(Encoder out) {
     for (int index = 0; index < 2 * roster.size(); index++) {
+      if (index / 2 == self) {
+        continue;
+      }
       outboxes[index].save(out.count(cursors[index]).checksum(checksums[index]));
       codecs[index].save(out);
     }
@@ -250,6 +255,9 @@ public final class Streams {
 
   void load(Decoder in) {
     for (int index = 0; index < 2 * roster.size(); index++) {
+      if (index / 2 == self) {
+        continue;
+      }
       cursors[index] = in.count();
       checksums[index] = in.checksum();
       outboxes[index].load(in);

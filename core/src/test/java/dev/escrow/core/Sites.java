@@ -253,7 +253,7 @@ final class Sites {
       // The sender has had no receipt for the last record, so it may send that again.
       List<byte[]> records = new ArrayList<>(outbox.frame(first - 1, 0).records());
       records.addAll(frame.records());
-      frame = new Frame(from, lane, first - 1, records, frame.checksum());
+      frame = new Frame(from, lane, first - 1, records, frame.checksum(), frame.newestDate());
     }
     apply(to, 0, List.of(), List.of(frame, frame), List.of());
     return ledger(to).streams().cursor(from, lane) > first;

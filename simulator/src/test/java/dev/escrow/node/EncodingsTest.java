@@ -40,13 +40,13 @@ class EncodingsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "core.Entry, core.Entry, decode, Rules.VERSION, 4bfb56c2",
+    "core.Entry, core.Entry, decode, Rules.VERSION, 8eb81cb0",
     "core.Request, core.Request, decode, Rules.VERSION, e68efbc5",
     "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
-    "core.Message, core.MessageCodec, skim, Rules.VERSION, a297110d",
+    "core.Message, core.MessageCodec, skim, Rules.VERSION, 9d35341f",
     "log.Message, log.Wire, decode, Wire.VERSION, 688ee798",
     "log.Content, log.Content, read, Wire.VERSION, f676b40f",
-    "node.Packet, node.Packet, decode, Formats.VERSION, cc81b67d",
+    "node.Packet, node.Packet, decode, Formats.VERSION, acc4392a",
     "node.Packet$Envelope, node.Packet$Envelope, decode, Formats.VERSION, 85e9913f",
     "node.Beacon, node.Beacon, decode, Formats.VERSION, 30d5b934",
     "node.Forwarded, node.Forwarded, decode, Formats.VERSION, ee128cd",
