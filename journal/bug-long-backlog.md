@@ -15,10 +15,13 @@ two of three exited with `Too many open files` at their limit, and with 18,511 f
 
 **Cost.** The store's format rises to 4. Reading a block of backlog takes two short reads and two openings, where it took one read.
 A checkpoint still links every file, in the background, and a restart still takes time in proportion to the files.
-The offer of a checkpoint to a peer names them all in one message, which has room for about 500,000, or 2 TB of backlog.
 
 **Rerun.** On real nodes with files of 1 KiB and a limit of 16,384, all three served on with 20,483 files of backlog.
 With 18,107 files, none of 1.5 million redemptions took over 200 ms, and the longest took 50 ms.
 
 **An independent attempt to break it** found nothing. It read the handling of closed files and the deletion of checkpoints in the background for races, and added `SpoolReadersTest`,
 which has three readers meet trims, full disks, restores and losses of power while blocks are read ahead. 500 seeds pass.
+
+**A backlog of terabytes could not be copied.** The offer of a checkpoint named all its files in one message, and a source whose list passed 8 MiB halted when a peer asked for it.
+An offer now names about 1 MiB of them, and the peer asks for the rest, or starts again if the source has saved another checkpoint meanwhile. The log's messages have a new version.
+`LargeStateTest.aCheckpointIsCopiedThoughTheListOfItsFilesIsLongerThanAMessage` failed before. It uses long names in place of so many files, and nothing was run on real processes.

@@ -14,6 +14,8 @@ import dev.escrow.log.Message.Request;
 import dev.escrow.log.Message.WantChunk;
 import dev.escrow.log.Message.WantEntries;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +68,9 @@ final class CatchUp {
   private long siteCommitIndex;
   private long siteCommitNanos;
   private @Nullable Copy copy;
+
+  /** The offer whose further files the unanswered request asks for. */
+  private @Nullable Offer partOffer;
 
   CatchUp(
       Host host,
@@ -129,8 +134,11 @@ final class CatchUp {
       return;
     }
     unanswered = null;
+    Offer earlier = partOffer;
+    partOffer = null;
     switch (answer) {
       case Entries entries -> take(entries);
+      case Offer offer when earlier != null -> extend(earlier, offer);
       case Offer offer -> consider(offer);
       case Chunk chunk -> requireNonNull(copy).write(chunk.bytes());
       case Nothing nothing -> stop();
@@ -145,7 +153,7 @@ final class CatchUp {
     boolean asksAhead = entries.more() && !syncer.congested();
     if (asksAhead) {
       long lastIndex = Math.max(entries.stretch().last().index(), replica.committed().index());
-      ask(new WantEntries(++ticket, lastIndex));
+      ask(new WantEntries(++ticket, lastIndex, 0));
     }
     host.loop().execute(() -> apply(entries, asksAhead));
   }
@@ -170,6 +178,17 @@ final class CatchUp {
     }
   }
 
+  private void extend(Offer earlier, Offer next) {
+    if (next.checkpoint() != earlier.checkpoint()) {
+      askForEntries();
+      return;
+    }
+    List<Manifest.Part> parts = new ArrayList<>(earlier.manifest().parts());
+    parts.addAll(next.manifest().parts());
+    Manifest longer = next.manifest().withParts(parts);
+    consider(new Offer(ticket, next.checkpoint(), longer, next.runs(), next.more()));
+  }
+
   private void consider(Offer offer) {
     replica.learn(offer.runs());
     Position position = offer.manifest().position();
@@ -177,6 +196,9 @@ final class CatchUp {
       take(new Entries(ticket, Stretch.emptyAfter(position), true));
     } else if (checkpoints.filling()) {
       stop();
+    } else if (offer.more()) {
+      partOffer = offer;
+      ask(new WantEntries(++ticket, replica.committed().index(), offer.manifest().parts().size()));
     } else {
       beginCopy(offer);
     }
@@ -215,7 +237,7 @@ final class CatchUp {
   }
 
   private void askForEntries() {
-    ask(new WantEntries(++ticket, replica.committed().index()));
+    ask(new WantEntries(++ticket, replica.committed().index(), 0));
   }
 
   private void ask(Request request) {
@@ -232,6 +254,7 @@ final class CatchUp {
   private void stop() {
     source = ReplicatedLog.NOBODY;
     unanswered = null;
+    partOffer = null;
     if (copy != null) {
       copy = null;
       checkpoints.endFolder();

@@ -11,6 +11,7 @@ import dev.escrow.log.Message.Nothing;
 import dev.escrow.log.Message.Offer;
 import dev.escrow.log.Message.WantChunk;
 import dev.escrow.log.Message.WantEntries;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -84,11 +85,26 @@ final class CatchUpSource {
     Checkpoint latest = checkpoints.latest();
     if (latest != null && latest.index() > after && !checkpoints.inDoubt()) {
       checkpoints.lend(peer, latest);
-      long number = latest.number() + run.getAsLong();
-      peers.send(peer, new Offer(ticket, number, latest.manifest(), replica.runs()));
+      peers.send(peer, offer(latest, want));
     } else {
       peers.send(peer, new Nothing(ticket));
     }
+  }
+
+  /** A long backlog has more files than one message can name. */
+  private Offer offer(Checkpoint checkpoint, WantEntries want) {
+    List<Manifest.Part> parts = checkpoint.manifest().parts();
+    int first = Math.min(want.firstPart(), parts.size());
+    int end = first;
+    for (int nameBytes = 0; end < parts.size() && nameBytes < CHUNK_BYTES; end++) {
+      nameBytes += parts.get(end).name().length();
+    }
+    return new Offer(
+        want.ticket(),
+        checkpoint.number() + run.getAsLong(),
+        checkpoint.manifest().withParts(parts.subList(first, end)),
+        replica.runs(),
+        end < parts.size());
   }
 
   private void serveChunk(int peer, WantChunk want) {

@@ -25,6 +25,10 @@ record Manifest(Position position, Membership membership, List<Part> parts) {
     return parts.stream().mapToLong(Part::bytes).sum();
   }
 
+  Manifest withParts(List<Part> others) {
+    return new Manifest(position, membership, others);
+  }
+
   void write(Encoder out) {
     position.write(out);
     membership.write(out);

@@ -151,7 +151,8 @@ sealed interface Message {
   /** A request made to catch up. Its answer carries the same ticket. */
   sealed interface Request extends Message {}
 
-  record WantEntries(long ticket, long afterIndex) implements Request {}
+  /** Should the answer be an {@link Offer}, it leaves out the files before {@code firstPart}. */
+  record WantEntries(long ticket, long afterIndex, int firstPart) implements Request {}
 
   record WantChunk(long ticket, long checkpoint, int part, long offset) implements Request {}
 
@@ -165,8 +166,13 @@ sealed interface Message {
   /** Committed entries. */
   record Entries(long ticket, Stretch stretch, boolean more) implements Answer {}
 
-  /** The entries asked for are gone, and this checkpoint and these runs stand for them. */
-  record Offer(long ticket, long checkpoint, Manifest manifest, Runs runs) implements Answer {}
+  /**
+   * The entries asked for are gone, and this checkpoint and these runs stand for them.
+   *
+   * @param more whether the checkpoint has further files, which did not fit in this message
+   */
+  record Offer(long ticket, long checkpoint, Manifest manifest, Runs runs, boolean more)
+      implements Answer {}
 
   record Chunk(long ticket, byte[] bytes) implements Answer {}
 

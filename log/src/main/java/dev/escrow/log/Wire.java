@@ -27,7 +27,7 @@ import dev.escrow.log.Message.WantEntries;
 
 /** Messages as bytes: a version, a tag, and the fields. The network adds the checksum. */
 final class Wire {
-  static final int VERSION = 5;
+  static final int VERSION = 6;
   private static final Footing[] FOOTINGS = Footing.values();
   private static final Poll[] POLLS = Poll.values();
 
@@ -63,7 +63,7 @@ final class Wire {
             .flag(m.damaged())
             .flag(m.founded());
       }
-      case WantEntries m -> out.tag(8).word(m.ticket()).count(m.afterIndex());
+      case WantEntries m -> out.tag(8).word(m.ticket()).count(m.afterIndex()).count(m.firstPart());
       case WantChunk m ->
           out.tag(9).word(m.ticket()).count(m.checkpoint()).count(m.part()).count(m.offset());
       case Complaint m -> out.tag(10).count(m.checkpoint());
@@ -74,6 +74,7 @@ final class Wire {
       case Offer m -> {
         m.manifest().write(out.tag(12).word(m.ticket()).count(m.checkpoint()));
         m.runs().write(out);
+        out.flag(m.more());
       }
       case Chunk m -> out.tag(13).word(m.ticket()).blob(m.bytes());
       case Nothing m -> out.tag(14).word(m.ticket());
@@ -166,11 +167,11 @@ final class Wire {
               in.flag(),
               in.flag(),
               in.flag());
-      case 8 -> new WantEntries(in.word(), in.count());
+      case 8 -> new WantEntries(in.word(), in.count(), in.below(Integer.MAX_VALUE));
       case 9 -> new WantChunk(in.word(), in.count(), in.below(Integer.MAX_VALUE), in.count());
       case 10 -> new Complaint(in.count());
       case 11 -> new Entries(in.word(), Stretch.read(in), in.flag());
-      case 12 -> new Offer(in.word(), in.count(), Manifest.read(in), Runs.read(in));
+      case 12 -> new Offer(in.word(), in.count(), Manifest.read(in), Runs.read(in), in.flag());
       case 13 -> new Chunk(in.word(), in.blob());
       case 14 -> new Nothing(in.word());
       case 15 -> new Relayed(Members.readNode(in), Members.read(in), readAppend(in));

@@ -80,11 +80,11 @@ class DecodersTest {
             false,
             true,
             false),
-        new Message.WantEntries(-6, 300),
+        new Message.WantEntries(-6, 300, 2),
         new Message.WantChunk(-7, 12, 3, 1L << 32),
         new Message.Complaint(12),
         new Message.Entries(-6, STRETCH, true),
-        new Message.Offer(-6, 12, MANIFEST, RUNS),
+        new Message.Offer(-6, 12, MANIFEST, RUNS, true),
         new Message.Chunk(-7, new byte[] {4, 5}),
         new Message.Nothing(-7));
   }

@@ -2,6 +2,7 @@ package dev.escrow.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.host.Network;
 import dev.escrow.world.Wires;
 import java.time.Duration;
 import java.util.Set;
@@ -93,6 +94,20 @@ class LargeStateTest {
     assertThat(fetchedBytes).isBetween(2L * FILE_BYTES, 3L * FILE_BYTES);
     assertThat(site.tally(away).verifiedBytes).isBetween(2L * FILE_BYTES, 3L * FILE_BYTES);
     assertThat(site.disk(away).list("incoming/")).isEmpty();
+  }
+
+  /** Long names stand in for the hundreds of thousands of files of a backlog of terabytes. */
+  @Test
+  void aCheckpointIsCopiedThoughTheListOfItsFilesIsLongerThanAMessage() {
+    int files = 30;
+    foundAndStopAFollower(
+        new Tally.Bulk(1, Integer.MAX_VALUE, files, Network.MAX_MESSAGE_BYTES / (files - 1)));
+    site.awaitEntries(300);
+
+    site.wipeAndRestart(away);
+
+    site.awaitRecovery();
+    assertThat(site.tally(away).restores).as("an empty state, and the copy").isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -24,11 +24,19 @@ final class Tally implements StateMachine {
   private static final String WORKING_FILE = "working";
 
   /** Files that are the same on every node: one for each period, of which the last few are kept. */
-  record Bulk(int fileBytes, int entriesPerFile, int files) {
+  record Bulk(int fileBytes, int entriesPerFile, int files, int namePadding) {
     static final Bulk NONE = new Bulk(0, 1, 0);
 
     /** As the number of files: none is ever dropped. */
     static final int ALL = -1;
+
+    Bulk(int fileBytes, int entriesPerFile, int files) {
+      this(fileBytes, entriesPerFile, files, 0);
+    }
+
+    String nameOf(int number) {
+      return "bulk" + number + "_".repeat(namePadding);
+    }
 
     IntStream numbersAt(int count) {
       int end = count / entriesPerFile;
@@ -172,8 +180,8 @@ final class Tally implements StateMachine {
 
   /** The sync of the state, which is asked for later, ends no sooner than this one. */
   private void saveBulk(String folder, int number) {
-    String path = folder + "/bulk" + number;
-    String earlier = lastFolder + "/bulk" + number;
+    String path = folder + "/" + bulk.nameOf(number);
+    String earlier = lastFolder + "/" + bulk.nameOf(number);
     host.disk().delete(path);
     if (host.disk().list(earlier).contains(earlier)) {
       host.disk().link(earlier, path);
@@ -235,7 +243,7 @@ final class Tally implements StateMachine {
   }
 
   private boolean isSound(String folder, int number) {
-    try (Disk.File file = host.disk().open(folder + "/bulk" + number)) {
+    try (Disk.File file = host.disk().open(folder + "/" + bulk.nameOf(number))) {
       return Arrays.equals(Files.read(file, 0, file.size()), bulk.bytesOf(number));
     }
   }
