@@ -7,8 +7,11 @@
 **Fix.** Only the last two spells of 2.5 s count (`Distance`). A spell begins only with a batch that neither the door's thread nor the stream's flow control has held up.
 Without that condition a queue that stood for 5 s would pass for distance, and then grow by the same step again; that is argued, and was not tried.
 
-**Tests.** `LongLivedStreamTest` and `DistanceTest`.
+That still turned a caller away for up to 5 s after its delay had jumped by over 100 ms. So a batch's age is taken for the distance at once if the node read it as it came,
+under 32 KiB had been ahead of it on its stream, and the age is below the default timeout of 2 s. A busier caller's window narrows until that is so.
 
-**Cost.** A caller whose delay jumps by over 100 ms can still be turned away for up to 5 s.
+**Tests.** `LongLivedStreamTest`, whose two cases of a longer route each failed before their fix, and `DistanceTest`.
+
+**Cost.** A queue of under 32 KiB on a slow link no longer narrows its caller's window.
 
 **Rerun** on a real node, with the library at 50 calls a second: seven laps of 20 s on the longer route each gave 1,000 yeses of 1,000.

@@ -19,6 +19,13 @@ final class Distance {
     spellBeganNanos = nowNanos;
   }
 
+  /** Takes the age of a batch that is known to have waited in no queue that matters. */
+  void measure(long ageNanos, long nowNanos) {
+    leastAgeNanos = ageNanos;
+    earlierLeastAgeNanos = ageNanos;
+    spellBeganNanos = nowNanos;
+  }
+
   long queuedNanos(long ageNanos, boolean heldUpHere, long nowNanos) {
     if (!heldUpHere && nowNanos - spellBeganNanos >= SPELL_NANOS) {
       earlierLeastAgeNanos = leastAgeNanos;

@@ -1,5 +1,6 @@
 package dev.escrow.server.grpc;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.api.Call;
@@ -11,6 +12,7 @@ import dev.escrow.api.ReplyBatches;
 import dev.escrow.api.Window;
 import dev.escrow.api.v1.CallBatch;
 import dev.escrow.api.v1.ReplyBatch;
+import dev.escrow.server.door.BufferAge;
 import dev.escrow.server.door.Lobby;
 import dev.escrow.server.door.View;
 import dev.escrow.server.machine.Arrivals;
@@ -33,6 +35,12 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   /** Keeps a message far below the 4 MiB that gRPC clients accept by default. */
   private static final int MAX_BATCH_REPLIES = 2_048;
 
+  /** So few bytes fill no window, so they hold no batch up at its caller. */
+  private static final int FEW_BYTES = 32 << 10;
+
+  /** A batch that is read within this time of the earliest that it can have come has not waited. */
+  private static final long PROMPT_NANOS = MILLISECONDS.toNanos(50);
+
   private final Lobby lobby;
   private final ScheduledExecutorService thread;
   private final Supplier<Access> access;
@@ -42,6 +50,11 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private final ReplyBatches.Writer replies;
   private final Distance distance;
   private final KeptBatches kept;
+  private final BufferAge fewBytes = new BufferAge(FEW_BYTES);
+
+  /** About {@link #FEW_BYTES} have been taken since then, or fewer. */
+  private long fewSinceNanos;
+
   private boolean heldBack;
   private long heldBackUntilNanos;
   private long chargedBytes;
@@ -75,6 +88,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     this.distance = new Distance(lobby.nanos());
     this.heldBackUntilNanos = lobby.nanos();
     earliestNanos = Arrivals.earliestNanos().orElse(lobby.nanos() - CallBatches.MAX_TIMEOUT_NANOS);
+    fewSinceNanos = lobby.nanos() - CallBatches.MAX_TIMEOUT_NANOS;
   }
 
   void start(Runnable onEnd) {
@@ -140,8 +154,8 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
       session.afterLoop(this::answerPing);
     }
     long now = lobby.nanos();
-    session.noteWait(queuedNanos(batch, now), now);
     noteArrival(batch, now);
+    session.noteWait(queuedNanos(batch, now), now);
     CallBatches.read(
         batch,
         now,
@@ -180,7 +194,21 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     }
     long ageNanos = Math.max(0, nowNanos - batch.getSentNodeNanos());
     boolean heldUp = !session.threadKeepsUp() || nowNanos - heldBackUntilNanos < ageNanos;
+    fewBytes.take(batch.getSerializedSize());
+    fewSinceNanos = fewBytes.earliestOfTaken(fewSinceNanos, nowNanos);
+    if (!heldUp && spentOnItsWay(ageNanos, nowNanos)) {
+      distance.measure(ageNanos, nowNanos);
+    }
     return distance.queuedNanos(ageNanos, heldUp, nowNanos);
+  }
+
+  /**
+   * Whether a batch was read as it came, with little ahead of it, in a time that a route may take.
+   */
+  private boolean spentOnItsWay(long ageNanos, long nowNanos) {
+    return nowNanos - earliestNanos < PROMPT_NANOS
+        && nowNanos - fewSinceNanos > ageNanos
+        && ageNanos < CallBatches.DEFAULT_TIMEOUT_NANOS;
   }
 
   private void answerPing() {
