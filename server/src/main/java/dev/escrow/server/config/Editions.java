@@ -2,6 +2,7 @@ package dev.escrow.server.config;
 
 import dev.escrow.host.NodeId;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,7 +14,7 @@ public final class Editions {
   private final Path path;
   private final NodeId self;
   private ClusterFile current;
-  private long seenModifiedMillis;
+  private byte[] seenContent = {};
   private String lastComplaint = "";
 
   public Editions(Path path, ClusterFile current, NodeId self) {
@@ -23,19 +24,20 @@ public final class Editions {
   }
 
   /**
-   * The file, if it has been written since it was last taken up and can be used. One that cannot is
-   * tried again at each call, since a new owner or mode mends a file without changing its time.
+   * The file, if it has changed since it was last taken up and can be used. Its time would not
+   * tell, since some tools deploy every file with the same.
    */
   public Optional<ClusterFile> next() {
-    long modifiedMillis = path.toFile().lastModified();
-    if (modifiedMillis == seenModifiedMillis) {
-      return Optional.empty();
-    }
     try {
-      ClusterFile edited = ClusterFile.read(path);
+      byte[] content = JsonFiles.bytesOf(path);
+      if (seenContent.length > 0 && Arrays.equals(content, seenContent)) {
+        lastComplaint = "";
+        return Optional.empty();
+      }
+      ClusterFile edited = JsonFiles.parse(content, ClusterFile.class, path);
       current.checkSuccessor(edited, self);
       current = edited;
-      seenModifiedMillis = modifiedMillis;
+      seenContent = content;
       lastComplaint = "";
       return Optional.of(edited);
     } catch (SetupException e) {

@@ -37,14 +37,18 @@ public final class JsonFiles {
   private JsonFiles() {}
 
   public static <T> T read(Path path, Class<T> type) {
+    return parse(bytesOf(path), type, path);
+  }
+
+  static byte[] bytesOf(Path path) {
     try {
-      return parse(Files.readAllBytes(path), type, path);
+      return Files.readAllBytes(path);
     } catch (IOException e) {
       throw new SetupException("cannot read " + path, e);
     }
   }
 
-  private static <T> T parse(byte[] content, Class<T> type, Path path) throws IOException {
+  static <T> T parse(byte[] content, Class<T> type, Path path) {
     try {
       return required(JSON.readValue(content, type), path + ": the content");
     } catch (JsonProcessingException e) {
@@ -54,11 +58,13 @@ public final class JsonFiles {
               ? ": " + place(e) + invalid.getMessage()
               : line + ": " + place(e) + mistake(e);
       throw new SetupException(path + withoutSecrets(complaint, content));
+    } catch (IOException e) {
+      throw new SetupException("cannot read " + path, e);
     }
   }
 
   /** Any name or value that is long enough may be a secret that was pasted in the wrong place. */
-  private static String withoutSecrets(String complaint, byte[] content) throws IOException {
+  private static String withoutSecrets(String complaint, byte[] content) {
     String safe = complaint;
     try (JsonParser parser = JSON.createParser(content)) {
       while (parser.nextToken() != null) {
@@ -66,7 +72,7 @@ public final class JsonFiles {
           safe = safe.replace(parser.getText(), "(withheld)");
         }
       }
-    } catch (JsonProcessingException _) {
+    } catch (IOException _) {
       // The complaint can quote nothing from here on.
     }
     return safe;

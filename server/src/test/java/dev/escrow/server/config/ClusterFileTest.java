@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.escrow.host.NodeId;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,21 @@ class ClusterFileTest {
         .isInstanceOf(SetupException.class)
         .hasMessageContainingAll(path.toString(), message)
         .hasMessageNotContaining("\n");
+  }
+
+  /** Some tools give every file that they deploy the same time. */
+  @Test
+  void anEditIsTakenUpThoughTheFileKeepsItsTime() throws Exception {
+    FileTime deployed = FileTime.fromMillis(1_000);
+    Files.setLastModifiedTime(Files.writeString(path, VALID), deployed);
+    var editions = new Editions(path, ClusterFile.read(path), new NodeId(0, 0));
+    var _ = editions.next();
+    assertThat(editions.next()).isEmpty();
+
+    Files.setLastModifiedTime(Files.writeString(path, VALID.replace("b:2", "c:2")), deployed);
+
+    assertThat(editions.next().map(file -> file.member(new NodeId(1, 0)).http().host()))
+        .contains("c");
   }
 
   /** The message goes to the node's log. The token keys are read in the same way. */
