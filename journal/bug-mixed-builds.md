@@ -5,7 +5,7 @@ We reproduced the effect on three real nodes, by restarting a follower with a bu
 
 **Cause.** Calls that a follower forwards to its leader, their answers and beacons carried no version, and nodes did not compare their releases. The versions that did exist are raised by hand.
 
-**Fix.** `Formats` is a checksum of the versions of the rules, of the log's messages and of the node's, of the shapes of the node's messages, and of the tags of calls and answers.
+**Fix.** `Formats` is a checksum of the versions of the rules, of the store's files, of the log's messages and of the node's, of the shapes of the node's messages, and of the tags of calls and answers.
 It is in each connection's first frame, and in the keys of datagrams and relayed packets. Nodes that differ in it exchange nothing.
 
 **Tests.** `FormatsTest`, `PeerNetworkTest` and `SealsTest`.
@@ -15,6 +15,6 @@ A change in what a field means, with the same bytes, is still refused only if it
 
 **Rerun.** With the same swap, the restarted follower was refused, logged why, and answered both reads with `unavailable`.
 
-**An independent attempt to break it.** The checksum does not see how a field is written. `EncodingsTest` now pins that for entries, the streams' messages, the log's messages, packets, beacons, calls and answers,
+**An independent attempt to break it.** The checksum does not see how a field is written. `EncodingsTest` now pins that for entries and the findings in them, the streams' messages, the log's messages, packets, beacons, calls and answers,
 so such a change fails the build and names the version to raise. It does not cover the few headers that are read where they are used, such as that of a forwarded batch.
 No check of bytes can see a change of meaning. Only refusing every other build would, and that would rule out rolling upgrades.

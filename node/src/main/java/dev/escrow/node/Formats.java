@@ -11,6 +11,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.host.Network;
 import dev.escrow.log.RaftLog;
+import dev.escrow.store.Store;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -43,6 +44,7 @@ public final class Formats {
               VERSION,
               Rules.VERSION,
               RaftLog.MESSAGE_FORMAT,
+              Store.FORMAT, // Checkpoints carry the store's files from node to node.
               kindsByTag(in -> Request.decodeFor(new Key(0, 0), in)),
               kindsByTag(Answer::decode)),
           List.of(Network.Channel.class, Packet.class, Packet.Envelope.class, Beacon.class));
