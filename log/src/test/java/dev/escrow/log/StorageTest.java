@@ -3,6 +3,7 @@ package dev.escrow.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.host.Network.Channel;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,21 @@ class StorageTest {
     site.found().awaitEntries(190);
 
     assertThat(site.disk(site.leader()).list("checkpoints/")).isNotEmpty();
+  }
+
+  /** The image and the log are read only at a start, so damage to old ones would lie unseen. */
+  @Test
+  void aQuietNodeSavesACheckpointAfterTwelveHours() {
+    Site site = new Site(2, 1);
+    site.settings = RaftLog.Settings.DEFAULT;
+    site.found().awaitEntries(1);
+    site.loaded = false;
+    site.entryEveryNanos = Duration.ofHours(1).toNanos();
+
+    site.world.runFor(Duration.ofHours(11));
+    assertThat(site.disk(0).list("checkpoints/")).isEmpty();
+    site.world.runFor(Duration.ofMinutes(61));
+    assertThat(site.disk(0).list("checkpoints/")).isNotEmpty();
   }
 
   @Test
