@@ -12,3 +12,6 @@ halted with `broken invariant: counts are not negative`, and a restart did not h
 **Cost.** The three formats change, so `Rules.VERSION` rises. Nothing grows.
 
 **Rerun.** On real processes, a site that lists 63 nodes and has retired the last answers 200 at all three members after a rolling restart. Before, one was down and two answered 503.
+
+**An independent attempt to break it** found nothing. On real processes with TLS, two sites each replaced their three members by the nodes at positions 61, 62 and 63.
+Purchases, transfers and refusals were right after each step, with each node killed in turn, and after all had been killed at once.
