@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.world.Machine;
 import dev.escrow.world.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,6 +110,27 @@ class FinalRefusalsTest {
     story.pass(3000);
 
     lookUp(story, "iad", id).gets("not_found", 50);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node whose clock stood still takes the calls that it had for new ones",
+      withExceptions = AssertionError.class)
+  void norIsOneThatWaitedAtASuspendedMachine() {
+    var story = new Story(3, "iad");
+    NodeRef sleeper = story.follower("iad", 1);
+    Machine machine = story.cluster.site(sleeper.site()).get(sleeper.node()).machine();
+    long suspendedNanos = story.world.nanos();
+    machine.pause();
+    String id = story.ownId();
+    story.ask(sleeper, Call.redeem(ACCOUNT, id, 10)).hangUp();
+    story.pass(1000);
+    story.redeem("iad", id, 10).answer();
+    story.buy("iad", story.ownId(), 10).answer();
+    machine.resumeUnaware(story.world.nanos() - suspendedNanos);
+    story.pass(3000);
+
+    assertThat(lookUp(story, "iad", id).answer()).isEqualTo("not_found");
   }
 
   @Test

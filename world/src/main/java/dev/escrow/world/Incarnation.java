@@ -21,7 +21,7 @@ final class Incarnation implements Loop, Network {
   private final Machine machine;
   private final SplittableRandom random;
   private final SplittableRandom programRandom;
-  private final long originNanos;
+  private long originNanos;
   private final Processor processor;
   private final @Nullable Receiver[] receivers = new Receiver[Channel.values().length];
   private final List<Task> frozen = new ArrayList<>();
@@ -213,6 +213,10 @@ final class Incarnation implements Loop, Network {
 
   void pause() {
     paused = true;
+  }
+
+  void setBack(long nanos) {
+    originNanos -= nanos;
   }
 
   /** The backlog goes ahead of anything new, so that messages keep their order. */

@@ -73,6 +73,14 @@ public final class Machine {
     if (process != null) process.resume();
   }
 
+  /**
+   * Ends a pause of so long, in which the monotonic clock stood still as in a suspended machine.
+   */
+  public void resumeUnaware(long pauseNanos) {
+    running().setBack(pauseNanos);
+    resume();
+  }
+
   /** Has one task hold the loop for so long. Unlike in a pause, the process has a pulse. */
   public void overwork(long nanos) {
     running().overwork(nanos);
