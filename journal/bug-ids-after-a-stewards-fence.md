@@ -23,11 +23,16 @@ The random games also showed that a site confirmed a grant which it did not take
 So a large backlog waits for the ten seconds in which the books settle, and is then paced. At first new IDs waited behind it too. That passed the test, but only by moving their load out of the second that it measures,
 and a connected steward that was lost meanwhile took them with it. New IDs now pass the backlog.
 
+**A witness for IDs.** At first only the heir was told of the steward's own IDs, so those of a time when the heir was cut off were lost with the steward, though other sites had been in reach.
+While the heir is not up, they now go to the nearest site that is as well. So do those that lie unconfirmed in the outbox for a site that has fallen silent, and the backlog of a time alone.
+The witness stores them and answers inquiries from them. It does not pass them on, so the heir's backlog stays paced.
+`SurvivorsKnowledgeTest.soIsOneThatItChargedWhileOnlyItsHeirWasCutOff` and the three tests after it fail without that.
+It costs the witness what the heir pays, for as long as the heir is away, and every member a second lookup for each inquiry. It was not run on real processes.
+
 **What remains.**
 - The heir carries its steward's own IDs, which in `RecoveryTest` are 50,000 a second. With no fault at all its 99th percentile is then 49 ms, and after the heal 58, where the test allows 43.
   That assertion is unchanged, and is expected to fail (`afterThatHealTheSlowestCallsWaitAsUsualToo`).
-- Only the heir is told of the steward's own IDs. Those of a time when the heir was cut off reach it at 4,000 a second, from ten seconds after the heal. If the steward is lost before then, they are new again,
-  though other sites were in reach (`SurvivorsKnowledgeTest.soIsOneThatItChargedWhileOnlyItsHeirWasCutOff`, expected to fail). A witness for IDs could cure that, and has not been built.
+- The IDs that a steward charged while it was alone leave it at 4,000 a second, and for its heir only from ten seconds after the heal. If it is lost before then, they are new again.
 
 **Rerun.** On real processes, `check/spot retries_after_a_stewards_fence` holds.
 

@@ -60,6 +60,7 @@ public final class EntryIds {
       redemptions.add(preview.id());
     } else if (message instanceof Message.Inquiry inquiry) {
       redemptions.add(inquiry.id());
+      redemptions.add(RequestIds.paidByStewardKey(inquiry.id()));
     }
   }
 

@@ -154,29 +154,26 @@ final class Inquiries {
   // As a member.
 
   /**
-   * A payment of any age is told of, since the heir judges that. The heir itself answers for the
-   * lost steward, which had told it of its own payments.
+   * A payment of any age is told of, since the heir judges that. The heir and the witnesses answer
+   * for the lost steward, which had told them of its own payments.
    */
   void onInquiry(int heir, Inquiry inquiry) {
-    Key id = inquiry.id();
-    Charge paid = heir == site.self ? ids.paidByLostSteward(id) : ids.paidHere(id);
-    if (paid != null) {
-      Age age = site.clocks.ageOf(paid);
-      if (heir == site.self) {
-        age = new Age(age.leastSeconds(), Age.UNBOUNDED);
-      }
-      long bulkEnd = heir == site.self ? 0 : site.streams.bulkEnd(heir);
-      var found =
-          new Found(
-              inquiry.account(),
-              id,
-              paid.site(),
-              paid.units(),
-              age,
-              bulkEnd,
-              inquiry.lapsedSecond());
-      site.streams.send(heir, Lane.URGENT, found);
+    Charge stewards = ids.paidByLostSteward(inquiry.id());
+    if (stewards != null) {
+      var age = new Age(site.clocks.ageOf(stewards).leastSeconds(), Age.UNBOUNDED);
+      reply(heir, inquiry, stewards, age, 0);
     }
+    Charge ours = heir == site.self ? null : ids.paidHere(inquiry.id());
+    if (ours != null) {
+      reply(heir, inquiry, ours, site.clocks.ageOf(ours), site.streams.bulkEnd(heir));
+    }
+  }
+
+  private void reply(int heir, Inquiry to, Charge paid, Age age, long bulkEnd) {
+    var found =
+        new Found(
+            to.account(), to.id(), paid.site(), paid.units(), age, bulkEnd, to.lapsedSecond());
+    site.streams.send(heir, Lane.URGENT, found);
   }
 
   void save(Encoder out) {

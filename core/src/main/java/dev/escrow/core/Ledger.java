@@ -212,6 +212,7 @@ public final class Ledger {
       inquiries.flush();
     } while (receiveFromSelf() || redemptions.yieldAGrant(steward));
     redemptions.endEntry();
+    estates.ownPayments.flush();
     site.streams.sealAll();
     site.congestion.endEntry();
     site.backpressure.endEntry();

@@ -409,7 +409,7 @@ final class RequestIds {
     return note != null && note.units() == 1;
   }
 
-  /** An heir keeps its steward's own payments apart, since they count here only after a fence. */
+  /** A steward's own payments are kept apart, since they count here only after its fence. */
   void rememberPaidBySteward(Key id, long units, int steward) {
     charges.put(paidByStewardKey(id), new Charge(units, steward, site.nowSecond()));
   }
