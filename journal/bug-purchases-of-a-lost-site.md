@@ -32,3 +32,18 @@ If only its heir had been cut off, every purchase of that cut was missing. A hol
 **An independent attempt to break it** found that an operator could block an acknowledged purchase whose witness was cut off from the heir. The customer was then to be paid for it, and its units came back in the write-off as well.
 A purchase is now neither called unknown nor blocked until the census has ended (`SuspensionsTest.aPurchaseThatAWitnessHasYetToPassOnIsNotBlocked`), so reopening waits for as long as a member is cut off.
 By reading, a witness's `Heard` never ends the wait for a steward that is in reach, and a copy of a sale makes no rights however often it comes.
+
+## Two losses
+
+**How it showed.** Only the seller, the steward, its heir and at most a witness ever heard of a purchase. So a steward that was lost with its heir took all of its accounts' purchases along, however old.
+A seller that was lost with its witness or its steward took those that the heir had not been sent, though other sites had been in reach.
+
+**Fix** (`Copies`). The seller sends every other site a copy, in the bulk lane, and each keeps what an heir keeps of it: the seller's total, the account's name and an own ID.
+A site also keeps the latest copies themselves, until the seller says that every member has them. If the seller is fenced first, the census passes those on to all. This replaces the steward's bequest of its own sales, and the census's round of names.
+
+**Tests.** `SurvivorsKnowledgeTest.purchasesOutliveTheirStewardAndItsHeir` and the three after it fail without the fix. `RosterInAnyOrderTest` no longer excuses a steward that is lost with its heir.
+
+**Cost.** About 55 bytes to every site for each purchase, of which a cut holds back own IDs singly and minted ones as one total for each account. Every site keeps a row and a name for every account, and the own IDs of all purchases. That was not measured at full scale.
+The losses that are listed for a lost book now include all that the lost sites spent, so `credit --all` leaves those accounts out. The formats of messages and checkpoints have changed.
+
+**What remains.** A purchase is [lost with all the sites that it has reached](bug-what-only-a-lost-site-knew.md). A site that joins later is not sent the earlier copies, but it inherits only when no older site is left.

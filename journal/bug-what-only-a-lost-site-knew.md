@@ -21,11 +21,14 @@ from the retry of one that was credited and spent. A yes may credit it twice, wh
 | Skip the suspension if the steward was connected until it died | The survivors cannot tell a site that died from one that was cut off and died later |
 | Let a steward that is alone credit no own-ID purchase | It would end the third fault, and the first for own IDs. But the deciding site would then leave its own callers undecided in every cut, which the contract forbids, to guard against a loss that may never come |
 
-**Two losses** can likewise take both copies of something: a purchase and its witness, a holder's IDs and its steward, or a steward's books and its heir. More copies would only move that limit.
-`aPurchaseOutlivesItsSellerAndItsWitness` shows the first, and is expected to fail.
+**Two losses** can likewise take a holder's IDs with its steward, or a steward's spending with its heir. A purchase [goes to every site](bug-purchases-of-a-lost-site.md#two-losses), so it is lost only with all that it has reached.
+The first argument holds for any group of sites: one that is cut off from the rest must say yes, and can leave no copy outside.
+Nor can the yes wait for every site that seems to be in reach, in time. When a cut begins, the seller cannot know which sites still are, and the contract gives it 200 ms, which is less than the round trip to the farthest.
+Waiting regardless would save only the purchases of the moment before a cut is proven, and only if both sites were destroyed within it, since they would say yes afterwards. It has not been built.
+`aPurchaseOutlivesItsSellerAndItsWitness` has two sites that are cut off from all others from before the purchase until their end, and is expected to fail.
 
-**An independent attempt to break it** could not refute the three arguments. They cover only a site that is cut off from all others, and so not the IDs that a steward charged
-[while only its heir was cut off](bug-ids-after-a-stewards-fence.md). The third rests on reading the contract's "one site per account" as a site that must decide in a cut.
+**An independent attempt to break it** could not refute the three arguments. They did not cover the IDs that a steward charged
+while only its heir was cut off, which [now have a witness](bug-ids-after-a-stewards-fence.md). The third rests on reading the contract's "one site per account" as a site that must decide in a cut.
 
 It also found a fourth fault on real processes, twice in one run of `check/run --seed 84201 --duration 60 --lose steward --cut-first --cut-in-census`. A steward refuses the loser of a race on the winner's promise not to withdraw.
 If a cut catches the grant and the steward is then lost, nobody wins, and the units are written off. So the refusal was wrong in hindsight, and the credit makes it good.

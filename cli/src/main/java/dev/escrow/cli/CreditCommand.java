@@ -39,7 +39,9 @@ final class CreditCommand implements Callable<Integer> {
   @Parameters(paramLabel = "ACCOUNT")
   List<String> named = new ArrayList<>();
 
-  @Option(names = "--all", description = "Credit every account that has a loss.")
+  @Option(
+      names = "--all",
+      description = "Credit every account that has a loss, unless its book was lost.")
   boolean all;
 
   @Option(
@@ -82,6 +84,13 @@ final class CreditCommand implements Callable<Integer> {
     if (!all && !named.isEmpty()) {
       losses.keySet().retainAll(named);
     }
+    if (all && !survey.lostBooks().isEmpty()) {
+      // Such a loss includes all that the lost sites ever spent of the account.
+      UnaryOperator<String> firstStewards = operator.firstStewards();
+      losses
+          .keySet()
+          .removeIf(account -> survey.lostBooks().contains(firstStewards.apply(account)));
+    }
     List<Loss> after = List.copyOf(losses.values());
     if (all || !named.isEmpty()) {
       after =
@@ -94,7 +103,6 @@ final class CreditCommand implements Callable<Integer> {
     return Exit.YES;
   }
 
-  /** No site that is left may know these accounts by name, so the operator must supply them. */
   private int listUnknown(Path file, Set<String> lostBooks) throws IOException {
     UnaryOperator<String> firstStewards = operator.firstStewards();
     try (Stream<String> lines = Files.lines(file)) {

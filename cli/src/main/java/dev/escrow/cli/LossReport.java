@@ -26,7 +26,8 @@ record LossReport(Collection<Loss> losses, Set<String> lostBooks) {
     if (!lostBooks.isEmpty()) {
       text.append("The books of ")
           .append(String.join(" and ", lostBooks))
-          .append(" are gone, so their accounts' losses are UNKNOWN, whatever is listed here.")
+          .append(" are gone, so their accounts' losses are UNKNOWN.")
+          .append(" What is listed for them includes all that the lost sites ever spent.")
           .append(" To find those accounts, see ./escrow credit --unknown-among.\n");
     }
     return text

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * kept coming would thus keep it from ever ending. So once it has lost over a minute's work, a site
  * sits a cut out for as long as it has lost beyond that.
  *
- * <p>The members also tell a lost steward's heir of the {@link Payments} that it had not settled.
+ * <p>The members also tell a lost steward's heir of the {@link Payments} that it had not settled,
+ * and each other of a lost site's latest sales ({@link Copies}).
  *
  * <p>Markers name their roster and round, and a change of either starts the census again. Until it
  * ends, a newly fenced site still counts as cut off, so no half-built book calls a balance
@@ -45,7 +46,10 @@ final class Census {
     CALLED,
     /** It sees no member cut off. */
     CONNECTED,
-    /** It is strict. Its last gift and its last unreported charge are ahead of this marker. */
+    /**
+     * It is strict. Its last gift, its last unreported charge and its copies of the lost sites'
+     * sales are ahead of this marker.
+     */
     BEGUN,
     /** It has had every gift, and has told of every holding. */
     COUNTED,
@@ -98,6 +102,7 @@ final class Census {
   private final Losses losses;
   private final Names names;
   private final RequestIds ids;
+  private final List<Pass> passingOn;
   private final List<Pass> counting;
   private final List<Pass> closing;
 
@@ -133,11 +138,8 @@ final class Census {
     this.losses = losses;
     this.names = names;
     this.ids = ids;
-    counting =
-        List.of(
-            over(holdings.table, this::count),
-            over(estates.table, this::inheritIfDue),
-            overNames(this::nameToSteward));
+    passingOn = List.of(new Pass(estates.copies::orphans, estates.copies::passOn));
+    counting = List.of(over(holdings.table, this::count), over(estates.table, this::inheritIfDue));
     closing = List.of(over(steward.books, losses::close), overNames(this::nameToHeir));
   }
 
@@ -229,7 +231,9 @@ final class Census {
   /** Does one entry's share of a stage's work, and tells whether all of it is done. */
   private boolean workTowards(Stage stage, @Nullable Unsettled unsettled) {
     return switch (stage) {
-      case CALLED, CONNECTED, BEGUN, COMPARED -> true;
+      case CALLED, CONNECTED, COMPARED -> true;
+      // These go to every member, and so keep pace with the slowest, as a recount does.
+      case BEGUN -> (position == 0 || longestBulkLane() < RECOUNT_WINDOW) && sweep(passingOn);
       case COUNTED -> site.congestion.lapIsOver() && sweep(counting);
       case RECOUNTED -> recount(unsettled);
       case CLOSED -> site.congestion.lapIsOver() && closeMoreBooks();
@@ -250,6 +254,7 @@ final class Census {
     lostMillis = 0;
     writtenOff = site.topology.roster().fenced();
     losses.endCensus();
+    estates.copies.dropOrphans();
     steward.reviewAll(); // Refusals may have waited for the census.
     site.streams.dropWhatWaitsForFencedSites();
   }
@@ -416,13 +421,6 @@ final class Census {
     }
   }
 
-  private void nameToSteward(Names.Name name) {
-    int to = site.topology.stewardOf(name.account());
-    if (to != site.self && site.topology.isInherited(name.account())) {
-      site.send(to, Bequest.ofName(name.account(), name.text()));
-    }
-  }
-
   private void nameToHeir(Names.Name name) {
     if (site.topology.stewardOf(name.account()) == site.self) {
       estates.bequests.add(Bequest.ofName(name.account(), name.text()));
@@ -433,7 +431,7 @@ final class Census {
     out.flag(site.counting).flag(site.strict).count(writtenOff);
     out.count(round).count(pass).count(position);
     out.count(begunMillis).count(connectedMillis).count(lostMillis);
-    for (Step step : steps) {
+    for (Step step : Arrays.copyOf(steps, site.topology.size())) {
       out.flag(step != null);
       if (step != null) {
         step.encode(out);
@@ -451,6 +449,6 @@ final class Census {
     begunMillis = in.count();
     connectedMillis = in.count();
     lostMillis = in.count();
-    Arrays.setAll(steps, _ -> in.flag() ? Step.decode(in) : null);
+    Arrays.setAll(steps, from -> from < site.topology.size() && in.flag() ? Step.decode(in) : null);
   }
 }

@@ -29,7 +29,7 @@ final class Deferrals {
 
   private final Site site;
 
-  /** By receiver: each account that has news, followed by the sale if the news is a witness's. */
+  /** By receiver: each account that has news, followed by the sale if the news is a copy. */
   private final Shelf.Spool[] waiting = new Shelf.Spool[Topology.MAX_SITES];
 
   private final long[] owedPongs = new long[Topology.MAX_SITES];
@@ -55,7 +55,10 @@ final class Deferrals {
     waiting[site.topology.stewardOf(account)].append(out.take());
   }
 
-  /** Passes on a witness's copy. Of a minted sale, its receiver keeps only the seller's total. */
+  /**
+   * Passes on a seller's or a witness's copy. Of a minted sale, its receiver keeps only the
+   * seller's total.
+   */
   void passOn(int to, Sale sale) {
     if (!sale.minted() || !applyTo(to)) {
       site.streams.send(to, Lane.BULK, sale);
@@ -90,6 +93,10 @@ final class Deferrals {
       }
     }
     return false;
+  }
+
+  boolean isEmpty() {
+    return Arrays.stream(waiting).allMatch(spool -> spool.start() == spool.end());
   }
 
   private boolean waitFor(int to) {

@@ -28,7 +28,7 @@ import java.util.List;
  * customer's favour. It never makes a right.
  *
  * <p>A steward keeps the totals of its own accounts too. Their sums are only what is not in the
- * book.
+ * book. Every other site keeps what each has sold, in case it outlives both steward and heir.
  */
 final class Estates {
   private static final int PURCHASED = 0;
@@ -58,6 +58,7 @@ final class Estates {
   final Bequests bequests;
   final OwnPayments ownPayments;
   final Deferrals deferrals;
+  final Copies copies;
 
   private final Site site;
   private final RequestIds redemptionIds;
@@ -74,7 +75,8 @@ final class Estates {
       Names names,
       Bequests bequests,
       OwnPayments ownPayments,
-      Deferrals deferrals) {
+      Deferrals deferrals,
+      Copies copies) {
     this.site = site;
     this.redemptionIds = redemptionIds;
     this.purchaseIds = purchaseIds;
@@ -82,6 +84,7 @@ final class Estates {
     this.bequests = bequests;
     this.ownPayments = ownPayments;
     this.deferrals = deferrals;
+    this.copies = copies;
   }
 
   private static int soldBy(int site) {
@@ -132,23 +135,12 @@ final class Estates {
 
   // As a seller.
 
-  /**
-   * A steward's own sale goes to its heir. A holder keeps the name, which a lost steward may take
-   * with it.
-   *
-   * @param witness the site that is being asked to attest the sale, if any
-   */
-  void onOwnSale(Sale sale, int witness) {
-    Key account = sale.account();
-    if (site.topology.stewardOf(account) == site.self) {
-      if (witness != site.topology.heirOf(site.self)) {
-        bequests.add(sale);
-      }
-      if (!sale.minted()) {
-        booked(account, sale.name(), sale.units(), new Totals(site.self, sale.sold(), 0));
-      }
-    } else if (sale.sold() == sale.units()) {
-      names.add(account, sale.name());
+  void onOwnSale(Sale sale) {
+    copies.onOwnSale(sale);
+    if (site.topology.stewardOf(sale.account()) != site.self) {
+      name(sale.account(), table.findOrAdd(sale.account()), sale.name());
+    } else if (!sale.minted()) {
+      booked(sale.account(), sale.name(), sale.units(), new Totals(site.self, sale.sold(), 0));
     }
   }
 
@@ -204,9 +196,12 @@ final class Estates {
     bequests.add(new Bequest(account, true, purchased, unspent, totals, ""));
   }
 
-  // As an heir.
+  // As an heir, or as any site that may become one.
 
-  void onSale(Sale sale) {
+  void onSale(int from, Sale sale) {
+    if (from == sale.seller()) {
+      copies.keep(sale);
+    }
     Row estate = table.findOrAdd(sale.account());
     if (site.topology.stewardOf(sale.account()) == site.self) {
       raise(attested.findOrAdd(sale.account()), sale.seller(), sale.sold());
@@ -337,11 +332,13 @@ final class Estates {
   void save(Encoder out) {
     bequests.save(out.count(restated));
     ownPayments.save(out);
+    copies.save(out);
   }
 
   void load(Decoder in) {
     restated = (int) in.count();
     bequests.load(in);
     ownPayments.load(in);
+    copies.load(in);
   }
 }

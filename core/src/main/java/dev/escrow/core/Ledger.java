@@ -12,6 +12,7 @@ import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Confirm;
+import dev.escrow.core.Message.Copy;
 import dev.escrow.core.Message.Dated;
 import dev.escrow.core.Message.Drain;
 import dev.escrow.core.Message.Found;
@@ -113,8 +114,10 @@ public final class Ledger {
     deferrals = new Deferrals(site, shelf, Streams.SPOOLS + 3);
     holdings = new Holdings(site, placement, claims, ownPayments, deferrals);
     Names names = new Names(shelf.spool(Streams.SPOOLS));
+    var copies = new Copies(site, deferrals, shelf, Streams.SPOOLS + 3 + Topology.MAX_SITES);
     estates =
-        new Estates(site, redemptionIds, purchaseIds, names, bequests, ownPayments, deferrals);
+        new Estates(
+            site, redemptionIds, purchaseIds, names, bequests, ownPayments, deferrals, copies);
     steward = new Steward(site, books, placement, claims, estates);
     asks = new Asks(site, holdings);
     suspensions = new Suspensions(site, purchaseIds);
@@ -214,6 +217,7 @@ public final class Ledger {
     redemptions.endEntry();
     estates.ownPayments.flush();
     site.streams.sealAll();
+    estates.copies.endEntry();
     site.congestion.endEntry();
     site.backpressure.endEntry();
   }
@@ -424,7 +428,11 @@ public final class Ledger {
       case Refuse m -> redemptions.onRefuse(m);
       case Heard m -> purchases.onHeard(from, m.id());
       case Attest m -> estates.onAttest(m.sale());
-      case Sale m -> estates.onSale(m);
+      case Sale m -> estates.onSale(from, m);
+      case Copy m -> {
+        estates.onSale(from, m.sale());
+        estates.copies.keepOnly(from, m.unspread());
+      }
       case Poll m -> reads.onPoll(from, m, redemptions.onPoll(m));
       case Polled m -> reads.onPolled(from, m);
       case Ping _ -> deferrals.onPing(from);

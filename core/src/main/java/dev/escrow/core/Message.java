@@ -162,7 +162,7 @@ sealed interface Message {
    * Adds to an account's {@linkplain Estates estate}.
    *
    * @param afresh whether its sums, which then include these totals, replace the estate's instead
-   * @param name the account's, or empty; in a census any site that knows it tells a new steward
+   * @param name the account's, or empty
    */
   record Bequest(
       Key account, boolean afresh, long purchased, long unspent, List<Totals> totals, String name)
@@ -223,6 +223,13 @@ sealed interface Message {
           in.count());
     }
   }
+
+  /**
+   * A sale from its seller itself: see {@link Copies}.
+   *
+   * @param unspread how many of the seller's latest sales, with this one, some member may lack
+   */
+  record Copy(Sale sale, long unspread) implements Leisurely {}
 
   /** Asks a witness to pass the sale on, and to reply with {@link Heard}. */
   record Attest(Sale sale) implements Message {}

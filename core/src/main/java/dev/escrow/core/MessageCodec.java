@@ -13,6 +13,7 @@ import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Confirm;
+import dev.escrow.core.Message.Copy;
 import dev.escrow.core.Message.Dated;
 import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Gift;
@@ -193,6 +194,10 @@ final class MessageCodec {
       case Listed m -> out.tag(CENSUS).tag(6).count(m.sites());
       case Sale m -> m.encode(begin(CENSUS, m).tag(10));
       case Attest m -> m.sale().encode(begin(CENSUS, m.sale()).tag(11));
+      case Copy m -> {
+        m.sale().encode(begin(CENSUS, m.sale()).tag(9));
+        out.count(m.unspread());
+      }
       case Paid m -> m.encode(out.tag(CENSUS).tag(12));
       case Inquiry m -> m.id().encode(begin(CENSUS, m).tag(13).signed(m.lapsedSecond()));
       case Found m -> m.encode(begin(CENSUS, m).tag(14));
@@ -427,6 +432,7 @@ final class MessageCodec {
           new Settled(
               in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Listed(in.below(Topology.MAX_SITES + 1));
+      case 9 -> new Copy(Sale.decode(named(account), in), in.count());
       case 10 -> Sale.decode(named(account), in);
       case 11 -> new Attest(Sale.decode(named(account), in));
       case 12 -> Paid.decode(in);

@@ -4,8 +4,8 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 
 /**
- * The names of the accounts that this site stewards, is heir to, or has sold minted units to. They
- * are kept on the shelf, only so that a {@link Loss} can name its account. One may come twice.
+ * The names of the accounts that this site has heard of. They are kept on the shelf, only so that a
+ * {@link Loss} can name its account.
  */
 final class Names {
   record Name(Key account, String text) {}

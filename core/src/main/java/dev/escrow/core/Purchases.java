@@ -23,7 +23,8 @@ import java.util.Map;
  * <p>A yes must also outlive this site. So unless the steward is another site and has heard, it
  * waits for a <em>witness</em>: the nearest site that is up, which passes the sale on to the
  * steward and its heir. Only a site that is cut off from all others says yes to a purchase of which
- * it has the sole copy, and a replay of that yes waits for a witness if there is one by then.
+ * it has the sole copy, and a replay of that yes waits for a witness if there is one by then. The
+ * yes does not wait for the {@link Copies} that all the other sites are sent.
  *
  * <p>A site that has forwarded the purchase is its witness, which saves a second round trip. It is
  * answered at once, and must keep that yes from its caller until its own log has the {@link
@@ -186,7 +187,7 @@ final class Purchases {
       steward.purchase(account, units, request.madeAt());
       holdings.handIn(account);
     }
-    estates.onOwnSale(sale, isForwarded(request) ? request.madeAt() : site.nearestUp(~0));
+    estates.onOwnSale(sale);
     if (site.partitioned()) {
       site.sendToAll(site.uncutSites(), new Message.ToppedUp(account, units));
     }

@@ -188,7 +188,9 @@ class FenceTest {
 
     assertThat(sites.ledger(WEST).lostBooks()).isZero();
     assertThat(lossesAt(WEST)).contains(new Loss("acme", 75, 0));
-    assertThat(sites.settle(WEST, ORDER)).isEqualTo(No.SUSPENDED);
+    assertThat(sites.settle(WEST, ORDER)).isEqualTo(new Yes(100, STEWARD, true));
+    assertThat(sites.settle(WEST, new Request.Purchase(ACME, "acme", own("another"), 1, WEST)))
+        .isEqualTo(No.SUSPENDED);
   }
 
   @Test

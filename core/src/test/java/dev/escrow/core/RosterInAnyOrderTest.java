@@ -22,9 +22,7 @@ class RosterInAnyOrderTest {
     RosterGame.playSeeds(SEEDS, random -> new Game(random, true, true));
   }
 
-  /**
-   * The same holds if a second site is lost in mid-census, unless an heir goes with its steward.
-   */
+  /** The same holds if a second site is lost in mid-census, even an heir with its steward. */
   @Test
   void aSecondLossWritesOffNothingThatASurvivorHasSpent() {
     RosterGame.playSeeds(SEEDS, random -> new Game(random, true, false));
@@ -186,7 +184,7 @@ class RosterInAnyOrderTest {
                     .mapToLong(Request.Purchase::units)
                     .sum());
       }
-      if (tidy && (oneCensusAtATime || sites.ledger(steward).lostBooks() == 0)) {
+      if (tidy) {
         assertThat(balance.purchased()).isEqualTo(bought(account));
         assertThat(balance.purchased() - held - writtenOff)
             .isBetween(cost(account, yes -> !isLost(yes.site())), cost(account, _ -> true));

@@ -1,0 +1,144 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Message.Copy;
+import dev.escrow.core.Message.Sale;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.Arrays;
+
+/**
+ * Brings every sale to every site, so that a purchase is lost only with all the sites that its news
+ * could reach.
+ *
+ * <p>This is lazy reliable broadcast (Cachin, Guerraoui and Rodrigues, 2011). The seller sends each
+ * member a {@link Copy}, which waits in the outbox or among the {@link Deferrals} for as long as
+ * that member is cut off. Each member keeps a seller's latest copies until the seller says that all
+ * have them. If the seller is fenced first, the census has the member pass those on.
+ */
+final class Copies {
+  private final Site site;
+  private final Deferrals deferrals;
+
+  /** By seller. */
+  private final Shelf.Spool[] kept = new Shelf.Spool[Topology.MAX_SITES];
+
+  // This site's sales: all of them, those that every member has, and those of the present mark.
+  private long sales;
+  private long spread;
+  private long marked;
+
+  /** How long each lane to each site was at the mark. */
+  private final long[] markedEnds = new long[Streams.SPOOLS];
+
+  /** It takes a spool for each site, from that number on. */
+  Copies(Site site, Deferrals deferrals, Shelf shelf, int firstSpool) {
+    this.deferrals = deferrals;
+    this.site = site;
+    Arrays.setAll(kept, seller -> shelf.spool(firstSpool + seller));
+  }
+
+  /** The steward needs none, since it is the seller or is sent {@link Message.Bought}. */
+  void onOwnSale(Sale sale) {
+    sales++;
+    int steward = site.topology.stewardOf(sale.account());
+    var copy = new Copy(sale, sales - spread);
+    for (int rest = others() & ~(1 << steward); rest != 0; rest &= rest - 1) {
+      int member = Integer.numberOfTrailingZeros(rest);
+      if (deferrals.applyTo(member)) {
+        deferrals.passOn(member, sale);
+      } else {
+        site.streams.send(member, Lane.BULK, copy);
+      }
+    }
+  }
+
+  private int others() {
+    return site.topology.roster().members() & ~(1 << site.self);
+  }
+
+  /** Follows the sealing of an entry's records. */
+  void endEntry() {
+    if (spread < marked && markIsConfirmed()) {
+      spread = marked;
+      Arrays.fill(markedEnds, 0);
+    }
+    if (spread == marked && marked < sales && deferrals.isEmpty()) {
+      marked = sales;
+      Arrays.setAll(markedEnds, index -> outbox(index).end());
+    }
+  }
+
+  private boolean markIsConfirmed() {
+    for (int index = 0; index < 2 * site.topology.size(); index++) {
+      if (!site.streams.isFenced(index / 2) && outbox(index).start() < markedEnds[index]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Outbox outbox(int index) {
+    return site.streams.outbox(index / 2, Lane.ALL.get(index % 2));
+  }
+
+  void keep(Sale sale) {
+    kept[sale.seller()].append(MessageCodec.recordOf(sale));
+  }
+
+  void keepOnly(int seller, long latest) {
+    Shelf.Spool spool = kept[seller];
+    spool.trim(Math.max(spool.start(), spool.end() - latest));
+  }
+
+  /** How many sales of fenced sites some member may lack. */
+  long orphans() {
+    long count = 0;
+    for (int rest = site.topology.roster().fenced(); rest != 0; rest &= rest - 1) {
+      Shelf.Spool spool = kept[Integer.numberOfTrailingZeros(rest)];
+      count += spool.end() - spool.start();
+    }
+    return count;
+  }
+
+  /** Sends every member the one of those that has this position. */
+  void passOn(long position) {
+    long left = position;
+    for (int rest = site.topology.roster().fenced(); left >= 0; rest &= rest - 1) {
+      Shelf.Spool spool = kept[Integer.numberOfTrailingZeros(rest)];
+      if (left < spool.end() - spool.start()) {
+        MessageCodec.skim(spool.read(spool.start() + left), this::sendToOthers);
+      }
+      left -= spool.end() - spool.start();
+    }
+  }
+
+  private void sendToOthers(Message sale) {
+    for (int rest = others(); rest != 0; rest &= rest - 1) {
+      site.streams.send(Integer.numberOfTrailingZeros(rest), Lane.BULK, sale);
+    }
+  }
+
+  /** Every member has had them by the end of a census. */
+  void dropOrphans() {
+    for (int rest = site.topology.roster().fenced(); rest != 0; rest &= rest - 1) {
+      Shelf.Spool spool = kept[Integer.numberOfTrailingZeros(rest)];
+      spool.trim(spool.end());
+    }
+  }
+
+  void save(Encoder out) {
+    out.count(sales).count(spread).count(marked);
+    if (spread < marked) {
+      Arrays.stream(markedEnds, 0, 2 * site.topology.size()).forEach(out::count);
+    }
+  }
+
+  void load(Decoder in) {
+    sales = in.count();
+    spread = in.count();
+    marked = in.count();
+    for (int index = 0; spread < marked && index < 2 * site.topology.size(); index++) {
+      markedEnds[index] = in.count();
+    }
+  }
+}
