@@ -15,5 +15,7 @@
 On real processes, `check/run --lab --seed 7305 --retention 60 --faults cuts,kill_leader,pause_leader,power_cut,short_cuts --duration 200 --rate 25` found no wrong answer in 76,170 calls.
 Its cores were full, so about 1,150 answers were late.
 
-**What it cost.** A few bytes in `Polled`. A gift between two holders that is still on its way when a cut has just healed is listed under the steward, and not under its giver; the totals are right.
-`CompleteBalanceTest.aGiftOnItsWay…` shows that, and is expected to fail.
+**What it cost.** A few bytes in `Polled`.
+
+**Gifts.** One that was still on its way between two holders just after a heal was listed under the steward, which had never had it. Each holder now sums what it has given each other site and had from it (`Gifts`), and its reply to a poll has those sums.
+What a giver has counted and its receiver has not is listed under the giver. `CompleteBalanceTest.aGiftOnItsWay…` fails without that. It costs a row for each account that has had a gift at that site, and a few more bytes in `Polled`.

@@ -79,6 +79,7 @@ final class Holdings {
   private static final int SOLD_UNTOLD = 12;
 
   final Table table = new Table();
+  final Gifts gifts = new Gifts();
 
   private final Site site;
   private final Placement placement;
@@ -473,14 +474,16 @@ final class Holdings {
     long units = debit(account, Math.min(spare, wanted));
     if (units > 0) {
       table.findOrAdd(account).add(CHANGE, -units);
+      gifts.gave(account, borrower, units);
     }
     site.transfer(borrower, new Gift(account, borrow.round(), units, withheld), units);
   }
 
-  void onGift(Gift gift) {
+  void onGift(int giver, Gift gift) {
     if (gift.units() > 0) {
       credit(gift.account(), gift.units());
       table.findOrAdd(gift.account()).add(CHANGE, gift.units());
+      gifts.got(gift.account(), giver, gift.units());
       // The steward recalls only from sites that it knows to hold something.
       if (!defer(gift.account())) {
         report(gift.account());

@@ -619,6 +619,7 @@ public final class Ledger {
   private List<Table> tables() {
     return List.of(
         holdings.table,
+        holdings.gifts.table,
         steward.books,
         steward.notes.young,
         steward.notes.old,

@@ -78,7 +78,19 @@ sealed interface Message {
    *
    * @param undecided whether the holder may yet charge the ID that the poll asked about
    */
-  record Polled(long ticket, long bulkEnd, long held, boolean undecided) implements Message {}
+  record Polled(long ticket, long bulkEnd, long held, boolean undecided, List<Exchange> gifts)
+      implements Message {
+    /** The holder's {@link Gifts} to one other site and from it. */
+    record Exchange(int site, long gave, long got) {
+      void encode(Encoder out) {
+        out.count(site).word(gave).word(got);
+      }
+
+      static Exchange decode(Decoder in) {
+        return new Exchange(in.below(Topology.MAX_SITES), in.word(), in.word());
+      }
+    }
+  }
 
   record Pong() implements Message {}
 

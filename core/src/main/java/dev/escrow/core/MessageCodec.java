@@ -151,7 +151,12 @@ final class MessageCodec {
       case Bought m -> m.id().encode(begin(7, m).text(m.name()).count(m.units()).count(m.sold()));
       case Sold m -> begin(RARE, m).tag(20).count(m.units()).count(m.sold());
       case Polled m ->
-          out.tag(8).count(m.ticket()).count(m.bulkEnd()).count(m.held()).flag(m.undecided());
+          out.tag(8)
+              .count(m.ticket())
+              .count(m.bulkEnd())
+              .count(m.held())
+              .flag(m.undecided())
+              .all(m.gifts(), each -> each.encode(out));
       case Pong _ -> out.tag(9);
       case Lend m -> begin(10, m).count(m.units());
       case Recall m -> {
@@ -380,7 +385,13 @@ final class MessageCodec {
         long sold = in.count();
         yield new Bought(named(account), Key.decode(in), name, units, sold);
       }
-      case 8 -> new Polled(in.count(), in.count(), in.count(), in.flag());
+      case 8 ->
+          new Polled(
+              in.count(),
+              in.count(),
+              in.count(),
+              in.flag(),
+              in.all(() -> Polled.Exchange.decode(in)));
       case 9 -> new Pong();
       case 10 -> new Lend(named(account), in.count());
       case 11 -> new Recall(named(account), in.count());

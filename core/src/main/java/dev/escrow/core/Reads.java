@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
+import dev.escrow.core.Message.Polled.Exchange;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayDeque;
@@ -39,6 +40,9 @@ final class Reads {
 
     /** For a balance, what each site held at its poll, less its {@link Watch#sold} by then. */
     final Map<Integer, Long> held = new TreeMap<>();
+
+    /** For a balance, each site's {@link Gifts} by its poll. */
+    final Map<Integer, List<Exchange>> gifts = new TreeMap<>();
 
     Read(Request request, int awaitedSites, int heardSites, boolean complete) {
       this.request = request;
@@ -151,13 +155,18 @@ final class Reads {
     site.send(
         from,
         new Polled(
-            poll.ticket(), site.streams.bulkEnd(from), holdings.held(poll.account()), undecided));
+            poll.ticket(),
+            site.streams.bulkEnd(from),
+            holdings.held(poll.account()),
+            undecided,
+            holdings.gifts.of(poll.account(), site.topology.size())));
   }
 
   void onPolled(int from, Polled polled) {
     Read read = polling.get(polled.ticket());
     if (read != null) {
       read.held.put(from, polled.held() - watchOf(read).sold[from]);
+      read.gifts.put(from, polled.gifts());
       read.complete &= !polled.undecided();
     }
     var trail = new Trail(polled.ticket(), polled.bulkEnd(), site.nowMillis);
@@ -252,7 +261,7 @@ final class Reads {
    * What remains is the ceiling, with the grants that nobody is known to have taken. Those and the
    * loans on their way are listed under the steward, which sent them. The columns say only where
    * the rest is. They can exceed it, by a duplicate charged after its site was polled, and fall
-   * short of it, by a gift on its way between holders.
+   * short of it, by a gift on its way between holders. That is listed under its giver.
    */
   private List<Long> allotCeiling(Book book, Read read) {
     long left = Math.max(0, book.ceiling() + claims.untalliedUnits(book.account));
@@ -261,8 +270,27 @@ final class Reads {
       held.add(Math.min(left, heldAt(holder, book, read)));
       left -= held.getLast();
     }
+    long stewards = book.pool() + claims.untalliedUnits(book.account);
+    for (int giver : read.gifts.keySet()) {
+      long given = Math.clamp(left - stewards, 0, giftsOnTheirWay(giver, read));
+      held.set(giver, held.get(giver) + given);
+      left -= given;
+    }
     held.set(site.self, held.get(site.self) + left);
     return held;
+  }
+
+  /** What the site had given by its poll, and its receivers had not got by theirs. */
+  private static long giftsOnTheirWay(int giver, Read read) {
+    long units = 0;
+    for (Exchange given : requireNonNull(read.gifts.get(giver))) {
+      List<Exchange> receivers = read.gifts.get(given.site());
+      if (receivers != null) {
+        long got = receivers.stream().filter(e -> e.site() == giver).mapToLong(Exchange::got).sum();
+        units += Math.max(0, given.gave() - got);
+      }
+    }
+    return units;
   }
 
   /**
@@ -290,6 +318,9 @@ final class Reads {
           read.request.encode(out.count(entry.getKey()));
           out.count(read.awaitedSites).count(read.heardSites).flag(read.complete);
           out.all(read.held.entrySet(), held -> out.count(held.getKey()).word(held.getValue()));
+          out.all(
+              read.gifts.entrySet(),
+              of -> out.count(of.getKey()).all(of.getValue(), each -> each.encode(out)));
         });
     out.all(
         watches.entrySet(),
@@ -312,6 +343,9 @@ final class Reads {
           long ticket = in.count();
           var read = new Read(Request.decode(in), (int) in.count(), (int) in.count(), in.flag());
           in.repeat(() -> read.held.put(in.below(Topology.MAX_SITES), in.word()));
+          in.repeat(
+              () ->
+                  read.gifts.put(in.below(Topology.MAX_SITES), in.all(() -> Exchange.decode(in))));
           begin(ticket, read);
         });
     in.repeat(

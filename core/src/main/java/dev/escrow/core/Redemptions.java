@@ -563,7 +563,7 @@ final class Redemptions {
   }
 
   void onGift(int giver, Gift gift) {
-    holdings.onGift(gift);
+    holdings.onGift(giver, gift);
     Borrowing borrowing = borrowings.get(gift.account());
     if (borrowing != null) {
       borrowing.answered(gift.round(), giver, gift.withheld());

@@ -1,0 +1,40 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Message.Polled.Exchange;
+import dev.escrow.core.Table.Row;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * All that this site has given each other holder of an account, and had from it. What a giver has
+ * counted and its receiver has not is on its way, and a balance lists that under the giver.
+ */
+final class Gifts {
+  /** Only accounts that have had a gift have a row, of two columns for each site. */
+  final Table table = new Table();
+
+  void gave(Key account, int to, long units) {
+    add(account, 2 * to, units);
+  }
+
+  void got(Key account, int from, long units) {
+    add(account, 2 * from + 1, units);
+  }
+
+  /** The same rights can be given any number of times, so the sums may wrap round. */
+  private void add(Key account, int column, long units) {
+    Row row = table.findOrAdd(account);
+    row.set(column, row.get(column) + units);
+  }
+
+  List<Exchange> of(Key account, int sites) {
+    Row row = table.findOrBlank(account);
+    List<Exchange> all = new ArrayList<>();
+    for (int other = 0; other < sites; other++) {
+      if (row.get(2 * other) != 0 || row.get(2 * other + 1) != 0) {
+        all.add(new Exchange(other, row.get(2 * other), row.get(2 * other + 1)));
+      }
+    }
+    return all;
+  }
+}
