@@ -11,8 +11,12 @@ The answers go by way of the steward, behind their senders' own sales, so they b
 
 **What it cost.** Three kinds of message, and three more hops for the purchases of such an account, which can make them late between far sites. Other accounts pay one look at a row.
 
-**What remains. No design can keep the limit in a partition.** A cut-off site must decide a purchase that names it, and it sees the same whether or not a site across the cut has just sold the most.
-`MostUnitsTest.purchasesOnBothSidesOfACut…` is expected to fail. While any site is cut off, ours goes by its own sales alone. The ledger's sums still do not overflow.
+**In a partition, no design can both keep the limit and decide every purchase.** A cut-off site sees the same whether or not a site across the cut has just sold the most, so a yes may pass the limit and a refusal may be wrong.
+Ours first went by its own sales alone, and passed the limit. It now sells only its share, and answers `unavailable` beyond that, or for an account that is known to be large.
+`MostUnitsTest.purchasesOnBothSidesOfACut…` fails without that, and `aHugePurchaseIsDecidedInACut` is expected to fail.
 
 **An independent attempt to break it** found that a site which was added later sold its share to a full account, since nobody had told it that the account was large. The census now does (`MostUnitsTest.norDoesItAtASiteThatWasAddedLater`).
-Until the census has come to the account the new site still can, and `norDoesItAtASiteThatIsStillJoining` is expected to fail. A cure would have it ask before every sale until then.
+
+**While a site joins,** the census has yet to tell it. So a member that knows of any large account names one in its first message to the new site.
+That site holds each purchase until it has heard from the steward. If any account was named, it then asks before every sale until the census has ended. Such a question does not make the account large.
+`norDoesItAtASiteThatIsStillJoining` and the game `soDoThoseAmidCutsAndJoins` fail without that. It costs those purchases three hops, or in a partition their answer, and `Intent` has one more byte.

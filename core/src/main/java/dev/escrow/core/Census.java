@@ -250,6 +250,7 @@ final class Census {
 
   private void end() {
     site.counting = false;
+    site.counted = true;
     site.strict = false;
     lostMillis = 0;
     writtenOff = site.topology.roster().fenced();
@@ -410,8 +411,7 @@ final class Census {
   private void count(Key account) {
     holdings.handIn(account);
     if (holdings.isLarge(account) && site.topology.stewardOf(account) == site.self) {
-      // A new site has not heard that. No purchase has this ticket, so the answers are ignored.
-      forEachOther(other -> site.send(other, new Message.Intent(account, 0)));
+      forEachOther(other -> site.send(other, Message.Intent.ofLarge(account)));
     }
   }
 
@@ -428,7 +428,7 @@ final class Census {
   }
 
   void save(Encoder out) {
-    out.flag(site.counting).flag(site.strict).count(writtenOff);
+    out.flag(site.counting).flag(site.counted).flag(site.strict).count(writtenOff);
     out.count(round).count(pass).count(position);
     out.count(begunMillis).count(connectedMillis).count(lostMillis);
     for (Step step : Arrays.copyOf(steps, site.topology.size())) {
@@ -441,6 +441,7 @@ final class Census {
 
   void load(Decoder in) {
     site.counting = in.flag();
+    site.counted = in.flag();
     site.strict = in.flag();
     writtenOff = (int) in.count();
     round = in.count();

@@ -10,6 +10,7 @@ import dev.escrow.core.bytes.Encoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an account's purchases at all sites together within {@link Units#MAX}.
@@ -17,7 +18,11 @@ import java.util.Map;
  * <p>Each site may sell a small share of that unasked, which no real account exhausts. Beyond it, a
  * purchase waits until every site has answered its {@link Intent}, and from then on all of the
  * account's purchases do. The answers go by way of the steward, behind their senders' sales, so
- * they bring the whole total. A partitioned site must decide alone, by what it has sold itself.
+ * they bring the whole total. In a partition they cannot come, so such a purchase stays undecided.
+ *
+ * <p>A new site learns from its first census which accounts are that large. Until then it sells
+ * nothing before the account's steward has spoken to it, and if any member has named such an
+ * account, it asks before every sale.
  */
 final class Headroom {
   private static final long FREE_SHARE = Units.MAX / (2 * Topology.MAX_SITES);
@@ -27,7 +32,10 @@ final class Headroom {
   private static final class Waiting {
     final Purchase request;
     final boolean disksFull;
+
+    /** None, if it waits only for its steward's first word. */
     int awaitedSites;
+
     long purchased;
 
     /** What the other purchases that were waiting may add. */
@@ -48,6 +56,9 @@ final class Headroom {
   private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
   private final Quota quota = new Quota(SHARED_WAITING);
 
+  /** Some account that is large, if any is. */
+  private @Nullable Key anyLarge;
+
   Headroom(Site site, RequestIds ids, Holdings holdings, Steward steward, Purchases purchases) {
     this.site = site;
     this.ids = ids;
@@ -59,22 +70,57 @@ final class Headroom {
   void purchase(long ticket, Purchase request, boolean disksFull) {
     Key account = request.account();
     long soFar = request.id().minted() ? holdings.mintedTotal(account) : steward.purchased(account);
-    boolean large = holdings.isLarge(account);
-    if ((!large && soFar + request.units() <= FREE_SHARE)
+    boolean large = holdings.isLarge(account) || soFar + request.units() > FREE_SHARE;
+    boolean mustAsk = large || (isNew() && anyLarge != null);
+    if ((!mustAsk && !awaitsStewardsWord(account))
         || soFar + request.units() > Units.MAX
         || ids.settled(request.id(), request.units()) != null) {
       purchases.purchase(ticket, request, disksFull);
-    } else if (waiting.values().stream().anyMatch(w -> w.request.id().equals(request.id()))) {
+    } else if ((mustAsk && site.partitioned())
+        || waiting.values().stream().anyMatch(w -> w.request.id().equals(request.id()))) {
       site.answer(ticket, No.UNDECIDED);
-    } else if (site.partitioned()) {
-      site.sendToAll(large ? 0 : site.topology.roster().members(), new Intent(account, ticket));
-      purchases.purchase(ticket, request, disksFull);
     } else if (waiting.size() >= MAX_WAITING || !quota.hasRoomFor(account)) {
       site.answer(ticket, No.OVERLOADED);
     } else {
-      int members = site.topology.roster().members();
-      hold(ticket, new Waiting(request, disksFull, members));
-      site.sendToAll(members, new Intent(account, ticket));
+      int asked = mustAsk ? site.topology.roster().members() : 0;
+      hold(ticket, new Waiting(request, disksFull, asked));
+      site.sendToAll(asked, new Intent(account, ticket, large));
+    }
+  }
+
+  private boolean isNew() {
+    return site.self >= site.topology.founders() && !site.counted;
+  }
+
+  private boolean awaitsStewardsWord(Key account) {
+    int keeper = site.topology.stewardOf(account);
+    return isNew() && keeper != site.self && site.mayBeUnknownTo(keeper);
+  }
+
+  /** Follows an entry's frames, which may have brought a steward's first word. */
+  void flush() {
+    if (waiting.isEmpty()) {
+      return;
+    }
+    for (var entry : List.copyOf(waiting.entrySet())) {
+      Waiting held = entry.getValue();
+      if (held.awaitedSites == 0 && !awaitsStewardsWord(held.request.account())) {
+        release(entry.getKey(), held);
+        purchase(entry.getKey(), held.request, held.disksFull);
+      }
+    }
+  }
+
+  /**
+   * It comes before anything else is sent to these sites. The purchases that wait have not asked
+   * them, and a steward that has heard of them says so ahead of its answers.
+   */
+  void onJoined(int sites) {
+    if (sites != 0) {
+      giveUpAsking();
+      if (anyLarge != null) {
+        site.sendToAll(sites, Intent.ofLarge(anyLarge));
+      }
     }
   }
 
@@ -90,7 +136,10 @@ final class Headroom {
 
   void onIntent(int seller, Intent intent) {
     Key account = intent.account();
-    holdings.markLarge(account);
+    if (intent.large()) {
+      holdings.markLarge(account);
+      anyLarge = account;
+    }
     holdings.tellOfSales(account);
     long units = 0;
     for (var other : waiting.entrySet()) {
@@ -128,10 +177,16 @@ final class Headroom {
     }
   }
 
-  /** In a partition the answers may never come, and a retry is decided without them. */
+  /** In a partition the answers may never come. */
   void viewChanged() {
     if (site.partitioned()) {
-      for (var entry : List.copyOf(waiting.entrySet())) {
+      giveUpAsking();
+    }
+  }
+
+  private void giveUpAsking() {
+    for (var entry : List.copyOf(waiting.entrySet())) {
+      if (entry.getValue().awaitedSites != 0) {
         site.answer(entry.getKey(), No.UNDECIDED);
         release(entry.getKey(), entry.getValue());
       }
@@ -144,6 +199,10 @@ final class Headroom {
   }
 
   void save(Encoder out) {
+    out.flag(anyLarge != null);
+    if (anyLarge != null) {
+      anyLarge.encode(out);
+    }
     out.all(
         waiting.entrySet(),
         entry -> {
@@ -155,6 +214,7 @@ final class Headroom {
   }
 
   void load(Decoder in) {
+    anyLarge = in.flag() ? Key.decode(in) : null;
     in.repeat(
         () -> {
           long ticket = in.count();

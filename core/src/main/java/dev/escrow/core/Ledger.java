@@ -197,6 +197,7 @@ public final class Ledger {
     asks.beginEntry();
     entry.confirmations().forEach(redemptions::onConfirmation);
     entry.frames().forEach(this::receive);
+    headroom.flush();
     purchases.flush();
     reads.followTrails();
     Lookahead.over(
@@ -314,6 +315,7 @@ public final class Ledger {
     inquiries.giveUpOn(lost);
     setRoster(roster);
     suspensions.suspendInherited(site.topology.with(before));
+    headroom.onJoined(roster.members() & ~before.members());
     census.begin();
     for (int other = 0; other < roster.size(); other++) {
       if ((lost >> other & 1) != 0) {

@@ -313,8 +313,17 @@ sealed interface Message {
 
   // From one holder to another.
 
-  /** The sender means to sell to an account that may be nearly full: see {@link Headroom}. */
-  record Intent(Key account, long ticket) implements About {}
+  /**
+   * The sender means to sell to an account that may be nearly full: see {@link Headroom}.
+   *
+   * @param large whether its later purchases must all ask, and not only those at a new site
+   */
+  record Intent(Key account, long ticket, boolean large) implements About {
+    /** Only tells a new site of the account. No purchase has this ticket. */
+    static Intent ofLarge(Key account) {
+      return new Intent(account, 0, true);
+    }
+  }
 
   /** Says nothing, but is remembered: see {@link Site#leaveTrace}. */
   record Trace() implements Leisurely {}

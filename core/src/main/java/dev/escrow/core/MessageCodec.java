@@ -223,7 +223,7 @@ final class MessageCodec {
         m.id().encode(out.tag(RARE).tag(2));
         m.date().encode(out);
       }
-      case Intent m -> begin(RARE, m).tag(4).count(m.ticket());
+      case Intent m -> begin(RARE, m).tag(4).count(m.ticket()).flag(m.large());
       case Intents m -> begin(RARE, m).tag(5).count(m.seller()).count(m.ticket()).count(m.units());
       case Room m ->
           out.tag(RARE)
@@ -464,7 +464,7 @@ final class MessageCodec {
       case 1 -> Dated.decode(in);
       case 2 -> new Message.Preview(Key.decode(in), Dated.decode(in));
       case 3 -> new Previewed(in.count());
-      case 4 -> new Intent(named(account), in.count());
+      case 4 -> new Intent(named(account), in.count(), in.flag());
       case 5 -> new Intents(named(account), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Room(in.count(), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 7 -> new Message.Drain(named(account));

@@ -30,6 +30,9 @@ final class Site {
   /** Whether that census now needs this site to report each charge at once, and give no gifts. */
   boolean strict;
 
+  /** Whether this site has seen any census to its end. */
+  boolean counted;
+
   /** When this site last heard of a fence. */
   long fencedMillis;
 

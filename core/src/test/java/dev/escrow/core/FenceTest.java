@@ -588,7 +588,8 @@ class FenceTest {
     Pending purchase = sites.send(newcomer, topUp);
     sites.runUntilSettled();
     assertThat(purchase.answer).isNull();
-    assertThat(sites.settle(newcomer, redeem("job", 5))).isEqualTo(No.UNDECIDED);
+    assertThat(sites.ledger(newcomer).held(ACME)).isZero();
+    assertThat(sites.settle(newcomer, redeem("job", 5))).isEqualTo(No.CUT_OFF);
 
     sites.heal();
     sites.runUntilSettled();

@@ -46,9 +46,6 @@ class MostUnitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the census tells a new site which accounts are near the most",
-      withExceptions = AssertionError.class)
   void norDoesItAtASiteThatIsStillJoining() {
     var sites = new Sites(3, 50, new EvenSplit());
     sites.settle(STEWARD, order(sites, "first", STEWARD, Units.MAX));
@@ -92,9 +89,6 @@ class MostUnitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each site must decide the purchase that names it, and cannot know of the other",
-      withExceptions = AssertionError.class)
   void purchasesOnBothSidesOfACutStayWithinTheMost() {
     var sites = new Sites(3, 50, new EvenSplit());
     sites.cutOff(1 << EAST | 1 << WEST);
@@ -102,5 +96,58 @@ class MostUnitsTest {
     sites.send(WEST, order(sites, "west", WEST, Units.MAX));
 
     assertThat(sites.heldEverywhere(ACME)).isLessThanOrEqualTo(Units.MAX);
+  }
+
+  @Test
+  void soDoThoseAmidCutsAndJoins() {
+    for (int seed = 0; seed < 500; seed++) {
+      var random = new SplittableRandom(seed);
+      var sites = new Sites(3, 50, new EvenSplit());
+      for (int step = 0; step < 400; step++) {
+        int site = random.nextInt(sites.count());
+        int dice = random.nextInt(100);
+        if (dice < 5) {
+          long units = random.nextBoolean() ? Units.MAX - random.nextInt(3) : 1;
+          sites.send(site, order(sites, "order" + step, site, units));
+        } else if (dice == 5 && sites.count() < 5) {
+          sites.join();
+        } else if (dice == 6) {
+          sites.isolate(site);
+        } else if (dice < 12) {
+          sites.heal();
+        } else if (dice == 12) {
+          sites.reload(site);
+        } else {
+          sites.deliver(site, random.nextInt(sites.count()), Lane.URGENT);
+        }
+      }
+      sites.heal();
+      sites.runUntilSettled();
+
+      assertThat(sites.heldEverywhere(ACME)).as("seed %d", seed).isLessThanOrEqualTo(Units.MAX);
+    }
+  }
+
+  @Test
+  void anOrdinaryAccountThatBuysAtAJoiningSiteStillBuysInALaterCut() {
+    var sites = new Sites(3, 50, new EvenSplit());
+    int newcomer = sites.join();
+    Pending first = sites.send(newcomer, order(sites, "first", newcomer, 1));
+    sites.runUntilSettled();
+    sites.isolate(newcomer);
+
+    assertThat(first.isYes()).isTrue();
+    assertThat(sites.send(newcomer, order(sites, "second", newcomer, 1)).isYes()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a site that is cut off cannot know whether another has just sold the most",
+      withExceptions = AssertionError.class)
+  void aHugePurchaseIsDecidedInACut() {
+    var sites = new Sites(3, 50, new EvenSplit());
+    sites.isolate(EAST);
+
+    assertThat(sites.send(EAST, order(sites, "east", EAST, Units.MAX)).isYes()).isTrue();
   }
 }
