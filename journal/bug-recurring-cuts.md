@@ -11,9 +11,11 @@ The time that it waits in vain is added too, so its patience at least doubles, a
 **Tests.** With every cut sat out, 6,000 games of `CensusInAnyOrderTest` still keep the books exact. Such games found [a fault in late recounts](bug-late-recount.md),
 and a leader that went on proposing its recount while the census stood still. It now offers none in a cut.
 
-**Cost.** While it sits a cut out, a site gives no gifts and puts its charges in the urgent lane. A neighbour's caller who needs its rights is then told `unavailable`, and the lane is longer after the heal.
+**Cost.** While it sits a cut out, a site puts its charges in the urgent lane, which is then longer after the heal.
 That lasts no longer than the census had already lost. The checkpoint's format changes. The bug was found by reading, and the case has not been run on real processes.
 
-**An independent attempt to break it** found that the fix gave a wrong answer: a site was told `cut_off` although a neighbour in reach held enough, which the contract rules out.
-An empty `Gift` now says whether rights were withheld, and the borrower then answers `unavailable`. `CensusTest.aSiteThatSitsOutACutRefusesOnlyWhatItsNeighboursLack` fails without that. The message and the checkpoint gain a field.
-That answer is still late, so `aSiteThatSitsOutACutStillLends` is expected to fail. Leaving the round in order to lend would bring the endless census back under load, and a census that stays exact beside gifts was not attempted.
+**An independent attempt to break it** found that a strict site gave no gifts, so its neighbour was told `cut_off` although it held enough. Answering `unavailable` instead was right, but late.
+
+**Strict sites now lend.** A gift was forbidden because a book could close between the reports of its two ends. Both ends now mark a strict site's gift in their reports, with the number of the count (`Gifted`).
+The steward sums the marks of the present count, and takes the difference for rights in flight. Those of an earlier count are flushed out by the markers, like any gift.
+`CensusTest.aSiteThatSitsOutACutStillLends` fails without that, and `aBookThatClosesBetweenTheEndsOfAGiftIsExact` without the marks. It costs a few bytes at each end, and a field of `Gift` has changed.

@@ -168,17 +168,18 @@ public final class Book {
   }
 
   /**
-   * Brings the ceiling to what the members hold, and returns by how much it fell. It rises if they
-   * hold more, out of a purchase or a returned duplicate that only a lost site knew of.
+   * Brings the ceiling to what the members hold or are giving each other, and returns by how much
+   * it fell. It rises if they hold more, out of a purchase or a returned duplicate that only a lost
+   * site knew of.
    */
-  long writeOff() {
+  long writeOff(long giftsInFlight) {
     Roster roster = site.topology.roster();
     for (int holder = 0; holder < sites(); holder++) {
       if (roster.isFenced(holder)) {
         addOut(holder, -out(holder));
       }
     }
-    long lost = ceiling() - within(roster.members());
+    long lost = ceiling() - within(roster.members()) - giftsInFlight;
     row.add(CEILING, -lost);
     return lost;
   }

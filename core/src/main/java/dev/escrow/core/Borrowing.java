@@ -30,9 +30,6 @@ final class Borrowing {
 
   private long lastFinished;
 
-  /** The last round from which a site in reach has withheld rights. */
-  private long lastWithheld;
-
   boolean hasOpenRound() {
     return !awaited.isEmpty();
   }
@@ -61,19 +58,11 @@ final class Borrowing {
     return ticket <= lastFinished;
   }
 
-  /** Whether the others may have had more for the ticket, so that it must not be refused. */
-  boolean wasWithheldFrom(long ticket) {
-    return ticket <= lastWithheld;
-  }
-
   void open(long round, int sites) {
     awaited.put(round, sites);
   }
 
-  void answered(long round, int site, boolean withheld) {
-    if (withheld) {
-      lastWithheld = Math.max(lastWithheld, round);
-    }
+  void answered(long round, int site) {
     awaited.computeIfPresent(round, (_, sites) -> sites & ~(1 << site));
     finishRounds();
   }
@@ -90,7 +79,7 @@ final class Borrowing {
   }
 
   void save(Encoder out) {
-    out.count(lastFinished).count(lastWithheld).all(tickets, out::count);
+    out.count(lastFinished).all(tickets, out::count);
     out.all(withdrawn.entrySet(), e -> e.getValue().encode(out.count(e.getKey())));
     out.all(awaited.entrySet(), round -> out.count(round.getKey()).count(round.getValue()));
   }
@@ -98,7 +87,6 @@ final class Borrowing {
   static Borrowing load(Decoder in) {
     Borrowing borrowing = new Borrowing();
     borrowing.lastFinished = in.count();
-    borrowing.lastWithheld = in.count();
     borrowing.tickets.addAll(in.all(in::count));
     in.repeat(() -> borrowing.withdrawn.put(in.count(), (Redeem) Request.decode(in)));
     in.repeat(() -> borrowing.awaited.put(in.count(), (int) in.count()));

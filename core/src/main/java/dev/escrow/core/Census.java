@@ -22,15 +22,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A book's ceiling and its columns disagree by what a fenced site took with it, but also by
  * whatever is in flight: charges and reports travel apart, and so do the two ends of a gift. So for
- * the count a site is <em>strict</em>: it gives no gifts, and sends each charge together with its
- * report. Markers, from every member to every other, then flush out the rest (Chandy and Lamport,
- * 1985). What a book still cannot account for is lost.
+ * the count a site is <em>strict</em>: it sends each charge together with its report, and both ends
+ * mark its gifts in theirs. Markers, from every member to every other, then flush out the rest
+ * (Chandy and Lamport, 1985). What a book still cannot account for is lost.
  *
- * <p>No site is strict while a member is cut off. The census cannot end then, the sites need each
- * other's gifts, and charges would pile up in the urgent lane. So a site that sees a cut starts a
- * new <em>round</em>, which waits until every member is connected and then counts afresh. Cuts that
- * kept coming would thus keep it from ever ending. So once it has lost over a minute's work, a site
- * sits a cut out for as long as it has lost beyond that.
+ * <p>No site is strict while a member is cut off. The census cannot end then, and charges would
+ * pile up in the urgent lane. So a site that sees a cut starts a new <em>round</em>, which waits
+ * until every member is connected and then counts afresh. Cuts that kept coming would thus keep it
+ * from ever ending. So once it has lost over a minute's work, a site sits a cut out for as long as
+ * it has lost beyond that.
  *
  * <p>The members also tell a lost steward's heir of the {@link Payments} that it had not settled,
  * and each other of a lost site's latest sales ({@link Copies}).
@@ -47,11 +47,11 @@ final class Census {
     /** It sees no member cut off. */
     CONNECTED,
     /**
-     * It is strict. Its last gift, its last unreported charge and its copies of the lost sites'
-     * sales are ahead of this marker.
+     * It is strict. Its last unmarked gift, its last unreported charge and its copies of the lost
+     * sites' sales are ahead of this marker.
      */
     BEGUN,
-    /** It has had every gift, and has told of every holding. */
+    /** It has had every such gift, and has told of every holding. */
     COUNTED,
     /** It has told of every payment that a lost steward had not settled. */
     RECOUNTED,
@@ -112,8 +112,6 @@ final class Census {
   /** The sites that were fenced when a census last ended. */
   private int writtenOff;
 
-  private long round;
-
   // When this round began to count, when it last saw every member, and what earlier ones took.
   private long begunMillis;
   private long connectedMillis;
@@ -173,13 +171,14 @@ final class Census {
     if (site.strict || missedSites() != 0) {
       forEachOther(other -> site.streams.send(other, Lane.BULK, ownStep()));
     }
+    losses.forgetGifts();
     site.counting = true;
     site.strict = false;
   }
 
   void onStep(int from, Step step) {
-    if (step.round() > round) {
-      round = step.round();
+    if (step.round() > site.censusRound) {
+      site.censusRound = step.round();
       call();
     }
     // The bulk lane's copy of a call may come after later markers.
@@ -212,7 +211,7 @@ final class Census {
       end();
     } else if (memberIsCut) {
       if (site.nowMillis - connectedMillis >= lostMillis - LOSABLE_MILLIS) {
-        round++;
+        site.censusRound++;
         call();
       }
     } else if (allReached(stage)) {
@@ -268,9 +267,11 @@ final class Census {
     pass = 0;
     position = 0;
     Roster roster = site.topology.roster();
-    steps[site.self] = new Step(roster, round, stage, 0);
+    steps[site.self] = new Step(roster, site.censusRound, stage, 0);
     forEachOther(
-        other -> site.send(other, new Step(roster, round, stage, site.streams.bulkEnd(other))));
+        other ->
+            site.send(
+                other, new Step(roster, site.censusRound, stage, site.streams.bulkEnd(other))));
   }
 
   private void forEachOther(IntConsumer action) {
@@ -292,7 +293,7 @@ final class Census {
     Step step = steps[member];
     return step != null
         && step.roster().equals(roster)
-        && step.round() == round
+        && step.round() == site.censusRound
         && step.stage().compareTo(stage) >= 0
         && site.streams.cursor(member, Lane.BULK) >= step.bulkEnd();
   }
@@ -429,7 +430,7 @@ final class Census {
 
   void save(Encoder out) {
     out.flag(site.counting).flag(site.counted).flag(site.strict).count(writtenOff);
-    out.count(round).count(pass).count(position);
+    out.count(site.censusRound).count(pass).count(position);
     out.count(begunMillis).count(connectedMillis).count(lostMillis);
     for (Step step : Arrays.copyOf(steps, site.topology.size())) {
       out.flag(step != null);
@@ -444,7 +445,7 @@ final class Census {
     site.counted = in.flag();
     site.strict = in.flag();
     writtenOff = (int) in.count();
-    round = in.count();
+    site.censusRound = in.count();
     pass = (int) in.count();
     position = in.count();
     begunMillis = in.count();

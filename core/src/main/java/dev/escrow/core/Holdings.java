@@ -8,6 +8,7 @@ import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Gift;
+import dev.escrow.core.Message.Gifted;
 import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Lend;
@@ -468,15 +469,18 @@ final class Holdings {
    */
   void onBorrow(int borrower, Borrow borrow, long unheard) {
     Key account = borrow.account();
-    boolean withheld = site.strict && held(account) > unheard;
-    long spare = site.strict ? 0 : Math.max(0, held(account) - unheard);
+    long count = site.strict ? site.strictCount() : 0;
+    long spare = Math.max(0, held(account) - unheard);
     long wanted = borrow.first() ? placement.gift(spare, borrow.units()) : borrow.units();
     long units = debit(account, Math.min(spare, wanted));
     if (units > 0) {
       table.findOrAdd(account).add(CHANGE, -units);
       gifts.gave(account, borrower, units);
+      if (count != 0) {
+        handIn(account, new Gifted(account, count, -units));
+      }
     }
-    site.transfer(borrower, new Gift(account, borrow.round(), units, withheld), units);
+    site.transfer(borrower, new Gift(account, borrow.round(), units, count), units);
   }
 
   void onGift(int giver, Gift gift) {
@@ -485,7 +489,9 @@ final class Holdings {
       table.findOrAdd(gift.account()).add(CHANGE, gift.units());
       gifts.got(gift.account(), giver, gift.units());
       // The steward recalls only from sites that it knows to hold something.
-      if (!defer(gift.account())) {
+      if (gift.count() != 0) {
+        handIn(gift.account(), new Gifted(gift.account(), gift.count(), gift.units()));
+      } else if (!defer(gift.account())) {
         report(gift.account());
       }
     }

@@ -17,6 +17,7 @@ import dev.escrow.core.Message.Dated;
 import dev.escrow.core.Message.Drain;
 import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Gift;
+import dev.escrow.core.Message.Gifted;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
@@ -451,6 +452,7 @@ public final class Ledger {
       case Previewed m -> site.clocks.onPreviewed(from, m.millis());
       case Listed m -> site.listings.record(from, m.sites());
       case Tally m -> estates.onTally(from, m);
+      case Gifted m -> losses.onGifted(m);
       case Holding m -> steward.onHolding(from, m);
       case Bequest m -> estates.onBequest(m);
       case Voided m -> estates.onVoided(m);
@@ -649,6 +651,7 @@ public final class Ledger {
     previews.save(out);
     headroom.save(out);
     census.save(out);
+    losses.save(out);
     estates.save(out);
     suspensions.save(out);
     site.streams.save(out);
@@ -704,6 +707,7 @@ public final class Ledger {
     previews.load(in);
     headroom.load(in);
     census.load(in);
+    losses.load(in);
     estates.load(in);
     suspensions.load(in);
     site.streams.load(in);

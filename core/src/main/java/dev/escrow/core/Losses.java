@@ -1,7 +1,11 @@
 package dev.escrow.core;
 
 import dev.escrow.core.Answer.No;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -28,6 +32,9 @@ final class Losses {
   private final Estates estates;
   private final Names names;
 
+  /** What the givers have reported of this count's gifts, less what their receivers have. */
+  private final Map<Key, Long> giftsInFlight = new LinkedHashMap<>();
+
   Losses(
       Site site, Holdings holdings, Steward steward, Claims claims, Estates estates, Names names) {
     this.site = site;
@@ -40,13 +47,26 @@ final class Losses {
 
   void endCensus() {
     claims.forgetForfeitedGrants();
+    forgetGifts();
+  }
+
+  void onGifted(Message.Gifted end) {
+    if (site.counting && end.count() == site.strictCount()) {
+      giftsInFlight.merge(end.account(), -end.change(), Long::sum);
+      giftsInFlight.remove(end.account(), 0L);
+    }
+  }
+
+  /** A new count's markers flush out the gifts of the last, like any others. */
+  void forgetGifts() {
+    giftsInFlight.clear();
   }
 
   /** Writes off what no member holds, and gives the heir the book's figures afresh. */
   void close(Key account) {
     Book book = steward.read(account);
     estates.inheritLostSales(book);
-    long lost = book.writeOff();
+    long lost = book.writeOff(giftsInFlight.getOrDefault(account, 0L));
     long hidden = estates.takeHiddenDuplicates(account);
     if (lost > 0) {
       table.findOrAdd(account).add(WRITTEN_OFF, lost);
@@ -152,5 +172,17 @@ final class Losses {
 
   private long figure(Key account, int column) {
     return table.findOrBlank(account).get(column);
+  }
+
+  void save(Encoder out) {
+    out.all(giftsInFlight.entrySet(), entry -> entry.getKey().encode(out.word(entry.getValue())));
+  }
+
+  void load(Decoder in) {
+    in.repeat(
+        () -> {
+          long units = in.word();
+          giftsInFlight.put(Key.decode(in), units);
+        });
   }
 }

@@ -106,6 +106,12 @@ sealed interface Message {
   /** All that a holder has ever spent of an account, for the steward to pass on to its heir. */
   record Tally(Key account, long spent) implements About, Leisurely {}
 
+  /**
+   * Its {@link Report} includes this change, which is one end of a gift that was made in that
+   * count.
+   */
+  record Gifted(Key account, long count, long change) implements About, Leisurely {}
+
   /** The first that a lost steward's heir hears of a holding, with the holder's totals so far. */
   record Holding(Key account, long held, long sold, long spent) implements About, Leisurely {}
 
@@ -420,7 +426,7 @@ sealed interface Message {
   record Borrow(Key account, long round, long units, boolean first) implements About {}
 
   /**
-   * @param withheld whether the sender could have spared some rights, had a census not forbidden it
+   * @param count the {@linkplain Site#strictCount count} for which the sender is strict, or 0
    */
-  record Gift(Key account, long round, long units, boolean withheld) implements About {}
+  record Gift(Key account, long round, long units, long count) implements About {}
 }

@@ -17,6 +17,7 @@ import dev.escrow.core.Message.Copy;
 import dev.escrow.core.Message.Dated;
 import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Gift;
+import dev.escrow.core.Message.Gifted;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
@@ -176,7 +177,7 @@ final class MessageCodec {
       case Ping _ -> out.tag(17);
       case Help m -> begin(18, m).count(m.units());
       case Borrow m -> begin(19, m).count(m.round()).count(m.units()).flag(m.first());
-      case Gift m -> begin(20, m).count(m.round()).count(m.units()).flag(m.withheld());
+      case Gift m -> begin(20, m).count(m.round()).count(m.units()).count(m.count());
       case Race m -> begin(21, m);
       case Bound m -> out.tag(22).count(m.ticket());
       case Tally m -> begin(25, m).count(m.spent());
@@ -199,6 +200,7 @@ final class MessageCodec {
       case Listed m -> out.tag(CENSUS).tag(6).count(m.sites());
       case Sale m -> m.encode(begin(CENSUS, m).tag(10));
       case Attest m -> m.sale().encode(begin(CENSUS, m.sale()).tag(11));
+      case Gifted m -> begin(CENSUS, m).tag(8).count(m.count()).signed(m.change());
       case Copy m -> {
         m.sale().encode(begin(CENSUS, m.sale()).tag(9));
         out.count(m.unspread());
@@ -407,7 +409,7 @@ final class MessageCodec {
       case 17 -> new Ping();
       case 18 -> new Help(named(account), in.count());
       case 19 -> new Borrow(named(account), in.count(), in.count(), in.flag());
-      case 20 -> new Gift(named(account), in.count(), in.count(), in.flag());
+      case 20 -> new Gift(named(account), in.count(), in.count(), in.count());
       case 21 -> new Race(named(account));
       case 22 -> new Bound(in.count());
       case 23 -> new Charged(named(account), Key.decode(in), 1);
@@ -443,6 +445,7 @@ final class MessageCodec {
           new Settled(
               in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Listed(in.below(Topology.MAX_SITES + 1));
+      case 8 -> new Gifted(named(account), in.count(), in.signed());
       case 9 -> new Copy(Sale.decode(named(account), in), in.count());
       case 10 -> Sale.decode(named(account), in);
       case 11 -> new Attest(Sale.decode(named(account), in));

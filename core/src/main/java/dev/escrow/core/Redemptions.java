@@ -566,7 +566,7 @@ final class Redemptions {
     holdings.onGift(giver, gift);
     Borrowing borrowing = borrowings.get(gift.account());
     if (borrowing != null) {
-      borrowing.answered(gift.round(), giver, gift.withheld());
+      borrowing.answered(gift.round(), giver);
       changedBorrowings.add(gift.account());
     }
   }
@@ -607,8 +607,7 @@ final class Redemptions {
         borrowing.withdrawn.navigableKeySet(),
         ticket -> {
           Redeem request = requireNonNull(borrowing.withdrawn.get(ticket));
-          if (borrowing.wasWithheldFrom(ticket)
-              || isReadyForRetry(request, noMoreWillCome.test(ticket))) {
+          if (isReadyForRetry(request, noMoreWillCome.test(ticket))) {
             borrowing.withdrawn.remove(ticket);
           }
         });
@@ -623,8 +622,7 @@ final class Redemptions {
           } else if (noMoreWillCome.test(ticket)) {
             // The rights may be here, from a purchase that the steward has yet to hear of.
             long lacking = attempt.request.units() - holdings.held(account);
-            boolean unfounded = lacking <= 0 || borrowing.wasWithheldFrom(ticket);
-            refuse(attempt, unfounded ? No.UNDECIDED : No.CUT_OFF, lacking);
+            refuse(attempt, lacking <= 0 ? No.UNDECIDED : No.CUT_OFF, lacking);
           }
         });
     long wanted = 0;

@@ -27,8 +27,11 @@ final class Site {
   /** Whether a {@link Census} is under way. */
   boolean counting;
 
-  /** Whether that census now needs this site to report each charge at once, and give no gifts. */
+  /** Whether that census now needs this site to report each charge and gift at once. */
   boolean strict;
+
+  /** The round of that census, or of the last. */
+  long censusRound;
 
   /** Whether this site has seen any census to its end. */
   boolean counted;
@@ -56,6 +59,14 @@ final class Site {
 
   long nowSecond() {
     return nowMillis / 1000;
+  }
+
+  /**
+   * Numbers the count that is under way. It rises with each new round and each change of the
+   * roster, and no site is strict before every member has reached the same of both.
+   */
+  long strictCount() {
+    return censusRound + topology.size() + Integer.bitCount(topology.roster().fenced());
   }
 
   /** The sites that are up, this one included. */
