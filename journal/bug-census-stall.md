@@ -33,4 +33,10 @@ An heir that has no room for the recounted IDs holds the census up until older o
 **An independent attempt to break it** found two lasting stalls at level 4, which took no messages: a site never heard of a fence that was ordered elsewhere, and a steward never forgot its IDs.
 That level now takes 4 KiB of the urgent lane each second, while a census's marker waits there or while every site for which it keeps IDs is in reach. Opening the lane fully was tried first, but what had queued up then took the site below its reserve for good (`aFullStewardOutlastsALongCutAndThenForgetsItsIds`).
 `TightDisksTest` has both cases, which failed before. The steward's test had let a checkpoint lift its disks to level 2, and now holds them at each level.
-A census still waits a retention period for a member at level 4, so `aCensusEndsSoonThoughAMemberHasNoRoomForIt` is expected to fail. None of this was run on real processes.
+None of this was run on real processes.
+
+**A census at level 4.** It still waited a retention period for such a member, however little was asked of it. That member now takes 4 KiB of each lane a second during a census, up to 4 MiB of the bulk lane for each leader, since IDs stay on the disks.
+It recounts a kilobyte a second, in which forgotten IDs take almost no room. `aCensusEndsSoonThoughAMemberHasNoRoomForIt` fails without that.
+
+**What remains.** That is about 50 live IDs a second, so a large backlog, or the reports of a busy cluster, still hold the census up (`soDoesOneThatHasManyLiveIdsToRecount`, expected to fail).
+Recounting 16 KiB at a time, as at the other levels, was tried, and the first part took one of the test's disks below its reserve. A pace that follows the free bytes would do better on large disks, but followers report only their level.

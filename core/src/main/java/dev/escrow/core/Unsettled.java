@@ -23,6 +23,15 @@ public record Unsettled(int fencedSite, Frame frame) {
         new Frame(frame.from(), frame.lane(), frame.first(), records, frame.checksum()));
   }
 
+  /** The blank records with which these begin, and one more. There must be one. */
+  public Unsettled untilFirstIds() {
+    int blanks = (int) frame.records().stream().takeWhile(record -> record.length == 0).count();
+    List<byte[]> records = frame.records().subList(0, blanks + 1);
+    return new Unsettled(
+        fencedSite,
+        new Frame(frame.from(), frame.lane(), frame.first(), records, frame.checksum()));
+  }
+
   private static boolean names(byte[] record, Set<Key> ids) {
     boolean[] found = {false};
     MessageCodec.skim(

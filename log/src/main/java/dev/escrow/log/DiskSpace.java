@@ -20,7 +20,7 @@ public enum DiskSpace {
    * whose end may free space.
    */
   CRITICAL,
-  /** Less is free. The site's entries only advance its clock, or bring news that frees space. */
+  /** Less is free. The site's entries only advance its clock, or slowly bring what frees space. */
   EXHAUSTED;
 
   static final DiskSpace[] ALL = values();

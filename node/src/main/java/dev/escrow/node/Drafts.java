@@ -39,6 +39,15 @@ final class Drafts {
 
   private static final long TRICKLE_NANOS = 1_000_000_000;
 
+  /**
+   * What a census may recount between two trickles, once its blank records are left out. With what
+   * is found for the IDs and sent about them, it takes some four times as much of the disks.
+   */
+  private static final int RECOUNT_TRICKLE_BYTES = 1 << 10;
+
+  /** The IDs of the bulk lane stay on the disks, so a leader lets only about 4 MiB trickle in. */
+  private static final int MAX_BULK_TRICKLES = 1_000;
+
   /** The contents of the next entry, with what the store holds for their IDs. */
   record Draft(
       List<Attempt> attempts,
@@ -64,6 +73,8 @@ final class Drafts {
   private long lastLookupNanos;
   private @Nullable Draft ready;
   private long trickledNanos;
+  private int bulkTrickles;
+  private int recountableBytes;
   private Behind behind = Behind.NONE;
 
   /**
@@ -132,9 +143,10 @@ final class Drafts {
   void applied(Draft draft) {
     if (draft.unsettled != null) {
       recount.applied();
+      recountableBytes -= space == DiskSpace.EXHAUSTED ? draft.unsettled.frame().wireBytes() : 0;
     }
-    if (space != DiskSpace.EXHAUSTED) {
-      recount.lookAhead(disksAreFull());
+    if (space != DiskSpace.EXHAUSTED || recountableBytes > 0) {
+      recount.lookAhead(disksAreFull(), /* sparingly= */ space == DiskSpace.EXHAUSTED);
     }
   }
 
@@ -175,8 +187,8 @@ final class Drafts {
    *
    * <p>The last of the space is kept for what frees space. A census needs both lanes, and its end
    * drops a fenced site's outboxes. A steward needs the urgent lane in order to forget IDs. Even
-   * the last level must hear of a fence and of the others' dates, but only as fast as checkpoints
-   * surely trim the log.
+   * the last level must hear of a fence and of the others' dates, and serve a census, but only as
+   * fast as checkpoints surely trim the log.
    */
   void watchSpace(DiskSpace majoritySpace) {
     space = majoritySpace;
@@ -189,9 +201,13 @@ final class Drafts {
     inbox.setPaused(Lane.URGENT, !space.isBetterThan(DiskSpace.CRITICAL) && !freesSpace);
     if (space == DiskSpace.EXHAUSTED && loop.nanos() - trickledNanos >= TRICKLE_NANOS) {
       trickledNanos = loop.nanos();
-      if (ledger.keepsIdsForSitesInReach() || (!counting && inbox.holdsAMarker())) {
-        inbox.trickle();
+      if (counting || ledger.keepsIdsForSitesInReach() || inbox.holdsAMarker()) {
+        inbox.trickle(Lane.URGENT);
       }
+      if (counting && bulkTrickles < MAX_BULK_TRICKLES && inbox.trickle(Lane.BULK)) {
+        bulkTrickles++;
+      }
+      recountableBytes = Math.min(recountableBytes, 0) + RECOUNT_TRICKLE_BYTES;
     }
     if (!space.isBetterThan(DiskSpace.CRITICAL)) {
       for (ArrayDeque<Attempt> queue : List.of(fresh, overdue)) {

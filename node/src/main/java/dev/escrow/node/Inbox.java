@@ -34,8 +34,8 @@ final class Inbox {
   private final Set<Lane> paused = EnumSet.noneOf(Lane.class);
   private boolean hurried;
 
-  /** How much of the urgent lane may be taken although it is paused. */
-  private int trickleBytes;
+  /** How much of each lane may be taken although it is paused. */
+  private final int[] trickleBytes = new int[Lane.ALL.size()];
 
   /** So many of the urgent lane's first frames are known to hold no marker. */
   private int unmarkedFrames;
@@ -98,9 +98,10 @@ final class Inbox {
     }
   }
 
-  /** Lets about one piece of the urgent lane through its pause. */
-  void trickle() {
-    trickleBytes = PIECE_BYTES;
+  /** Lets about one piece of the lane through its pause, and tells whether any waits. */
+  boolean trickle(Lane lane) {
+    trickleBytes[lane.ordinal()] = PIECE_BYTES;
+    return takeable(lane) > 0;
   }
 
   /** Whether a census's marker waits in the urgent lane. Each frame is read only once for this. */
@@ -113,7 +114,7 @@ final class Inbox {
   }
 
   private int takeable(Lane lane) {
-    boolean trickles = lane == Lane.URGENT && trickleBytes > 0;
+    boolean trickles = trickleBytes[lane.ordinal()] > 0;
     return paused.contains(lane) && !trickles ? 0 : lanes.get(lane.ordinal()).size();
   }
 
@@ -173,9 +174,8 @@ final class Inbox {
     while (takeable(lane) > 0 && leftBytes > 0) {
       frames.add(lanes.get(lane.ordinal()).remove());
       leftBytes -= frames.getLast().bytes();
-      if (lane == Lane.URGENT) {
-        trickleBytes = Math.max(0, trickleBytes - frames.getLast().bytes());
-      }
+      int at = lane.ordinal();
+      trickleBytes[at] = Math.max(0, trickleBytes[at] - frames.getLast().bytes());
     }
     return frames;
   }

@@ -28,19 +28,31 @@ final class RecountLookups {
     this.onReady = onReady;
   }
 
-  void lookAhead(boolean disksFull) {
+  /**
+   * @param sparingly whether the part may name the IDs of one record at most
+   */
+  void lookAhead(boolean disksFull, boolean sparingly) {
     Unsettled next = underWay ? null : ledger.nextUnsettled(disksFull);
     if (next != null) {
       underWay = true;
-      IdPrefetch.lookUp(
-          store,
-          EntryIds.of(next),
-          found -> {
-            Findings charged = found.findings().get(IdKind.REDEMPTION.ordinal());
-            ready = new Part(next.about(charged.charges().keySet()), found);
-            onReady.run();
-          });
+      lookUp(next, sparingly);
     }
+  }
+
+  private void lookUp(Unsettled next, boolean sparingly) {
+    IdPrefetch.lookUp(
+        store,
+        EntryIds.of(next),
+        found -> {
+          Findings charged = found.findings().get(IdKind.REDEMPTION.ordinal());
+          Unsettled part = next.about(charged.charges().keySet());
+          if (sparingly && part.frame().bytes() > 0) {
+            lookUp(part.untilFirstIds(), false);
+          } else {
+            ready = new Part(part, found);
+            onReady.run();
+          }
+        });
   }
 
   boolean isReady() {
