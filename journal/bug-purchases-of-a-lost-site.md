@@ -46,4 +46,6 @@ A site also keeps the latest copies themselves, until the seller says that every
 **Cost.** About 55 bytes to every site for each purchase, of which a cut holds back own IDs singly and minted ones as one total for each account. Every site keeps a row and a name for every account, and the own IDs of all purchases. That was not measured at full scale.
 The losses that are listed for a lost book now include all that the lost sites spent, so `credit --all` leaves those accounts out. The formats of messages and checkpoints have changed.
 
+**What failed.** With a message for each sale, a flood of purchases took more work than `HostileTenantTest` allows. An entry's sales to one account now share one.
+
 **What remains.** A purchase is [lost with all the sites that it has reached](bug-what-only-a-lost-site-knew.md). A site that joins later is not sent the earlier copies, but it inherits only when no older site is left.

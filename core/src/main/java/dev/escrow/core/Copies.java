@@ -4,7 +4,11 @@ import dev.escrow.core.Message.Copy;
 import dev.escrow.core.Message.Sale;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Brings every sale to every site, so that a purchase is lost only with all the sites that its news
@@ -16,19 +20,25 @@ import java.util.Arrays;
  * have them. If the seller is fenced first, the census has the member pass those on.
  */
 final class Copies {
+  /** So that a copy is well below the size of a record. */
+  private static final int MAX_SALES = 16;
+
   private final Site site;
   private final Deferrals deferrals;
 
   /** By seller. */
   private final Shelf.Spool[] kept = new Shelf.Spool[Topology.MAX_SITES];
 
-  // This site's sales: all of them, those that every member has, and those of the present mark.
-  private long sales;
+  // This site's copies: all of them, those that every member has, and those of the present mark.
+  private long sent;
   private long spread;
   private long marked;
 
   /** How long each lane to each site was at the mark. */
   private final long[] markedEnds = new long[Streams.SPOOLS];
+
+  /** By account. It lasts only until the end of an entry. */
+  private Map<Key, List<Sale>> unsent = new LinkedHashMap<>();
 
   /** It takes a spool for each site, from that number on. */
   Copies(Site site, Deferrals deferrals, Shelf shelf, int firstSpool) {
@@ -37,15 +47,38 @@ final class Copies {
     Arrays.setAll(kept, seller -> shelf.spool(firstSpool + seller));
   }
 
-  /** The steward needs none, since it is the seller or is sent {@link Message.Bought}. */
   void onOwnSale(Sale sale) {
-    sales++;
-    int steward = site.topology.stewardOf(sale.account());
-    var copy = new Copy(sale, sales - spread);
+    List<Sale> ofAccount = unsent.computeIfAbsent(sale.account(), _ -> new ArrayList<>(1));
+    ofAccount.add(sale);
+    if (ofAccount.size() == MAX_SALES) {
+      send(ofAccount);
+      unsent.remove(sale.account());
+    }
+  }
+
+  /** Sends one copy for each account of the entry, instead of one for each sale. */
+  void flush() {
+    if (!unsent.isEmpty()) {
+      unsent.values().forEach(this::send);
+      unsent = new LinkedHashMap<>();
+    }
+  }
+
+  /** The steward needs none, since it is the seller or is sent {@link Message.Bought}. */
+  private void send(List<Sale> sales) {
+    Sale latest = sales.removeLast();
+    List<Copy.Credit> earlier = new ArrayList<>();
+    for (Sale sale : sales) {
+      if (!sale.minted()) {
+        earlier.add(new Copy.Credit(sale.id(), sale.units()));
+      }
+    }
+    var copy = new Copy(latest, earlier, ++sent - spread);
+    int steward = site.topology.stewardOf(latest.account());
     for (int rest = others() & ~(1 << steward); rest != 0; rest &= rest - 1) {
       int member = Integer.numberOfTrailingZeros(rest);
-      if (deferrals.applyTo(member)) {
-        deferrals.passOn(member, sale);
+      if (earlier.isEmpty() && deferrals.applyTo(member)) {
+        deferrals.passOn(member, latest);
       } else {
         site.streams.send(member, Lane.BULK, copy);
       }
@@ -62,8 +95,8 @@ final class Copies {
       spread = marked;
       Arrays.fill(markedEnds, 0);
     }
-    if (spread == marked && marked < sales && deferrals.isEmpty()) {
-      marked = sales;
+    if (spread == marked && marked < sent && deferrals.isEmpty()) {
+      marked = sent;
       Arrays.setAll(markedEnds, index -> outbox(index).end());
     }
   }
@@ -81,8 +114,8 @@ final class Copies {
     return site.streams.outbox(index / 2, Lane.ALL.get(index % 2));
   }
 
-  void keep(Sale sale) {
-    kept[sale.seller()].append(MessageCodec.recordOf(sale));
+  void keep(int seller, Message copy) {
+    kept[seller].append(MessageCodec.recordOf(copy));
   }
 
   void keepOnly(int seller, long latest) {
@@ -90,7 +123,7 @@ final class Copies {
     spool.trim(Math.max(spool.start(), spool.end() - latest));
   }
 
-  /** How many sales of fenced sites some member may lack. */
+  /** How many copies from fenced sites some member may lack. */
   long orphans() {
     long count = 0;
     for (int rest = site.topology.roster().fenced(); rest != 0; rest &= rest - 1) {
@@ -112,9 +145,9 @@ final class Copies {
     }
   }
 
-  private void sendToOthers(Message sale) {
+  private void sendToOthers(Message copy) {
     for (int rest = others(); rest != 0; rest &= rest - 1) {
-      site.streams.send(Integer.numberOfTrailingZeros(rest), Lane.BULK, sale);
+      site.streams.send(Integer.numberOfTrailingZeros(rest), Lane.BULK, copy);
     }
   }
 
@@ -127,14 +160,14 @@ final class Copies {
   }
 
   void save(Encoder out) {
-    out.count(sales).count(spread).count(marked);
+    out.count(sent).count(spread).count(marked);
     if (spread < marked) {
       Arrays.stream(markedEnds, 0, 2 * site.topology.size()).forEach(out::count);
     }
   }
 
   void load(Decoder in) {
-    sales = in.count();
+    sent = in.count();
     spread = in.count();
     marked = in.count();
     for (int index = 0; spread < marked && index < 2 * site.topology.size(); index++) {

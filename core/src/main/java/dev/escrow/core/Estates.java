@@ -2,6 +2,7 @@ package dev.escrow.core;
 
 import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Bequest.Totals;
+import dev.escrow.core.Message.Copy;
 import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Paid;
 import dev.escrow.core.Message.Recounted;
@@ -198,10 +199,25 @@ final class Estates {
 
   // As an heir, or as any site that may become one.
 
+  void onCopy(int from, Copy copy) {
+    int seller = copy.latest().seller();
+    if (from == seller) {
+      copies.keep(seller, copy);
+      copies.keepOnly(seller, copy.unspread());
+    }
+    copy.earlier()
+        .forEach(each -> purchaseIds.remember(RequestId.own(each.id()), each.units(), seller));
+    note(copy.latest());
+  }
+
   void onSale(int from, Sale sale) {
     if (from == sale.seller()) {
-      copies.keep(sale);
+      copies.keep(from, sale);
     }
+    note(sale);
+  }
+
+  private void note(Sale sale) {
     Row estate = table.findOrAdd(sale.account());
     if (site.topology.stewardOf(sale.account()) == site.self) {
       raise(attested.findOrAdd(sale.account()), sale.seller(), sale.sold());

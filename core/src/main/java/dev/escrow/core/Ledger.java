@@ -218,6 +218,7 @@ public final class Ledger {
     } while (receiveFromSelf() || redemptions.yieldAGrant(steward));
     redemptions.endEntry();
     estates.ownPayments.flush();
+    estates.copies.flush();
     site.streams.sealAll();
     estates.copies.endEntry();
     site.congestion.endEntry();
@@ -432,10 +433,7 @@ public final class Ledger {
       case Heard m -> purchases.onHeard(from, m.id());
       case Attest m -> estates.onAttest(m.sale());
       case Sale m -> estates.onSale(from, m);
-      case Copy m -> {
-        estates.onSale(from, m.sale());
-        estates.copies.keepOnly(from, m.unspread());
-      }
+      case Copy m -> estates.onCopy(from, m);
       case Poll m -> reads.onPoll(from, m, redemptions.onPoll(m));
       case Polled m -> reads.onPolled(from, m);
       case Ping _ -> deferrals.onPing(from);

@@ -243,11 +243,29 @@ sealed interface Message {
   }
 
   /**
-   * A sale from its seller itself: see {@link Copies}.
+   * Some sales to one account: see {@link Copies}.
    *
-   * @param unspread how many of the seller's latest sales, with this one, some member may lack
+   * @param latest the last of them, whose total includes the others
+   * @param earlier those of the others that have own IDs
+   * @param unspread how many of the seller's latest copies, with this one, some member may lack
    */
-  record Copy(Sale sale, long unspread) implements Leisurely {}
+  record Copy(Sale latest, List<Credit> earlier, long unspread) implements Leisurely {
+    record Credit(Key id, long units) {}
+
+    void encode(Encoder out) {
+      latest.encode(out);
+      out.all(earlier, credit -> credit.id.encode(out.count(credit.units))).count(unspread);
+    }
+
+    static Copy decode(Key account, Decoder in) {
+      return new Copy(Sale.decode(account, in), in.all(() -> decodeCredit(in)), in.count());
+    }
+
+    private static Credit decodeCredit(Decoder in) {
+      long units = Units.decodePositive(in);
+      return new Credit(Key.decode(in), units);
+    }
+  }
 
   /** Asks a witness to pass the sale on, and to reply with {@link Heard}. */
   record Attest(Sale sale) implements Message {}

@@ -201,10 +201,7 @@ final class MessageCodec {
       case Sale m -> m.encode(begin(CENSUS, m).tag(10));
       case Attest m -> m.sale().encode(begin(CENSUS, m.sale()).tag(11));
       case Gifted m -> begin(CENSUS, m).tag(8).count(m.count()).signed(m.change());
-      case Copy m -> {
-        m.sale().encode(begin(CENSUS, m.sale()).tag(9));
-        out.count(m.unspread());
-      }
+      case Copy m -> m.encode(begin(CENSUS, m.latest()).tag(9));
       case Paid m -> m.encode(out.tag(CENSUS).tag(12));
       case Inquiry m -> m.id().encode(begin(CENSUS, m).tag(13).signed(m.lapsedSecond()));
       case Found m -> m.encode(begin(CENSUS, m).tag(14));
@@ -446,7 +443,7 @@ final class MessageCodec {
               in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Listed(in.below(Topology.MAX_SITES + 1));
       case 8 -> new Gifted(named(account), in.count(), in.signed());
-      case 9 -> new Copy(Sale.decode(named(account), in), in.count());
+      case 9 -> Copy.decode(named(account), in);
       case 10 -> Sale.decode(named(account), in);
       case 11 -> new Attest(Sale.decode(named(account), in));
       case 12 -> Paid.decode(in);
