@@ -24,12 +24,14 @@ A site now remembers for 3 s whose asks it has withdrawn, and doubts only that a
 It also played stale attempts across fences and joins (`RosterInAnyOrderTest`), and found nothing. That game passes too if grants are held into a census, so it does not show that they must not be.
 
 **A bug of this fix.** If a stale far attempt won the last units, the loser could not be refused until the winner was confirmed, and those two round trips could exceed 500 ms (seed 93009084).
-A steward that holds such a grant itself now takes it back if the loser would be late, and the other request wins (`Redemptions.yieldAGrant`, `TimeBoundsTest.aRaceWithAStaleFarAttemptAtTheStewardIsDecidedInTime`).
+An ask now says how long its grant would be held (`Stale`). If a loser would be late, the steward has the grant given back (`Yield`, `Claims.askToYield`), and the other request wins.
+`TimeBoundsTest.aRaceWithAStaleFarAttemptAtTheStewardIsDecidedInTime` has the winner at the steward, and `.theLoserOfARaceWithAStaleFarAttemptIsRefusedInTime` at another site. Both failed before.
 
 **Reruns.** Seeds 1151, 1643, 93002617, 93005270, 93008461, 93009084 and 93011315 had failed on `late`, and now pass. Seed 1643 began to pass with other changes, and we did not trace it.
 
 ## What is left
-- If the stale winner's site is not the steward, the loser still waits for the confirmation, and can be late. Asking for that grant back would take a new message and a round trip of its own, and we have not built it.
-  The steward also keeps a grant on which it has already refused one of its own callers. `TimeBoundsTest.theLoserOfARaceWithAStaleFarAttemptIsRefusedInTime` shows the first case, and is expected to fail.
+- A stale winner at another site than the steward gives way only in a race of two. With more, the losers still wait for its confirmation, and can be late (`TimeBoundsTest.twoLosersOfARaceWithAStaleFarAttemptAreRefusedInTime`, which is expected to fail).
+  We tried asking in every race. The others then waited for the units to come back and for the new winner's confirmation: with its faults taken out, seed 591 had 228 late answers instead of 45, and seed 113 had 5 instead of none.
+  A site also keeps a grant on which one of its own callers has already been refused.
 - With `--machine one-core`, seeds 94000121, 94000953, 94001092 and 94001786 still fail on `late` (`LateSeedsTest`, which is expected to fail). All four pass with `--machine steady-one-core`, whose machines never stall.
   So the likely cause is a stall of up to 200 ms, which other sites take for the silence that begins a cut. We have not traced them further.

@@ -11,7 +11,7 @@ At `e7fc41b` it was 1,004 and about 210, so this is no better. Some flaws went, 
 
 | Cause | Seeds | Attempts | A limit? |
 |---|--:|--:|---|
-| `race_cut_short` | 856 | 29,514 | **[For far racers](racers.md).** A cut caught a verdict on its way. Up to a third of pairs are near enough to have been spared, and this cause does not tell them apart |
+| `race_cut_short` | 856 | 29,514 | **[For far racers](racers.md).** A cut caught a verdict on its way. Nearer pairs have since been spared |
 | `wider_cut` | 47 | 1,644 | **[Yes](lookalikes.md), as the check reads the contract.** A one-way cut that closes looks like its heal and a step in delay |
 | `delay_step` | 19 | 1,929 | **[Yes](lookalikes.md).** Every route to some site grew longer, and for 200 ms that looks like a cut |
 | `slow_disks` | 19 | 180 | **[The disks'](slow-disks.md).** One sync at a slow site and the trip there do not fit |

@@ -3,44 +3,54 @@
 **The problem.** The steward grants the last units to one racer and refuses the other. If a cut then stops the grant, the winner withdraws,
 and the loser was told `insufficient` with the balance untouched. [The independent check](independent-check.md) saw such a race that nobody won.
 
-**No design has it all.** On `wan-12.json` the winner's rights reach it up to 381 ms after it asked, and word of that needs up to 169 ms more to
-reach the loser. So the loser must be answered before it can know whether the winner got them. If a cut falls just then, either the loser's
-answer is wrong, or the winner must be charged anyway, which it cannot be told until the heal. We choose the second: it costs time, and no answer.
+**The rule.** The loser is refused only once the winner has confirmed its grant. Where that would make the loser late, the winner promises beforehand not to withdraw.
+Its ask is then *bound* (`Asks`, `LooseGrants`). A cut can leave a bound ask undecided, so as few as possible are bound:
 
-No route is short enough. Even if every holder sent its units straight to the winner, and the winner told the loser itself, racers at gru and sin
-would need 338 + 169 ms of travel. **The contract names two physical limits, and this is a third.** The checks count these attempts as `late`, with the cause `race_cut_short`.
+- **A call for help binds** if the two sites' round trips to the steward add up to over 410 ms. Then not even the steward's own word could be answered in time.
+- **The steward binds** (`Race`) if it must gather for a request, and that travel and the winner's round trip add up to over 380 ms. It knows where the rights are, so it counts only the sites that may hold some.
+- **Nobody else is bound,** nor anybody in a partition, where no request is told `insufficient`. An asker sends its own rights with its ask, unless a recall would leave time for any winner's confirmation.
 
-| Option | Wrong | Late | Undecided through a cut |
+Spin finds the wrong refusal if the steward waits for neither (`-DNO_BINDING`), and so does the simulator (`hasty-loser`).
+
+| Option | Wrong | Late with no fault | Undecided through a cut |
 |---|---|---|---|
 | Refuse at once (the design's) | Any race, as a cut begins | No | None |
-| Wait for the winner's confirmation if there is time (`3270255`) | Far racers, as a cut begins | No | None |
-| Always wait for it (argued) | No | Far racers, with no fault: up to 656 ms of travel | None |
-| Never withdraw an ask (argued) | No | No | Every ask in flight |
-| The winner vouches straight to the loser (argued) | No | No | Fewest, but 22 more messages for each loser on a hot account |
-| **A site binds its asks when it hears of a race** | No | No | The racers': 135 attempts in `racers`, of 216,000 requests |
+| Wait for the winner's confirmation only if there is time (`3270255`) | Far racers, as a cut begins | No | None |
+| Always wait for it (argued) | No | Far racers: up to 656 ms of travel | None |
+| Bind whenever two sites wait on one account (`9478c5a`) | If the steward is lost | No | 1,373 attempts, in 14 of seeds 1 to 150 |
+| The winner confirms straight to the loser (argued) | No | No | Fewest, but 22 more messages for each loser on a hot account |
+| **Bind only where the confirmation would be late, and copy the grant** | No | No | 667 attempts, in 6 of those seeds |
 
-**How it works** (`Asks`, `LooseGrants`). Whatever gathers rights for one site also tells the others of the race: a call for help does for far
-sites, and the steward's `Race` for the rest. Each replies that its asks on that account are *bound*, and will not be given up unpaid. That word travels
-with the rights, so it costs no hop. The steward refuses nobody on the strength of a grant that is neither bound nor confirmed.
-A site cannot tell whether the balance is nearly gone, so any two sites that wait on one account at once count as racers, except in a partition, where nobody is told `insufficient`.
-Spin finds the wrong refusal without the rule (`-DNO_BINDING`), and so does the simulator (`hasty-loser`), whose check no longer excuses it.
+## When the steward is lost
+A promise is of no use if the grant never arrives. An independent check [saw that](bug-what-only-a-lost-site-knew.md): a cut caught the grant, the steward was fenced, and nobody won.
+No heir can honour the promise, since for all that it knows the steward spent those units itself.
 
-**An empty account** hammered from many sites would have thousands of asks bound at every cut. So we tried not to bind the hopeless ones.
-But a small top-up then makes winners of them, and a far loser waits for a far winner's confirmation. These are seeds 1 to 1,000 with their faults taken out:
+So a refusal that rests on bound grants follows a copy of each (`GrantCopy`), which the loser's site passes on. The winner takes the copy if its steward is cut off or fenced.
+After a fence a bound ask waits for every member's marker of the census, behind which no copy can come. The heir books such a charge as plain spending, so it can make no rights.
 
-| A call for help binds | Seeds with a late answer |
-|---|---|
-| No ask for as much as was last refused | 3 of 13 tried |
-| The same, but only after a second of nothing but refusals | 24, by up to 106 ms |
-| **Those too, where the two round trips to the steward add up to over 410 ms** | 2 of those 24 |
+A loser at the steward's own site has nobody to carry a copy, so it always waits for the confirmation. To keep that rare, the steward serves its own site first once all that remains is in the pool.
 
-What was left came of one ID being sent to two sites at once, where each attempt inherited the other's wait. The steward now refuses each attempt
+**Tests.** `RacesTest` has the copy before and after the news of the fence, and a game that loses the steward at any step. `SurvivorsKnowledgeTest.oneOfTwoRacersWinsThoughTheirStewardIsLostWithItsGrantOnTheWay`,
+`TimeBoundsTest.aRequestThatBeatNobodyGetsAVerdictDuringACut` and `.aRacerForTheLastUnitsGetsAVerdictDuringACut` failed before.
+
+**Cost.** Losers who used to rely on a promise wait a round trip longer, within their 500 ms. Callers at the steward win ties. More sites send an offer with each ask, so an oversized request in a cut's first moment strands their rights too.
+Of seeds 1 to 700 with their faults taken out, the same two have late answers as before. The rules' version is raised.
+
+**A bug that the games then found.** An ask that had waited for a whole retention period at its steward's own site could be told yes, as a replay, for more units than its ID had been charged. It is now told `id_reused` (`AnyViewsTest`, seed 7904).
+
+## What is left
+**For the farthest pairs no design has it all.** A request may need rights from a third site, and word that the winner has them must then reach the loser. Even if every holder sent its units straight to the winner, and the winner told the loser itself,
+racers at gru and sin could need 338 + 169 ms of travel. So the loser must be refused before it can know that the winner was paid. A winner that is cut off just then cannot say yes, for want of rights, nor no, which could make that refusal wrong.
+It cannot tell whether it has beaten anybody either, since the rest of the balance may have been spent elsewhere. The contract names this limit, and the checks count these attempts as `late`, with the cause `race_cut_short`.
+
+**That argument does not cover every pair that we bind.** Our confirmation goes by way of the steward, and we leave over 90 ms for commits and packets. Two sites that are near each other and far from their steward could be spared by a direct confirmation, which we have not built.
+`TimeBoundsTest.aRequestThatIsTooFarFromItsRivalGetsAVerdictDuringACut` shows such a pair, and is expected to fail.
+
+If the *winner's* site is lost with a grant on its way, its request counts as charged there, and the units are written off. The survivors cannot tell it from [one that was](bug-what-only-a-lost-site-knew.md).
+
+## Losers who were late
+One ID that was sent to two sites at once made each attempt inherit the other's wait. The steward now refuses each attempt
 as soon as it is sure to lose, and gathers for one with other units while it waits its turn.
-
-Binding only the pairs whose confirmation could be late would spare a quarter to a third of them on `wan-12.json` (computed, not built).
-
-**What we got wrong.** For a time our check excused these attempts, and reported 27,842 of them in `faults`. A trace at a hundredth of that scale showed that none of its 667
-was a racer: they were calls to sites without a majority, which the new excuse had claimed first. The excuse is gone.
 
 **Which sites are stewards.** Any that could gather a balance in 400 ms used to qualify, and in a small cluster that let in sites such as gru. A loser far from such a steward, waiting for a
 winner's word, was up to 65 ms late with no fault at all. Now no steward is over a quarter remoter than the best. Of seeds 1,001 to 5,000 without their faults, four were late in that way before and one is now, by 15 ms.

@@ -5,7 +5,8 @@
  * Each holder takes one request, for either of two IDs and any units. Placement lends and recalls
  * whatever it likes. With CUT, a holder may lose the steward at any moment: it withdraws what it
  * asked, borrows from the other holder, and tries again by itself. One that has bound its ask
- * waits instead. It binds when a call for help or a recall tells it of a race.
+ * waits instead. It may bind when a call for help or a recall tells it of a race, or may not: in the
+ * code that depends on the distances. No site is lost here, so a grant needs no copy (see RacesTest).
  *
  * Checked: nothing is overspent; and when all is quiet every request has an answer, no refusal was
  * wrong, each ID has cost its largest yes once, and the steward's books are right. A search for
@@ -83,7 +84,7 @@ inline bind(h) {
 #ifdef CUT
   if
   :: fate[h] == Asked && fate[1 - h] == Asked && !bound[h] -> bound[h] = true; up[h]!Bound, 0, 0
-  :: else
+  :: skip
   fi
 #else
   skip

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Help;
+import dev.escrow.core.Message.Stale;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.Request.Redeem;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -19,15 +21,12 @@ import java.util.Set;
  * What this site has asked stewards to pay for, until it hears their verdicts.
  *
  * <p>If a steward is cut off, the site withdraws its asks and decides them itself. But the loser of
- * a race may be refused only if the winner is sure to be charged, and the winner's confirmation can
- * come too late for it. So a site that learns of a race <em>binds</em> its asks for that account:
- * it promises never to give them up unpaid. A cut can then leave those few undecided until it
- * heals.
+ * a race may be refused only if the winner is sure to be charged. Mostly the steward waits for the
+ * winner's confirmation. Only where that could come too late does a site <em>bind</em> its asks for
+ * the account: it promises never to give them up unpaid. A cut can then leave those few undecided
+ * until it heals, unless a copy of the grant comes by way of the loser.
  */
 final class Asks {
-  /** An account that has had only refusals for this long is taken to be empty. */
-  private static final long HOPE_MILLIS = 1_000;
-
   /** Far longer than a grant takes to cross its withdrawal, over any link that works. */
   private static final long CROSSING_MILLIS = 3_000;
 
@@ -35,17 +34,13 @@ final class Asks {
 
   /** One account's open asks. */
   private static final class Open {
-    // Those that are not bound yet.
-    final Set<Long> hopeful = new LinkedHashSet<>();
-    final Set<Long> hopeless = new LinkedHashSet<>();
+    /** Those that are neither bound nor stale. */
+    final Set<Long> unbound = new LinkedHashSet<>();
 
     long count;
 
-    /** The least that has been refused since the last grant. */
-    long refusedUnits = Long.MAX_VALUE;
-
-    /** When that grant came, or else the first of these asks. */
-    long hopefulMillis;
+    /** Those up to this one were open when the site last had to bind them. */
+    long racedTicket;
 
     /** Those up to this one were open when a grant for the account was declined. */
     long doubtedTicket;
@@ -55,6 +50,12 @@ final class Asks {
   private final Holdings holdings;
   private final Map<Key, Open> byAccount = new LinkedHashMap<>();
   private final Set<Long> bound = new LinkedHashSet<>();
+
+  /** The bound asks for whose grants a copy has come. */
+  private final Set<Long> copied = new LinkedHashSet<>();
+
+  /** The bound asks that have outlived their stewards, with those. A copy may be on its way. */
+  private final Map<Long, Integer> orphans = new LinkedHashMap<>();
 
   /** When other sites last raced for each account, oldest first. */
   private final SequencedMap<Key, Long> raced = new LinkedHashMap<>();
@@ -77,73 +78,90 @@ final class Asks {
   void ask(long ticket, Redeem request, boolean stale) {
     Key account = request.account();
     Open open = byAccount.computeIfAbsent(account, _ -> new Open());
-    if (open.count++ == 0) {
-      open.hopefulMillis = site.nowMillis;
-    }
-    boolean hopeful =
-        request.units() < open.refusedUnits || site.nowMillis - open.hopefulMillis < HOPE_MILLIS;
+    open.count++;
     if (!stale) {
-      (hopeful ? open.hopeful : open.hopeless).add(ticket);
+      open.unbound.add(ticket);
     }
     newestTicket = ticket;
     holdings.report(account);
     RequestId id = request.id();
     tellSteward(account, new Ask(account, ticket, id.key(), id.minted(), request.units()));
+    if (stale && request.forwarded()) {
+      // Its age is about the round trip to its caller, which is what its renewal takes.
+      tellSteward(account, new Stale(ticket, request.ageMillis()));
+    }
     helpWanted.merge(account, request.units(), Units::addWants);
   }
 
   /** The ask is stale no longer. It may have missed the news of a race. */
   void renew(long ticket, Key account) {
-    requireNonNull(byAccount.get(account)).hopeful.add(ticket);
-    if (raced.containsKey(account)) {
-      bindOpenAsks(account, /* evenHopeless= */ false);
+    Open open = requireNonNull(byAccount.get(account));
+    if (ticket <= open.racedTicket && mayBind(account)) {
+      bind(account, ticket);
+    } else {
+      open.unbound.add(ticket);
+    }
+  }
+
+  /** The steward is gathering the account's units, and could not wait for a confirmation. */
+  void onRace(Key account) {
+    noteWanted(account);
+    Open open = byAccount.get(account);
+    if (open != null && mayBind(account)) {
+      open.racedTicket = newestTicket;
+      open.unbound.forEach(ticket -> bind(account, ticket));
+      open.unbound.clear();
     }
   }
 
   /** The steward is gathering the account's units for another site. */
-  void onRace(Key account) {
-    race(account, true);
-  }
-
-  /** The steward is gathering them in order to refuse a request, which no ask here can beat. */
-  void onDrain(Key account) {
+  void noteWanted(Key account) {
     raced.putLast(account, site.nowMillis);
   }
 
-  /**
-   * Another site has asked too. An empty account may have thousands of hopeless asks, which binding
-   * would strand in a cut. So they are bound only if a confirmation could not reach a loser in
-   * time.
-   */
   void onHelp(int asker, Key account) {
-    if (asker != site.self) {
-      int steward = site.topology.stewardOf(account);
-      race(account, site.topology.tooFarToConfirm(asker, steward, site.self));
+    if (asker == site.self) {
+      return;
+    }
+    if (site.topology.bindsOnHelp(asker, site.topology.stewardOf(account), site.self)) {
+      onRace(account);
+    } else {
+      noteWanted(account);
     }
   }
 
-  private void race(Key account, boolean evenHopeless) {
-    raced.putLast(account, site.nowMillis);
-    bindOpenAsks(account, evenHopeless);
+  /** In a partition no balance is called too small, so there is no loser to vouch for. */
+  private boolean mayBind(Key account) {
+    return !site.partitioned() && site.stewardReach(account) == Reach.UP;
   }
 
-  private void bindOpenAsks(Key account, boolean evenHopeless) {
-    Open open = byAccount.get(account);
-    // In a partition no balance is called too small, so there is no loser to vouch for.
-    if (open != null && !site.partitioned() && site.stewardReach(account) == Reach.UP) {
-      bind(account, open.hopeful);
-      if (evenHopeless) {
-        bind(account, open.hopeless);
-      }
+  private void bind(Key account, long ticket) {
+    bound.add(ticket);
+    tellSteward(account, new Bound(ticket));
+    site.streams.rush(site.topology.stewardOf(account), 0);
+  }
+
+  void onCopy(long ticket) {
+    if (bound.contains(ticket)) {
+      copied.add(ticket);
     }
   }
 
-  private void bind(Key account, Set<Long> tickets) {
-    for (long ticket : tickets) {
-      bound.add(ticket);
-      tellSteward(account, new Bound(ticket));
-    }
-    tickets.clear();
+  List<Long> copied() {
+    return List.copyOf(copied);
+  }
+
+  void orphan(long ticket, int steward) {
+    orphans.putIfAbsent(ticket, steward);
+  }
+
+  List<Long> orphans() {
+    return List.copyOf(orphans.keySet());
+  }
+
+  /** The fenced site that was asked, or {@link Topology#NOBODY}. */
+  int lostSteward(long ticket) {
+    return orphans.getOrDefault(ticket, Topology.NOBODY);
   }
 
   /** Whether the account's steward is likely to have a request waiting for units. */
@@ -156,15 +174,9 @@ final class Asks {
   }
 
   void granted(long ticket, Redeem request) {
-    Open open = close(ticket, request);
-    open.refusedUnits = Long.MAX_VALUE;
-    open.hopefulMillis = site.nowMillis;
-  }
-
-  void refused(long ticket, Redeem request, Answer.No reason) {
-    Open open = close(ticket, request);
-    if (reason == Answer.No.INSUFFICIENT) {
-      open.refusedUnits = Math.min(open.refusedUnits, request.units());
+    close(ticket, request);
+    if (raced.containsKey(request.account())) {
+      site.streams.rush(site.topology.stewardOf(request.account()), 0); // A loser may be waiting.
     }
   }
 
@@ -194,15 +206,16 @@ final class Asks {
     return ticket <= Math.max(doubtedTicket, requireNonNull(byAccount.get(account)).doubtedTicket);
   }
 
-  private Open close(long ticket, Redeem request) {
+  void close(long ticket, Redeem request) {
     Open open = requireNonNull(byAccount.get(request.account()));
-    open.hopeful.remove(ticket);
-    open.hopeless.remove(ticket);
-    bound.remove(ticket);
+    open.unbound.remove(ticket);
+    if (bound.remove(ticket)) {
+      copied.remove(ticket);
+      orphans.remove(ticket);
+    }
     if (--open.count == 0) {
       byAccount.remove(request.account());
     }
-    return open;
   }
 
   private void tellSteward(Key account, Message message) {
@@ -235,7 +248,7 @@ final class Asks {
     boolean uncounted = site.counting && site.topology.isInherited(account);
     for (int holder = 0; holder < site.topology.size(); holder++) {
       if (site.view.up(holder)
-          && (uncounted || site.topology.tooFarToRecall(site.self, steward, holder))) {
+          && (uncounted || site.topology.callsOn(site.self, steward, holder))) {
         site.send(holder, new Help(account, units));
         site.rushIfFar(holder, site.topology.helpMillis(site.self, steward, holder));
       }
@@ -243,7 +256,8 @@ final class Asks {
   }
 
   void save(Encoder out) {
-    out.count(newestTicket).count(doubtedTicket).all(bound, out::count);
+    out.count(newestTicket).count(doubtedTicket).all(bound, out::count).all(copied, out::count);
+    out.all(orphans.entrySet(), entry -> out.count(entry.getKey()).count(entry.getValue()));
     out.all(
         raced.entrySet(),
         entry -> {
@@ -255,9 +269,8 @@ final class Asks {
         entry -> {
           Open open = entry.getValue();
           entry.getKey().encode(out);
-          out.count(open.count).count(open.refusedUnits).count(open.hopefulMillis);
-          out.count(open.doubtedTicket);
-          out.all(open.hopeful, out::count).all(open.hopeless, out::count);
+          out.count(open.count).count(open.racedTicket).count(open.doubtedTicket);
+          out.all(open.unbound, out::count);
         });
     out.all(
         withdrawn.entrySet(),
@@ -271,17 +284,17 @@ final class Asks {
     newestTicket = in.count();
     doubtedTicket = in.count();
     bound.addAll(in.all(in::count));
+    copied.addAll(in.all(in::count));
+    in.repeat(() -> orphans.put(in.count(), in.below(Topology.MAX_SITES)));
     in.repeat(() -> raced.put(Key.decode(in), in.count()));
     in.repeat(
         () -> {
           Open open = new Open();
           byAccount.put(Key.decode(in), open);
           open.count = in.count();
-          open.refusedUnits = in.count();
-          open.hopefulMillis = in.count();
+          open.racedTicket = in.count();
           open.doubtedTicket = in.count();
-          open.hopeful.addAll(in.all(in::count));
-          open.hopeless.addAll(in.all(in::count));
+          open.unbound.addAll(in.all(in::count));
         });
     in.repeat(() -> withdrawn.put(in.count(), new Withdrawal(Key.decode(in), in.count())));
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request that a steward has been asked to pay for. It waits, and is then refused or granted. A
@@ -45,8 +46,17 @@ final class Claim {
   /** Whether the sites that could beat it have been told of the race. */
   boolean announced;
 
-  /** Whether some asker has promised not to withdraw. */
-  boolean bound;
+  /** An asker that has promised not to withdraw. */
+  @Nullable Asker promiser;
+
+  /** The sites that have been sent a copy of that asker's grant. */
+  int copiedTo;
+
+  /** When its confirmation can be expected at the earliest, if it is stale, and otherwise 0. */
+  long confirmsMillis;
+
+  /** Whether its asker has been asked to give the grant back. */
+  boolean yielded;
 
   /** How much of its grant payments have made good. The grant may outlive their records. */
   long paid;
@@ -125,7 +135,13 @@ final class Claim {
         .count(round)
         .word(doubtSettled)
         .flag(announced)
-        .flag(bound);
+        .count(copiedTo)
+        .count(confirmsMillis)
+        .flag(yielded)
+        .flag(promiser != null);
+    if (promiser != null) {
+      out.count(promiser.site).count(promiser.ticket);
+    }
     out.all(askers, asker -> out.count(asker.site).count(asker.ticket));
     out.all(
         rivals.entrySet(),
@@ -140,8 +156,11 @@ final class Claim {
     claim.round = in.count();
     claim.doubtSettled = in.word();
     claim.announced = in.flag();
-    claim.bound = in.flag();
+    claim.copiedTo = (int) in.count();
+    claim.confirmsMillis = in.count();
+    claim.yielded = in.flag();
     Supplier<Asker> asker = () -> new Asker(in.below(Topology.MAX_SITES), in.count());
+    claim.promiser = in.flag() ? asker.get() : null;
     in.all(asker).forEach(claim::addAsker);
     in.repeat(() -> claim.rivals.put(asker.get(), in.count()));
     return claim;

@@ -10,12 +10,14 @@ import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Grant;
+import dev.escrow.core.Message.GrantCopy;
 import dev.escrow.core.Message.Payment;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Voided;
+import dev.escrow.core.Message.Yield;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.Arrays;
@@ -32,8 +34,10 @@ import org.jspecify.annotations.Nullable;
  * in that cost, so whatever a site paid beyond it returns to the pool, exactly once.
  *
  * <p>A grant counts as spent from the moment it is made, though a cut can still make its asker
- * withdraw. So nobody is refused on the strength of it until it is bound or confirmed: see {@link
- * Asks}.
+ * withdraw. So nobody is refused on the strength of it until it is confirmed, or else bound (see
+ * {@link Asks}). In the second case the refusal takes a copy of the grant along, which the loser's
+ * site passes on, so the winner gets it even if this steward is lost. A refusal at this site could
+ * take it nowhere, so that always waits for the confirmation.
  */
 final class Claims {
   /** The room for waiting claims, which bounds the work of reviewing every line at a tick. */
@@ -44,6 +48,9 @@ final class Claims {
    * number. Only a caller that misuses an ID has any, and further ones are told to retry.
    */
   private static final int MAX_RIVALS = 8;
+
+  /** The promised 500 ms, less the commits on a refusal's way. */
+  private static final long LOSERS_PATIENCE_MILLIS = 460;
 
   final Map<Key, Line> lines = new LinkedHashMap<>();
 
@@ -77,7 +84,8 @@ final class Claims {
 
   /** Whether an asker who lacks this many units would have them if loose grants were undone. */
   boolean couldStillWin(Claim claim, int askerSite, long lacking) {
-    return lacking <= 0 || lacking <= loose.couldGoTo(askerSite, claim.account);
+    return lacking <= 0
+        || lacking <= loose.couldGoTo(askerSite, claim.account, askerSite == site.self);
   }
 
   /** What the account's open grants add to the cost of the payments made so far. */
@@ -134,7 +142,7 @@ final class Claims {
       claim.rivals.put(asker, ask.units());
       byAsker.put(asker, claim);
       int first = claim.askers.getFirst().site();
-      if (claim.waiting() && first != from) {
+      if (claim.waiting() && first != from && from != site.self) {
         site.send(first, new Race(claim.account));
       }
       settleRivals(claim);
@@ -232,7 +240,7 @@ final class Claims {
     long lacking = claim.lacking(ceiling);
     if (lacking > 0 && isBeatenAtSomeSite(claim, lacking)) {
       claim.removeAskers(asker -> refuseIfBeaten(claim, asker, lacking));
-      claim.bound = false; // The promise may have been theirs.
+      claim.promiser = null; // The promise may have been theirs.
       if (claim.askers.isEmpty()) {
         close(claim);
       }
@@ -253,9 +261,54 @@ final class Claims {
     if (couldStillWin(claim, asker.site(), lacking)) {
       return false;
     }
+    if (lacking <= loose.couldGoTo(asker.site(), claim.account, /* evenBound= */ true)) {
+      loose.takeUncopied(asker.site(), claim.account).forEach(won -> sendCopy(won, asker.site()));
+    }
     byAsker.remove(asker);
     tell(claim, asker, new Refuse(asker.ticket(), No.INSUFFICIENT));
     return true;
+  }
+
+  private void sendCopy(Claim won, int loser) {
+    Asker winner = requireNonNull(won.promiser);
+    won.copiedTo |= 1 << loser;
+    if (winner.site() != loser) {
+      site.send(loser, new GrantCopy(winner.site(), winner.ticket()));
+    }
+  }
+
+  /**
+   * Asks a stale winner to give way, if the claim that it has beaten would be refused too late.
+   * Another site is asked only in a race of two, since any other loser would then have to wait for
+   * the units to come back and for their new winner's confirmation too.
+   */
+  void askToYield(Claim beaten, Line line, long lacking) {
+    boolean ofTwo = line.claims().size() == 1 && loose.count(beaten.account) == 1;
+    for (Claim won : loose.stale(beaten.account)) {
+      Asker winner = won.askers.getFirst();
+      long yieldsMillis = site.nowMillis + site.topology.rttMillis(site.self, winner.site());
+      if (lacking <= won.units
+          && won.askers.size() == 1
+          && (winner.site() == site.self || ofTwo)
+          && won.confirmsMillis - beaten.dueMillis > LOSERS_PATIENCE_MILLIS
+          && won.confirmsMillis > yieldsMillis) {
+        refile(won, () -> won.yielded = true);
+        tell(beaten, winner, new Yield(winner.ticket()));
+        return;
+      }
+    }
+  }
+
+  void noteStale(Claim claim, Asker asker, long waitMillis) {
+    if (claim.askers.equals(List.of(asker))) {
+      refile(claim, () -> claim.confirmsMillis = site.nowMillis + waitMillis);
+    }
+  }
+
+  private void refile(Claim claim, Runnable change) {
+    loose.remove(claim);
+    change.run();
+    loose.add(claim);
   }
 
   private void tell(Claim claim, Asker asker, Message verdict) {
@@ -265,9 +318,8 @@ final class Claims {
 
   /** A rival's promise is of no use, as it may yet be withdrawn for being a rival. */
   void bind(Claim claim, Asker asker) {
-    if (!claim.rivals.containsKey(asker)) {
-      loose.remove(claim);
-      claim.bound = true;
+    if (!claim.rivals.containsKey(asker) && claim.promiser == null) {
+      refile(claim, () -> claim.promiser = asker);
       settleRivals(claim);
     }
   }
@@ -277,13 +329,17 @@ final class Claims {
     if (claim.rivals.isEmpty()) {
       return;
     }
-    boolean sure = claim.granted && claim.bound;
-    if (sure || (claim.askerSites & ~site.view.cut()) == 0) {
-      for (Asker rival : claim.rivals.keySet()) {
+    boolean hidden = (claim.askerSites & ~site.view.cut()) == 0;
+    for (Asker rival : List.copyOf(claim.rivals.keySet())) {
+      boolean sure = claim.granted && claim.promiser != null && rival.site() != site.self;
+      if (sure) {
+        sendCopy(claim, rival.site());
+      }
+      if (sure || hidden) {
         byAsker.remove(rival);
+        claim.rivals.remove(rival);
         site.send(rival.site(), new Refuse(rival.ticket(), sure ? No.ID_REUSED : No.CUT_OFF));
       }
-      claim.rivals.clear();
     }
   }
 
@@ -302,9 +358,7 @@ final class Claims {
   void withdraw(Book book, Claim claim, Asker asker) {
     byAsker.remove(asker);
     claim.rivals.remove(asker);
-    loose.remove(claim);
-    claim.removeAskers(asker::equals);
-    loose.add(claim);
+    refile(claim, () -> claim.removeAskers(asker::equals));
     if (claim.askers.isEmpty()) {
       if (claim.granted) {
         book.charge(-claim.beyondPayments(), 0);

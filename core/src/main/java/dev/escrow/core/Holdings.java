@@ -368,6 +368,23 @@ final class Holdings {
     }
   }
 
+  /**
+   * The same for a grant whose steward has been fenced since. The heir books it as plain spending,
+   * since other sites may have shared the grant, and a duplicate must then not be returned. The
+   * census compares its ID with the others' as if it had been paid before the fence.
+   */
+  void takeFromLostSteward(Request.Redeem request, int lost) {
+    Key account = request.account();
+    Row row = open(account);
+    addSpent(row, request);
+    row.add(SPENT_UNNAMED, request.units());
+    row.add(REQUESTS, 1);
+    handIn(account);
+    if (!request.id().minted()) {
+      site.streams.leaveUnsettled(lost, new Taken(account, request.id().key(), request.units()));
+    }
+  }
+
   private void tell(Key account, Message... news) {
     int steward = site.topology.stewardOf(account);
     if (site.strict || steward == site.self) {

@@ -19,6 +19,7 @@ import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Gifted;
 import dev.escrow.core.Message.Grant;
+import dev.escrow.core.Message.GrantCopy;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Holding;
@@ -48,6 +49,7 @@ import dev.escrow.core.Message.Room;
 import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Sold;
+import dev.escrow.core.Message.Stale;
 import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
@@ -55,6 +57,7 @@ import dev.escrow.core.Message.ToppedUp;
 import dev.escrow.core.Message.Trace;
 import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Message.Withdraw;
+import dev.escrow.core.Message.Yield;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.Arrays;
@@ -193,6 +196,9 @@ public final class Ledger {
     estates.ownPayments.beginEntry();
     deferrals.release(holdings::reportDeferred);
     census.advance(entry.unsettled());
+    if (site.strict) {
+      redemptions.giveUpOnCopies();
+    }
     holdings.sweep();
     steward.beginEntry();
     asks.beginEntry();
@@ -215,7 +221,7 @@ public final class Ledger {
       }
       steward.flush();
       inquiries.flush();
-    } while (receiveFromSelf() || redemptions.yieldAGrant(steward));
+    } while (receiveFromSelf());
     redemptions.endEntry();
     estates.ownPayments.flush();
     estates.copies.flush();
@@ -407,6 +413,7 @@ public final class Ledger {
       case Ask m -> steward.onAsk(from, m);
       case Confirm m -> steward.onConfirm(from, m);
       case Bound m -> steward.onBound(from, m);
+      case Stale m -> steward.onStale(from, m);
       case Withdraw m -> steward.onWithdraw(from, m);
       case Return m -> steward.onReturn(from, m);
       case Offer m -> steward.onOffer(from, m);
@@ -429,6 +436,8 @@ public final class Ledger {
       case Borrow m -> holdings.onBorrow(from, m, purchases.unheardUnits(m.account()));
       case Gift m -> redemptions.onGift(from, m);
       case Grant m -> redemptions.onGrant(from, m);
+      case GrantCopy m -> redemptions.onGrantCopy(m);
+      case Yield m -> redemptions.onYield(m.ticket());
       case Refuse m -> redemptions.onRefuse(m);
       case Heard m -> purchases.onHeard(from, m.id());
       case Attest m -> estates.onAttest(m.sale());
@@ -476,7 +485,7 @@ public final class Ledger {
   }
 
   private void drain(Key account) {
-    asks.onDrain(account);
+    asks.noteWanted(account);
     holdings.offerBought(account, purchases.unheardUnits(account));
   }
 

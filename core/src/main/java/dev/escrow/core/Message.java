@@ -50,6 +50,9 @@ sealed interface Message {
   /** The holder will say yes if the attempt is granted, however long that takes to arrive. */
   record Bound(long ticket) implements Message {}
 
+  /** The attempt is stale, and its grant will be held for about so long after its ask. */
+  record Stale(long ticket, long waitMillis) implements Message {}
+
   /** The holder will never say yes to this attempt. */
   record Withdraw(long ticket) implements Message {}
 
@@ -277,11 +280,12 @@ sealed interface Message {
   record Recall(Key account, long units) implements About {}
 
   /**
-   * Another site is after the same units, so the holder's asks for them should be {@link Bound}.
+   * Another site is after the same units, and could not wait for the holder's confirmation. So its
+   * asks for them should be {@link Bound}.
    */
   record Race(Key account) implements About {}
 
-  /** The steward needs all of the account's rights, so new ones should come with their news. */
+  /** The steward is gathering the account's rights, so new ones should come with their news. */
   record Drain(Key account) implements About {}
 
   /** The oldest pledge of an {@link Offer} is void from here on. */
@@ -289,6 +293,15 @@ sealed interface Message {
 
   /** The attempt is paid for, by a charge at {@code site}. An open one awaits a confirmation. */
   record Grant(long ticket, int site, boolean open) implements Message {}
+
+  /**
+   * A {@link Bound} attempt's {@link Grant}, on which a refusal rests. It goes to the loser's site
+   * ahead of that refusal, and on to the winner's.
+   */
+  record GrantCopy(int winner, long ticket) implements Message {}
+
+  /** The grant of this {@link Stale} attempt keeps another waiting, and should be given back. */
+  record Yield(long ticket) implements Message {}
 
   /**
    * @param lacking of a {@code CUT_OFF}, at least how many more units it would have taken

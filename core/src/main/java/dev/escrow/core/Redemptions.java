@@ -7,6 +7,7 @@ import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Grant;
+import dev.escrow.core.Message.GrantCopy;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Message.Withdraw;
@@ -64,9 +65,6 @@ final class Redemptions {
 
   /** How long a grant is held for a confirmation, which takes a round trip. */
   private static final long HOLD_MILLIS = 1_000;
-
-  /** The promised 500 ms, less the commits on a refusal's way. */
-  private static final long LOSERS_PATIENCE_MILLIS = 460;
 
   /**
    * @param toppedUp its account's {@link LateRefusals#toppedUp} as it began to wait
@@ -362,6 +360,7 @@ final class Redemptions {
       return;
     }
     Redeem request = attempt.request;
+    int lost = asks.lostSteward(attempt.ticket);
     asks.granted(attempt.ticket, request);
     boolean isNew = ids.charge(request.id()) == null;
     if (isNew) {
@@ -374,13 +373,19 @@ final class Redemptions {
       }
     }
     boolean replayed = !isNew || !grant.open();
-    if (!replayed) {
+    if (!replayed && lost != Topology.NOBODY) {
+      holdings.takeFromLostSteward(request, lost);
+    } else if (!replayed) {
       holdings.take(request, new Confirm(grant.ticket()));
     } else if (grant.open()) {
       // Unless another attempt has taken the grant, which has closed it, nobody here will.
       site.send(steward, new Withdraw(grant.ticket()));
     }
-    site.answer(grant.ticket(), new Answer.Yes(request.units(), grant.site(), replayed));
+    // The steward takes a charge for lapsed if the ask has waited for a whole retention period.
+    boolean reused = !isNew && grant.open() && isChargedForOtherUnits(request);
+    site.answer(
+        grant.ticket(),
+        reused ? No.ID_REUSED : new Answer.Yes(request.units(), grant.site(), replayed));
   }
 
   /** A stale attempt may take a grant only as the replay of another attempt's charge. */
@@ -421,34 +426,38 @@ final class Redemptions {
   }
 
   /**
-   * Gives back a grant of this site's own steward, if a request that it has beaten could not be
-   * refused in time. That request then wins. A forwarded attempt's age is about the round trip to
-   * its caller, and so how long its confirmation takes.
-   *
-   * <p>It is called when no verdict is on its way here, so that none can rest on the grant unseen.
-   *
-   * @return whether it gave one back
+   * Gives back a held grant, so that a request which it has beaten need not wait. The steward bases
+   * no refusal on it from now on, and any earlier one that it has based on it is held here too.
    */
-  boolean yieldAGrant(Steward steward) {
-    for (Key account : held.accounts()) {
-      List<HeldVerdicts.Verdict> verdicts = held.of(account);
-      if (site.topology.stewardOf(account) != site.self
-          || !verdicts.stream().allMatch(HeldVerdicts.Verdict::grant)) {
-        continue;
-      }
-      Attempt attempt = requireNonNull(parked.get(verdicts.getLast().ticket()));
-      Redeem request = attempt.request;
-      long confirmedMillis = attempt.sinceMillis + request.ageMillis();
-      if (request.forwarded()
-          && needsConfirmation(attempt)
-          && steward.hasClaimThatLacks(
-              account, request.units(), confirmedMillis - LOSERS_PATIENCE_MILLIS)) {
-        held.remove(account, attempt.ticket);
-        abandon(attempt, No.STALE);
-        return true;
+  void onYield(long ticket) {
+    Attempt attempt = parked.get(ticket);
+    if (attempt == null || !needsConfirmation(attempt)) {
+      return;
+    }
+    Key account = attempt.request.account();
+    if (held.of(account).stream().allMatch(HeldVerdicts.Verdict::grant)
+        && held.remove(account, ticket)) {
+      abandon(attempt, No.STALE);
+    }
+  }
+
+  void onGrantCopy(GrantCopy copy) {
+    if (copy.winner() == site.self) {
+      asks.onCopy(copy.ticket());
+      takeIfOutOfReach(copy.ticket());
+    } else {
+      site.send(copy.winner(), copy);
+    }
+  }
+
+  /** A copy is of use only if the grant itself cannot come. */
+  private void takeIfOutOfReach(long ticket) {
+    if (asks.isBound(ticket)) {
+      int steward = site.topology.stewardOf(requireNonNull(parked.get(ticket)).request.account());
+      if (site.view.of(steward) == Reach.CUT || asks.lostSteward(ticket) != Topology.NOBODY) {
+        take(steward, new Grant(ticket, site.self, true));
       }
     }
-    return false;
   }
 
   boolean wantsTicks() {
@@ -470,7 +479,7 @@ final class Redemptions {
   private void takeRefusal(Attempt attempt, No reason, long lacking) {
     Redeem request = attempt.request;
     boolean doubted = asks.mayRestOnDeclinedGrant(attempt.ticket, request.account());
-    asks.refused(attempt.ticket, request, reason);
+    asks.close(attempt.ticket, request);
     Charge charge = ids.charge(request.id());
     if (charge != null) {
       // An earlier attempt has taken a grant that the steward closed, for a site that it fenced.
@@ -572,20 +581,32 @@ final class Redemptions {
   }
 
   /**
-   * Even a bound ask ends when its steward is fenced, since no grant can come any more. No grant is
-   * held into the census that follows.
+   * Ends the asks of stewards that are fenced, but for the bound ones: see {@link #giveUpOnCopies}.
+   * No grant is held into the census that follows.
    */
   void giveUpOn(int stewards) {
     for (Attempt attempt : List.copyOf(parked.values())) {
       Key account = attempt.request.account();
-      if ((stewards >> site.topology.stewardOf(account) & 1) != 0
-          || (attempt.stale && held.hasAnyFor(account))) {
+      int steward = site.topology.stewardOf(account);
+      boolean lost = (stewards >> steward & 1) != 0;
+      if (lost && asks.isBound(attempt.ticket)) {
+        asks.orphan(attempt.ticket, steward);
+      } else if (lost || (attempt.stale && held.hasAnyFor(account))) {
         abandon(attempt, No.UNDECIDED);
       }
     }
   }
 
+  /**
+   * A strict site has had every member's marker for the fence, and so every copy of a lost
+   * steward's grant. An ask that has none has beaten nobody.
+   */
+  void giveUpOnCopies() {
+    asks.orphans().forEach(ticket -> abandon(requireNonNull(parked.get(ticket)), No.UNDECIDED));
+  }
+
   void viewChanged() {
+    asks.copied().forEach(this::takeIfOutOfReach);
     for (Attempt attempt : List.copyOf(parked.values())) {
       boolean stewardCut = site.stewardReach(attempt.request.account()) == Reach.CUT;
       if (borrowing(attempt) != stewardCut && !asks.isBound(attempt.ticket)) {

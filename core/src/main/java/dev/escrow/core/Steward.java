@@ -19,6 +19,7 @@ import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
 import dev.escrow.core.Message.Sold;
+import dev.escrow.core.Message.Stale;
 import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.bytes.Decoder;
@@ -228,6 +229,15 @@ final class Steward {
     }
   }
 
+  void onStale(int from, Stale stale) {
+    Asker asker = new Asker(from, stale.ticket());
+    Claim claim = claims.of(asker);
+    if (claim != null) {
+      claims.noteStale(claim, asker, stale.waitMillis());
+      reviewLine(claim.account);
+    }
+  }
+
   void reviewLine(Key account) {
     if (claims.lines.containsKey(account)) {
       changed.add(account);
@@ -292,7 +302,7 @@ final class Steward {
     if (claim.granted) {
       claims.forfeit(book, claim);
     } else {
-      claim.bound = false;
+      claim.promiser = null;
       lost.forEach(asker -> claims.withdraw(book, claim, asker));
     }
   }
@@ -370,6 +380,7 @@ final class Steward {
     boolean draining;
     int newRacers = 0;
     boolean again;
+    serveOwnSiteFirst(book, line);
     do {
       gathering = 0;
       draining = false;
@@ -382,8 +393,7 @@ final class Steward {
           claim != null && passedOver.size() < depth;
           claim = line.after(claim)) {
         if (claim.units <= book.pool() - gathering) {
-          claims.grant(book, claim);
-          placement.granted(book, claim.askers.getFirst().site(), claim.units);
+          grant(book, claim);
           reachable -= claim.units;
           notCut -= claim.units;
           continue;
@@ -405,7 +415,11 @@ final class Steward {
         }
         passedOver.add(claim);
         draining |= mayBeReused && !site.partitioned() && claim.isBeyond(book.ceiling());
-        long wanted = awaitsConfirmation(claim, book.ceiling()) ? claim.rivalUnits() : claim.units;
+        long wanted = claim.units;
+        if (awaitsConfirmation(claim, book.ceiling())) {
+          wanted = claim.rivalUnits();
+          claims.askToYield(claim, line, claim.lacking(book.ceiling()));
+        }
         if (wanted > 0 && wanted <= reachable) {
           gathering = Units.addWants(gathering, wanted);
           newRacers |= claim.announced ? 0 : 1 << claim.askers.getFirst().site();
@@ -425,7 +439,7 @@ final class Steward {
     line.newAskers = 0;
     gathering = draining ? Units.PLENTY : gathering;
     recall(book, line, gathering - book.pool());
-    announce(book.account, newRacers);
+    announce(book, newRacers);
     if (draining) {
       drainPurchases(book, line);
     }
@@ -439,6 +453,27 @@ final class Steward {
    */
   private boolean mayDecideAny(Book book) {
     return book.pool() > 0 || heardFromEverySite() || site.partitioned();
+  }
+
+  /**
+   * Once all that remains is in the pool, the order only decides who wins. A winner at this site
+   * confirms at once, whereas a loser here would have to wait for a round trip.
+   */
+  private void serveOwnSiteFirst(Book book, Line line) {
+    Claim claim = book.ceiling() <= book.pool() ? line.first() : null;
+    for (int seen = 0; claim != null && book.pool() > 0 && seen < Line.FRONT; seen++) {
+      if (claim.askerSites == 1 << site.self
+          && claim.confirmsMillis == 0
+          && claim.units <= book.pool()) {
+        grant(book, claim);
+      }
+      claim = line.after(claim);
+    }
+  }
+
+  private void grant(Book book, Claim claim) {
+    claims.grant(book, claim);
+    placement.granted(book, claim.askers.getFirst().site(), claim.units);
   }
 
   /**
@@ -458,20 +493,6 @@ final class Steward {
       return No.CUT_OFF;
     }
     return site.nowMillis - claim.dueMillis > MAX_WAIT_MILLIS ? No.UNDECIDED : null;
-  }
-
-  /** Whether a claim that was due before then waits for want of at most so many units. */
-  boolean hasClaimThatLacks(Key account, long units, long beforeMillis) {
-    Line line = claims.lines.get(account);
-    if (line == null) {
-      return false;
-    }
-    long ceiling = read(account).ceiling();
-    return line.claims().stream()
-        .limit(Line.FRONT)
-        .takeWhile(claim -> claim.dueMillis < beforeMillis)
-        .mapToLong(claim -> claim.lacking(ceiling))
-        .anyMatch(lacking -> lacking > 0 && lacking <= units);
   }
 
   private boolean awaitsConfirmation(Claim claim, long ceiling) {
@@ -502,24 +523,53 @@ final class Steward {
 
   /**
    * Any site may beat these to the units with an ask that has yet to arrive, and by then it would
-   * be too late to have it bound. The farthest have had a call for help, which says the same.
+   * be too late to have it bound. So each is told now, if its confirmation could come too late. The
+   * others need only send new purchases, which a call for help has told the farthest already.
    */
-  private void announce(Key account, int racers) {
+  private void announce(Book book, int racers) {
     for (int other = 0; racers != 0 && other < site.topology.size(); other++) {
-      boolean untold = false;
-      for (int rest = racers & ~(1 << other); rest != 0; rest &= rest - 1) {
-        untold |=
-            !site.topology.tooFarToRecall(Integer.numberOfTrailingZeros(rest), site.self, other);
+      if (other == site.self || !site.view.up(other)) {
+        continue;
       }
-      if (untold && other != site.self && site.view.up(other)) {
-        site.send(other, new Race(account));
+      boolean untold = false;
+      boolean mustBind = false;
+      for (int rest = racers & ~(1 << other); rest != 0; rest &= rest - 1) {
+        int racer = Integer.numberOfTrailingZeros(rest);
+        untold |= !site.topology.tooFarToRecall(racer, site.self, other);
+        mustBind |= needsPromise(book, racer, other);
+      }
+      if (mustBind) {
+        site.send(other, new Race(book.account));
+        site.streams.rush(other, 0);
+      } else if (untold) {
+        site.send(other, new Drain(book.account));
       }
     }
   }
 
+  /** Whether gathering and then the winner's confirmation could make the loser late. */
+  private boolean needsPromise(Book book, int loser, int winner) {
+    Topology topology = site.topology;
+    if (loser == site.self || topology.bindsOnHelp(loser, site.self, winner)) {
+      return false;
+    }
+    int confirmMillis = topology.rttMillis(site.self, winner);
+    for (int holder = 0; holder < book.sites(); holder++) {
+      int travelMillis = book.out(holder) > 0 ? topology.fetchMillis(loser, site.self, holder) : 0;
+      if (holder == winner && topology.callsOn(winner, site.self, winner)) {
+        // Its rights come with its ask, which beats only those sent less than half a trip before.
+        travelMillis = Math.min(travelMillis, confirmMillis);
+      }
+      if (travelMillis + confirmMillis > Topology.RACE_BUDGET_MILLIS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void save(Encoder out) {
     out.count(lastReviewMillis);
-    Arrays.stream(unansweredPings).forEach(out::count);
+    Arrays.stream(unansweredPings, 0, site.topology.size()).forEach(out::count);
     notes.save(out);
     settling.save(out);
     out.all(offered.entrySet(), entry -> entry.getKey().encode(out.count(entry.getValue())));
@@ -527,7 +577,7 @@ final class Steward {
 
   void load(Decoder in) {
     lastReviewMillis = in.count();
-    Arrays.setAll(unansweredPings, _ -> in.count());
+    Arrays.setAll(unansweredPings, other -> other < site.topology.size() ? in.count() : 0);
     notes.load(in);
     settling.load(in);
     in.repeat(

@@ -58,6 +58,14 @@ public final class Streams {
     return codecs[index(to, lane)].paymentsIn(record);
   }
 
+  /** Adds to the payments that a fenced site never got, and that its census will recount. */
+  void leaveUnsettled(int fenced, Message.Payment payment) {
+    Outbox outbox = outbox(fenced, Lane.BULK);
+    seal(index(fenced, Lane.BULK));
+    outbox.nextHoldsAPayment();
+    outbox.append(MessageCodec.recordOf(payment));
+  }
+
   void dropWhatWaitsForFencedSites() {
     for (int index = 0; index < outboxes.length; index++) {
       if (roster.isFenced(index / 2)) {

@@ -43,6 +43,9 @@ public record Topology(
   /** The most travel with which four hops are usually still in time. */
   private static final int CONFIRMATION_BUDGET_MILLIS = 410;
 
+  /** The same for the five or six hops of gathering, a grant and its confirmation. */
+  static final int RACE_BUDGET_MILLIS = 380;
+
   private static final int MAX_CENTRAL_SITES = 5;
 
   public Topology {
@@ -217,9 +220,37 @@ public record Topology(
     return rttMillis(asker, steward) + rttMillis(steward, holder) > RECALL_BUDGET_MILLIS;
   }
 
-  /** Whether a loser would be late if it waited for the steward to hear from the winner. */
-  boolean tooFarToConfirm(int loser, int steward, int winner) {
-    return rttMillis(loser, steward) + rttMillis(steward, winner) > CONFIRMATION_BUDGET_MILLIS;
+  /**
+   * Whether an asker calls on the holder for help. It offers its own rights unasked even if a
+   * recall would be in time, unless that would also leave time for any winner's confirmation.
+   */
+  boolean callsOn(int asker, int steward, int holder) {
+    if (tooFarToRecall(asker, steward, holder)) {
+      return true;
+    }
+    return asker == holder
+        && asker != steward
+        && IntStream.range(0, size())
+            .filter(winner -> winner != asker)
+            .map(winner -> 2 * rttMillis(asker, steward) + rttMillis(steward, winner))
+            .anyMatch(millis -> millis > RACE_BUDGET_MILLIS);
+  }
+
+  /**
+   * Whether the loser would be late even if the steward had all the units, and only had to hear
+   * from the winner. A loser at the steward's site has no use for a promise: see {@link Claims}.
+   */
+  boolean bindsOnHelp(int loser, int steward, int winner) {
+    return loser != steward
+        && winner != steward
+        && rttMillis(loser, steward) + rttMillis(steward, winner) > CONFIRMATION_BUDGET_MILLIS;
+  }
+
+  /** The travel of a request that needs the holder's rights. */
+  int fetchMillis(int asker, int steward, int holder) {
+    return callsOn(asker, steward, holder)
+        ? helpMillis(asker, steward, holder)
+        : rttMillis(asker, steward) + rttMillis(steward, holder);
   }
 
   /** The travel from an asker to a holder, on to the steward, and back to the asker. */

@@ -17,7 +17,7 @@ class RefusalsTest {
   private static final int WEST = 2;
   private static final Key ACME = Sites.key("acme");
 
-  private final Sites sites = new Sites(3, 50, new EvenSplit());
+  private Sites sites = new Sites(3, 50, new EvenSplit());
 
   private void buy(String id, long units) {
     sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own(id), units, STEWARD));
@@ -89,11 +89,12 @@ class RefusalsTest {
 
   @Test
   void aRetryIsNotCutOffWhileAnEarlierAttemptIsBound() {
+    sites = new Sites(3, 250, new EvenSplit()); // Only a far site's request binds another's.
     buy("first", 100);
     sites.send(EAST, job(90));
     Pending bound = sites.send(EAST, job(40));
-    sites.send(STEWARD, new Request.Redeem(ACME, own("racer"), 99));
-    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    sites.send(WEST, new Request.Redeem(ACME, own("racer"), 99));
+    sites.deliver(WEST, EAST, Lane.URGENT);
     sites.elapse(150);
     sites.isolate(WEST);
     Pending retry = sites.send(EAST, job(40));

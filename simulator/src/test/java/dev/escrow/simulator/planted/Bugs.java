@@ -78,7 +78,7 @@ final class Bugs {
               "hasty-loser",
               "The loser of a race is refused while the winner may still withdraw",
               "core/Claims",
-              "lacking <= loose.couldGoTo(askerSite, claim.account)",
+              "lacking <= loose.couldGoTo(askerSite, claim.account, askerSite == site.self)",
               "false",
               "wrong_refusal"),
           new Bug(
