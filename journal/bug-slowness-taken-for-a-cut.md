@@ -12,17 +12,29 @@
 
 **Tests.** `SlownessIsNoCutTest`, the two stories of stalls in `TimeBoundsTest`, and `AdmittedLinkLimitsTest.aLinkThatOnlyGrowsSlowerIsNoCut`. We ran none of this on real processes.
 
-**What it cost.** Each node has one more thread, which wakes five times a second. A site that is down is not called cut while the loop of a surviving node is stuck, for up to 10 s, if that began within 10 s of its last leader.
-`SlownessIsNoCutTest.aSiteThatHasJustGoneDownIsCutOffWhileItsLastNodeIsBusy` shows that, and is expected to fail. A cut's first refusals come up to 150 ms later.
+**What it cost.** Each node has one more thread, which wakes five times a second. A cut's first refusals come up to 150 ms later.
 
 **An independent attempt to break it** found two faults, each now with a story in `SlownessIsNoCutTest` that fails without its fix.
 A handover while refusals were held let them go, so a jump of 900 ms gave `cut_off` after all. The briefing now carries the time for which they are held.
-And a survivor whose loop stalled lifted its site's cut however long that had been down. A node that has had no leader for 10 s now keeps quiet.
+And a survivor whose loop stalled lifted its site's cut however long that had been down. The count of nodes, below, cures that.
 True cuts between two sites, one way or both, still got their verdict within 200 ms from their first second on, unless a handover or a second cut had just come.
 
+## Counting a busy site's nodes
+**How it showed.** One busy node spoke for its whole site, for 10 s. So a site that was busy for longer was called cut, and one that had lost its majority was not.
+
+**The fix.** A busy node's beacon now names it, and the other sites count: a link works while a majority of the site's nodes has been heard in the last 700 ms (`Lookout.sawPresence`).
+The beacon also goes to the node's own site. Those there that run, but have neither a leader nor a spokesman, then add their own names (`Spokesman.joinBusyNodes`).
+While any site is known to be busy, by its own word or a third's, no silence grows into a cut after 10 s, since the busy one may be the only relay.
+
+A loop that hangs would so keep the others waiting for ever, and nothing can tell it from a slow one. So a node halts once its loop has not turned for a minute (`Pulse`). Then it really is down, and `cut_off` is right.
+
+**Tests.** Five stories of `SlownessIsNoCutTest`, two of which had been expected to fail, and `PulseTest`. We ran none of this on real processes.
+
+**What it cost.** Beacons have a new format. A busy node sends one datagram more to each node of its site, five times a second. A site whose loops hang gives the others `unavailable` for a minute, not 10 s.
+The beacons are datagrams, so where UDP is blocked a site that is busy for 10 s is still called cut.
+
 ## What no design can cure
-Each has a story in `SlownessIsNoCutTest` that is expected to fail.
+This has a story in `SlownessIsNoCutTest` that is expected to fail.
 - **A longer jump in delay.** Take two histories: in one every route to a site is cut at some moment, and in the other each gains a delay D. Until D and the one-way delay have passed, a site receives exactly the same in both.
   In the first, the contract owes `cut_off` by 1.2 s to a call that came at 1 s. So if those two add up to over 1.2 s, the same answer is given in the second, where it is wrong.
   We reach about 1.05 s, and at most a jump of about 990 ms. The rest is the 40 ms between beacons, and slack for a busy machine.
-- **A loop that is busy for very long** looks like one that will never return. A site of those is down, and the others then owe their callers a verdict. Any design must draw a line somewhere, and ours is at 10 s.

@@ -36,8 +36,9 @@ public interface Network {
   void pulseWhileBusy(List<NodeId> nodes);
 
   /**
-   * The same for nodes of other sites: whenever the loop has not repeated this call for {@link
-   * #BUSY_BEACON_NANOS}, they get this message on {@link Channel#BEACON} at that pace.
+   * The same for the sake of other sites: whenever the loop has not repeated this call for {@link
+   * #BUSY_BEACON_NANOS}, they get this message on {@link Channel#BEACON} at that pace. A real host
+   * halts if that goes on for a minute.
    */
   void beaconWhileBusy(List<NodeId> nodes, byte[] message);
 

@@ -15,8 +15,15 @@ import java.util.List;
  * @param clockMillis the sending node's own, which starts at random
  * @param doubtMillis for how long the sender has not been sure of its site's majority
  * @param reports its own, and those of the sites that the receiver may not hear
+ * @param presence all that a beacon without reports says
  */
-record Beacon(int from, int informed, long clockMillis, int doubtMillis, List<Report> reports) {
+record Beacon(
+    int from,
+    int informed,
+    long clockMillis,
+    int doubtMillis,
+    List<Report> reports,
+    Presence presence) {
   static final int NOBODY = Cluster.MAX_NODES_PER_SITE;
   static final int OLDEST_MILLIS = 10_000;
 
@@ -24,18 +31,37 @@ record Beacon(int from, int informed, long clockMillis, int doubtMillis, List<Re
   static final int MAX_GAPS = 125;
 
   /**
+   * Nodes that are there, though their site is too busy to speak as one.
+   *
+   * @param nodes as a set of bits
+   * @param majority how many of its nodes the site needs
+   */
+  record Presence(long nodes, int majority) {
+    static final Presence NONE = new Presence(0, 1);
+
+    static Presence decode(Decoder in) {
+      return new Presence(in.bits(), 1 + in.below(Cluster.MAX_NODES_PER_SITE));
+    }
+  }
+
+  /**
    * What one site had heard of all the others. Those that it does not name were on time.
    *
    * @param madeMillis how long ago that was
    * @param cameMillis how long ago the report reached the sender
+   * @param hearsBusySite whether a majority of some site's nodes was there, but too busy to work
    */
-  record Report(int by, int madeMillis, int cameMillis, List<Gap> gaps) {
+  record Report(int by, int madeMillis, int cameMillis, boolean hearsBusySite, List<Gap> gaps) {
     void encode(Encoder out) {
-      out.count(by).count(madeMillis).count(cameMillis).all(gaps, gap -> gap.encode(out));
+      out.count(by)
+          .count(madeMillis)
+          .count(cameMillis)
+          .flag(hearsBusySite)
+          .all(gaps, gap -> gap.encode(out));
     }
 
     static Report decode(Decoder in) {
-      return new Report(anySite(in), age(in), age(in), in.all(() -> Gap.decode(in)));
+      return new Report(anySite(in), age(in), age(in), in.flag(), in.all(() -> Gap.decode(in)));
     }
   }
 
@@ -43,7 +69,7 @@ record Beacon(int from, int informed, long clockMillis, int doubtMillis, List<Re
    * @param silentMillis since the site's last beacon had come
    * @param lagMillis how much longer than usual that one took
    * @param misaddressed whether it may still have been sending to a leader that had gone
-   * @param connectedMillis for how much longer a connection or a busy node shows that the link
+   * @param connectedMillis for how much longer a connection or a busy site shows that the link
    *     works
    */
   record Gap(int site, int silentMillis, int lagMillis, boolean misaddressed, int connectedMillis) {
@@ -60,28 +86,29 @@ record Beacon(int from, int informed, long clockMillis, int doubtMillis, List<Re
     }
   }
 
-  /** What a node sends while its loop is too busy to: that it is there, and nothing more. */
-  static Beacon ofBusyNode(int site) {
-    return new Beacon(site, NOBODY, 0, 0, List.of());
+  static Beacon ofBusySite(int site, Presence presence) {
+    return new Beacon(site, NOBODY, 0, 0, List.of(), presence);
   }
 
-  boolean isOfBusyNode() {
+  boolean isOfBusySite() {
     return reports.isEmpty();
   }
 
   byte[] encode() {
     Encoder out = new Encoder().count(from).count(informed).count(clockMillis).count(doubtMillis);
-    return out.all(reports, report -> report.encode(out)).take();
+    out.all(reports, report -> report.encode(out));
+    return (isOfBusySite() ? out.bits(presence.nodes).count(presence.majority - 1) : out).take();
   }
 
   static Beacon decode(byte[] bytes, int sites) {
     Decoder in = new Decoder(bytes);
-    return new Beacon(
-        in.below(sites),
-        in.below(NOBODY + 1),
-        in.count(),
-        age(in),
-        in.all(() -> Report.decode(in)));
+    int from = in.below(sites);
+    int informed = in.below(NOBODY + 1);
+    long clockMillis = in.count();
+    int doubtMillis = age(in);
+    List<Report> reports = in.all(() -> Report.decode(in));
+    Presence presence = reports.isEmpty() ? Presence.decode(in) : Presence.NONE;
+    return new Beacon(from, informed, clockMillis, doubtMillis, reports, presence);
   }
 
   /** The sender may know of a new site that this node's cluster file does not name yet. */

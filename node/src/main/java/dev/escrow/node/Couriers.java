@@ -5,7 +5,10 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -20,6 +23,7 @@ final class Couriers {
   private final Supplier<Cluster> cluster;
   private final IntToLongFunction departedFrom;
   private final SplittableRandom random;
+  private final Map<Integer, NodeId> lastHeard = new HashMap<>();
 
   /**
    * @param departedFrom each site's {@link Packet#departed}, as far as the ledger knows
@@ -29,6 +33,15 @@ final class Couriers {
     this.cluster = cluster;
     this.departedFrom = departedFrom;
     random = new SplittableRandom(host.loop().nanos());
+  }
+
+  void heardFrom(NodeId farNode) {
+    lastHeard.put(farNode.site(), farNode);
+  }
+
+  /** The site's node that is likeliest to be up. Mostly it is the leader. */
+  Optional<NodeId> lastHeardAt(int site) {
+    return Optional.ofNullable(lastHeard.get(site));
   }
 
   int anyEntrance(int site) {

@@ -69,7 +69,11 @@ final class Lookout {
     /** When its latest datagram came, with a beacon or without. */
     long datagramNanos;
 
+    /** When each of its nodes was last said to be there while the site was busy. */
+    final long[] presentNanos = new long[Cluster.MAX_NODES_PER_SITE];
+
     Site(long neverNanos) {
+      Arrays.fill(presentNanos, neverNanos);
       datagramNanos = neverNanos;
       beaconNanos = neverNanos;
       madeNanos = neverNanos;
@@ -100,12 +104,18 @@ final class Lookout {
   /** When this node last spoke for its site. */
   private long spokeNanos;
 
+  /** Until then some site is known to be too busy to work: by its own word, and by a report. */
+  private long busyUntilNanos;
+
+  private long reportedBusyUntilNanos;
+
   Lookout(Topology topology, int self, RandomGenerator random, long nowNanos) {
     this.self = self;
     startedNanos = nowNanos;
     spokeNanos = nowNanos - SILENT_AFTER_NANOS;
     clockAheadMillis = random.nextLong(1L << 34) - nowNanos / Millis.toNanos(1);
     long neverNanos = nowNanos - Millis.toNanos(Beacon.OLDEST_MILLIS);
+    busyUntilNanos = reportedBusyUntilNanos = neverNanos;
     sites = new Site[topology.size()];
     legs = new Leg[sites.length][sites.length];
     for (int to = 0; to < sites.length; to++) {
@@ -143,6 +153,11 @@ final class Lookout {
         && !legs[self][via].isOverdue(nowNanos)
         && !legs[via][site].isOverdue(nowNanos)
         && connects(site, nowNanos);
+  }
+
+  /** Whether some site has its majority, but is too busy to answer or to relay. */
+  boolean anySiteIsBusy(long nowNanos) {
+    return later(busyUntilNanos, reportedBusyUntilNanos) - nowNanos > 0;
   }
 
   /** How much longer than usual the site's beacons now take. */
@@ -185,8 +200,8 @@ final class Lookout {
   void saw(Beacon beacon, long nowNanos) {
     Site sender = sites[beacon.from()];
     Leg leg = legs[beacon.from()][self];
-    if (beacon.isOfBusyNode()) {
-      leg.connectedUntil(nowNanos + Leg.BROKEN_AFTER_NANOS);
+    if (beacon.isOfBusySite()) {
+      sawPresence(beacon.from(), beacon.presence(), nowNanos);
       return;
     }
     long transitNanos = nowNanos - Millis.toNanos(beacon.clockMillis());
@@ -209,6 +224,17 @@ final class Lookout {
         take(report, sentNanos, nowNanos);
       }
     }
+  }
+
+  /** A minority could decide nothing however long it was waited for, so only a majority counts. */
+  private void sawPresence(int site, Beacon.Presence presence, long nowNanos) {
+    long[] presentNanos = sites[site].presentNanos;
+    Arrays.setAll(
+        presentNanos, node -> (presence.nodes() >>> node & 1) != 0 ? nowNanos : presentNanos[node]);
+    long[] ages = Arrays.stream(presentNanos).map(nanos -> nowNanos - nanos).sorted().toArray();
+    long untilNanos = nowNanos - ages[presence.majority() - 1] + Leg.BROKEN_AFTER_NANOS;
+    legs[site][self].connectedUntil(untilNanos);
+    busyUntilNanos = later(busyUntilNanos, untilNanos);
   }
 
   /**
@@ -251,6 +277,9 @@ final class Lookout {
     sites[by].madeNanos = madeNanos;
     sites[by].cameNanos =
         later(sites[by].cameNanos, nowNanos - Millis.toNanos(report.cameMillis()));
+    if (report.hearsBusySite()) {
+      reportedBusyUntilNanos = nowNanos + Leg.BROKEN_AFTER_NANOS;
+    }
     int unnamed = ~0;
     for (Gap gap : report.gaps()) {
       if (gap.site() < sites.length) {
@@ -287,7 +316,8 @@ final class Lookout {
       }
     }
     long clockMillis = clockAheadMillis + nowNanos / Millis.toNanos(1);
-    return new Beacon(self, informed, clockMillis, millis(doubtNanos), reports);
+    return new Beacon(
+        self, informed, clockMillis, millis(doubtNanos), reports, Beacon.Presence.NONE);
   }
 
   private Report report(int by, long nowNanos) {
@@ -309,7 +339,12 @@ final class Lookout {
     }
     Leg.Witness witness = witness(by);
     long ageNanos = nowNanos - witness.lookedNanos(nowNanos);
-    return new Report(by, millis(ageNanos), millis(witness.unreportedNanos(nowNanos)), gaps);
+    return new Report(
+        by,
+        millis(ageNanos),
+        millis(witness.unreportedNanos(nowNanos)),
+        by == self && busyUntilNanos - nowNanos > 0,
+        gaps);
   }
 
   private Leg.Witness witness(int site) {

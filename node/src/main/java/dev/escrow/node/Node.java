@@ -132,7 +132,16 @@ public final class Node {
     ticker = new Ticker(loop, counters, this::tick);
     switchboard =
         new Switchboard(
-            this, host, log, translator, lookout, spokesman, interregnum, ticker, counters);
+            this,
+            host,
+            log,
+            translator,
+            lookout,
+            couriers,
+            spokesman,
+            interregnum,
+            ticker,
+            counters);
     ledger = emptyLedger();
     ledNanos = loop.nanos() - SITE_DOWN_NANOS;
   }
@@ -418,8 +427,10 @@ public final class Node {
     hasServed |= serving();
     hasBeacons |= serving() && beaconsHavePassed();
     forwarding.tick();
-    spokesman.standBy(
-        cluster.topology().size(), serving() && hadLeaderWithin(PeerLiveness.LONGEST_STALL_NANOS));
+    spokesman.standBy(cluster.topology().size(), serving());
+    if (!log.backed() && !hearsLeader(LEADER_DOUBTED_NANOS)) {
+      spokesman.joinBusyNodes(log::followersInTouch);
+    }
     if (leader != null) {
       leader.tick();
       if (!ledger.stopped()) {

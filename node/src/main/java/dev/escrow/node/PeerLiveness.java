@@ -24,8 +24,8 @@ import java.util.stream.LongStream;
  * <ul>
  *   <li>the {@link Lookout} has proof;
  *   <li>it has proof of another site, so that this one is partitioned anyway;
- *   <li>it has been silent for far longer than lost packets can explain. That is the only ground
- *       where the network blocks UDP.
+ *   <li>it has been silent for far longer than lost packets can explain, and no busy site explains
+ *       it either. That is the only ground where the network blocks UDP.
  * </ul>
  */
 final class PeerLiveness {
@@ -67,7 +67,7 @@ final class PeerLiveness {
    */
   private static final long UNDATED_NANOS = Millis.toNanos(800);
 
-  static final long LONGEST_STALL_NANOS = Millis.toNanos(10_000);
+  private static final long LONGEST_STALL_NANOS = Millis.toNanos(10_000);
 
   /** Heartbeats that outlast beacons by this much show that the network blocks UDP. */
   private static final long BLOCKED_AFTER_NANOS = Millis.toNanos(1_500);
@@ -211,6 +211,9 @@ final class PeerLiveness {
     provenCut = !up && !isBlind() && hasProof(nowNanos);
     if (up || provenCut) {
       stalledNanos = nowNanos;
+    } else if (lookout.anySiteIsBusy(nowNanos) && nowNanos - stalledNanos < LONGEST_STALL_NANOS) {
+      // It, or the only relay to it, may be the busy one, and then needs time to come back.
+      stalledNanos = later(stalledNanos, nowNanos - LONGEST_STALL_NANOS / 2);
     }
     if (up || (mayOnlyBeSlow(nowNanos) && !provenCut && isHeard(nowNanos))) {
       lostNanos = OptionalLong.empty();

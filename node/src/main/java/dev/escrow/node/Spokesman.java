@@ -3,13 +3,16 @@ package dev.escrow.node;
 import dev.escrow.core.Roster;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.host.Host;
+import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Packet.Envelope;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -70,6 +73,13 @@ final class Spokesman {
   /** When an earlier member last asked. */
   private long precededNanos;
 
+  /** When another member last spoke for a majority. */
+  private long spokenForNanos;
+
+  /** When a node of this site was last known to be too busy to work. */
+  private long busyNanos;
+
+  private long joinedNanos;
   private int turn;
 
   Spokesman(Host host, Lookout lookout, Couriers couriers, Supplier<List<Integer>> members) {
@@ -80,6 +90,7 @@ final class Spokesman {
     spokeNanos = remindedNanos - Pacer.FAST_HEARTBEAT_NANOS;
     deferredNanos = remindedNanos - DEFER_NANOS;
     precededNanos = choseNanos = stoodByNanos = deferredNanos;
+    spokenForNanos = busyNanos = joinedNanos = remindedNanos - Leg.BROKEN_AFTER_NANOS;
     turn = host.self().number();
     this.lookout = lookout;
     site = host.self().site();
@@ -96,6 +107,7 @@ final class Spokesman {
    * on, since the first are gateways too.
    */
   void answer(int spokesman, long askedNanos, boolean speaks) {
+    spokenForNanos = speaks ? host.loop().nanos() : spokenForNanos;
     if (spokesman < host.self().number()) {
       precededNanos = host.loop().nanos();
     } else if (speaks && firstFew().contains(spokesman)) {
@@ -137,19 +149,25 @@ final class Spokesman {
   }
 
   /**
-   * Runs on each tick. Overload is no cut, so if this node's loop stalls, a few nodes of each other
-   * site are told that it is still there. A node that does not serve could not end a cut, and
-   * neither could what is left of a site that has long been down.
+   * Runs on each tick. Overload is no cut, so if this node's loop stalls, its own site and a few
+   * nodes of each other are told that it is still there. A node that does not serve could not help
+   * to end a cut.
    */
   void standBy(int sites, boolean serving) {
     long now = host.loop().nanos();
     if (now - stoodByNanos < STAND_BY_EVERY_NANOS) {
       return;
     }
+    if (now - stoodByNanos >= Network.BUSY_BEACON_NANOS) {
+      heardBusyNode();
+    }
     stoodByNanos = now;
-    if (!serving) {
+    if (!serving || sites == 1) {
       listeners.clear();
-    } else if (listeners.isEmpty() || now - choseNanos >= CHOOSE_EVERY_NANOS) {
+      host.network().beaconWhileBusy(List.of(), new byte[0]);
+      return;
+    }
+    if (listeners.isEmpty() || now - choseNanos >= CHOOSE_EVERY_NANOS) {
       choseNanos = now;
       listeners.clear();
       for (int other = 0; other < sites; other++) {
@@ -158,7 +176,48 @@ final class Spokesman {
         }
       }
     }
-    host.network().beaconWhileBusy(List.copyOf(listeners), Beacon.ofBusyNode(site).encode());
+    List<NodeId> told = new ArrayList<>(farListeners());
+    for (int node : members.get()) {
+      if (node != host.self().number()) {
+        told.add(new NodeId(site, node));
+      }
+    }
+    host.network().beaconWhileBusy(told, presence(List.of()));
+  }
+
+  void heardBusyNode() {
+    busyNanos = host.loop().nanos();
+  }
+
+  /**
+   * Runs on each tick of a node that knows of no leader at work. The other sites count who is
+   * there, so if only the busy nodes and the rest together are a majority, the rest speak up too.
+   */
+  void joinBusyNodes(Supplier<List<Integer>> followers) {
+    long now = host.loop().nanos();
+    if (now - busyNanos < Leg.BROKEN_AFTER_NANOS
+        && now - Reachability.later(spokeNanos, spokenForNanos) >= GOOD_FOR_NANOS
+        && now - joinedNanos >= Network.BUSY_BEACON_NANOS) {
+      joinedNanos = now;
+      byte[] beacon = presence(followers.get());
+      farListeners().forEach(to -> host.network().send(to, Channel.BEACON, beacon));
+    }
+  }
+
+  private List<NodeId> farListeners() {
+    Set<NodeId> all = new LinkedHashSet<>(listeners);
+    listeners.forEach(listener -> couriers.lastHeardAt(listener.site()).ifPresent(all::add));
+    return List.copyOf(all);
+  }
+
+  /** Of this node and those. */
+  private byte[] presence(List<Integer> others) {
+    long nodes = 1L << host.self().number();
+    for (int other : others) {
+      nodes |= 1L << other;
+    }
+    var presence = new Beacon.Presence(nodes, members.get().size() / 2 + 1);
+    return Beacon.ofBusySite(site, presence).encode();
   }
 
   /**
@@ -194,6 +253,7 @@ final class Spokesman {
         byte[] beacon = lookout.beaconFor(to.site(), Beacon.NOBODY, doubtNanos, now).encode();
         if (turn % 2 == 0) {
           host.network().send(to, Channel.BEACON, beacon);
+          tellLastHeard(cluster, to.site());
         } else {
           // The gateways may be down, or this node may have lost its route.
           var entrance = new NodeId(to.site(), couriers.anyEntrance(to.site()));
@@ -204,6 +264,17 @@ final class Spokesman {
         }
       }
     }
+  }
+
+  /** Nodes that are chosen blindly may be dead several times in a row. */
+  private void tellLastHeard(Cluster cluster, int other) {
+    couriers
+        .lastHeardAt(other)
+        .filter(to -> !cluster.gateways(other).contains(to.number()))
+        .ifPresent(
+            to ->
+                host.network()
+                    .send(to, Channel.EXPRESS, envelope(Envelope.Kind.ALIVE, other).take()));
   }
 
   private List<Integer> othersPresent() {

@@ -31,6 +31,7 @@ final class Switchboard {
   private final ReplicatedLog log;
   private final Translator translator;
   private final Lookout lookout;
+  private final Couriers couriers;
   private final Spokesman spokesman;
   private final Interregnum interregnum;
   private final Ticker ticker;
@@ -45,6 +46,7 @@ final class Switchboard {
       ReplicatedLog log,
       Translator translator,
       Lookout lookout,
+      Couriers couriers,
       Spokesman spokesman,
       Interregnum interregnum,
       Ticker ticker,
@@ -54,6 +56,7 @@ final class Switchboard {
     this.log = log;
     this.translator = translator;
     this.lookout = lookout;
+    this.couriers = couriers;
     this.spokesman = spokesman;
     this.interregnum = interregnum;
     this.ticker = ticker;
@@ -101,10 +104,17 @@ final class Switchboard {
   }
 
   private void receiveBeacon(NodeId from, byte[] bytes) {
-    if (bytes.length == 0 || ticker.justResumed()) {
-      return; // After a pause it would hide a cut that began meanwhile.
+    if (bytes.length == 0) {
+      return;
     }
     Beacon beacon = Beacon.decode(bytes, node.cluster().topology().size());
+    if (beacon.from() == site && from.site() == site && beacon.isOfBusySite()) {
+      spokesman.heardBusyNode();
+      return;
+    }
+    if (ticker.justResumed()) {
+      return; // After a pause it would hide a cut that began meanwhile.
+    }
     if (beacon.from() == site || (from.site() != site && beacon.from() != from.site())) {
       throw new MalformedException("a beacon that is not from the site that it names");
     }
@@ -112,6 +122,9 @@ final class Switchboard {
       return; // Its reports of third sites could hide a cut, or invent one.
     }
     lookout.saw(beacon, host.loop().nanos());
+    if (from.site() != site) {
+      couriers.heardFrom(from);
+    }
     if (node.leads() || from.site() == site) {
       return;
     }

@@ -44,13 +44,15 @@ public final class Forgeries {
   }
 
   public static byte[] beacon(int from, long clockMillis) {
-    return new Beacon(from, Beacon.NOBODY, clockMillis, 0, List.of()).encode();
+    return new Beacon(from, Beacon.NOBODY, clockMillis, 0, List.of(), new Beacon.Presence(1, 1))
+        .encode();
   }
 
   /** It passes on a fresh report that the other site hears everybody. */
   public static byte[] beaconVouchingFor(int other, int from, long clockMillis) {
-    var report = new Beacon.Report(other, 0, 0, List.of());
-    return new Beacon(from, Beacon.NOBODY, clockMillis, 0, List.of(report)).encode();
+    var report = new Beacon.Report(other, 0, 0, false, List.of());
+    return new Beacon(from, Beacon.NOBODY, clockMillis, 0, List.of(report), Beacon.Presence.NONE)
+        .encode();
   }
 
   /** The packet in the form that an {@link Authenticator} gives it, but without the keys. */

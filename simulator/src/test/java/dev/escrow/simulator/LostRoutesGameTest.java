@@ -14,7 +14,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * At each site a minority of the nodes, often the leader and the first few, die or lose wide-area
@@ -50,10 +49,6 @@ class LostRoutesGameTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Past the gateways a spokesman picks nodes at random, and may pick dead ones in a row",
-      withExceptions = AssertionError.class)
   void aSiteIsHeardEachTimeItsLeaderIsBusyThoughTheFarGatewaysAreDown() {
     var story = new Story(7, "iad", "fra");
     IntStream.range(0, 3).forEach(node -> story.cutPower(new NodeRef(1, node)));

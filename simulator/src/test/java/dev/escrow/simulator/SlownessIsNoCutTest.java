@@ -7,6 +7,7 @@ import dev.escrow.workload.faults.NodeRef;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -68,9 +69,6 @@ class SlownessIsNoCutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A loop that is busy for so long looks like one that hangs, whose site is down",
-      withExceptions = AssertionError.class)
   void aSiteWhoseLoopsAreBusyForOverTenSecondsIsNotCutOff() {
     var story = new Story(1, "iad", "fra");
     story.overwork(story.leader("iad"), 12_000);
@@ -84,11 +82,49 @@ class SlownessIsNoCutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "For 10 s one busy node speaks for its site, whose other nodes may only be busy too",
-      withExceptions = AssertionError.class)
   void aSiteThatHasJustGoneDownIsCutOffWhileItsLastNodeIsBusy() {
     assertThat(answersWhileTheLastNodeIsBusy(2_000)).containsOnly("cut_off");
+  }
+
+  @Test
+  void soIsOneThatGoesDownAfterThatNodeHasGrownBusy() {
+    var story = new Story(3, "iad", "fra");
+    NodeRef other = story.follower("iad", 2);
+    story.overwork(story.follower("iad", 1), 5_000);
+    story.pass(1_000);
+    story.cutPower(story.leader("iad"));
+    story.cutPower(other);
+    story.pass(1_000);
+
+    assertThat(answersAtFra(story, 3_000)).containsOnly("cut_off");
+  }
+
+  /** Neither the busy nodes nor the others are a majority, and a minority is dead at both sites. */
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 1", "5, 1", "9, 0", "9, 2"})
+  void busyNodesAndIdleOnesTogetherKeepTheirSiteFromBeingCutOff(int nodes, int busyNth) {
+    var story = new Story(nodes, "iad", "fra");
+    NodeRef busy = story.follower("iad", busyNth);
+    for (int nth = nodes / 2 + 1; nth < nodes; nth++) {
+      story.cutPower(story.follower("iad", nth));
+      story.cutPower(story.follower("fra", nth));
+    }
+    story.pass(2_000);
+    story.overwork(busy, 13_000);
+
+    assertThat(answersAtFra(story, 15_000)).doesNotContain("cut_off");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"iad", "sin"})
+  void aSiteOrItsRelayMayBeBusyForLongBehindACutLink(String busy) {
+    var story = new Story(1, "iad", "fra", "sin");
+    story.cutOneWay("iad", "fra");
+    story.cutOneWay("fra", "iad");
+    story.pass(2_000);
+    story.overwork(story.leader(busy), 13_000);
+
+    assertThat(answersAtFra(story, 15_000)).doesNotContain("cut_off");
   }
 
   private static List<String> answersWhileTheLastNodeIsBusy(long downMillis) {

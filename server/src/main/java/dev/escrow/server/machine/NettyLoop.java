@@ -149,7 +149,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
-  private void fail(Throwable failure) {
+  /** On any thread. */
+  public void fail(Throwable failure) {
     stopped = true;
     onFailure.accept(failure);
   }

@@ -43,8 +43,13 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
     this.loop = loop;
     this.receiver = receiver;
     addresses = new AddressBook(loop, Address::resolve);
-    pulse = new Pulse(seals, Channel.PULSE, Network.PULSE_NANOS);
-    busyBeacon = new Pulse(seals, Channel.BEACON, Network.BUSY_BEACON_NANOS);
+    pulse = new Pulse(seals, Channel.PULSE, Network.PULSE_NANOS, () -> {});
+    busyBeacon =
+        new Pulse(
+            seals,
+            Channel.BEACON,
+            Network.BUSY_BEACON_NANOS,
+            () -> loop.fail(new IllegalStateException("this node's loop has hung for a minute")));
   }
 
   void open(Address own) {

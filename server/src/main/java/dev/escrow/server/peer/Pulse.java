@@ -14,8 +14,14 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 
-/** Speaks for a loop that is too busy to, from a thread and a socket of its own. */
+/**
+ * Speaks for a loop that is too busy to, from a thread and a socket of its own. Others wait for a
+ * busy node however long it takes, so one whose loop hangs must stop.
+ */
 final class Pulse implements AutoCloseable {
+  /** Beats are counted and not timed, so that a process which was frozen does not seem to hang. */
+  static final int BEATS_OF_A_HANG = 300;
+
   record Target(NodeId node, InetSocketAddress address) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Orders are never compared.
@@ -24,13 +30,19 @@ final class Pulse implements AutoCloseable {
   private final Seals seals;
   private final Channel channel;
   private final long everyNanos;
+  private final Runnable onHang;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("pulse").daemon().factory());
   private volatile Order order = new Order(List.of(), new byte[0], 0);
   private @Nullable Future<?> beating;
 
-  Pulse(Seals seals, Channel channel, long everyNanos) {
+  // On the thread.
+  private long busySinceNanos;
+  private int beats;
+
+  Pulse(Seals seals, Channel channel, long everyNanos, Runnable onHang) {
+    this.onHang = onHang;
     this.channel = channel;
     this.everyNanos = everyNanos;
     this.seals = seals;
@@ -51,6 +63,11 @@ final class Pulse implements AutoCloseable {
     Order last = order;
     if (System.nanoTime() - last.givenNanos < everyNanos) {
       return;
+    }
+    beats = last.givenNanos == busySinceNanos ? beats + 1 : 1;
+    busySinceNanos = last.givenNanos;
+    if (beats == BEATS_OF_A_HANG) {
+      onHang.run();
     }
     try (var socket = DatagramChannel.open()) {
       for (Target target : last.targets) {
