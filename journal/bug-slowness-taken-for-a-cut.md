@@ -6,13 +6,14 @@
 - *Busy loops send no beacons.* Now another thread of each node sends a short one every 200 ms while its loop is stuck, to three nodes of each other site. That marks the link as working, for detours too (`Spokesman.standBy`, `Pulse`).
 - *A stalling leader has a pulse,* so it kept its place, yet never ran for long enough to meet the other sites. It now hands over after three such stalls in a row (`Leader`).
 - *The first refusal came about 900 ms into a silence,* although a call that comes after a cut's first second may wait 200 ms. The ledger still learns of the cut then, and starts to borrow.
-  But the leader holds its refusals for up to 150 ms, and at most until 1,090 ms after the cut began. If a packet comes meanwhile, they become `unavailable` (`Ticketing`).
+  But the leader holds its refusals until 1,170 ms after the last packet left that crossed straight. If another comes meanwhile, they become `unavailable` (`Ticketing`).
+  A call that is owed that refusal waits for it for up to 186 ms, at a follower too (`Attempts.hold`). After a detour or an election the cut's beginning is only estimated, so they are held for up to 150 ms, and until 1,090 ms after that estimate.
 
 **An option that lost.** Declaring the cut itself later is simpler. But borrowing then starts later too, and 12 of 300 seeds had a late answer that is no proven limit, against 10.
 
 **Tests.** `SlownessIsNoCutTest`, the two stories of stalls in `TimeBoundsTest`, and `AdmittedLinkLimitsTest.aLinkThatOnlyGrowsSlowerIsNoCut`. We ran none of this on real processes.
 
-**What it cost.** Each node has one more thread, which wakes five times a second. A cut's first refusals come up to 150 ms later.
+**What it cost.** Each node has one more thread, which wakes five times a second. A cut's first refusals come up to 300 ms later, and the first that is owed has 20 to 70 ms to spare.
 
 **An independent attempt to break it** found two faults, each now with a story in `SlownessIsNoCutTest` that fails without its fix.
 A handover while refusals were held let them go, so a jump of 900 ms gave `cut_off` after all. The briefing now carries the time for which they are held.
@@ -37,4 +38,5 @@ The beacons are datagrams, so where UDP is blocked a site that is busy for 10 s 
 This has a story in `SlownessIsNoCutTest` that is expected to fail.
 - **A longer jump in delay.** Take two histories: in one every route to a site is cut at some moment, and in the other each gains a delay D. Until D and the one-way delay have passed, a site receives exactly the same in both.
   In the first, the contract owes `cut_off` by 1.2 s to a call that came at 1 s. So if those two add up to over 1.2 s, the same answer is given in the second, where it is wrong.
-  We reach about 1.05 s, and at most a jump of about 990 ms. The rest is the 40 ms between beacons, and slack for a busy machine.
+  We reach 1.13 to 1.17 s, by when in the 40 ms between two beacons the jump comes. If only the way out slows, the whole round trip counts in place of the one-way delay.
+  More beacons and less slack for the answer's trip would narrow the rest, but no design has beacons without gaps or answers that take no time.

@@ -35,6 +35,9 @@ final class Attempt {
     /** Only a sender that may send the attempt again has a use for its ticket. */
     default void parked(long tag, long ticket) {}
 
+    /** See {@link Attempts#hold}. Only a follower times its attempts as the leader does. */
+    default void held(long tag) {}
+
     /** Follows each run of answers. */
     void flush();
   }

@@ -188,6 +188,15 @@ final class Attempts {
     }
   }
 
+  /** Its answer is ready, and will be given in so long. It waits for that if it can. */
+  void hold(Attempt attempt, long forNanos) {
+    if (!attempt.done && loop.nanos() + forNanos - attempt.askedNanos <= LAST_MOMENT_NANOS) {
+      attempt.patient = true;
+      attempt.origin.held(attempt.tag);
+      flushSoon(attempt.origin);
+    }
+  }
+
   private void flushSoon(Attempt.Origin origin) {
     if (!Objects.equals(origin, lastAnswered)) {
       if (unflushed.isEmpty()) {

@@ -38,6 +38,7 @@ record Forwarded(
         case Parked news -> out.tag(1).count(news.ticket);
         case Doubted news -> out.tag(2).count(news.question);
         case Confirmed news -> out.tag(3).flag(news.waiting);
+        case Held _ -> out.tag(4);
       }
     }
 
@@ -48,6 +49,7 @@ record Forwarded(
         case 1 -> new Parked(number, in.count());
         case 2 -> new Doubted(number, in.count());
         case 3 -> new Confirmed(number, in.flag());
+        case 4 -> new Held(number);
         default -> throw new MalformedException("unknown kind of news about a call");
       };
     }
@@ -57,6 +59,9 @@ record Forwarded(
 
   /** The answer will take a while. Should the leader change, the next can find it by the ticket. */
   record Parked(long number, long ticket) implements News {}
+
+  /** The answer will come at the last moment: see {@link Attempts#hold}. */
+  record Held(long number) implements News {}
 
   /** Asks whether the caller still waits: see {@link StaleAttempts}. */
   record Doubted(long number, long question) implements News {}

@@ -12,6 +12,7 @@ import dev.escrow.log.ReplicatedLog;
 import dev.escrow.node.Forwarded.Answered;
 import dev.escrow.node.Forwarded.Confirmed;
 import dev.escrow.node.Forwarded.Doubted;
+import dev.escrow.node.Forwarded.Held;
 import dev.escrow.node.Forwarded.News;
 import dev.escrow.node.Forwarded.Parked;
 import java.util.ArrayList;
@@ -241,6 +242,8 @@ final class Forwarding {
         attempts.answer(attempt, answer);
       } else if (attempt != null && news instanceof Parked(long _, long ticket)) {
         attempt.ticket = ticket;
+      } else if (attempt != null && news instanceof Held) {
+        attempt.patient = true;
       }
     }
     attempts.flush();
@@ -325,6 +328,11 @@ final class Forwarding {
     @Override
     public void parked(long tag, long ticket) {
       answers.add(new Parked(tag, ticket));
+    }
+
+    @Override
+    public void held(long tag) {
+      answers.add(new Held(tag));
     }
 
     @Override

@@ -125,7 +125,7 @@ final class Leader {
     inbox = new Inbox(self, sites, ledger);
     drafts = new Drafts(loop, ledger, store, attempts, inbox, entrySize, this::proposeSoon);
     stale = new StaleAttempts(loop, ledger, attempts, this::enqueue, this::proposeSoon);
-    ticketing = new Ticketing(ledger, attempts, recent, stale, this::enqueue, this::cutIsInDoubt);
+    ticketing = new Ticketing(ledger, attempts, recent, stale, this::enqueue, this::doubtNanos);
     sightings = new Sightings(ledger.view());
     loss = new LastingLoss(loop.nanos());
     links =
@@ -185,8 +185,8 @@ final class Leader {
         || links.reachability().mayBePartitioned(ledger.topology().roster().members());
   }
 
-  private boolean cutIsInDoubt() {
-    return links.reachability().cutIsInDoubt(loop.nanos());
+  private long doubtNanos() {
+    return links.reachability().doubtNanos(loop.nanos());
   }
 
   void depose() {

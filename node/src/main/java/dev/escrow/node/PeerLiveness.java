@@ -49,6 +49,12 @@ final class PeerLiveness {
   /** That beginning is only estimated, so they are held no longer than this. */
   private static final long LONGEST_DOUBT_NANOS = Millis.toNanos(150);
 
+  /**
+   * From a moment when the link surely worked, they are held until the last moment for that call,
+   * less a tick and the trip to a follower.
+   */
+  private static final long REFUSE_BY_NANOS = Millis.toNanos(1_170);
+
   /** A new leader has missed most beacons until now. It may wait for one, and then meet a step. */
   private static final long FIRST_LOOK_NANOS = Millis.toNanos(800);
 
@@ -89,6 +95,11 @@ final class PeerLiveness {
   /** When the latest packet was sent that it is known to have got. */
   private long echoedNanos;
 
+  /** When packets last left, each way, that crossed straight. No pause of this node moves them. */
+  private long workedOutNanos;
+
+  private long workedInNanos;
+
   /** When it was last up, or there was last a reason for it not to be. */
   private long stalledNanos;
 
@@ -115,6 +126,7 @@ final class PeerLiveness {
     this.site = site;
     this.rttNanos = rttNanos;
     brokeNanos = heardNanos = heardDirectNanos = echoedNanos = nowNanos - LONG_AGO_NANOS;
+    workedOutNanos = workedInNanos = echoedNanos;
     if (site != self && inherited.up(site)) {
       // It is taken to stay up, and by the same route, until it has had time to find this leader.
       boolean direct = !lookout.hearsOnlyByDetour(site);
@@ -172,6 +184,8 @@ final class PeerLiveness {
       echoedNanos = echo.getAsLong();
       if (direct) {
         lookout.sawRoundTrip(site, nowNanos - echoedNanos, nowNanos);
+        workedOutNanos = echoedNanos;
+        workedInNanos = nowNanos - rttNanos / 2 - lookout.lagNanos(site);
       }
     }
   }
@@ -244,8 +258,7 @@ final class PeerLiveness {
       return false;
     }
     if (!isLost()) {
-      doubtEndNanos =
-          earlier(cutBeganNanos(nowNanos) + REFUSE_AFTER_NANOS, nowNanos + LONGEST_DOUBT_NANOS);
+      doubtEndNanos = doubtEndNanos(nowNanos);
       lostNanos = OptionalLong.of(nowNanos);
       says = Hearing.NONE;
     }
@@ -254,16 +267,25 @@ final class PeerLiveness {
   }
 
   /** A new leader that has had no echo knows only that the cut may be old. */
-  private long cutBeganNanos(long nowNanos) {
+  private long doubtEndNanos(long nowNanos) {
     boolean wayOutWentFirst = isHeard(nowNanos) || !has(says.anyhow(), self);
-    return wayOutWentFirst
-        ? echoedNanos
-        : earlier(heardNanos - rttNanos / 2, echoedNanos + rttNanos + SILENT_AFTER_NANOS);
+    long beganNanos =
+        wayOutWentFirst
+            ? echoedNanos
+            : earlier(heardNanos - rttNanos / 2, echoedNanos + rttNanos + SILENT_AFTER_NANOS);
+    return later(
+        earlier(beganNanos + REFUSE_AFTER_NANOS, nowNanos + LONGEST_DOUBT_NANOS),
+        (wayOutWentFirst ? workedOutNanos : workedInNanos) + REFUSE_BY_NANOS);
   }
 
   /** Whether it was cut so lately that no caller is owed a refusal yet. */
   boolean mayOnlyBeSlow(long nowNanos) {
-    return nowNanos - doubtEndNanos < 0;
+    return doubtNanos(nowNanos) > 0;
+  }
+
+  /** For how much longer that holds. */
+  long doubtNanos(long nowNanos) {
+    return Math.max(0, doubtEndNanos - nowNanos);
   }
 
   private boolean isLost() {
@@ -294,6 +316,8 @@ final class PeerLiveness {
             heardNanos,
             heardDirectNanos,
             echoedNanos,
+            workedOutNanos,
+            workedInNanos,
             stalledNanos,
             provenNanos,
             graceEndNanos,
@@ -307,6 +331,8 @@ final class PeerLiveness {
     heardNanos = briefing.time();
     heardDirectNanos = briefing.time();
     echoedNanos = briefing.time();
+    workedOutNanos = briefing.time();
+    workedInNanos = briefing.time();
     stalledNanos = briefing.time();
     provenNanos = briefing.time();
     graceEndNanos = briefing.time();

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * A leader's one account of which sites it can reach, by which route, and when any link last broke.
@@ -142,10 +143,14 @@ final class Reachability {
     return (doubted & sites) != 0;
   }
 
-  /** Whether every cut, lifted or not, is so new that it may be a jump in delay. */
-  boolean cutIsInDoubt(long nowNanos) {
-    int fresh = sitesWhere(peer -> peer.mayOnlyBeSlow(nowNanos));
-    return fresh != 0 && (view.cut() & members.getAsInt() & ~fresh) == 0;
+  /** For how much longer every cut, lifted or not, is so new that it may be a jump in delay. */
+  long doubtNanos(long nowNanos) {
+    int cut = view.cut() & members.getAsInt();
+    LongStream doubts =
+        Arrays.stream(peers)
+            .filter(peer -> cut == 0 || has(cut, peer.site))
+            .mapToLong(peer -> peer.doubtNanos(nowNanos));
+    return (cut == 0 ? doubts.max() : doubts.min()).orElseThrow();
   }
 
   View view() {

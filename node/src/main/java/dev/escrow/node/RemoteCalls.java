@@ -14,6 +14,7 @@ import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Forwarded.Answered;
 import dev.escrow.node.Forwarded.Confirmed;
 import dev.escrow.node.Forwarded.Doubted;
+import dev.escrow.node.Forwarded.Held;
 import dev.escrow.node.Forwarded.News;
 import dev.escrow.node.Forwarded.Parked;
 import dev.escrow.node.Packet.Load;
@@ -199,6 +200,7 @@ final class RemoteCalls implements Attempt.Origin {
           attempts.confirmWaiting(attempt, waiting -> confirm(new Confirmed(question, waiting)));
         }
       }
+      case Held _ -> {}
       case Parked parked -> {
         if (attempt != null) {
           attempt.ticket = parked.ticket();

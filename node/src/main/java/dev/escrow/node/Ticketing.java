@@ -9,8 +9,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Hands the ledger's answers to the attempts that wait for them at the leader. The ledger knows a
@@ -22,7 +22,7 @@ final class Ticketing {
   private final RecentCharges recent;
   private final StaleAttempts stale;
   private final Consumer<Attempt> retry;
-  private final BooleanSupplier cutIsInDoubt;
+  private final LongSupplier doubtNanos;
   private final long firstOwnTicket;
   private final Map<Long, Attempt> parked = new HashMap<>();
 
@@ -44,8 +44,8 @@ final class Ticketing {
       RecentCharges recent,
       StaleAttempts stale,
       Consumer<Attempt> retry,
-      BooleanSupplier cutIsInDoubt) {
-    this.cutIsInDoubt = cutIsInDoubt;
+      LongSupplier doubtNanos) {
+    this.doubtNanos = doubtNanos;
     this.ledger = ledger;
     this.attempts = attempts;
     this.recent = recent;
@@ -99,8 +99,9 @@ final class Ticketing {
   private void deliver(Attempt attempt, Answer answer) {
     if (answer == Answer.No.STALE) {
       stale.turnedBack(attempt);
-    } else if (answer == Answer.No.CUT_OFF && cutIsInDoubt.getAsBoolean()) {
+    } else if (answer == Answer.No.CUT_OFF && doubtNanos.getAsLong() > 0) {
       refusedEarly.add(attempt);
+      attempts.hold(attempt, doubtNanos.getAsLong());
     } else {
       attempts.answer(attempt, recent.correct(attempt, answer));
     }
@@ -134,7 +135,7 @@ final class Ticketing {
 
   /** Lets early refusals go once the doubt is over, or takes them back if there is no cut. */
   void settleEarlyRefusals(boolean cut) {
-    if (!refusedEarly.isEmpty() && !(cut && cutIsInDoubt.getAsBoolean())) {
+    if (!refusedEarly.isEmpty() && !(cut && doubtNanos.getAsLong() > 0)) {
       Answer answer = cut ? Answer.No.CUT_OFF : Answer.No.UNDECIDED;
       List<Attempt> due = List.copyOf(refusedEarly);
       refusedEarly.clear();

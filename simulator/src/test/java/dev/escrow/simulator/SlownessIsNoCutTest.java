@@ -46,6 +46,24 @@ class SlownessIsNoCutTest {
     assertThat(answersAt(story.follower("fra", 2), story, 3_000)).doesNotContain("cut_off");
   }
 
+  /** The first packet after the jump comes just before a cut's verdict would be due. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 10, 20, 30})
+  void aJumpInDelayOfOverASecondIsNoCutAndYetATrueCutGetsItsVerdictInTime(long phaseMillis) {
+    var slowed = new Story(3, "iad", "fra");
+    slowed.pass(phaseMillis);
+    slowed.delayOneWay("iad", "fra", 1_080);
+    slowed.delayOneWay("fra", "iad", 1_080);
+    assertThat(answersAtFra(slowed, 4_000)).doesNotContain("cut_off");
+
+    var cut = new Story(3, "iad", "fra");
+    cut.pass(phaseMillis);
+    cut.isolate("iad");
+    cut.pass(1_000);
+    cut.everyMilli(50, i -> cut.ask(cut.follower("fra", i % 2), Call.redeem("a", cut.ownId(), 1)))
+        .forEach(call -> call.gets("cut_off", 180));
+  }
+
   @Test
   void aBusySiteThatIsCutOffIsStillCalledCutInTime() {
     var story = new Story(1, "iad", "fra");
