@@ -26,7 +26,10 @@ import java.util.TreeMap;
 final class Reads {
   private static final int MAX_POLLING = 100_000;
 
-  /** IDs that take longer are a backlog, and the read does without them. */
+  /**
+   * IDs that take longer are a backlog, and the read does without them. A balance that lacks only
+   * them is undecided, since an incomplete one says that a site is out of reach.
+   */
   private static final long TRAIL_MILLIS = 1_000;
 
   /** A site has answered the read's poll, ahead of IDs that it had sent before. */
@@ -199,7 +202,9 @@ final class Reads {
       return false;
     }
     Read read = polling.get(trail.ticket);
-    if (read != null) {
+    if (read != null && !arrived && read.complete && read.request instanceof Request.Balance) {
+      finish(trail.ticket, read, No.UNDECIDED);
+    } else if (read != null) {
       read.complete &= arrived;
       read.heardSites |= 1 << from;
       stopAwaiting(trail.ticket, read, 1 << from);
@@ -222,16 +227,21 @@ final class Reads {
       // This site comes last: until it reports, its charges hide those that they duplicate.
       site.send(site.self, new Poll(ticket, read.request));
     } else if (read.awaitedSites == 0) {
-      polling.remove(ticket);
-      quota.release(read.request.account());
-      site.answer(
+      finish(
           ticket,
+          read,
           read.request instanceof Request.Lookup lookup
               ? lookUp(lookup.id().key(), read.complete && !site.hasFencedLately())
               : balance(read));
-      if (--watchOf(read).reads == 0) {
-        watches.remove(read.request.account());
-      }
+    }
+  }
+
+  private void finish(long ticket, Read read, Answer answer) {
+    polling.remove(ticket);
+    quota.release(read.request.account());
+    site.answer(ticket, answer);
+    if (--watchOf(read).reads == 0) {
+      watches.remove(read.request.account());
     }
   }
 

@@ -306,7 +306,11 @@ class LedgerTest {
       sites.reload(STEWARD);
       sites.elapse(lagMillis);
       sites.runUntilQuiet();
-      assertThat(read.answer).extracting("complete").isEqualTo(lagMillis < 1000);
+      if (lagMillis < 1000) {
+        assertThat(read.answer).extracting("complete").isEqualTo(true);
+      } else {
+        assertThat(read.answer).as("with no site out of reach").isEqualTo(Answer.No.UNDECIDED);
+      }
     }
   }
 

@@ -1,0 +1,11 @@
+# A balance was incomplete although every site was in reach
+
+**How it showed.** In [an independent check](../check/RESULTS.md) on full cores, four balances that were read just as a busy link was routed round said `complete: false`. Each listed all three sites' rights.
+
+**The cause.** A site's reply to a poll can overtake the IDs that it sent before, and the totals need those. The read waited a second for them, and then gave the answer that is meant for a site out of reach.
+
+**The fix.** Such a balance is now `unavailable`, which claims nothing (`Reads`). While a site is cut off it is incomplete, as before.
+
+**The test** is `LedgerTest.aReadWaitsASecondForIdsThatItsPollHasOvertaken`, which had required the wrong answer. We did not repeat the run on real processes.
+
+**What it cost.** While a long cut's backlog of IDs is crossing, a global balance no longer lists the sites' rights. `view=local` still gives each. The ledger's rules have a new version.
