@@ -11,4 +11,4 @@
 **Cost.** Each node remembers up to 200,000 such calls. If the deciding leader has restarted since the call began, or has had to forget so many, it cannot tell whose charge a later try replays. That call is `unavailable` when its wait ends, and the caller's retry replays.
 
 **An independent attempt to break it** found no only call that said `replayed: true` in 850 seeds of `OneCallGameTest`, which also has purchases that wait for a witness.
-It did find that a call which is lost between a follower and its leader, with no election, is not sent again. With `Prefer: wait` it is `unavailable` when its whole wait ends.
+It did find that a call which is lost between a follower and its leader, with no election, was not sent again. [It now is.](bug-calls-lost-in-a-site.md)

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch names the term that it is for. So it either enters the log before any later leader's
  * entries or never does, and it is safe to send its attempts again when the leader changes.
  *
+ * <p>Within a term, {@link Resending} makes up for lost batches and answers. A follower that waits
+ * in silence sends an empty batch, which is answered at once, so that both ends see what they miss.
+ *
  * <p>The leader's answers set the pace. Calls keep to a {@link Throttle}, so it pays for none that
  * it will not serve. And a busy follower sends one batch for each entry, timed to arrive just
  * before that entry begins, so that a call waits for one of them and not for both.
@@ -52,6 +55,13 @@ final class Forwarding {
   /** Clocks drift, so an old reading of the leader's is taken again. */
   private static final long CLOCK_GOOD_NANOS = Millis.toNanos(10_000);
 
+  /**
+   * The silence before the first empty batch. It doubles up to the longest while none is missed.
+   */
+  private static final long FIRST_PROBE_NANOS = Millis.toNanos(60);
+
+  private static final long LONGEST_PROBE_NANOS = Millis.toNanos(500);
+
   private final Host host;
   private final ReplicatedLog log;
   private final Attempts attempts;
@@ -66,6 +76,13 @@ final class Forwarding {
   /** Those that were with an earlier leader, whose last answers may trail the news of its end. */
   private final Map<Long, Attempt> orphans = new HashMap<>();
 
+  /** It tells this node's messages in this term from those of its earlier runs. */
+  private long session;
+
+  private Resending toCurrentLeader;
+  private long probeNanos;
+  private long probeAfterNanos = FIRST_PROBE_NANOS;
+
   private final List<News> confirmations = new ArrayList<>();
   private boolean flushScheduled;
   private long gapNanos;
@@ -76,7 +93,7 @@ final class Forwarding {
   private long leaderAheadNanos;
 
   // As the leader.
-  private final Map<Integer, Follower> followers = new HashMap<>();
+  private final Map<Long, Follower> followers = new HashMap<>();
   private final Questions questions;
   private final BitSet sendersThisTick = new BitSet();
   private int senders;
@@ -95,6 +112,22 @@ final class Forwarding {
     questions = new Questions(attempts);
     flushedNanos = host.loop().nanos();
     unsent = new Throttle(attempts, flushedNanos);
+    toCurrentLeader = newSession();
+  }
+
+  private Resending newSession() {
+    session = attempts.nextNumber();
+    return new Resending(
+        message -> {
+          if (hasOtherLeader()) {
+            send(log.leader(), message);
+          }
+        },
+        host.loop().nanos());
+  }
+
+  private boolean hasOtherLeader() {
+    return log.leader() != ReplicatedLog.NOBODY && log.leader() != host.self().number();
   }
 
   void forward(Attempt attempt) {
@@ -110,6 +143,7 @@ final class Forwarding {
     orphans.putAll(sent);
     sent.clear();
     followers.clear();
+    toCurrentLeader = newSession();
     unsent = new Throttle(attempts, host.loop().nanos());
   }
 
@@ -123,8 +157,18 @@ final class Forwarding {
     unsent.forgetAnswered();
     questions.forgetAnswered();
     flushSoon();
+    probeIfWaiting();
     senders = sendersThisTick.cardinality();
     sendersThisTick.clear();
+  }
+
+  private void probeIfWaiting() {
+    long now = host.loop().nanos();
+    if (!sent.isEmpty() && now - probeNanos >= probeAfterNanos && hasOtherLeader()) {
+      probeNanos = now;
+      probeAfterNanos = Math.min(2 * probeAfterNanos, LONGEST_PROBE_NANOS);
+      sendBatch(List.of(), now);
+    }
   }
 
   private void flushSoon() {
@@ -149,13 +193,12 @@ final class Forwarding {
 
   private void flush() {
     flushScheduled = false;
-    int leader = log.leader();
-    if (unsent.isEmpty() || leader == ReplicatedLog.NOBODY || leader == host.self().number()) {
+    if (unsent.isEmpty() || !hasOtherLeader()) {
       return;
     }
     long now = host.loop().nanos();
     if (clockTerm != log.term() || now - clockReadNanos >= CLOCK_GOOD_NANOS) {
-      sendBatch(leader, List.of()); // It asks for the leader's clock.
+      sendBatch(List.of(), now); // It asks for the leader's clock.
       return;
     }
     flushedNanos = now;
@@ -168,13 +211,20 @@ final class Forwarding {
           copies.add(attempt.copy(attempt.deadlineNanos, leaderAheadNanos));
         });
     for (int first = 0; first < copies.size(); first += MAX_BATCH) {
-      sendBatch(leader, copies.subList(first, Math.min(first + MAX_BATCH, copies.size())));
+      probeNanos = now;
+      probeAfterNanos = FIRST_PROBE_NANOS;
+      sendBatch(copies.subList(first, Math.min(first + MAX_BATCH, copies.size())), now);
     }
   }
 
-  private void sendBatch(int leader, List<Forwarded> batch) {
-    out.tag(ATTEMPTS).count(log.term()).word(host.loop().nanos());
-    send(leader, out.all(batch, forwarded -> forwarded.encode(out)));
+  private void sendBatch(List<Forwarded> batch, long nowNanos) {
+    toCurrentLeader.begin(out.tag(ATTEMPTS).count(log.term()).count(session), nowNanos);
+    out.word(host.loop().nanos()).all(batch, forwarded -> forwarded.encode(out));
+    long untilNanos = nowNanos;
+    for (Forwarded copy : batch) {
+      untilNanos = Reachability.later(untilNanos, copy.deadlineNanos() - leaderAheadNanos);
+    }
+    toCurrentLeader.send(out.take(), untilNanos);
   }
 
   void receive(NodeId from, byte[] message) {
@@ -184,21 +234,29 @@ final class Forwarding {
     switch (kind) {
       case ATTEMPTS -> {
         if (current) {
-          receiveAttempts(from.number(), in.word(), in.all(() -> Forwarded.decode(in)));
+          receiveAttempts(
+              from.number(),
+              in.count(),
+              Resending.Header.decode(in),
+              in.word(),
+              in.all(() -> Forwarded.decode(in)));
         }
       }
       case ANSWERS -> {
+        boolean ofThisSession = in.count() == session;
+        Resending.Header header = Resending.Header.decode(in);
         long leaderNanos = in.word();
         Behind behind = Throttle.decodeBehind(in);
         long nextGapNanos = in.count();
         long nextSlotNanos = in.word();
         List<News> answers = in.all(() -> News.decode(in));
-        if (current) {
+        if (!current || !ofThisSession) {
+          receiveLastAnswers(answers);
+        } else if (toCurrentLeader.receive(header, host.loop().nanos())) {
+          probeAfterNanos = toCurrentLeader.hasGap() ? Ticker.TICK_NANOS : probeAfterNanos;
           gapNanos = nextGapNanos;
           slotNanos = nextSlotNanos;
           receiveAnswers(leaderNanos, behind, answers);
-        } else {
-          receiveLastAnswers(answers);
         }
       }
       case CONFIRMATIONS -> {
@@ -212,18 +270,26 @@ final class Forwarding {
     }
   }
 
-  private void receiveAttempts(int from, long sentNanos, List<Forwarded> batch) {
+  private void receiveAttempts(
+      int from, long fromSession, Resending.Header header, long sentNanos, List<Forwarded> batch) {
     if (!log.leads()) {
       return;
     }
     long now = host.loop().nanos();
-    Follower follower = followers.computeIfAbsent(from, _ -> new Follower(from, now - sentNanos));
+    Follower follower =
+        followers.computeIfAbsent(
+            fromSession, _ -> new Follower(from, fromSession, now - sentNanos));
+    if (!follower.resending.receive(header, now)) {
+      return;
+    }
     follower.transitNanos += (now - sentNanos - follower.transitNanos) / SMOOTHED_BATCHES;
     sendersThisTick.set(from);
-    if (batch.isEmpty()) {
+    if (batch.isEmpty() || follower.resending.hasGap()) {
       follower.flush();
     }
     for (Forwarded f : batch) {
+      follower.awaitedUntilNanos =
+          Reachability.later(follower.awaitedUntilNanos, f.deadlineNanos());
       toLeader.accept(Attempt.of(f, f.request(), now, Attempt.Source.FOLLOWER, follower));
     }
   }
@@ -259,10 +325,9 @@ final class Forwarding {
   }
 
   private void sendConfirmations() {
-    int leader = log.leader();
-    if (leader != ReplicatedLog.NOBODY && leader != host.self().number()) {
+    if (hasOtherLeader()) {
       out.tag(CONFIRMATIONS).count(log.term());
-      send(leader, out.all(confirmations, news -> news.encode(out)));
+      send(log.leader(), out.all(confirmations, news -> news.encode(out)).take());
     }
     confirmations.clear();
   }
@@ -298,20 +363,25 @@ final class Forwarding {
     }
   }
 
-  private void send(int node, Encoder message) {
-    host.network().send(new NodeId(host.self().site(), node), Channel.CALLS, message.take());
+  private void send(int node, byte[] message) {
+    host.network().send(new NodeId(host.self().site(), node), Channel.CALLS, message);
   }
 
   private final class Follower implements Attempt.Origin {
-    private final int number;
+    private final long session;
+    private final Resending resending;
     private final long term = log.term();
     private final List<News> answers = new ArrayList<>();
 
     /** This node's clock as a batch arrives, less the follower's as it left. */
     private long transitNanos;
 
-    Follower(int number, long transitNanos) {
-      this.number = number;
+    /** The latest deadline of its attempts. */
+    private long awaitedUntilNanos = host.loop().nanos();
+
+    Follower(int number, long session, long transitNanos) {
+      this.session = session;
+      resending = new Resending(message -> send(number, message), host.loop().nanos());
       this.transitNanos = transitNanos;
     }
 
@@ -337,7 +407,8 @@ final class Forwarding {
 
     @Override
     public void flush() {
-      out.tag(ANSWERS).count(term).word(host.loop().nanos());
+      long now = host.loop().nanos();
+      resending.begin(out.tag(ANSWERS).count(term).count(session), now).word(now);
       Leader leader = currentLeader.get();
       Behind behind = leader == null ? Behind.NONE : leader.behind();
       long gapNanos = leader == null ? 0 : leader.entryGap().nanos();
@@ -347,7 +418,9 @@ final class Forwarding {
       Throttle.encode(behind, out)
           .count(gapNanos * Math.max(1, senders / SENDERS_PER_ENTRY) + extraNanos);
       out.word(dueNanos - transitNanos - gapNanos / GAP_PER_MARGIN);
-      send(number, out.all(answers, answered -> answered.encode(out)));
+      resending.send(
+          out.all(answers, answered -> answered.encode(out)).take(),
+          answers.isEmpty() ? now : awaitedUntilNanos);
       answers.clear();
     }
   }

@@ -44,9 +44,6 @@ class OneCallGameTest {
     private final Story story;
     private final List<Made> made = new ArrayList<>();
 
-    /** A call that is lost between a follower and its leader waits out its time. */
-    private boolean lostInASite;
-
     Game(int seed) {
       random = new SplittableRandom(seed);
       sites = SITES.subList(0, 2 + random.nextInt(3));
@@ -72,7 +69,7 @@ class OneCallGameTest {
         String answer = each.asked.answer();
         if (each.asked.replayed()) {
           failures.add(each.call + " was a replay");
-        } else if (each.call.awaitsDecision() && answer.equals("unavailable") && !lostInASite) {
+        } else if (each.call.awaitsDecision() && answer.equals("unavailable")) {
           failures.add(each.call + " was never decided");
         } else if (List.of("insufficient", "cut_off").contains(answer)
             && !lookups.get(i).answer().equals("not_found")) {
@@ -127,7 +124,6 @@ class OneCallGameTest {
             withLeader(
                 site,
                 leader -> {
-                  lostInASite = true;
                   var alone = new NodeId(site, leader.node());
                   briefly(
                       800,
