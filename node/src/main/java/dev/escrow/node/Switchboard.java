@@ -228,7 +228,10 @@ final class Switchboard {
       lookout.sawPacket(origin.site(), envelope.kind(), host.loop().nanos());
     }
     if (leader == null) {
-      passToLeader(from, Channel.SITES, packet);
+      // The leader could not tell that it had waited out a pause, and would take a cut for healed.
+      if (!ticker.justResumed()) {
+        passToLeader(from, Channel.SITES, packet);
+      }
     } else if (envelope.to() == site) {
       leader.receive(from, origin, envelope, in);
     } else if (envelope.kind() == Envelope.Kind.RELAYED) {

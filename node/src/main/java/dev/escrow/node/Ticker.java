@@ -17,7 +17,7 @@ final class Ticker {
   private final Runnable tick;
   private long ticksSet;
   private long dueNanos;
-  private long resumedNanos;
+  private boolean resuming;
   private boolean dozing;
 
   Ticker(Loop loop, Counters counters, Runnable tick) {
@@ -25,18 +25,16 @@ final class Ticker {
     this.counters = counters;
     this.tick = tick;
     dueNanos = loop.nanos();
-    resumedNanos = dueNanos - TICK_NANOS;
   }
 
   /** Takes the place of any tick that is set already. */
-  void set(long delayNanos) {
+  void set(long wantedNanos) {
     long lateNanos = loop.nanos() - dueNanos;
     if (lateNanos >= STALL_NANOS) {
       counters.stalledMillis += lateNanos / Millis.toNanos(1);
     }
-    if (isOverdue()) {
-      resumedNanos = loop.nanos();
-    }
+    resuming = isOverdue();
+    long delayNanos = resuming ? TICK_NANOS : wantedNanos;
     dozing = delayNanos > TICK_NANOS;
     dueNanos = loop.nanos() + delayNanos;
     long number = ++ticksSet;
@@ -55,9 +53,12 @@ final class Ticker {
     }
   }
 
-  /** Whether what the node reads now may have lain in its sockets through a pause. */
+  /**
+   * Whether what the node reads now may have lain in its sockets through a pause. The loop reads
+   * them between two ticks, however long the first takes.
+   */
   boolean justResumed() {
-    return isOverdue() || loop.nanos() - resumedNanos < TICK_NANOS;
+    return isOverdue() || resuming;
   }
 
   private boolean isOverdue() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.workload.model.Fault;
 import dev.escrow.world.Wires;
@@ -14,6 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Answers that stay on time while connections stall, links break, and leaders are busy. */
 class TroubledLinksTest {
@@ -133,6 +136,30 @@ class TroubledLinksTest {
     story.cutOneWay("fra", "nrt");
     story.pass(700);
     story.redeem("nrt", story.ownId(), 1).gets("cut_off", 200);
+  }
+
+  /**
+   * It reads its sockets in any order: here first its successor's news, and then the connection.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100, 200, 300, 400})
+  void aCutStandsWhenAFormerLeaderWakesWithPacketsFromBeforeIt(long phaseMillis) {
+    var story = new Story(3, "iad", "sin");
+    story.pass(phaseMillis);
+    NodeRef old = story.leader("sin");
+    story.passTheLead(old);
+    var sleeper = new NodeId(old.site(), old.node());
+    story.world.wires().filter((_, to, channel, _) -> channel.isDatagram() && to.equals(sleeper));
+    story.pass(130);
+    story.cluster.setPaused(old, true);
+    story.pass(300);
+    story.isolate("sin");
+    story.pass(2_000);
+    story.cluster.setPaused(old, false);
+
+    story
+        .everyMilli(1_000, _ -> story.redeem("sin", story.ownId(), 1))
+        .forEach(call -> call.gets("cut_off", 200));
   }
 
   @Test
