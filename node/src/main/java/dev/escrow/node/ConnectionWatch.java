@@ -17,16 +17,23 @@ final class ConnectionWatch {
   /** When the latest packet left that the connection has delivered. */
   private long deliveredNanos;
 
+  private final long startedNanos;
   private long headwayNanos;
   private long stalledNanos;
 
+  /** A new leader takes the other end's word until it has had time to see for itself. */
+  private boolean presumedBlocked;
+
   ConnectionWatch(long nowNanos) {
+    startedNanos = nowNanos;
     deliveredNanos = nowNanos;
     headwayNanos = nowNanos;
   }
 
   /** See {@link Packet#connectionLagMillis}. */
-  void heard(long echoedNanos, int lagMillis, long nowNanos) {
+  void heard(long echoedNanos, Packet packet, long nowNanos) {
+    presumedBlocked = packet.connectionIsBlocked() && nowNanos - startedNanos < 3 * BLOCKED_NANOS;
+    int lagMillis = packet.connectionLagMillis();
     long sentNanos = echoedNanos - Millis.toNanos(lagMillis);
     if (lagMillis < Packet.ECHO_MILLIS - 1 && sentNanos - deliveredNanos > ROUNDING_NANOS) {
       deliveredNanos = sentNanos;
@@ -41,6 +48,11 @@ final class ConnectionWatch {
   }
 
   boolean isBlocked() {
+    return presumedBlocked || hasStalled();
+  }
+
+  /** Whether this end has itself seen that it is blocked. */
+  boolean hasStalled() {
     return stalledNanos >= BLOCKED_NANOS;
   }
 

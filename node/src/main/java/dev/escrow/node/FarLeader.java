@@ -165,7 +165,9 @@ final class FarLeader {
     if (packet.reign() > reign) {
       reign = packet.reign();
       datagrams = 0;
-      connectionClockNanos = packet.clockNanos();
+      // A connection that is blocked must not seem to have delivered this packet.
+      long lagMillis = packet.connectionIsBlocked() ? Packet.ECHO_MILLIS : 0;
+      connectionClockNanos = packet.clockNanos() - Millis.toNanos(lagMillis);
       introducedNanos = nowNanos;
     }
     if (packet.leader() != node) {

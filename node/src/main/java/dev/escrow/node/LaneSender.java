@@ -15,10 +15,12 @@ final class LaneSender {
   static final int MAX_UNAPPLIED_BYTES = 8 << 20;
 
   /**
-   * So little may be sent again on a mere suspicion, or sent in datagrams, which nothing else holds
-   * back. More could swamp a link or a leader that is only slow.
+   * So little may be sent again on a mere suspicion, or sent in datagrams before any has arrived.
+   * More could swamp a link or a leader that is only slow.
    */
   static final int FEW_BYTES = 32 << 10;
+
+  private static final int MAX_DATAGRAM_FLIGHT_BYTES = 512 << 10;
 
   private record Sent(long end, int bytes, Window.Flight flight, Channel channel, long nanos) {}
 
@@ -31,6 +33,10 @@ final class LaneSender {
 
   private int inFlightBytes;
   private int queuedBytes;
+
+  /** Nothing else holds datagrams back. This doubles in a round trip, and a loss halves it. */
+  private int datagramFlightBytes = FEW_BYTES;
+
   private long next;
   private long taken;
 
@@ -49,6 +55,10 @@ final class LaneSender {
     return !isDrained()
         && inFlightBytes < window.bytes()
         && inFlightBytes + queuedBytes < MAX_UNAPPLIED_BYTES;
+  }
+
+  boolean hasRoomInDatagrams() {
+    return inFlightBytes < datagramFlightBytes;
   }
 
   int inFlightBytes() {
@@ -91,6 +101,9 @@ final class LaneSender {
       inFlightBytes -= sent.bytes;
       queued.add(sent);
       queuedBytes += sent.bytes;
+      if (sent.channel.isDatagram() && 2 * sent.flight.bytes() >= datagramFlightBytes) {
+        datagramFlightBytes = Math.min(datagramFlightBytes + sent.bytes, MAX_DATAGRAM_FLIGHT_BYTES);
+      }
       // Another copy may be the one that arrived. The echo tells, as in TCP (RFC 7323).
       if (echoedNanos.isPresent()
           && sent.nanos - echoedNanos.getAsLong() < Packet.ECHO_STEP_NANOS) {
@@ -113,6 +126,7 @@ final class LaneSender {
     if (first == null || first.channel != channel || arrivedSentNanos - first.nanos <= 0) {
       return OptionalLong.empty();
     }
+    datagramFlightBytes = Math.max(FEW_BYTES, datagramFlightBytes / 2);
     rewind();
     return OptionalLong.of(first.nanos);
   }
@@ -120,6 +134,7 @@ final class LaneSender {
   /** What was on its way into a cut would take as long as the cut, and say nothing of the link. */
   void startOver() {
     rewind();
+    datagramFlightBytes = FEW_BYTES;
     window.startOver();
   }
 

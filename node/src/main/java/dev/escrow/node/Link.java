@@ -33,7 +33,7 @@ import java.util.function.Supplier;
  * <p>What fits goes in one datagram, since a connection holds everything back behind one lost
  * packet and takes round trips to come back after a cut. The connection takes what does not fit,
  * what is relayed, and everything while datagrams are not known to arrive. While the connection is
- * blocked, datagrams take everything, a little at a time.
+ * blocked, datagrams take everything, as fast as they arrive.
  */
 final class Link {
   /** It leaves room for a packet's other fields and a usual beacon. */
@@ -386,7 +386,7 @@ final class Link {
     for (boolean sent = false; ; sent = true) {
       List<LaneSender> open =
           sending(/* withIds= */ true).stream()
-              .filter(lane -> lane.hasMore() && lane.inFlightBytes() < LaneSender.FEW_BYTES)
+              .filter(lane -> lane.hasMore() && lane.hasRoomInDatagrams())
               .toList();
       if (open.isEmpty() && calls.waitingBytes() == 0) {
         return sent;
@@ -428,6 +428,7 @@ final class Link {
         leader.connectionLagMillis(),
         datagramCount,
         leader.missesDatagrams(nowNanos),
+        connection.hasStalled(),
         longDatagrams.request(),
         leader.pathIn(),
         wallMinutes(),
@@ -586,7 +587,7 @@ final class Link {
 
   private void watchConnection(Packet packet, long echoedNanos, long nowNanos) {
     boolean wasBlocked = connection.isBlocked();
-    connection.heard(echoedNanos, packet.connectionLagMillis(), nowNanos);
+    connection.heard(echoedNanos, packet, nowNanos);
     if (connection.isBlocked() && !wasBlocked) {
       lanes.forEach(LaneSender::rewind);
     }

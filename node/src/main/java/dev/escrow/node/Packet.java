@@ -22,6 +22,7 @@ import java.util.List;
  * @param datagrams how many it has sent to the receiver, with any that has a load counted twice. So
  *     a gap of two is more than the loss of one heartbeat, which holds nothing up.
  * @param missesDatagrams see {@link FarLeader#missesDatagrams}
+ * @param connectionIsBlocked see {@link ConnectionWatch#hasStalled}
  * @param probeRequest see {@link LongDatagrams#request}
  * @param pathIn the path by which the receiver's packets have lately reached the sender
  * @param wallMinutes its wall clock, only for raising an alarm
@@ -38,6 +39,7 @@ record Packet(
     int connectionLagMillis,
     long datagrams,
     boolean missesDatagrams,
+    boolean connectionIsBlocked,
     int probeRequest,
     Path pathIn,
     long wallMinutes,
@@ -180,6 +182,7 @@ record Packet(
         .count(connectionLagMillis)
         .count(datagrams)
         .flag(missesDatagrams)
+        .flag(connectionIsBlocked)
         .count(probeRequest);
     pathIn.encode(out).signed(wallMinutes);
     hearing.encode(out);
@@ -203,6 +206,7 @@ record Packet(
         in.below(ECHO_MILLIS),
         in.below(ECHO_MILLIS),
         in.count(),
+        in.flag(),
         in.flag(),
         in.below(LongDatagrams.REQUESTS),
         Path.decode(in),

@@ -106,6 +106,7 @@ public final class Forgeries {
             model.connectionLagMillis(),
             model.datagrams(),
             model.missesDatagrams(),
+            model.connectionIsBlocked(),
             model.probeRequest(),
             model.pathIn(),
             model.wallMinutes(),
