@@ -14,6 +14,7 @@ import java.util.List;
  *     #NOBODY}. If that node leads, this beacon need not be passed on to it.
  * @param clockMillis the sending node's own, which starts at random
  * @param doubtMillis for how long the sender has not been sure of its site's majority
+ * @param slowerMillis how much longer than usual its round trips to the receiver take, at most
  * @param reports its own, and those of the sites that the receiver may not hear
  * @param presence all that a beacon without reports says
  */
@@ -22,6 +23,7 @@ record Beacon(
     int informed,
     long clockMillis,
     int doubtMillis,
+    int slowerMillis,
     List<Report> reports,
     Presence presence) {
   static final int NOBODY = Cluster.MAX_NODES_PER_SITE;
@@ -87,7 +89,7 @@ record Beacon(
   }
 
   static Beacon ofBusySite(int site, Presence presence) {
-    return new Beacon(site, NOBODY, 0, 0, List.of(), presence);
+    return new Beacon(site, NOBODY, 0, 0, 0, List.of(), presence);
   }
 
   boolean isOfBusySite() {
@@ -96,7 +98,7 @@ record Beacon(
 
   byte[] encode() {
     Encoder out = new Encoder().count(from).count(informed).count(clockMillis).count(doubtMillis);
-    out.all(reports, report -> report.encode(out));
+    out.count(slowerMillis).all(reports, report -> report.encode(out));
     return (isOfBusySite() ? out.bits(presence.nodes).count(presence.majority - 1) : out).take();
   }
 
@@ -106,9 +108,10 @@ record Beacon(
     int informed = in.below(NOBODY + 1);
     long clockMillis = in.count();
     int doubtMillis = age(in);
+    int slowerMillis = age(in);
     List<Report> reports = in.all(() -> Report.decode(in));
     Presence presence = reports.isEmpty() ? Presence.decode(in) : Presence.NONE;
-    return new Beacon(from, informed, clockMillis, doubtMillis, reports, presence);
+    return new Beacon(from, informed, clockMillis, doubtMillis, slowerMillis, reports, presence);
   }
 
   /** The sender may know of a new site that this node's cluster file does not name yet. */

@@ -11,6 +11,7 @@ import dev.escrow.node.Packet.Envelope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -66,6 +67,14 @@ final class Lookout {
     /** How much longer than usual its beacons take. */
     long lagNanos;
 
+    /** Since when its beacons have said that a whole round trip adds less than that. */
+    OptionalLong overratedNanos = OptionalLong.empty();
+
+    /** How much longer than usual this node's last round trip there took, and when that ended. */
+    long slowerNanos;
+
+    long roundTripEndNanos;
+
     /** When its latest datagram came, with a beacon or without. */
     long datagramNanos;
 
@@ -76,8 +85,21 @@ final class Lookout {
       Arrays.fill(presentNanos, neverNanos);
       datagramNanos = neverNanos;
       beaconNanos = neverNanos;
+      roundTripEndNanos = neverNanos;
       madeNanos = neverNanos;
       cameNanos = neverNanos;
+    }
+
+    /** A follower has no round trips of its own, with which to take the drift out of a lag. */
+    void boundLag(long mostNanos, long nowNanos) {
+      if (lagNanos <= mostNanos) {
+        overratedNanos = OptionalLong.empty();
+      } else if (overratedNanos.isEmpty()) {
+        overratedNanos = OptionalLong.of(nowNanos);
+      } else if (nowNanos - overratedNanos.getAsLong() >= SAME_CLOCK_NANOS) {
+        // The first beacons after a jump in delay still tell of the round trips before it.
+        lagNanos = mostNanos;
+      }
     }
 
     @Override
@@ -214,6 +236,7 @@ final class Lookout {
     if (Math.abs(slowerNanos) < SAME_CLOCK_NANOS) {
       sender.lagNanos = Math.clamp(sender.lagNanos + slowerNanos, 0, SAME_CLOCK_NANOS);
     }
+    sender.boundLag(Millis.toNanos(beacon.slowerMillis()), nowNanos);
     long sentNanos = nowNanos - leg.usualNanos - sender.lagNanos;
     if (sentNanos - leg.sentNanos() < 0) {
       return; // A later beacon has overtaken it.
@@ -264,6 +287,8 @@ final class Lookout {
     legs[site][self].misaddressedUntil(nowNanos);
     long addedNanos = Math.max(0, tookNanos - 2 * legs[site][self].usualNanos);
     sites[site].lagNanos = Math.min(sites[site].lagNanos, addedNanos);
+    sites[site].slowerNanos = addedNanos;
+    sites[site].roundTripEndNanos = nowNanos;
   }
 
   private void take(Report report, long sentNanos, long nowNanos) {
@@ -316,8 +341,15 @@ final class Lookout {
       }
     }
     long clockMillis = clockAheadMillis + nowNanos / Millis.toNanos(1);
+    long slowerNanos = sites[receiver].slowerNanos + nowNanos - sites[receiver].roundTripEndNanos;
     return new Beacon(
-        self, informed, clockMillis, millis(doubtNanos), reports, Beacon.Presence.NONE);
+        self,
+        informed,
+        clockMillis,
+        millis(doubtNanos),
+        millis(slowerNanos),
+        reports,
+        Beacon.Presence.NONE);
   }
 
   private Report report(int by, long nowNanos) {

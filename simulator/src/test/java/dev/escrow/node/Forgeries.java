@@ -44,14 +44,14 @@ public final class Forgeries {
   }
 
   public static byte[] beacon(int from, long clockMillis) {
-    return new Beacon(from, Beacon.NOBODY, clockMillis, 0, List.of(), new Beacon.Presence(1, 1))
+    return new Beacon(from, Beacon.NOBODY, clockMillis, 0, 0, List.of(), new Beacon.Presence(1, 1))
         .encode();
   }
 
   /** It passes on a fresh report that the other site hears everybody. */
   public static byte[] beaconVouchingFor(int other, int from, long clockMillis) {
     var report = new Beacon.Report(other, 0, 0, false, List.of());
-    return new Beacon(from, Beacon.NOBODY, clockMillis, 0, List.of(report), Beacon.Presence.NONE)
+    return new Beacon(from, Beacon.NOBODY, clockMillis, 0, 0, List.of(report), Beacon.Presence.NONE)
         .encode();
   }
 
