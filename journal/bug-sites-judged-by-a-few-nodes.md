@@ -19,8 +19,8 @@ That game also passed 500 further seeds. On real processes, `check/spot leader_o
 
 **What it cost.** Packets have one more field, and two kinds are new. A carried packet takes one or two more hops inside the sites, and is sent twice. While a site is cut off, its followers pass on about 75 small datagrams a second for each link between them.
 
-Where all of a site's gateways were down, a far spokesman could pick dead nodes for over 140 ms, and waiting callers were then told `unavailable`. Every second word now also goes to the node that it last heard from, which is mostly the leader.
-That costs up to 25 datagrams a second during an election. `LostRoutesGameTest.aSiteIsHeardEachTimeItsLeaderIsBusyThoughTheFarGatewaysAreDown` failed before.
+Where all of a site's gateways were down, a far spokesman could pick dead nodes for over 140 ms, and waiting callers were then told `unavailable`. Two of three such words now go to the node that it last heard from, which is mostly the leader.
+We first sent those as well as the others, which was too much for one-core machines (`SmallMachinesTest`). `LostRoutesGameTest.aSiteIsHeardEachTimeItsLeaderIsBusyThoughTheFarGatewaysAreDown` failed before.
 
 The first small frame of a cut's backlog could be looked up with an entry, and so hold callers up. `BacklogLookupsTest` had passed by the order in which frames happened to arrive. After a cut such frames are now looked up in the background.
 

@@ -24,7 +24,8 @@ True cuts between two sites, one way or both, still got their verdict within 200
 **How it showed.** One busy node spoke for its whole site, for 10 s. So a site that was busy for longer was called cut, and one that had lost its majority was not.
 
 **The fix.** A busy node's beacon now names it, and the other sites count: a link works while a majority of the site's nodes has been heard in the last 700 ms (`Lookout.sawPresence`).
-The beacon also goes to the node's own site. Those there that run, but have neither a leader nor a spokesman, then add their own names (`Spokesman.joinBusyNodes`).
+The beacon also goes to the node's own site. If those that run there are no majority, their leader or first spokesman then names them too (`Spokesman.joinBusyNodes`).
+At first each named itself, and twelve sites of slow machines then kept each other busy for ever (`SmallMachinesTest`).
 While any site is known to be busy, by its own word or a third's, no silence grows into a cut after 10 s, since the busy one may be the only relay.
 
 A loop that hangs would so keep the others waiting for ever, and nothing can tell it from a slow one. So a node halts once its loop has not turned for a minute (`Pulse`). Then it really is down, and `cut_off` is right.

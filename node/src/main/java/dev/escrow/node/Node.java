@@ -428,8 +428,8 @@ public final class Node {
     hasBeacons |= serving() && beaconsHavePassed();
     forwarding.tick();
     spokesman.standBy(cluster.topology().size(), serving());
-    if (!log.backed() && !hearsLeader(LEADER_DOUBTED_NANOS)) {
-      spokesman.joinBusyNodes(log::followersInTouch);
+    if (log.leads() && !log.backed()) {
+      spokesman.joinBusyNodes(log.followersInTouch());
     }
     if (leader != null) {
       leader.tick();

@@ -73,9 +73,6 @@ final class Spokesman {
   /** When an earlier member last asked. */
   private long precededNanos;
 
-  /** When another member last spoke for a majority. */
-  private long spokenForNanos;
-
   /** When a node of this site was last known to be too busy to work. */
   private long busyNanos;
 
@@ -90,7 +87,7 @@ final class Spokesman {
     spokeNanos = remindedNanos - Pacer.FAST_HEARTBEAT_NANOS;
     deferredNanos = remindedNanos - DEFER_NANOS;
     precededNanos = choseNanos = stoodByNanos = deferredNanos;
-    spokenForNanos = busyNanos = joinedNanos = remindedNanos - Leg.BROKEN_AFTER_NANOS;
+    busyNanos = joinedNanos = remindedNanos - Leg.BROKEN_AFTER_NANOS;
     turn = host.self().number();
     this.lookout = lookout;
     site = host.self().site();
@@ -107,7 +104,6 @@ final class Spokesman {
    * on, since the first are gateways too.
    */
   void answer(int spokesman, long askedNanos, boolean speaks) {
-    spokenForNanos = speaks ? host.loop().nanos() : spokenForNanos;
     if (spokesman < host.self().number()) {
       precededNanos = host.loop().nanos();
     } else if (speaks && firstFew().contains(spokesman)) {
@@ -131,7 +127,7 @@ final class Spokesman {
     int rank = members.indexOf(self);
     long unaskedNanos = Math.min(leaderlessNanos, now - precededNanos);
     if ((rank >= FIRST_FEW && unaskedNanos < STAND_IN_NANOS + rank * STAND_IN_STEP_NANOS)
-        || leaderlessNanos >= LONGEST_ELECTION_NANOS
+        || (leaderlessNanos >= LONGEST_ELECTION_NANOS && !hasBusyNode(now))
         || now - deferredNanos < DEFER_NANOS) {
       return;
     }
@@ -141,10 +137,12 @@ final class Spokesman {
       sendInSite(members, envelope(Envelope.Kind.LEADERLESS, site).word(now).flag(speaks).take());
     }
     long majorityAgeNanos = majorityAgeNanos(members);
-    if (majorityAgeNanos < GOOD_FOR_NANOS) {
+    if (majorityAgeNanos < GOOD_FOR_NANOS && leaderlessNanos < LONGEST_ELECTION_NANOS) {
       sayAlive(cluster, Math.max(0, majorityAgeNanos - ASK_EVERY_NANOS));
     } else if (leaderlessNanos < BRIDGE_NANOS) {
       nextGateways(cluster).forEach(to -> tell(to, Envelope.Kind.LEADERLESS));
+    } else if (now - precededNanos >= 2 * GOOD_FOR_NANOS) {
+      joinBusyNodes(members.stream().filter(node -> ageNanos(node) < 2 * GOOD_FOR_NANOS).toList());
     }
   }
 
@@ -189,17 +187,22 @@ final class Spokesman {
     busyNanos = host.loop().nanos();
   }
 
+  private boolean hasBusyNode(long nowNanos) {
+    return nowNanos - busyNanos < Leg.BROKEN_AFTER_NANOS;
+  }
+
   /**
-   * Runs on each tick of a node that knows of no leader at work. The other sites count who is
-   * there, so if only the busy nodes and the rest together are a majority, the rest speak up too.
+   * The other sites count who is there, and it may take the busy nodes and the rest together to
+   * make a majority. One node names the rest, since the word of each would keep the other sites
+   * busy.
+   *
+   * @param others those that this node knows to be running, though they are too few
    */
-  void joinBusyNodes(Supplier<List<Integer>> followers) {
+  void joinBusyNodes(List<Integer> others) {
     long now = host.loop().nanos();
-    if (now - busyNanos < Leg.BROKEN_AFTER_NANOS
-        && now - Reachability.later(spokeNanos, spokenForNanos) >= GOOD_FOR_NANOS
-        && now - joinedNanos >= Network.BUSY_BEACON_NANOS) {
+    if (hasBusyNode(now) && now - joinedNanos >= Network.BUSY_BEACON_NANOS) {
       joinedNanos = now;
-      byte[] beacon = presence(followers.get());
+      byte[] beacon = presence(others);
       farListeners().forEach(to -> host.network().send(to, Channel.BEACON, beacon));
     }
   }
@@ -253,28 +256,19 @@ final class Spokesman {
         byte[] beacon = lookout.beaconFor(to.site(), Beacon.NOBODY, doubtNanos, now).encode();
         if (turn % 2 == 0) {
           host.network().send(to, Channel.BEACON, beacon);
-          tellLastHeard(cluster, to.site());
         } else {
           // The gateways may be down, or this node may have lost its route.
           var entrance = new NodeId(to.site(), couriers.anyEntrance(to.site()));
           int exit = couriers.anyExit(othersPresent());
           couriers.send(exit, entrance, Channel.BEACON, beacon);
+          // Nodes that are chosen blindly may be dead several times in a row.
+          NodeId hearer =
+              turn % 3 == 0 ? entrance : couriers.lastHeardAt(to.site()).orElse(entrance);
           couriers.send(
-              exit, entrance, Channel.EXPRESS, envelope(Envelope.Kind.ALIVE, to.site()).take());
+              exit, hearer, Channel.EXPRESS, envelope(Envelope.Kind.ALIVE, to.site()).take());
         }
       }
     }
-  }
-
-  /** Nodes that are chosen blindly may be dead several times in a row. */
-  private void tellLastHeard(Cluster cluster, int other) {
-    couriers
-        .lastHeardAt(other)
-        .filter(to -> !cluster.gateways(other).contains(to.number()))
-        .ifPresent(
-            to ->
-                host.network()
-                    .send(to, Channel.EXPRESS, envelope(Envelope.Kind.ALIVE, other).take()));
   }
 
   private List<Integer> othersPresent() {

@@ -132,8 +132,9 @@ final class Switchboard {
       passToLeader(from, Channel.BEACON, bytes);
     }
     // The first news of a heal must outlive the leader, or a spokesman would report the cut anew.
-    if (log.leaderSilenceNanos() >= Node.LEADER_DOUBTED_NANOS
-        || node.ledger().view().of(from.site()) == Reach.CUT) {
+    if (!beacon.isOfBusySite()
+        && (log.leaderSilenceNanos() >= Node.LEADER_DOUBTED_NANOS
+            || node.ledger().view().of(from.site()) == Reach.CUT)) {
       for (int other : spokesman.firstFew()) {
         if (other != host.self().number()) {
           host.network().send(new NodeId(site, other), Channel.BEACON, bytes);
