@@ -5,6 +5,7 @@
 **The cause.** A site's reply to a poll can overtake the IDs that it sent before, and the totals need those. The read waited a second for them, and then gave the answer that is meant for a site out of reach.
 
 **The fix.** Such a balance is now `unavailable`, which claims nothing (`Reads`). While a site is cut off it is incomplete, as before.
+So it is while the steward's full disks keep other sites' IDs out, which can last for hours (`FullDisksTest`).
 
 **The test** is `LedgerTest.aReadWaitsASecondForIdsThatItsPollHasOvertaken`, which had required the wrong answer. We did not repeat the run on real processes.
 

@@ -206,7 +206,7 @@ public final class Ledger {
     entry.frames().forEach(this::receive);
     headroom.flush();
     purchases.flush();
-    reads.followTrails();
+    reads.followTrails(entry.disksFull());
     Lookahead.over(
         entry.requests(),
         this::expect,

@@ -28,7 +28,8 @@ final class Reads {
 
   /**
    * IDs that take longer are a backlog, and the read does without them. A balance that lacks only
-   * them is undecided, since an incomplete one says that a site is out of reach.
+   * them is undecided, since an incomplete one says that a site is out of reach. But full disks may
+   * keep them out for hours, so then it says what it knows.
    */
   private static final long TRAIL_MILLIS = 1_000;
 
@@ -173,7 +174,7 @@ final class Reads {
       read.complete &= !polled.undecided();
     }
     var trail = new Trail(polled.ticket(), polled.bulkEnd(), site.nowMillis);
-    if (!end(from, trail)) {
+    if (!end(from, trail, /* disksFull= */ false)) {
       trails.computeIfAbsent(from, _ -> new ArrayDeque<>()).add(trail);
     }
   }
@@ -183,11 +184,11 @@ final class Reads {
   }
 
   /** Follows an entry's frames. */
-  void followTrails() {
+  void followTrails(boolean disksFull) {
     if (!trails.isEmpty()) {
       trails.forEach(
           (from, waiting) -> {
-            while (!waiting.isEmpty() && end(from, waiting.getFirst())) {
+            while (!waiting.isEmpty() && end(from, waiting.getFirst(), disksFull)) {
               waiting.removeFirst();
             }
           });
@@ -196,13 +197,14 @@ final class Reads {
   }
 
   /** Has the read stop waiting for the site, unless it is too soon for that. */
-  private boolean end(int from, Trail trail) {
+  private boolean end(int from, Trail trail, boolean disksFull) {
     boolean arrived = site.streams.cursor(from, Lane.BULK) >= trail.bulkEnd;
     if (!arrived && site.nowMillis - trail.sinceMillis < TRAIL_MILLIS) {
       return false;
     }
     Read read = polling.get(trail.ticket);
-    if (read != null && !arrived && read.complete && read.request instanceof Request.Balance) {
+    boolean onTheirWay = !arrived && !disksFull;
+    if (read != null && onTheirWay && read.complete && read.request instanceof Request.Balance) {
       finish(trail.ticket, read, No.UNDECIDED);
     } else if (read != null) {
       read.complete &= arrived;
