@@ -34,4 +34,7 @@ An ask now says how long its grant would be held (`Stale`). If a loser would be 
   We tried asking in every race. The others then waited for the units to come back and for the new winner's confirmation: with its faults taken out, seed 591 had 228 late answers instead of 45, and seed 113 had 5 instead of none.
   A site also keeps a grant on which one of its own callers has already been refused.
 - With `--machine one-core`, seeds 94000121, 94000953, 94001092 and 94001786 still fail on `late` (`LateSeedsTest`, which is expected to fail). All four pass with `--machine steady-one-core`, whose machines never stall.
-  So the likely cause is a stall of up to 200 ms, which other sites take for the silence that begins a cut. We have not traced them further.
+  In each, the late calls meet a stall of a whole machine: 200 ms in three seeds, and 162 ms in 94000953. Each seed has a site of one or two nodes, whose majority stands still with one machine. Others take that for the silence that begins a cut.
+  No design can sit out 200 ms. Had the site died instead, the others would have received exactly the same, and would have owed every waiting caller an answer by the time that the first packet comes.
+  A shorter stall could be sat out with more heartbeats, and by using up the 50 ms that are [kept for busy machines](cut-or-hiccup.md). That would make more answers late as a true cut begins, so we did not build it.
+  Seed 94001786 also has four refusals that are a little late, which we have not traced.

@@ -16,7 +16,7 @@ class LateSeedsTest {
 
   @Test
   @ExpectedToFail(
-      value = "some answers are late on one-core machines that stall",
+      value = "a site whose majority stands still for about 200 ms looks like one that is down",
       withExceptions = AssertionError.class)
   void noAnswerIsLateOnOneCoreMachines() {
     LongStream tried = LongStream.of(94_000_121, 94_000_953, 94_001_092, 94_001_786);
