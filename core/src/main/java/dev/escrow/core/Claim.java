@@ -26,6 +26,9 @@ final class Claim {
   /** When the verdict must leave, give or take a constant, to reach every asker in time. */
   long dueMillis;
 
+  /** When the latest of its askers or rivals came. */
+  long askedMillis;
+
   /** Orders the claims of a {@link Line} that are due at the same time. */
   long arrival;
 
@@ -129,6 +132,7 @@ final class Claim {
     out.flag(minted)
         .count(units)
         .signed(dueMillis)
+        .count(askedMillis)
         .flag(granted)
         .count(paid)
         .count(boughtTooLate)
@@ -150,6 +154,7 @@ final class Claim {
 
   static Claim load(Decoder in) {
     Claim claim = new Claim(Key.decode(in), Key.decode(in), in.flag(), in.count(), in.signed());
+    claim.askedMillis = in.count();
     claim.granted = in.flag();
     claim.paid = in.count();
     claim.boughtTooLate = in.count();

@@ -127,6 +127,7 @@ final class Claims {
       }
       awaitInquiries(claim);
     }
+    claim.askedMillis = site.nowMillis;
     if (claim.units == ask.units()) {
       claim.addAsker(asker);
       bringForward(claim, dueMillis);
@@ -499,6 +500,7 @@ final class Claims {
         entry -> {
           entry.getKey().encode(out);
           out.word(entry.getValue().inDoubt).count(entry.getValue().nextDrainMillis);
+          out.word(entry.getValue().emptyMillis);
           Arrays.stream(entry.getValue().recalled).forEach(out::count);
           out.all(entry.getValue().claims(), claim -> claim.id.encode(out));
         });
@@ -523,6 +525,7 @@ final class Claims {
           lines.put(Key.decode(in), line);
           line.inDoubt = in.word();
           line.nextDrainMillis = in.count();
+          line.emptyMillis = in.word();
           Arrays.setAll(line.recalled, _ -> in.count());
           in.repeat(() -> enqueue(requireNonNull(byId.get(Key.decode(in)))));
         });

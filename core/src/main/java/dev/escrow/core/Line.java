@@ -17,6 +17,8 @@ final class Line {
    */
   static final int FRONT = 64;
 
+  static final long NOT_EMPTY = Long.MAX_VALUE;
+
   private static final long BILLION = 1_000_000_000;
 
   private static final Comparator<Claim> BY_DEADLINE =
@@ -33,6 +35,9 @@ final class Line {
    * steward's heir may yet find to have been paid before.
    */
   long inDoubt;
+
+  /** Since when the steward's book has shown no unit, and no purchase. */
+  long emptyMillis = NOT_EMPTY;
 
   /** The other sites are not sent another {@link Message.Drain} before this. */
   long nextDrainMillis;

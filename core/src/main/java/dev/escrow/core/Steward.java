@@ -12,7 +12,6 @@ import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Offer;
-import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Release;
@@ -25,7 +24,6 @@ import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -56,6 +54,7 @@ final class Steward {
   private final Placement placement;
   private final Claims claims;
   private final Estates estates;
+  private final CatchUps catchUps;
   private final Settling settling = new Settling();
   private Set<Key> changed = new LinkedHashSet<>();
 
@@ -65,9 +64,6 @@ final class Steward {
    * alone.
    */
   private final SequencedMap<Key, Long> offered = new LinkedHashMap<>();
-
-  /** A site may have taken purchases while out of reach, until these are answered. */
-  private final long[] unansweredPings;
 
   private long lastReviewMillis;
 
@@ -81,7 +77,7 @@ final class Steward {
     this.estates = estates;
     this.books = books;
     notes = new Notes(placement.notes(site.topology.size()));
-    unansweredPings = new long[Topology.MAX_SITES];
+    catchUps = new CatchUps(site);
   }
 
   /** The account's book. One that was never bought gets a blank that is not kept. */
@@ -131,7 +127,7 @@ final class Steward {
    */
   private void discount(Key account, long units) {
     Line line = claims.lines.get(account);
-    if (line == null || !heardFromEverySite()) {
+    if (line == null || !catchUps.areComplete()) {
       return;
     }
     long ceiling = read(account).ceiling();
@@ -145,6 +141,10 @@ final class Steward {
   }
 
   private Book enter(Key account, long units, int buyer) {
+    Line line = claims.lines.get(account);
+    if (line != null) {
+      line.emptyMillis = Line.NOT_EMPTY;
+    }
     Book book = open(account);
     book.row.add(Book.PURCHASED, units);
     book.row.add(Book.CEILING, units);
@@ -273,18 +273,13 @@ final class Steward {
 
   /** Finds out what these sites did while they could not be reached. */
   void catchUpWith(int sites) {
-    for (int other = 0; other < unansweredPings.length; other++) {
-      if ((sites >> other & 1) != 0) {
-        unansweredPings[other]++;
-        site.send(other, new Ping());
-      }
-    }
+    catchUps.ping(sites);
     reviewAll();
   }
 
   /** Waits no longer for a fenced site. */
   void giveUpOn(int fenced) {
-    unansweredPings[fenced] = 0;
+    catchUps.giveUpOn(fenced);
     claims.all().forEach(claim -> giveUpOn(fenced, claim));
   }
 
@@ -312,8 +307,8 @@ final class Steward {
   }
 
   void onPong(int from) {
-    unansweredPings[from]--;
-    if (heardFromEverySite()) {
+    catchUps.onPong(from);
+    if (catchUps.areComplete()) {
       reviewAll();
     }
   }
@@ -336,6 +331,7 @@ final class Steward {
 
   /** Acts on every book that has changed. */
   void flush() {
+    catchUps.advance();
     if (site.nowMillis - lastReviewMillis >= Ledger.TICK_MILLIS) {
       reviewAll();
     }
@@ -362,6 +358,8 @@ final class Steward {
     Book book = read(account);
     Line line = claims.lines.get(account);
     if (line != null) {
+      boolean empty = book.ceiling() == 0 && book.pool() == 0;
+      line.emptyMillis = empty ? Math.min(line.emptyMillis, site.nowMillis) : Line.NOT_EMPTY;
       book.reserve(serve(book, line));
       if (line.isEmpty()) {
         claims.lines.remove(account);
@@ -400,7 +398,7 @@ final class Steward {
         }
         // Only once all that remains is in the pool can no site have an unreported charge.
         boolean mayBeReused = claim.mayExceedAnEarlierCharge();
-        if (heardFromEverySite()
+        if ((catchUps.areComplete() || wasSurelyEmptyFor(claim, line))
             && !site.mayMissANewSitesRights()
             && (!mayBeReused || book.ceiling() <= book.pool())) {
           claims.refuseTheBeaten(claim, line, book.ceiling());
@@ -447,12 +445,12 @@ final class Steward {
   }
 
   /**
-   * Otherwise a claim can only run out of time, and those that do are at the front. An empty
+   * Otherwise a claim can be decided only for its age, and the oldest are at the front. An empty
    * account's line is longest just then, while some site is silent. Walking all of it would make
    * this site fall silent too, again and again, so that it would never have heard from every other.
    */
   private boolean mayDecideAny(Book book) {
-    return book.pool() > 0 || heardFromEverySite() || site.partitioned();
+    return book.pool() > 0 || catchUps.areComplete() || site.partitioned();
   }
 
   /**
@@ -500,13 +498,16 @@ final class Steward {
     return lacking > 0 && claims.couldStillWin(claim, claim.askers.getFirst().site(), lacking);
   }
 
-  private boolean heardFromEverySite() {
-    for (long pings : unansweredPings) {
-      if (pings > 0) {
-        return false;
-      }
-    }
-    return site.view.notUp() == 0;
+  /**
+   * Whether the account is known to have been empty at some moment since the claim was last asked
+   * for. Busy sites fall briefly silent in turn, so that there may be no moment at which all are up
+   * and have answered their pings. It is enough that each has done so since.
+   */
+  private boolean wasSurelyEmptyFor(Claim claim, Line line) {
+    return catchUps.cover(Math.max(claim.askedMillis, line.emptyMillis))
+        && !site.partitioned()
+        && !site.counting
+        && !site.topology.isInherited(claim.account);
   }
 
   private void recall(Book book, Line line, long shortfall) {
@@ -569,7 +570,7 @@ final class Steward {
 
   void save(Encoder out) {
     out.count(lastReviewMillis);
-    Arrays.stream(unansweredPings, 0, site.topology.size()).forEach(out::count);
+    catchUps.save(out);
     notes.save(out);
     settling.save(out);
     out.all(offered.entrySet(), entry -> entry.getKey().encode(out.count(entry.getValue())));
@@ -577,7 +578,7 @@ final class Steward {
 
   void load(Decoder in) {
     lastReviewMillis = in.count();
-    Arrays.setAll(unansweredPings, other -> other < site.topology.size() ? in.count() : 0);
+    catchUps.load(in);
     notes.load(in);
     settling.load(in);
     in.repeat(

@@ -1,0 +1,87 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Message.Ping;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Until when a steward knows of every purchase that the other sites have acknowledged. A site may
+ * have taken some while out of reach, so it is sent a {@link Ping} when it is back.
+ */
+final class CatchUps {
+  private final Site site;
+
+  /** For each site, when its unanswered pings were sent. */
+  private final List<ArrayDeque<Long>> pings =
+      Stream.generate(ArrayDeque<Long>::new).limit(Topology.MAX_SITES).toList();
+
+  /** For each site, a time before which it acknowledged no purchase that is unknown here. */
+  private final long[] knownMillis = new long[Topology.MAX_SITES];
+
+  CatchUps(Site site) {
+    this.site = site;
+  }
+
+  void ping(int sites) {
+    for (int rest = sites; rest != 0; rest &= rest - 1) {
+      int other = Integer.numberOfTrailingZeros(rest);
+      pings.get(other).add(site.nowMillis);
+      site.send(other, new Ping());
+    }
+  }
+
+  void onPong(int from) {
+    if (!pings.get(from).isEmpty()) {
+      knownMillis[from] = pings.get(from).remove();
+    }
+  }
+
+  void giveUpOn(int fenced) {
+    pings.get(fenced).clear();
+  }
+
+  /** Follows an entry's change of view, and its pongs. */
+  void advance() {
+    for (int other = 0; other < site.topology.size(); other++) {
+      if (site.view.up(other) && pings.get(other).isEmpty()) {
+        knownMillis[other] = site.nowMillis;
+      }
+    }
+  }
+
+  /** Whether every purchase that has been acknowledged so far is known. */
+  boolean areComplete() {
+    for (ArrayDeque<Long> unanswered : pings) {
+      if (!unanswered.isEmpty()) {
+        return false;
+      }
+    }
+    return site.view.notUp() == 0;
+  }
+
+  /** Whether every purchase that had been acknowledged by then is known. */
+  boolean cover(long millis) {
+    for (int other = 0; other < site.topology.size(); other++) {
+      if (knownMillis[other] <= millis) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void save(Encoder out) {
+    for (int other = 0; other < site.topology.size(); other++) {
+      out.count(knownMillis[other]).all(pings.get(other), out::count);
+    }
+  }
+
+  void load(Decoder in) {
+    for (int other = 0; other < site.topology.size(); other++) {
+      knownMillis[other] = in.count();
+      pings.get(other).addAll(in.all(in::count));
+    }
+  }
+}
