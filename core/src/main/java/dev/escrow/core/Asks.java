@@ -30,6 +30,9 @@ final class Asks {
   /** Far longer than a grant takes to cross its withdrawal, over any link that works. */
   private static final long CROSSING_MILLIS = 3_000;
 
+  /** The most asks of one entry that send a {@link Message.Probe}. */
+  private static final int MAX_PROBED = 64;
+
   private record Withdrawal(Key account, long millis) {}
 
   /** One account's open asks. */
@@ -69,6 +72,9 @@ final class Asks {
   /** This lasts only until the end of an entry. */
   private final Map<Key, Long> helpWanted = new LinkedHashMap<>();
 
+  /** So does this count of the asks that could send probes. */
+  private int probed;
+
   Asks(Site site, Holdings holdings) {
     this.site = site;
     this.holdings = holdings;
@@ -91,6 +97,23 @@ final class Asks {
       tellSteward(account, new Stale(ticket, request.ageMillis()));
     }
     helpWanted.merge(account, request.units(), Units::addWants);
+    if (!id.minted() && site.inheritedLately(account)) {
+      probeFarSites(account, id.key());
+    }
+  }
+
+  /** It only saves time, so it gives way to a queue, and to a flood of asks. */
+  private void probeFarSites(Key account, Key id) {
+    int heir = site.topology.stewardOf(account);
+    if (!site.view.up(heir) || site.congestion.queued() || probed++ >= MAX_PROBED) {
+      return;
+    }
+    for (int rest = site.upSites() & ~(1 << heir); rest != 0; rest &= rest - 1) {
+      int member = Integer.numberOfTrailingZeros(rest);
+      if (site.topology.tooFarToRecall(site.self, heir, member)) {
+        site.send(member, new Message.Probe(account, id));
+      }
+    }
   }
 
   /** The ask is stale no longer. It may have missed the news of a race. */
@@ -223,6 +246,7 @@ final class Asks {
   }
 
   void beginEntry() {
+    probed = 0;
     while (!raced.isEmpty()
         && site.nowMillis - raced.firstEntry().getValue() > Topology.TRAVEL_BUDGET_MILLIS) {
       raced.pollFirstEntry();

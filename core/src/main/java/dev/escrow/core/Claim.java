@@ -67,7 +67,10 @@ final class Claim {
   /** It is not called insufficient until this round of {@link Inquiries} has been answered. */
   long round;
 
-  /** How much of its line's {@link Line#inDoubt} that round settles. */
+  /** Nor until this one has, as far as its ID goes. */
+  long idRound;
+
+  /** How much of its line's {@link Line#inDoubt} the first of those rounds settles. */
   long doubtSettled;
 
   boolean granted;
@@ -137,6 +140,7 @@ final class Claim {
         .count(paid)
         .count(boughtTooLate)
         .count(round)
+        .count(idRound)
         .word(doubtSettled)
         .flag(announced)
         .count(copiedTo)
@@ -159,6 +163,7 @@ final class Claim {
     claim.paid = in.count();
     claim.boughtTooLate = in.count();
     claim.round = in.count();
+    claim.idRound = in.count();
     claim.doubtSettled = in.word();
     claim.announced = in.flag();
     claim.copiedTo = (int) in.count();

@@ -123,9 +123,9 @@ final class Claims {
       byId.put(claim.id, claim);
       enqueue(claim).newAskers |= 1 << from;
       if (!claim.minted && mayPredateAFence(claim.account, lapsedSecond)) {
-        inquiries.inquire(claim.account, claim.id, lapsedSecond);
+        claim.idRound = inquiries.inquire(claim.account, claim.id, lapsedSecond);
       }
-      awaitInquiries(claim);
+      awaitInquiries(claim, inquiries.lastRoundFor(claim.account));
     }
     claim.askedMillis = site.nowMillis;
     if (claim.units == ask.units()) {
@@ -150,8 +150,8 @@ final class Claims {
     }
   }
 
-  private void awaitInquiries(Claim claim) {
-    claim.round = inquiries.lastRoundFor(claim.account);
+  private void awaitInquiries(Claim claim, long round) {
+    claim.round = round;
     claim.doubtSettled = requireNonNull(lines.get(claim.account)).inDoubt;
   }
 
@@ -192,7 +192,8 @@ final class Claims {
 
   void grant(Book book, Claim claim) {
     book.charge(claim.units, 0);
-    if (!claim.minted && !inquiries.isAnswered(claim.round)) {
+    if (!inquiries.isAnswered(claim.idRound, claim.id)) {
+      inquiries.doubtUntil(claim.account, claim.idRound);
       doubt(claim.account, claim.units);
     }
     dequeue(claim);
@@ -219,15 +220,14 @@ final class Claims {
    * round.
    */
   void refuseTheBeaten(Claim claim, Line line, long ceiling) {
-    if (!inquiries.isAnswered(claim.round)) {
+    if (!inquiries.isAnswered(claim.round) || !inquiries.isAnswered(claim.idRound, claim.id)) {
       return;
     }
     long booked = line.inDoubt - claim.doubtSettled;
     long doubt = booked < 0 ? Units.MAX : Math.min(booked, Units.MAX);
     refuseBelow(claim, ceiling + doubt);
     if (doubt > 0 && !claim.closed && claim.lacking(ceiling) > 0) {
-      inquiries.openRound();
-      awaitInquiries(claim);
+      awaitInquiries(claim, inquiries.openRound());
     }
   }
 
@@ -403,7 +403,8 @@ final class Claims {
     if (mayPredateAFence(payment.account(), lapsedSecond)) {
       doubt(payment.account(), payment.units());
       if (payments.isFirst(payer, payment)) {
-        inquiries.inquire(payment.account(), payment.id(), lapsedSecond);
+        long round = inquiries.inquire(payment.account(), payment.id(), lapsedSecond);
+        inquiries.doubtUntil(payment.account(), round);
       }
     }
   }

@@ -61,6 +61,9 @@ public final class EntryIds {
     } else if (message instanceof Message.Inquiry inquiry) {
       redemptions.add(inquiry.id());
       redemptions.add(RequestIds.paidByStewardKey(inquiry.id()));
+    } else if (message instanceof Message.Probe probe) {
+      redemptions.add(probe.id());
+      redemptions.add(RequestIds.paidByStewardKey(probe.id()));
     }
   }
 

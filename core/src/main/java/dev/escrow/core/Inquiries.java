@@ -5,10 +5,14 @@ import dev.escrow.core.Message.Answered;
 import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Inquired;
 import dev.escrow.core.Message.Inquiry;
+import dev.escrow.core.Message.Probe;
+import dev.escrow.core.Message.Unpaid;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
@@ -19,10 +23,23 @@ import java.util.function.BiConsumer;
  *
  * <p>The others do not reply. Instead the inquiries of one entry form a <em>round</em>, and each
  * member says when it has answered all of those.
+ *
+ * <p>A refusal waits only for the rounds that asked about its own ID and about its account's
+ * payments. For far members that would be a fourth hop, so the asker sends them a {@link Probe},
+ * and one that knows of no payment tells the heir so.
  */
 final class Inquiries {
   /** A reply that has overtaken its sender's bulk lane, and the last round answered before it. */
   private record Early(Found found, Made made, long answeredBefore) {}
+
+  /** The members that have said that they know of no payment for an ID, and since when. */
+  private record Denial(int sites, long millis) {}
+
+  /** By then the inquiry itself has been answered, over any link that works. */
+  private static final long DENIAL_MILLIS = 1_000;
+
+  /** For each account, the last round that may find a duplicate of something in its book. */
+  final Table rounds = new Table();
 
   private final Site site;
   private final RequestIds ids;
@@ -33,6 +50,9 @@ final class Inquiries {
 
   /** By site, oldest first. None is empty. */
   private final Map<Integer, ArrayDeque<Early>> early = new TreeMap<>();
+
+  /** By ID, oldest first. */
+  private final SequencedMap<Key, Denial> denials = new LinkedHashMap<>();
 
   private long round;
 
@@ -47,10 +67,19 @@ final class Inquiries {
 
   // As an heir.
 
-  /** Asks about an ID in the bulk lane, since there may be one for every request. */
-  void inquire(Key account, Key id, long lapsedSecond) {
-    openRound();
+  /**
+   * Asks about an ID in the bulk lane, since there may be one for every request, and returns the
+   * round.
+   */
+  long inquire(Key account, Key id, long lapsedSecond) {
     sendToMembers(new Inquiry(account, id, lapsedSecond));
+    return openRound();
+  }
+
+  /** The account's ceiling may be too low until that round has been answered. */
+  void doubtUntil(Key account, long awaited) {
+    Table.Row last = rounds.findOrAdd(account);
+    last.set(0, Math.max(last.get(0), awaited));
   }
 
   /** Asks in no round, but ahead of a lookup's poll, whose replies then follow the answers. */
@@ -67,23 +96,37 @@ final class Inquiries {
     }
   }
 
-  void openRound() {
+  long openRound() {
     if (!roundIsOpen) {
       roundIsOpen = true;
       round++;
     }
+    return round;
   }
 
-  /** The round by which every inquiry about the account so far will have been answered. */
+  /**
+   * The round by which every inquiry about the account's payments so far will have been answered.
+   */
   long lastRoundFor(Key account) {
-    return site.topology.isInherited(account) ? round : 0;
+    return site.topology.isInherited(account) ? rounds.findOrBlank(account).get(0) : 0;
   }
 
   boolean isAnswered(long awaited) {
+    return isAnsweredBy(site.topology.roster().members(), awaited);
+  }
+
+  /** The same as far as this ID goes. */
+  boolean isAnswered(long awaited, Key id) {
+    Denial denial = denials.isEmpty() ? null : denials.get(id);
+    int members = site.topology.roster().members();
+    return isAnsweredBy(denial == null ? members : members & ~denial.sites, awaited);
+  }
+
+  private boolean isAnsweredBy(int members, long awaited) {
     if (awaited == 0) {
       return true;
     }
-    for (int rest = site.topology.roster().members(); rest != 0; rest &= rest - 1) {
+    for (int rest = members; rest != 0; rest &= rest - 1) {
       int member = Integer.numberOfTrailingZeros(rest);
       ArrayDeque<Early> waiting = early.get(member);
       long done = waiting == null ? answered[member] : waiting.getFirst().answeredBefore;
@@ -96,6 +139,10 @@ final class Inquiries {
 
   /** Ends the open round, if there is one. */
   void flush() {
+    while (!denials.isEmpty()
+        && site.nowMillis - denials.firstEntry().getValue().millis > DENIAL_MILLIS) {
+      denials.pollFirstEntry();
+    }
     if (roundIsOpen) {
       roundIsOpen = false;
       sendToMembers(new Inquired(round));
@@ -107,6 +154,15 @@ final class Inquiries {
 
   void onAnswered(int from, Answered news) {
     answered[from] = news.round();
+    hasNews = true;
+  }
+
+  /** Whatever that site pays from now on is reported to this one like any payment. */
+  void onUnpaid(int from, Unpaid news) {
+    denials.merge(
+        news.id(),
+        new Denial(1 << from, site.nowMillis),
+        (first, next) -> new Denial(first.sites | next.sites, first.millis));
     hasNews = true;
   }
 
@@ -169,6 +225,14 @@ final class Inquiries {
     }
   }
 
+  void onProbe(int asker, Probe probe) {
+    if (ids.paidHere(probe.id()) == null && ids.paidByLostSteward(probe.id()) == null) {
+      int heir = site.topology.stewardOf(probe.account());
+      site.send(heir, new Unpaid(probe.id()));
+      site.rushIfFar(heir, site.topology.helpMillis(asker, heir, site.self));
+    }
+  }
+
   private void reply(int heir, Inquiry to, Charge paid, Age age, long bulkEnd) {
     var found =
         new Found(
@@ -178,6 +242,9 @@ final class Inquiries {
 
   void save(Encoder out) {
     out.count(round);
+    out.all(
+        denials.entrySet(),
+        e -> e.getKey().encode(out.count(e.getValue().sites).count(e.getValue().millis)));
     for (int member = 0; member < site.topology.size(); member++) {
       out.count(asked[member]).count(answered[member]);
       out.all(
@@ -193,6 +260,11 @@ final class Inquiries {
 
   void load(Decoder in) {
     round = in.count();
+    in.repeat(
+        () -> {
+          var denial = new Denial((int) in.count(), in.count());
+          denials.put(Key.decode(in), denial);
+        });
     for (int member = 0; member < site.topology.size(); member++) {
       asked[member] = in.count();
       answered[member] = in.count();

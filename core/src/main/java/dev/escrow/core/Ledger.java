@@ -37,6 +37,7 @@ import dev.escrow.core.Message.Polled;
 import dev.escrow.core.Message.Pong;
 import dev.escrow.core.Message.Preview;
 import dev.escrow.core.Message.Previewed;
+import dev.escrow.core.Message.Probe;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Recounted;
@@ -55,6 +56,7 @@ import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.ToppedUp;
 import dev.escrow.core.Message.Trace;
+import dev.escrow.core.Message.Unpaid;
 import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.Message.Yield;
@@ -469,6 +471,8 @@ public final class Ledger {
       case Paid m -> estates.onPaid(from, m);
       case Inquiry m -> inquiries.onInquiry(from, m);
       case Found m -> inquiries.onFound(from, m, steward::onFound);
+      case Probe m -> inquiries.onProbe(from, m);
+      case Unpaid m -> inquiries.onUnpaid(from, m);
       case Inquired m -> site.send(from, new Answered(m.round()));
       case Answered m -> inquiries.onAnswered(from, m);
       case Step m -> {
@@ -636,6 +640,7 @@ public final class Ledger {
         steward.notes.old,
         estates.table,
         estates.attested,
+        inquiries.rounds,
         deferrals.sales,
         losses.table);
   }

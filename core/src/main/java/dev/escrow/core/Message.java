@@ -146,6 +146,9 @@ sealed interface Message {
     }
   }
 
+  /** The reply to a {@link Probe} from a site that no {@link Inquiry} could learn anything from. */
+  record Unpaid(Key id) implements Message {}
+
   /** The reply to {@link Inquired}. */
   record Answered(long round) implements Message {}
 
@@ -445,6 +448,11 @@ sealed interface Message {
 
   /** In a partition: the sender has credited a purchase, so an earlier refusal may not hold. */
   record ToppedUp(Key account, long units) implements About {}
+
+  /**
+   * The sender has asked an heir to pay for this own ID, and an {@link Inquiry} would come late.
+   */
+  record Probe(Key account, Key id) implements About {}
 
   /** Does the work of a {@link Recall} and a {@link Race} sooner. It gets an {@link Offer}. */
   record Help(Key account, long units) implements About {}

@@ -37,6 +37,7 @@ import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
 import dev.escrow.core.Message.Pong;
 import dev.escrow.core.Message.Previewed;
+import dev.escrow.core.Message.Probe;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Recounted;
@@ -55,6 +56,7 @@ import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.ToppedUp;
 import dev.escrow.core.Message.Trace;
+import dev.escrow.core.Message.Unpaid;
 import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.Message.Yield;
@@ -211,6 +213,8 @@ final class MessageCodec {
       case Paid m -> m.encode(out.tag(CENSUS).tag(12));
       case Inquiry m -> m.id().encode(begin(CENSUS, m).tag(13).signed(m.lapsedSecond()));
       case Found m -> m.encode(begin(CENSUS, m).tag(14));
+      case Probe m -> m.id().encode(begin(CENSUS, m).tag(7));
+      case Unpaid m -> m.id().encode(out.tag(CENSUS).tag(17));
       case Inquired m -> out.tag(CENSUS).tag(15).count(m.round());
       case Answered m -> out.tag(CENSUS).tag(16).count(m.round());
       case Trace _ -> out.tag(29);
@@ -448,6 +452,7 @@ final class MessageCodec {
           new Settled(
               in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Listed(in.below(Topology.MAX_SITES + 1));
+      case 7 -> new Probe(named(account), Key.decode(in));
       case 8 -> new Gifted(named(account), in.count(), in.signed());
       case 9 -> Copy.decode(named(account), in);
       case 10 -> Sale.decode(named(account), in);
@@ -460,6 +465,7 @@ final class MessageCodec {
       case 14 -> Found.decode(named(account), in);
       case 15 -> new Inquired(in.count());
       case 16 -> new Answered(in.count());
+      case 17 -> new Unpaid(Key.decode(in));
       default -> throw new MalformedException("unknown kind of message in a census");
     };
   }

@@ -3,6 +3,9 @@ package dev.escrow.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.api.Call;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -10,9 +13,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Right answers that come late: see journal/bug-late-near-faults.md. */
 class LateAfterFaultsTest {
   @Test
-  @ExpectedToFail(
-      value = "the heir asks every member about the ID before it refuses",
-      withExceptions = AssertionError.class)
   void aSiteFarFromTheHeirIsRefusedInTimeAfterAFence() {
     var story = new Story(1, "fra", "gru", "sin");
     story.cluster.site(0).getFirst().stop(true);
@@ -30,6 +30,33 @@ class LateAfterFaultsTest {
     }
 
     assertThat(refused.tookMillis()).isLessThanOrEqualTo(500);
+  }
+
+  /**
+   * The heir has a member that is as far from it as the asker, and keeps asking about other IDs.
+   */
+  @Test
+  void soItIsThoughAnotherMemberIsFarTooAndAnotherAccountIsBusy() {
+    var story = new Story(1, "fra", "gru", "sin", "pnq");
+    story
+        .ask(story.leader("gru"), Call.purchase("busy", story.mintedId("gru"), 1_000_000))
+        .gets("yes", 1000);
+    story.cluster.site(0).getFirst().stop(true);
+    story.pass(3000);
+    var heir = requireNonNull(story.cluster.site(1).getFirst().running());
+    heir.loop().execute(() -> heir.node().orders().fence("fra", false, _ -> {}));
+    story.pass(15_000);
+
+    List<Story.Asked> refused = new ArrayList<>();
+    for (int step = 0; step < 100; step++) {
+      var _ = story.ask(story.leader("gru"), Call.redeem("busy", story.ownId(), 1));
+      if (step % 25 == 0) {
+        refused.add(story.redeem("sin", step % 2 == 0 ? story.ownId() : story.mintedId("sin"), 1));
+      }
+      story.pass(20);
+    }
+
+    refused.forEach(each -> each.gets("insufficient", 500));
   }
 
   /** Any change of timing can make one seed pass by chance, so they are judged together. */
