@@ -6,6 +6,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,9 @@ final class Copies {
   /** By account. It lasts only until the end of an entry. */
   private Map<Key, List<Sale>> unsent = new LinkedHashMap<>();
 
+  /** The witnesses of this entry's minted sales, by ID. */
+  private Map<Key, Integer> witnesses = new HashMap<>();
+
   /** It takes a spool for each site, from that number on. */
   Copies(Site site, Deferrals deferrals, Shelf shelf, int firstSpool) {
     this.deferrals = deferrals;
@@ -56,11 +60,19 @@ final class Copies {
     }
   }
 
+  /** A witness takes the total of a minted sale from its {@link Message.Attest}. */
+  void onAttested(Sale sale, int witness) {
+    if (sale.minted() && unsent.containsKey(sale.account())) {
+      witnesses.put(sale.id(), 1 << witness);
+    }
+  }
+
   /** Sends one copy for each account of the entry, instead of one for each sale. */
   void flush() {
-    if (!unsent.isEmpty()) {
+    if (!unsent.isEmpty() || !witnesses.isEmpty()) {
       unsent.values().forEach(this::send);
       unsent = new LinkedHashMap<>();
+      witnesses = new HashMap<>();
     }
   }
 
@@ -75,7 +87,8 @@ final class Copies {
     }
     var copy = new Copy(latest, earlier, ++sent - spread);
     int steward = site.topology.stewardOf(latest.account());
-    for (int rest = others() & ~(1 << steward); rest != 0; rest &= rest - 1) {
+    int told = 1 << steward | (earlier.isEmpty() ? witnesses.getOrDefault(latest.id(), 0) : 0);
+    for (int rest = others() & ~told; rest != 0; rest &= rest - 1) {
       int member = Integer.numberOfTrailingZeros(rest);
       if (earlier.isEmpty() && deferrals.applyTo(member)) {
         deferrals.passOn(member, latest);

@@ -147,13 +147,19 @@ final class Estates {
 
   // As a witness.
 
-  /** The sale waits at this site for as long as the steward or its heir is cut off. */
+  /**
+   * The sale waits at this site for as long as the steward or its heir is cut off. A minted one
+   * stands in for this site's {@link Copy}, and so it waits for every member that is cut off.
+   */
   void onAttest(Sale sale) {
     int steward = site.topology.stewardOf(sale.account());
-    if (steward != sale.seller()) {
-      deferrals.passOn(steward, sale);
+    int sites = 1 << steward | 1 << site.topology.heirOf(steward);
+    if (sale.minted()) {
+      sites |= 1 << site.self | (site.view.cut() & site.topology.roster().members());
     }
-    deferrals.passOn(site.topology.heirOf(steward), sale);
+    for (int rest = sites & ~(1 << sale.seller()); rest != 0; rest &= rest - 1) {
+      deferrals.passOn(Integer.numberOfTrailingZeros(rest), sale);
+    }
     site.send(sale.seller(), new Message.Heard(sale.id()));
     site.streams.rush(sale.seller(), 0);
   }

@@ -252,6 +252,7 @@ final class Purchases {
     }
     site.streams.send(witness, lane, new Attest(purchase.sale));
     site.streams.rush(witness, 0);
+    estates.copies.onAttested(purchase.sale, witness);
   }
 
   boolean isParked(long ticket, Purchase request) {
