@@ -16,7 +16,7 @@ The random games also showed that a site confirmed a grant which it did not take
 **Cost.**
 - Always: 15 bytes to the heir, and a stored record there, for each own ID that a steward's own site charges.
 - For a retention period after a steward's fence: 34 bytes to every member, and a lookup there, for each own ID on its accounts. That was not measured at full scale.
-  An `insufficient` on those accounts waits for the heir's longest round trip, so between far sites it can take over 500 ms.
+  An `insufficient` on those accounts [can wait for the heir's longest round trip](bug-late-near-faults.md).
 - The formats of messages and checkpoints have changed.
 
 **What failed.** After a cut, the backlog of a steward's own IDs kept its heir's one core so busy that the median wait there rose from 17 ms to over 100 (`RecoveryTest`). Halving the message did not help, and pacing left the 99th percentile near 50 ms, where 43 are allowed.

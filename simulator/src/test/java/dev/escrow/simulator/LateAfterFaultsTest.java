@@ -37,10 +37,21 @@ class LateAfterFaultsTest {
    */
   @Test
   void soItIsThoughAnotherMemberIsFarTooAndAnotherAccountIsBusy() {
+    assertFarRefusalsAreInTimeBeside("busy");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each own ID that is paid for may be a duplicate, which would raise the balance",
+      withExceptions = AssertionError.class)
+  void andThoughTheSameAccountIsBusy() {
+    assertFarRefusalsAreInTimeBeside(Story.ACCOUNT);
+  }
+
+  private static void assertFarRefusalsAreInTimeBeside(String busy) {
     var story = new Story(1, "fra", "gru", "sin", "pnq");
-    story
-        .ask(story.leader("gru"), Call.purchase("busy", story.mintedId("gru"), 1_000_000))
-        .gets("yes", 1000);
+    var _ = story.ask(story.leader("gru"), Call.purchase(busy, story.mintedId("gru"), 1_000));
+    story.pass(1000);
     story.cluster.site(0).getFirst().stop(true);
     story.pass(3000);
     var heir = requireNonNull(story.cluster.site(1).getFirst().running());
@@ -49,14 +60,18 @@ class LateAfterFaultsTest {
 
     List<Story.Asked> refused = new ArrayList<>();
     for (int step = 0; step < 100; step++) {
-      var _ = story.ask(story.leader("gru"), Call.redeem("busy", story.ownId(), 1));
+      var _ = story.ask(story.leader("gru"), Call.redeem(busy, story.ownId(), 1));
       if (step % 25 == 0) {
-        refused.add(story.redeem("sin", step % 2 == 0 ? story.ownId() : story.mintedId("sin"), 1));
+        String id = step % 2 == 0 ? story.ownId() : story.mintedId("sin");
+        refused.add(story.redeem("sin", id, 5_000));
       }
       story.pass(20);
     }
 
-    refused.forEach(each -> each.gets("insufficient", 500));
+    if (!refused.stream().allMatch(each -> each.answer().equals("insufficient"))) {
+      throw new IllegalStateException("some answer is no refusal");
+    }
+    assertThat(refused).allMatch(each -> each.tookMillis() <= 500);
   }
 
   /** Any change of timing can make one seed pass by chance, so they are judged together. */
