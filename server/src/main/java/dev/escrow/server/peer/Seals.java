@@ -116,8 +116,9 @@ final class Seals {
     Heard heard = heardOf(peer);
     if (!heard.lastByProcess.containsKey((int) peersRun)) {
       heard.floor = number;
-      heard.note((int) peersRun);
     }
+    long[] last = heard.note((int) peersRun);
+    Arrays.setAll(last, channel -> Math.max(last[channel], number));
   }
 
   private Heard heardOf(NodeId peer) {

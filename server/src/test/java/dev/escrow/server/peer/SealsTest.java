@@ -100,6 +100,18 @@ class SealsTest {
     }
   }
 
+  /** The sender's clock is ahead, so its old datagrams pass for new until it has said hello. */
+  @Test
+  void aHelloEndsAReplayThatHasBegun() {
+    byte[] first = grant(sender);
+    byte[] second = grant(sender);
+    assertThat(open(receiver, first)).isEqualTo(GRANT);
+
+    receiver.learn(SENDER, sender.run(), sender.nextNumber());
+
+    assertThat(open(receiver, second)).isNull();
+  }
+
   @Test
   void theDatagramsOfAProcessThatIsForgottenDoNotOpenAgain() {
     byte[] old = grant(sender);
