@@ -15,5 +15,15 @@ That made 9 attempts late in three of seeds 1 to 130 (62, 66 and 93).
 
 **An independent attempt to break it** read the fix and found nothing. It did not measure the announcements under load.
 
-**What is left.** A retry that is sent before the news of the top-up has crossed, which takes up to 170 ms, can still be told `cut_off`. To close that gap, the purchase or the retry would have to wait for a round trip, where promise 5 allows each 200 ms.
-`WaitingInAPartitionTest.aKeptRefusalIsNotRepeatedRightAfterAFarTopUp` shows it, and is expected to fail.
+## A retry that outran the news
+A retry that was sent before the news had crossed, which takes up to 170 ms, was still told `cut_off`. Now the two calls share that time between them (`TopUpDelays`).
+The leader holds a repeated refusal for up to 100 ms, and gives it only if it still holds then. A purchase's yes waits for the rest of the way to the farthest site in reach, and 30 ms more.
+
+`WaitingInAPartitionTest.aKeptRefusalIsNotRepeatedRightAfterAFarTopUp` failed before, and `.norRightAfterOneThatANearSiteHasWitnessed` covers the purchase's share.
+In a partition a repeated refusal now takes up to 100 ms, and a purchase at least up to 100 ms on `wan-12.json`, most of which it spent on its witness anyway.
+
+## What is left
+This rests on the usual delays. If a lost packet or added delay holds the news up, the retry can still be told `cut_off`. `WaitingInAPartitionTest.norWhenTheNewsOfTheTopUpIsDelayed` shows it, and is expected to fail.
+
+To be right under any delay, one of the two calls must hear from the other's site, which takes up to 338 ms. If it is the retry, it can never be refused in time. So it would have to be the purchase, by [a lease](far-refusals.md) from every site in reach.
+The contract allows that, but each top-up that follows a refusal would then be `unavailable` at first, where `aRefusalThatCameTooLateIsNotRepeatedAfterATopUpElsewhere` requires a yes within 200 ms. We have not built it.

@@ -123,7 +123,7 @@ Numbers 1 to 4 have tests in `LedgerTest` or `ServerTest`, and 5 to 10 in `Found
     The figures were capped by the heir's ceiling, which is 0 until the census fills it in. An incomplete balance now states what each site reported, with no cap. `ReadsTest` has this case and two more that reading found:
     in any cut, the cap took a cut-off site's unreported spending from another site's figure; and during a join's census, a complete balance counted a gift on its way as redeemed.
 17. **While partitioned, a forwarded minted ID never gets its refusal from a far site.** With `fra` cut off, each retry at `iad` of an ID minted for `sin`, 236 ms there and back,
-    is `unavailable` until the heal. The guarantees list this, but the contract owes the verdict to a retry after 500 ms, so it counts as late. **Not mended:** [the reasons](far-refusals.md).
+    is `unavailable` until the heal. The guarantees list this, but the contract owes the verdict to a retry after 500 ms, so it counts as late. **Since mended,** [with a lease](far-refusals.md).
 18. **A complete balance counts a loan at its receiver before the loan has arrived.** In seed 605, just after an operator's credit of 222 units, it said that `fra` held 297 and `sin` 296.
     Their own views said 222 and 232, both 6 s before the read and 1 ms after it; 3 s later they agreed with it. `purchased`, `redeemed`, `remaining` and the sum of `held` were right.
     By our reading of the code, the steward lent the credited units during the read, and `Reads.allotCeiling` counts a loan from its sending. That method is as it was at `6394f50`.

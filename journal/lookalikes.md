@@ -20,7 +20,7 @@ Seeds named for the three limits went from 19, 6 and 38 to 8, 2 and 28, by cures
 ## What is ours
 - **`slack`**: within 80 ms of one of those three. We answer at 140 to 160 ms, not at 200, and heartbeats are 20 ms apart. Falling silent at 170 put 10 of 96 late seeds on time. We keep the slack, since [a busy machine needs it](cut-or-hiccup.md).
 - **`far_decider` is no limit below a round trip of 400 ms.** A partitioned site that forwards a minted ID cannot repeat a refusal, since the decider may have sold or charged since. But the decider could hold back each such yes until the
-  asker had heard, and each has 200 ms to spend. That would slow purchases to the limit in every partition, so we did not build it. Instead a retry whose last refusal came too late waits 186 ms, not 150. That serves round trips up to about 175 ms. [The options are compared here](far-refusals.md).
+  asker had heard, and each has 200 ms to spend. That would slow purchases to the limit in every partition, so we did not build it. Instead the decider leases its refusal, and a retry whose last refusal came too late waits 186 ms, not 150. That serves round trips up to about 175 ms. [The lease is described here](far-refusals.md).
 - **A step on one link** is no limit if a third site is near enough to vouch for the far end. We built that (`11ee3da`). It put 3 of the 96 on time, and we took it out. These are `link_step`. Beacons vouch about 190 ms later than the network could, since they are 50 ms apart on each leg.
 - **`stall`** was [our transport's](round-a-stall.md).
 

@@ -213,6 +213,11 @@ final class Clocks {
     slippedMillis = 0;
   }
 
+  /** Whether the ledger's clock has lost no time since it showed this. */
+  boolean isSteadySince(long millis) {
+    return millis >= steadySinceMillis;
+  }
+
   /** Follows the time of an entry. */
   void advance(long wallMillis, boolean disksFull) {
     this.wallMillis = wallMillis;

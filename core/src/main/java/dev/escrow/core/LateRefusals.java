@@ -21,18 +21,34 @@ final class LateRefusals {
   private static final long KEEP_MILLIS = 60_000;
 
   private static final int MAX_KEPT = 100_000;
+  private static final int MAX_REPEATED = 20_000;
 
   /**
    * @param reachable at most how many units were in reach
    * @param sinceMillis when the refused attempt began to wait
    * @param toppedUp the account's {@link #toppedUp} at that time
    */
-  record Refusal(No reason, long units, long reachable, long sinceMillis, long toppedUp) {}
+  record Refusal(No reason, long units, long reachable, long sinceMillis, long toppedUp) {
+    void encode(Encoder out) {
+      out.count(reason.ordinal()).count(units).count(reachable).count(sinceMillis).word(toppedUp);
+    }
+
+    static Refusal decode(Decoder in) {
+      return new Refusal(in.oneOf(No.ALL), in.count(), in.count(), in.count(), in.word());
+    }
+  }
 
   private record TopUps(long units, long firstMillis, long lastMillis) {}
 
   private final SequencedMap<Key, Refusal> byId = new LinkedHashMap<>();
   private final SequencedMap<Key, TopUps> byAccount = new LinkedHashMap<>();
+
+  /**
+   * The last few that were given to retries. The leader asks about those until it has passed them
+   * on. No decision depends on them, so they are not saved.
+   */
+  private final SequencedMap<Key, Refusal> repeated = new LinkedHashMap<>();
+
   private final ToLongFunction<Key> localRights;
   private long topUpsKnownSinceMillis;
 
@@ -59,30 +75,65 @@ final class LateRefusals {
   @Nullable No take(Redeem retry) {
     // A forwarded retry may hear of it too late in its turn, so then it stays for the next.
     Refusal kept = retry.forwarded() ? byId.get(retry.id().key()) : byId.remove(retry.id().key());
-    return kept != null && holds(kept, retry) ? kept.reason : null;
+    return kept != null && repeat(kept, retry) ? kept.reason : null;
+  }
+
+  @Nullable Refusal kept(Key id) {
+    return byId.get(id);
+  }
+
+  /** Whether the refusal {@link #holds} for the retry, which the caller must then give it. */
+  boolean repeat(Refusal refusal, Redeem retry) {
+    boolean holds = holds(refusal, retry.account(), retry.units());
+    if (holds) {
+      repeated.putLast(retry.id().key(), refusal);
+    }
+    return holds;
+  }
+
+  boolean wasRepeated(Redeem retry) {
+    return repeated.containsKey(retry.id().key());
+  }
+
+  boolean stillHolds(Redeem retry) {
+    Refusal refusal = repeated.get(retry.id().key());
+    return refusal != null && holds(refusal, retry.account(), retry.units());
   }
 
   /**
-   * Whether the refusal may be given to this retry too. Any that local rights do not cover may be
-   * cut off, and a fresh fetch for other units would be as late as the last.
+   * Whether the refusal may be given to a retry for these units. Any that local rights do not cover
+   * may be cut off, and a fresh fetch for other units would be as late as the last.
    */
-  boolean holds(Refusal refusal, Redeem retry) {
+  boolean holds(Refusal refusal, Key account, long units) {
     if (refusal.reason == No.ID_REUSED) {
-      return retry.units() == refusal.units;
+      return units == refusal.units;
     }
-    TopUps topUps = byAccount.get(retry.account());
-    boolean sameSum = topUps != null && topUps.firstMillis < refusal.sinceMillis;
-    long added = toppedUp(retry.account()) - (sameSum ? refusal.toppedUp : 0);
-    return retry.units() > localRights.applyAsLong(retry.account())
+    long added = addedSince(refusal, account);
+    return units > localRights.applyAsLong(account)
         && refusal.sinceMillis >= topUpsKnownSinceMillis
-        && (added == 0 || (added > 0 && added < retry.units() - refusal.reachable));
+        && (added == 0 || (added > 0 && added < units - refusal.reachable));
+  }
+
+  /** At most how many units are in reach now, if the refusal holds. */
+  long reachableNow(Refusal refusal, Key account) {
+    return refusal.reachable + addedSince(refusal, account);
+  }
+
+  private long addedSince(Refusal refusal, Key account) {
+    TopUps topUps = byAccount.get(account);
+    boolean sameSum = topUps != null && topUps.firstMillis < refusal.sinceMillis;
+    return toppedUp(account) - (sameSum ? refusal.toppedUp : 0);
   }
 
   void forget(Key id) {
     byId.remove(id);
+    repeated.remove(id);
   }
 
   void expire(long nowMillis) {
+    while (repeated.size() > MAX_REPEATED) {
+      repeated.pollFirstEntry();
+    }
     while (byId.size() > MAX_KEPT
         || (!byId.isEmpty()
             && nowMillis - byId.firstEntry().getValue().sinceMillis > KEEP_MILLIS)) {
@@ -107,20 +158,14 @@ final class LateRefusals {
     out.all(
         byId.entrySet(),
         entry -> {
-          Refusal kept = entry.getValue();
           entry.getKey().encode(out);
-          out.count(kept.reason.ordinal()).count(kept.units).count(kept.reachable);
-          out.count(kept.sinceMillis).word(kept.toppedUp);
+          entry.getValue().encode(out);
         });
   }
 
   void load(Decoder in) {
     topUpsKnownSinceMillis = in.count();
     in.repeat(() -> byAccount.put(Key.decode(in), new TopUps(in.word(), in.count(), in.count())));
-    in.repeat(
-        () ->
-            byId.put(
-                Key.decode(in),
-                new Refusal(in.oneOf(No.ALL), in.count(), in.count(), in.count(), in.word())));
+    in.repeat(() -> byId.put(Key.decode(in), Refusal.decode(in)));
   }
 }

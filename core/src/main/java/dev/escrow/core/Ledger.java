@@ -27,6 +27,7 @@ import dev.escrow.core.Message.Inquired;
 import dev.escrow.core.Message.Inquiry;
 import dev.escrow.core.Message.Intent;
 import dev.escrow.core.Message.Intents;
+import dev.escrow.core.Message.Lease;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Listed;
 import dev.escrow.core.Message.Offer;
@@ -43,9 +44,12 @@ import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Message.Release;
+import dev.escrow.core.Message.Renew;
+import dev.escrow.core.Message.Renewed;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Revoke;
 import dev.escrow.core.Message.Room;
 import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Message.Settled;
@@ -58,6 +62,7 @@ import dev.escrow.core.Message.ToppedUp;
 import dev.escrow.core.Message.Trace;
 import dev.escrow.core.Message.Unpaid;
 import dev.escrow.core.Message.Voided;
+import dev.escrow.core.Message.Watch;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.Message.Yield;
 import dev.escrow.core.bytes.Decoder;
@@ -85,6 +90,9 @@ public final class Ledger {
   private final Holdings holdings;
   private final Asks asks;
   private final Redemptions redemptions;
+  private final LateRefusals lateRefusals;
+  private final GivenLeases givenLeases;
+  private final HeldLeases heldLeases;
   private final Purchases purchases;
   private final Inquiries inquiries;
   private final Claims claims;
@@ -127,9 +135,25 @@ public final class Ledger {
     steward = new Steward(site, books, placement, claims, estates);
     asks = new Asks(site, holdings);
     suspensions = new Suspensions(site, purchaseIds);
-    purchases = new Purchases(site, purchaseIds, holdings, asks, steward, estates, suspensions);
     reads = new Reads(site, holdings, steward, claims, redemptionIds, inquiries);
-    redemptions = new Redemptions(site, holdings, purchases, asks, redemptionIds, reads);
+    lateRefusals = new LateRefusals(reads::heldHere);
+    var recentRefusals = new RecentRefusals();
+    givenLeases = new GivenLeases(site, lateRefusals, recentRefusals);
+    heldLeases = new HeldLeases(site, lateRefusals);
+    purchases =
+        new Purchases(
+            site, purchaseIds, holdings, asks, steward, estates, suspensions, givenLeases);
+    redemptions =
+        new Redemptions(
+            site,
+            holdings,
+            purchases,
+            asks,
+            redemptionIds,
+            reads,
+            lateRefusals,
+            recentRefusals,
+            givenLeases);
     losses = new Losses(site, holdings, steward, claims, estates, names);
     census = new Census(site, holdings, steward, estates, losses, names, redemptionIds);
     previews = new Previews(site);
@@ -207,6 +231,10 @@ public final class Ledger {
     entry.confirmations().forEach(redemptions::onConfirmation);
     entry.frames().forEach(this::receive);
     headroom.flush();
+    heldLeases.flush();
+    if (givenLeases.flush()) {
+      purchases.reviewSoon();
+    }
     purchases.flush();
     reads.followTrails(entry.disksFull());
     Lookahead.over(
@@ -283,6 +311,10 @@ public final class Ledger {
   }
 
   private void changeView(View view, int absent) {
+    if (view.cut() != site.view.cut()) {
+      givenLeases.revokeAll();
+      heldLeases.dropAll();
+    }
     site.view = view;
     steward.catchUpWith(absent & site.upSites());
     redemptions.viewChanged();
@@ -361,7 +393,8 @@ public final class Ledger {
       case Request.Fence fence -> site.answer(ticket, fence(fence));
       case Request.Reconcile order when ours -> site.answer(ticket, suspensions.reconcile(order));
       case Request.Reopen order -> site.answer(ticket, suspensions.reopen(order.firstSteward()));
-      case Request.Redeem _, Request.Purchase _, Request.Credit _, Request.Reconcile _ ->
+      case Request.Redeem redeem -> site.answer(ticket, heldLeases.decide(redeem));
+      case Request.Purchase _, Request.Credit _, Request.Reconcile _ ->
           site.answer(ticket, Answer.No.UNDECIDED);
       case Request.Lookup lookup when ours && !lookup.id().minted() -> reads.poll(ticket, lookup);
       case Request.Lookup lookup when !ours && lookup.id().minted() ->
@@ -434,6 +467,11 @@ public final class Ledger {
       case Drain m -> drain(m.account());
       case Help m -> help(from, m);
       case ToppedUp m -> redemptions.onTopUp(m);
+      case Watch m -> givenLeases.onWatch(from, m);
+      case Lease m -> heldLeases.onLease(from, m);
+      case Revoke m -> heldLeases.onRevoke(from, m);
+      case Renew m -> givenLeases.onRenew(from, m);
+      case Renewed m -> heldLeases.onRenewed(from, m);
       case Release m -> holdings.onRelease(m);
       case Borrow m -> holdings.onBorrow(from, m, purchases.unheardUnits(m.account()));
       case Gift m -> redemptions.onGift(from, m);
@@ -519,6 +557,24 @@ public final class Ledger {
         : redemptions.isParked(ticket, request);
   }
 
+  /**
+   * Whether a redemption that this other site decides should first pass through this site's log. It
+   * is then {@link Answer.No#UNDECIDED} if it has to be forwarded: see {@link HeldLeases}.
+   */
+  public boolean mayRefuseFor(int decider) {
+    return heldLeases.areOfUseFor(decider);
+  }
+
+  /** Whether the refusal that this redemption has just been given was an earlier attempt's. */
+  public boolean wasRefusedAgain(Request.Redeem retry) {
+    return lateRefusals.wasRepeated(retry);
+  }
+
+  /** Whether that refusal is still true, for all the top-ups that have been heard of since. */
+  public boolean refusalStillHolds(Request.Redeem retry) {
+    return lateRefusals.stillHolds(retry);
+  }
+
   /** Whether the ticket is that of a parked redemption that needs a {@link Confirmation}. */
   public boolean isParkedAsStale(long ticket) {
     return redemptions.isParkedAsStale(ticket);
@@ -542,6 +598,8 @@ public final class Ledger {
             || reads.wantsTicks()
             || previews.wantsTicks()
             || redemptions.wantsTicks()
+            || givenLeases.wantsTicks()
+            || heldLeases.wantsTicks()
             || site.counting
             || deferrals.areDue()
             || estates.ownPayments.areDue()
@@ -675,6 +733,8 @@ public final class Ledger {
     holdings.save(out);
     asks.save(out);
     redemptions.save(out);
+    givenLeases.save(out);
+    heldLeases.save(out);
     purchases.save(out);
     inquiries.save(out);
     claims.save(out);
@@ -731,6 +791,8 @@ public final class Ledger {
     holdings.load(in);
     asks.load(in);
     redemptions.load(in);
+    givenLeases.load(in);
+    heldLeases.load(in);
     purchases.load(in);
     inquiries.load(in);
     claims.load(in);

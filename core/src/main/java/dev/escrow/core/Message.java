@@ -454,6 +454,34 @@ sealed interface Message {
    */
   record Probe(Key account, Key id) implements About {}
 
+  /**
+   * In a partition: a caller at the sender wants this ID of the receiver's, so a refusal should be
+   * leased to the sender. See {@link GivenLeases}.
+   *
+   * @param millis the sender's time, from which it counts the top-ups that may end the refusal
+   * @param toppedUp its {@link LateRefusals#toppedUp} at that time
+   */
+  record Watch(Key account, Key id, long units, long millis, long toppedUp) implements About {
+    void encode(Encoder out) {
+      id.encode(out);
+      out.count(units).count(millis).word(toppedUp);
+    }
+
+    static Watch decode(Key account, Decoder in) {
+      return new Watch(account, Key.decode(in), Units.decodePositive(in), in.count(), in.word());
+    }
+  }
+
+  /** The receiver may call that request cut off, since at most so many units are in reach. */
+  record Lease(Watch watch, long reachable) implements Message {}
+
+  record Revoke(Key id, long number) implements Message {}
+
+  /** Asks for a term from this time on, and confirms each {@link Revoke} up to that number. */
+  record Renew(long millis, long revocation) implements Message {}
+
+  record Renewed(long millis) implements Message {}
+
   /** Does the work of a {@link Recall} and a {@link Race} sooner. It gets an {@link Offer}. */
   record Help(Key account, long units) implements About {}
 

@@ -27,6 +27,7 @@ import dev.escrow.core.Message.Inquired;
 import dev.escrow.core.Message.Inquiry;
 import dev.escrow.core.Message.Intent;
 import dev.escrow.core.Message.Intents;
+import dev.escrow.core.Message.Lease;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Listed;
 import dev.escrow.core.Message.Offer;
@@ -43,9 +44,12 @@ import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Message.Release;
+import dev.escrow.core.Message.Renew;
+import dev.escrow.core.Message.Renewed;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.Revoke;
 import dev.escrow.core.Message.Room;
 import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Message.Settled;
@@ -58,6 +62,7 @@ import dev.escrow.core.Message.ToppedUp;
 import dev.escrow.core.Message.Trace;
 import dev.escrow.core.Message.Unpaid;
 import dev.escrow.core.Message.Voided;
+import dev.escrow.core.Message.Watch;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.Message.Yield;
 import dev.escrow.core.Nicknames.Form;
@@ -187,6 +192,14 @@ final class MessageCodec {
       case Stale m -> out.tag(RARE).tag(40).count(m.ticket()).count(m.waitMillis());
       case Yield m -> out.tag(RARE).tag(41).count(m.ticket());
       case GrantCopy m -> out.tag(RARE).tag(42).count(m.winner()).count(m.ticket());
+      case Watch m -> m.encode(begin(RARE, m).tag(14));
+      case Lease m -> {
+        m.watch().encode(begin(RARE, m.watch()).tag(15));
+        out.count(m.reachable());
+      }
+      case Revoke m -> m.id().encode(out.tag(RARE).tag(43).count(m.number()));
+      case Renew m -> out.tag(RARE).tag(44).count(m.millis()).count(m.revocation());
+      case Renewed m -> out.tag(RARE).tag(45).count(m.millis());
       case Bound m -> out.tag(22).count(m.ticket());
       case Tally m -> begin(25, m).count(m.spent());
       case Bequest m -> m.encode(begin(27, m));
@@ -484,6 +497,14 @@ final class MessageCodec {
       case 40 -> new Stale(in.count(), in.count());
       case 41 -> new Yield(in.count());
       case 42 -> new GrantCopy(in.below(Topology.MAX_SITES), in.count());
+      case 14 -> Watch.decode(named(account), in);
+      case 15 -> new Lease(Watch.decode(named(account), in), in.count());
+      case 43 -> {
+        long number = in.count();
+        yield new Revoke(Key.decode(in), number);
+      }
+      case 44 -> new Renew(in.count(), in.count());
+      case 45 -> new Renewed(in.count());
       default -> throw new MalformedException("unknown kind of rare message");
     };
   }

@@ -59,6 +59,9 @@ final class Purchases {
     /** Whether another site has it. */
     boolean copied;
 
+    /** It waits for the leases of refusals that had been revoked by its time, and no later one. */
+    long revocation;
+
     Unheard(Sale sale, boolean replay) {
       this.sale = sale;
       this.replay = replay;
@@ -72,6 +75,7 @@ final class Purchases {
   private final Steward steward;
   private final Estates estates;
   private final Suspensions suspensions;
+  private final GivenLeases leases;
   private final Map<Key, Unheard> unheard = new LinkedHashMap<>();
   private final Map<Key, Long> unheardUnits = new HashMap<>();
   private final Quota quota = new Quota(SHARED_WAITING);
@@ -89,7 +93,8 @@ final class Purchases {
       Asks asks,
       Steward steward,
       Estates estates,
-      Suspensions suspensions) {
+      Suspensions suspensions,
+      GivenLeases leases) {
     this.site = site;
     this.ids = ids;
     this.holdings = holdings;
@@ -97,6 +102,7 @@ final class Purchases {
     this.steward = steward;
     this.estates = estates;
     this.suspensions = suspensions;
+    this.leases = leases;
   }
 
   void purchase(long ticket, Purchase request, boolean disksFull) {
@@ -125,7 +131,7 @@ final class Purchases {
     Unheard waiting = unheard.get(id);
     if (waiting == null) {
       site.answer(ticket, answer);
-    } else if (isForwarded(request) && !awaitsSteward(waiting)) {
+    } else if (isForwarded(request) && !awaitsSteward(waiting) && !awaitsLeases(waiting)) {
       askWitness(waiting, request.madeAt(), Lane.URGENT);
       site.answer(ticket, answer);
     } else {
@@ -188,6 +194,8 @@ final class Purchases {
       holdings.handIn(account);
     }
     estates.onOwnSale(sale);
+    leases.review(account);
+    purchase.revocation = leases.lastRevocation();
     if (site.partitioned()) {
       site.sendToAll(site.uncutSites(), new Message.ToppedUp(account, units));
     }
@@ -218,6 +226,10 @@ final class Purchases {
         || (present != site.self && site.mayBeUnknownTo(present));
   }
 
+  private boolean awaitsLeases(Unheard purchase) {
+    return leases.isRevoking(purchase.sale.account(), purchase.revocation);
+  }
+
   private boolean isAlone() {
     return site.uncutSites() == 1 << site.self;
   }
@@ -233,7 +245,9 @@ final class Purchases {
       return;
     }
     if (purchase.copied || isAlone()) {
-      acknowledge(purchase);
+      if (!awaitsLeases(purchase)) {
+        acknowledge(purchase);
+      }
     } else if (askAnother || (purchase.witnesses & site.upSites()) == 0) {
       Lane lane = purchase.urgent || urgentCount < MAX_URGENT ? Lane.URGENT : Lane.BULK;
       boolean overtakes = lane == Lane.URGENT && !purchase.urgent;
@@ -292,7 +306,10 @@ final class Purchases {
         });
   }
 
-  /** The view or the roster has changed, or a site has shown that it knows of this one. */
+  /**
+   * The view or the roster has changed, a site has shown that it knows of this one, or a lease has
+   * ended.
+   */
   void reviewSoon() {
     reviewIsDue = true;
   }
@@ -311,7 +328,7 @@ final class Purchases {
         purchase -> {
           purchase.sale.account().encode(out);
           purchase.sale.encode(out);
-          out.flag(purchase.replay).flag(purchase.copied);
+          out.flag(purchase.replay).flag(purchase.copied).count(purchase.revocation);
           out.flag(purchase.urgent).count(purchase.witnesses).signed(purchase.steward);
           out.all(
               purchase.answers.entrySet(),
@@ -325,6 +342,7 @@ final class Purchases {
           Unheard purchase = new Unheard(Sale.decode(Key.decode(in), in), in.flag());
           unheard.put(purchase.sale.id(), purchase);
           purchase.copied = in.flag();
+          purchase.revocation = in.count();
           purchase.urgent = in.flag();
           urgentCount += purchase.urgent ? 1 : 0;
           purchase.witnesses = (int) in.count();

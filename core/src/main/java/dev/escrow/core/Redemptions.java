@@ -99,7 +99,8 @@ final class Redemptions {
   private final RequestIds ids;
   private final Reads reads;
   private final LateRefusals lateRefusals;
-  private final RecentRefusals recentRefusals = new RecentRefusals();
+  private final RecentRefusals recentRefusals;
+  private final GivenLeases leases;
   private final HeldVerdicts held = new HeldVerdicts();
 
   private final Map<Long, Attempt> parked = new LinkedHashMap<>();
@@ -112,17 +113,31 @@ final class Redemptions {
   private final List<Attempt> newlyParked = new ArrayList<>();
 
   Redemptions(
-      Site site, Holdings holdings, Purchases purchases, Asks asks, RequestIds ids, Reads reads) {
+      Site site,
+      Holdings holdings,
+      Purchases purchases,
+      Asks asks,
+      RequestIds ids,
+      Reads reads,
+      LateRefusals lateRefusals,
+      RecentRefusals recentRefusals,
+      GivenLeases leases) {
     this.site = site;
     this.holdings = holdings;
     this.purchases = purchases;
     this.asks = asks;
     this.ids = ids;
     this.reads = reads;
-    lateRefusals = new LateRefusals(reads::heldHere);
+    this.lateRefusals = lateRefusals;
+    this.recentRefusals = recentRefusals;
+    this.leases = leases;
   }
 
   void redeem(long ticket, Redeem request, boolean disksFull) {
+    if (leases.covers(request.id().key())) {
+      leases.decide(ticket, request);
+      return;
+    }
     boolean stale =
         request.ageMillis() > 0 && isStale(ticket, request, site.nowMillis - request.ageMillis());
     long toppedUp = lateRefusals.toppedUp(request.account());
@@ -130,6 +145,9 @@ final class Redemptions {
     Answer answer = disksFull ? answerWithoutSpace(request) : answerAtOnce(attempt);
     if (answer != null) {
       answer(attempt, answer);
+      if (answer == No.CUT_OFF) {
+        offerLease(request);
+      }
       return;
     }
     // A kept refusal must not answer a retry while this attempt may be charged.
@@ -519,11 +537,20 @@ final class Redemptions {
     for (Attempt retry : List.copyOf(parkedById.getOrDefault(attempt.id(), List.of()))) {
       // A steward here may have just granted it, out of the rights that now look too few.
       boolean mayBeGranted = stewardIsHere && retry.request.units() < request.units();
-      if (lateRefusals.holds(kept, retry.request) && !asks.isBound(retry.ticket) && !mayBeGranted) {
+      if (!asks.isBound(retry.ticket)
+          && !mayBeGranted
+          && lateRefusals.repeat(kept, retry.request)) {
         abandon(retry, lasting);
       }
     }
     lateRefusals.keep(attempt.id(), kept);
+    offerLease(request);
+  }
+
+  private void offerLease(Redeem refused) {
+    if (!parkedById.containsKey(refused.id().key())) {
+      leases.offer(refused);
+    }
   }
 
   private void abandon(Attempt attempt, No reason) {
@@ -569,6 +596,7 @@ final class Redemptions {
 
   void onTopUp(Message.ToppedUp news) {
     lateRefusals.noteTopUp(news.account(), news.units(), site.nowMillis);
+    leases.review(news.account());
   }
 
   void onGift(int giver, Gift gift) {

@@ -125,7 +125,17 @@ final class Leader {
     inbox = new Inbox(self, sites, ledger);
     drafts = new Drafts(loop, ledger, store, attempts, inbox, entrySize, this::proposeSoon);
     stale = new StaleAttempts(loop, ledger, attempts, this::enqueue, this::proposeSoon);
-    ticketing = new Ticketing(ledger, attempts, recent, stale, this::enqueue, this::doubtNanos);
+    ticketing =
+        new Ticketing(
+            loop,
+            self,
+            ledger,
+            attempts,
+            recent,
+            stale,
+            this::accept,
+            this::forward,
+            this::doubtNanos);
     sightings = new Sightings(ledger.view());
     loss = new LastingLoss(loop.nanos());
     links =
@@ -194,6 +204,7 @@ final class Leader {
     links.close();
     drafts.abandon();
     stale.abandon();
+    ticketing.abandon();
     int successor = log.successor();
     if (successor != ReplicatedLog.NOBODY && isInGoodOrder()) {
       new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
@@ -222,11 +233,23 @@ final class Leader {
 
   void accept(Attempt attempt) {
     int decider = attempt.request.decidedBy(ledger.topology(), self);
-    if (decider == self) {
+    if (decider == self || mayBeRefusedHere(attempt, decider)) {
       enqueue(attempt);
     } else {
       links.forward(decider, attempt);
     }
+  }
+
+  /** One that has been there already, or has time to go, gets the deciding site's own answer. */
+  private boolean mayBeRefusedHere(Attempt attempt, int decider) {
+    return attempt.request instanceof Request.Redeem
+        && !attempt.isResent()
+        && !attempt.awaitsDecision
+        && ledger.mayRefuseFor(decider);
+  }
+
+  private void forward(Attempt attempt) {
+    links.forward(attempt.request.decidedBy(ledger.topology(), self), attempt);
   }
 
   private void enqueue(Attempt attempt) {

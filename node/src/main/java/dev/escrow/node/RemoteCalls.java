@@ -55,7 +55,18 @@ final class RemoteCalls implements Attempt.Origin {
 
   private record Sent(Attempt attempt, long atNanos, int repeats) {}
 
-  private record Late(Answer answer, long atNanos) {}
+  private record Late(Answer answer, long units, long atNanos) {
+    /** What it shows that a retry for so many units must be told, if anything. */
+    @Nullable Answer forRetry(long retryUnits) {
+      if (answer instanceof Answer.Yes yes) {
+        return retryUnits == yes.units()
+            ? new Answer.Yes(yes.units(), yes.site(), true)
+            : Answer.No.ID_REUSED;
+      }
+      boolean lasts = answer == Answer.No.ID_REUSED || answer == Answer.No.EXPIRED;
+      return lasts && retryUnits == units ? answer : null;
+    }
+  }
 
   /** A yes that waits until this site's log has so much of the other's urgent lane. */
   private record Unwitnessed(Answered yes, long urgentEnd) {}
@@ -81,8 +92,9 @@ final class RemoteCalls implements Attempt.Origin {
   private Behind theirs = Behind.NONE;
 
   /**
-   * While partitioned, a caller is told to retry before a far site's answer can come. A yes waits
-   * here for the retry. A refusal may not stay true, so the retry asks again, with all its time.
+   * While partitioned, a caller is told to retry before a far site's answer can come. An answer
+   * that stays true waits here for the retry. Any other may not, so unless the ledger has it under
+   * a lease the retry asks again, with all its time.
    */
   private final SequencedMap<Key, Late> lateAnswers = new LinkedHashMap<>();
 
@@ -115,8 +127,9 @@ final class RemoteCalls implements Attempt.Origin {
       return;
     }
     Late late = attempt.isRead() || attempt.isResent() ? null : lateAnswers.get(idOf(attempt));
-    if (late != null && late.answer instanceof Answer.Yes yes && yes.units() == unitsOf(attempt)) {
-      attempts.answer(attempt, new Answer.Yes(yes.units(), yes.site(), true));
+    Answer known = late == null ? null : late.forRetry(unitsOf(attempt));
+    if (known != null) {
+      attempts.answer(attempt, known);
       return;
     }
     attempt.patient = late != null && rttNanos < Attempts.LAST_MOMENT_NANOS;
@@ -211,7 +224,7 @@ final class RemoteCalls implements Attempt.Origin {
       case Answered(long number, Answer answer) -> {
         sent.remove(number);
         if (attempt.done && !attempt.isRead() && answer != Answer.No.UNDECIDED) {
-          keep(idOf(attempt), new Late(answer, nowNanos));
+          keep(idOf(attempt), new Late(answer, unitsOf(attempt), nowNanos));
         }
         attempts.answer(attempt, answer);
       }

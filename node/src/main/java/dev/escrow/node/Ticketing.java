@@ -4,6 +4,7 @@ import dev.escrow.core.Answer;
 import dev.escrow.core.Entry;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
+import dev.escrow.host.Loop;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -17,11 +18,15 @@ import java.util.function.LongSupplier;
  * request only by its ticket, and may park it to answer in a later entry, or a later term.
  */
 final class Ticketing {
+  private final Loop loop;
+  private final int self;
   private final Ledger ledger;
   private final Attempts attempts;
   private final RecentCharges recent;
   private final StaleAttempts stale;
+  private final TopUpDelays delays;
   private final Consumer<Attempt> retry;
+  private final Consumer<Attempt> forward;
   private final LongSupplier doubtNanos;
   private final long firstOwnTicket;
   private final Map<Long, Attempt> parked = new HashMap<>();
@@ -35,15 +40,21 @@ final class Ticketing {
   // Of the entry that is being applied.
   private List<Attempt> applying = List.of();
   private final BitSet turnedBack = new BitSet();
+  private final BitSet answered = new BitSet();
   private long firstTicket;
   private boolean declaringCut;
 
+  private boolean deposed;
+
   Ticketing(
+      Loop loop,
+      int self,
       Ledger ledger,
       Attempts attempts,
       RecentCharges recent,
       StaleAttempts stale,
       Consumer<Attempt> retry,
+      Consumer<Attempt> forward,
       LongSupplier doubtNanos) {
     this.doubtNanos = doubtNanos;
     this.ledger = ledger;
@@ -51,6 +62,10 @@ final class Ticketing {
     this.recent = recent;
     this.stale = stale;
     this.retry = retry;
+    this.forward = forward;
+    this.loop = loop;
+    this.self = self;
+    delays = new TopUpDelays(ledger, self);
     firstOwnTicket = ledger.nextTicket();
   }
 
@@ -60,18 +75,20 @@ final class Ticketing {
     firstTicket = ledger.nextTicket();
     recent.applying(RecentCharges.Run.allOf(batch), firstTicket, nowNanos);
     declaringCut = (entry.view().cut() & ~ledger.view().cut()) != 0;
+    batch.forEach(attempt -> attempt.appliedNanos = nowNanos);
     ledger.apply(entry);
     for (int i = 0; i < batch.size(); i++) {
       Attempt attempt = batch.get(i);
       if (turnedBack.get(i)) {
         stale.turnedBack(attempt);
-      } else if (!attempt.done) {
+      } else if (!attempt.done && !answered.get(i)) {
         attempts.parked(attempt, firstTicket + i);
         park(firstTicket + i, attempt);
       }
     }
     applying = List.of();
     turnedBack.clear();
+    answered.clear();
   }
 
   private void park(long ticket, Attempt attempt) {
@@ -90,6 +107,9 @@ final class Ticketing {
     } else if (ticket >= firstTicket && answer == Answer.No.STALE) {
       turnedBack.set((int) (ticket - firstTicket));
     } else if (attempt != null) {
+      if (ticket >= firstTicket) {
+        answered.set((int) (ticket - firstTicket));
+      }
       deliver(attempt, answer);
     } else if (ticket < firstOwnTicket) {
       unclaimed.put(ticket, answer);
@@ -102,9 +122,52 @@ final class Ticketing {
     } else if (answer == Answer.No.CUT_OFF && doubtNanos.getAsLong() > 0) {
       refusedEarly.add(attempt);
       attempts.hold(attempt, doubtNanos.getAsLong());
+    } else if (answer == Answer.No.UNDECIDED && isForAnotherSite(attempt)) {
+      forward.accept(attempt);
+    } else if (answer == Answer.No.CUT_OFF
+        && attempt.request instanceof Request.Redeem redeem
+        && ledger.wasRefusedAgain(redeem)) {
+      at(delays.refusalDueNanos(attempt), () -> refuseIfStillTrue(attempt, redeem));
+    } else if (answer instanceof Answer.Yes
+        && attempt.request instanceof Request.Purchase purchase
+        && ledger.view().cut() != 0) {
+      Answer yes = recent.correct(attempt, answer);
+      at(delays.yesDueNanos(attempt, purchase), () -> attempts.answer(attempt, yes));
     } else {
       attempts.answer(attempt, recent.correct(attempt, answer));
     }
+  }
+
+  private boolean isForAnotherSite(Attempt attempt) {
+    return !attempt.done
+        && attempt.request instanceof Request.Redeem redeem
+        && redeem.decidedBy(ledger.topology(), self) != self;
+  }
+
+  private void at(long dueNanos, Runnable task) {
+    long waitNanos = dueNanos - loop.nanos();
+    if (waitNanos > 0) {
+      loop.schedule(waitNanos, task);
+    } else {
+      task.run();
+    }
+  }
+
+  private void refuseIfStillTrue(Attempt attempt, Request.Redeem redeem) {
+    if (deposed || attempt.done) {
+      return;
+    }
+    if (ledger.refusalStillHolds(redeem) && ledger.view().cut() != 0) {
+      attempts.answer(attempt, Answer.No.CUT_OFF);
+    } else {
+      attempt.ticket = Attempt.NO_TICKET;
+      retry.accept(attempt);
+    }
+  }
+
+  /** The next leader gets the attempts from their senders. */
+  void abandon() {
+    deposed = true;
   }
 
   /**
@@ -121,6 +184,7 @@ final class Ticketing {
   /** Takes over an attempt whose first copy an earlier leader parked. A second would replay it. */
   boolean adopt(Attempt attempt) {
     Answer answer = unclaimed.remove(attempt.ticket);
+    attempt.appliedNanos = loop.nanos();
     if (answer == null && !ledger.isParked(attempt.ticket, attempt.request)) {
       return false;
     }

@@ -43,7 +43,7 @@ class EncodingsTest {
     "core.Entry, core.Entry, decode, Rules.VERSION, 8eb81cb0",
     "core.Request, core.Request, decode, Rules.VERSION, e68efbc5",
     "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
-    "core.Message, core.MessageCodec, skim, Rules.VERSION, 8d81b471",
+    "core.Message, core.MessageCodec, skim, Rules.VERSION, 970affd1",
     "store.Findings, store.Findings, decode, Rules.VERSION, 85b9ea7e",
     "log.Message, log.Wire, decode, Wire.VERSION, 3f68edc5",
     "log.Content, log.Content, read, Wire.VERSION, f676b40f",

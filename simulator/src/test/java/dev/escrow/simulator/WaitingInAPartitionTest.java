@@ -73,9 +73,6 @@ class WaitingInAPartitionTest {
 
   /** See journal/bug-kept-refusal-after-a-top-up.md. */
   @Test
-  @ExpectedToFail(
-      value = "the news of a top-up takes a trip to reach the site that has kept the refusal",
-      withExceptions = AssertionError.class)
   void aKeptRefusalIsNotRepeatedRightAfterAFarTopUp() {
     cutOff("jnb");
     String id = story.ownId();
@@ -84,6 +81,66 @@ class WaitingInAPartitionTest {
     story.buy("gru", story.mintedId("gru"), 10).answer();
 
     assertThat(story.redeem("sin", id, 10).answer()).isNotEqualTo("cut_off");
+  }
+
+  /** The seller's witness is 27 ms away, so its yes would be 106 ms ahead of its news. */
+  @ParameterizedTest
+  @CsvSource({"fra", "dub"})
+  void norRightAfterOneThatANearSiteHasWitnessed(String takenAt) {
+    var near = new Story(3, "dub", "fra", "syd", "jnb");
+    near.isolate("jnb");
+    near.pass(2000);
+    near.redeem("syd", "job", 10);
+    near.pass(1200);
+    near.buy(takenAt, near.mintedId("fra"), 10).gets("yes", 150);
+
+    assertThat(near.redeem("syd", "job", 10).answer()).isNotEqualTo("cut_off");
+  }
+
+  /** See journal/bug-kept-refusal-after-a-top-up.md. */
+  @Test
+  @ExpectedToFail(
+      value = "a retry waits only as long as the news of a top-up usually takes",
+      withExceptions = AssertionError.class)
+  void norWhenTheNewsOfTheTopUpIsDelayed() {
+    cutOff("jnb");
+    String id = story.ownId();
+    story.redeem("sin", id, 10);
+    story.pass(1200);
+    story.delayOneWay("gru", "sin", 100);
+    story.buy("gru", story.mintedId("gru"), 10).answer();
+
+    assertThat(story.redeem("sin", id, 10).answer()).isNotEqualTo("cut_off");
+  }
+
+  @Test
+  void aFarSitesRefusalReachesEveryRetryUntilATopUpThere() {
+    cutOff("jnb");
+    String id = story.mintedId("sin");
+    for (NodeRef node : leaderAndFollower("gru")) {
+      story.ask(node, Call.redeem(ACCOUNT, id, 10));
+      story.pass(5000);
+      story.ask(node, Call.redeem(ACCOUNT, id, 10)).gets("cut_off", 200);
+    }
+    story.delayOneWay("sin", "gru", 100);
+    Call topUp = Call.purchase(ACCOUNT, story.mintedId("sin"), 10).awaitingDecision();
+    story.ask(story.leader("sin"), topUp).gets("yes", 500);
+
+    story.redeem("gru", id, 10).gets("unavailable", 200);
+    story.pass(1000);
+    story.redeem("sin", id, 10).gets("yes", 200);
+  }
+
+  @Test
+  void aFarSitesWordThatAnIdIsReusedReachesTheRetry() {
+    String id = story.mintedId("sin");
+    story.buy("sin", story.mintedId("sin"), 10).gets("yes", 500);
+    story.redeem("sin", id, 1).gets("yes", 500);
+    cutOff("jnb");
+    story.redeem("iad", id, 2).gets("unavailable", 200);
+    story.pass(500);
+
+    story.redeem("iad", id, 2).gets("id_reused", 200);
   }
 
   @Test

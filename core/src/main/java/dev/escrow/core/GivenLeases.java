@@ -1,0 +1,318 @@
+package dev.escrow.core;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.LateRefusals.Refusal;
+import dev.escrow.core.Message.Lease;
+import dev.escrow.core.Message.Renew;
+import dev.escrow.core.Message.Renewed;
+import dev.escrow.core.Message.Revoke;
+import dev.escrow.core.Message.Watch;
+import dev.escrow.core.Request.Redeem;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The refusals of this site's minted IDs that far sites may repeat, since in a partition they could
+ * not fetch one within 200 ms. See {@link HeldLeases} for their side.
+ *
+ * <p>While an ID is leased, this site does not charge it, and acknowledges no purchase that would
+ * cover it. It first revokes the lease, and waits until each holder has confirmed that, or until
+ * the holder's <em>term</em> has run out. One term covers all of a holder's leases, so it can be
+ * short (Yin et al., "Volume leases", 1999). A later term is granted behind any earlier revocation
+ * in the stream, so it revives none.
+ */
+final class GivenLeases {
+  /** Longer than a holder takes it to be, in case the clocks' rates differ. */
+  private static final long TERM_MILLIS = HeldLeases.TERM_MILLIS + 100;
+
+  /** How long a watch waits for its call to be refused. */
+  private static final long WATCH_MILLIS = 3_000;
+
+  /** How long a lease waits for the next retry. */
+  private static final long KEEP_MILLIS = 10_000;
+
+  private static final int MAX_KEPT = 100_000;
+
+  /** Each top-up has all of its account's leases examined. */
+  private static final int MAX_PER_ACCOUNT = 1_000;
+
+  private static final int MAX_WAITING_PER_ID = 100;
+
+  /** The latest watch of each site for one ID. */
+  private record Watches(long millis, Map<Integer, Watch> bySite) {}
+
+  private static final class Leased {
+    final Key account;
+    final Key id;
+    final Refusal refusal;
+
+    /** The tickets of the attempts that wait for its end. */
+    final List<Long> waiting = new ArrayList<>();
+
+    long leastUnits = Long.MAX_VALUE;
+    long watchedMillis;
+    int holders;
+
+    /** The number of its revocation, or 0. */
+    long revocation;
+
+    Leased(Key account, Key id, Refusal refusal) {
+      this.account = account;
+      this.id = id;
+      this.refusal = refusal;
+    }
+  }
+
+  private final Site site;
+  private final LateRefusals lateRefusals;
+  private final RecentRefusals recentRefusals;
+  private final SequencedMap<Key, Watches> watches = new LinkedHashMap<>();
+
+  /** The least lately watched is first. */
+  private final SequencedMap<Key, Leased> live = new LinkedHashMap<>();
+
+  private final Map<Key, SequencedMap<Key, Leased>> liveByAccount = new HashMap<>();
+  private final Map<Key, Leased> revoked = new LinkedHashMap<>();
+  private final Map<Key, NavigableSet<Long>> revokedByAccount = new HashMap<>();
+  private final long[] termEndMillis = new long[Topology.MAX_SITES];
+
+  /** The last revocation that each site is known to heed. */
+  private final long[] heeded = new long[Topology.MAX_SITES];
+
+  private long revocations;
+
+  GivenLeases(Site site, LateRefusals lateRefusals, RecentRefusals recentRefusals) {
+    this.site = site;
+    this.lateRefusals = lateRefusals;
+    this.recentRefusals = recentRefusals;
+  }
+
+  void onWatch(int from, Watch watch) {
+    Leased lease = live.get(watch.id());
+    if (lease != null && lateRefusals.holds(lease.refusal, watch.account(), watch.units())) {
+      grant(lease, from, watch);
+    } else if (site.partitioned() && watches.size() < MAX_KEPT) {
+      Watches earlier = watches.get(watch.id());
+      Map<Integer, Watch> bySite = earlier == null ? new TreeMap<>() : earlier.bySite;
+      bySite.put(from, watch);
+      watches.putLast(watch.id(), new Watches(site.nowMillis, bySite));
+    }
+  }
+
+  /** The request has just been refused. Its ID must be neither charged nor parked. */
+  void offer(Redeem request) {
+    Key account = request.account();
+    Key id = request.id().key();
+    Refusal refusal = watches.containsKey(id) ? lateRefusals.kept(id) : null;
+    if (refusal == null
+        || refusal.reason() != No.CUT_OFF
+        || covers(id)
+        || live.size() + revoked.size() >= MAX_KEPT
+        || leasesOf(account).size() >= MAX_PER_ACCOUNT) {
+      return;
+    }
+    var lease = new Leased(account, id, refusal);
+    requireNonNull(watches.remove(id))
+        .bySite
+        .forEach(
+            (holder, watch) -> {
+              if (lateRefusals.holds(refusal, account, watch.units())) {
+                grant(lease, holder, watch);
+              }
+            });
+  }
+
+  private void grant(Leased lease, int holder, Watch watch) {
+    lease.holders |= 1 << holder;
+    lease.leastUnits = Math.min(lease.leastUnits, watch.units());
+    lease.watchedMillis = site.nowMillis;
+    file(lease);
+    site.send(holder, new Lease(watch, lateRefusals.reachableNow(lease.refusal, lease.account)));
+  }
+
+  private void file(Leased lease) {
+    if (lease.revocation > 0) {
+      revoked.put(lease.id, lease);
+      revokedByAccount.computeIfAbsent(lease.account, _ -> new TreeSet<>()).add(lease.revocation);
+    } else {
+      live.putLast(lease.id, lease);
+      liveByAccount
+          .computeIfAbsent(lease.account, _ -> new LinkedHashMap<>())
+          .putLast(lease.id, lease);
+    }
+  }
+
+  private Map<Key, Leased> leasesOf(Key account) {
+    Map<Key, Leased> leases = liveByAccount.get(account);
+    return leases == null ? Map.of() : leases;
+  }
+
+  /** Whether another site may be repeating a refusal of the ID. */
+  boolean covers(Key id) {
+    return (!live.isEmpty() && live.containsKey(id))
+        || (!revoked.isEmpty() && revoked.containsKey(id));
+  }
+
+  /**
+   * Decides an attempt at an ID that is {@linkplain #covers covered}. Unless the refusal holds for
+   * it too, it waits for the lease's end, and is then turned back to enter the log again.
+   */
+  void decide(long ticket, Redeem request) {
+    Key id = request.id().key();
+    Leased lease = live.get(id);
+    if (lease != null && lateRefusals.repeat(lease.refusal, request)) {
+      site.answer(ticket, No.CUT_OFF);
+      return;
+    }
+    if (lease != null) {
+      revoke(lease);
+    }
+    List<Long> waiting = requireNonNull(revoked.get(id)).waiting;
+    if (waiting.size() < MAX_WAITING_PER_ID) {
+      waiting.add(ticket);
+    } else {
+      site.answer(ticket, No.UNDECIDED);
+    }
+  }
+
+  /** Revokes those of the account's leases that a top-up may have made untrue. */
+  void review(Key account) {
+    for (Leased lease : List.copyOf(leasesOf(account).values())) {
+      if (!lateRefusals.holds(lease.refusal, account, lease.leastUnits)) {
+        revoke(lease);
+      }
+    }
+  }
+
+  long lastRevocation() {
+    return revocations;
+  }
+
+  /** Whether a revocation of the account's, up to that one, has yet to take effect. */
+  boolean isRevoking(Key account, long last) {
+    NavigableSet<Long> numbers = revokedByAccount.get(account);
+    return numbers != null && numbers.first() <= last;
+  }
+
+  void revokeAll() {
+    List.copyOf(live.values()).forEach(this::revoke);
+  }
+
+  private void revoke(Leased lease) {
+    live.remove(lease.id);
+    leasesOf(lease.account).remove(lease.id);
+    liveByAccount.remove(lease.account, Map.of());
+    lease.revocation = ++revocations;
+    file(lease);
+    site.sendToAll(lease.holders, new Revoke(lease.id, lease.revocation));
+  }
+
+  void onRenew(int from, Renew renewal) {
+    heeded[from] = Math.max(heededBy(from), renewal.revocation());
+    termEndMillis[from] = site.nowMillis + TERM_MILLIS;
+    site.send(from, new Renewed(renewal.millis()));
+  }
+
+  private long heededBy(int holder) {
+    return site.nowMillis > termEndMillis[holder] ? revocations : heeded[holder];
+  }
+
+  /** Ends the leases that it can, and tells whether there were any. */
+  boolean flush() {
+    while (!watches.isEmpty()
+        && site.nowMillis - watches.firstEntry().getValue().millis > WATCH_MILLIS) {
+      watches.pollFirstEntry();
+    }
+    while (!live.isEmpty()
+        && site.nowMillis - live.firstEntry().getValue().watchedMillis > KEEP_MILLIS) {
+      revoke(live.firstEntry().getValue());
+    }
+    return !revoked.isEmpty() && revoked.values().removeIf(this::endIfHeeded);
+  }
+
+  private boolean endIfHeeded(Leased lease) {
+    for (int rest = lease.holders; rest != 0; rest &= rest - 1) {
+      if (heededBy(Integer.numberOfTrailingZeros(rest)) < lease.revocation) {
+        return false;
+      }
+    }
+    requireNonNull(revokedByAccount.get(lease.account)).remove(lease.revocation);
+    revokedByAccount.remove(lease.account, Set.of());
+    // The refusal may have been repeated until now, and is final for any attempt before that.
+    recentRefusals.addLookup(lease.account, lease.id, site.nowMillis);
+    lease.waiting.forEach(ticket -> site.answer(ticket, No.STALE));
+    return true;
+  }
+
+  boolean wantsTicks() {
+    return !live.isEmpty() || !revoked.isEmpty();
+  }
+
+  void save(Encoder out) {
+    out.count(revocations);
+    for (int holder = 0; holder < site.topology.size(); holder++) {
+      out.count(termEndMillis[holder]).count(heeded[holder]);
+    }
+    out.all(
+        watches.entrySet(),
+        entry -> {
+          entry.getKey().encode(out.count(entry.getValue().millis));
+          out.all(
+              entry.getValue().bySite.entrySet(),
+              watch -> {
+                watch.getValue().account().encode(out.count(watch.getKey()));
+                watch.getValue().encode(out);
+              });
+        });
+    List<Leased> all = new ArrayList<>(live.values());
+    all.addAll(revoked.values());
+    out.all(
+        all,
+        lease -> {
+          lease.account.encode(out);
+          lease.id.encode(out);
+          lease.refusal.encode(out);
+          out.count(lease.leastUnits).count(lease.watchedMillis).count(lease.holders);
+          out.count(lease.revocation).all(lease.waiting, out::count);
+        });
+  }
+
+  void load(Decoder in) {
+    revocations = in.count();
+    for (int holder = 0; holder < site.topology.size(); holder++) {
+      termEndMillis[holder] = in.count();
+      heeded[holder] = in.count();
+    }
+    in.repeat(
+        () -> {
+          var watched = new Watches(in.count(), new TreeMap<>());
+          watches.put(Key.decode(in), watched);
+          in.repeat(
+              () ->
+                  watched.bySite.put(
+                      in.below(Topology.MAX_SITES), Watch.decode(Key.decode(in), in)));
+        });
+    in.repeat(
+        () -> {
+          var lease = new Leased(Key.decode(in), Key.decode(in), Refusal.decode(in));
+          lease.leastUnits = in.count();
+          lease.watchedMillis = in.count();
+          lease.holders = (int) in.count();
+          lease.revocation = in.count();
+          lease.waiting.addAll(in.all(in::count));
+          file(lease);
+        });
+  }
+}

@@ -1,0 +1,154 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.LateRefusals.Refusal;
+import dev.escrow.core.Message.Lease;
+import dev.escrow.core.Message.Renew;
+import dev.escrow.core.Message.Renewed;
+import dev.escrow.core.Message.Revoke;
+import dev.escrow.core.Message.Watch;
+import dev.escrow.core.Request.Redeem;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The refusals of far sites' minted IDs that this site may repeat in a partition: see {@link
+ * GivenLeases}. A term runs from when this site asked for it, and ends if the ledger's clock may
+ * have lost time. A retry is refused through the log, so a deposed leader can miss no revocation.
+ */
+final class HeldLeases {
+  /** Time for a renewal to be due, and for a slow round trip. */
+  static final long TERM_MILLIS = 1_000;
+
+  /** A nearer site's own refusal comes in time for the retry. */
+  private static final int FAR_MILLIS = 130;
+
+  /** What this site has from one other. */
+  private static final class Lessor {
+    final Map<Key, Refusal> refusals = new LinkedHashMap<>();
+    long termEndMillis;
+    long nextRenewalMillis;
+    long revocation;
+
+    /** This lasts only until the end of an entry. */
+    boolean mustReply;
+
+    void save(Encoder out) {
+      out.count(termEndMillis).count(nextRenewalMillis).count(revocation);
+      out.all(
+          refusals.entrySet(),
+          entry -> {
+            entry.getKey().encode(out);
+            entry.getValue().encode(out);
+          });
+    }
+
+    void load(Decoder in) {
+      termEndMillis = in.count();
+      nextRenewalMillis = in.count();
+      revocation = in.count();
+      in.repeat(() -> refusals.put(Key.decode(in), Refusal.decode(in)));
+    }
+  }
+
+  private final Site site;
+  private final LateRefusals lateRefusals;
+  private final Map<Integer, Lessor> lessors = new TreeMap<>();
+
+  HeldLeases(Site site, LateRefusals lateRefusals) {
+    this.site = site;
+    this.lateRefusals = lateRefusals;
+  }
+
+  private Lessor lessor(int decider) {
+    return lessors.computeIfAbsent(decider, _ -> new Lessor());
+  }
+
+  boolean areOfUseFor(int decider) {
+    return site.partitioned()
+        && site.view.up(decider)
+        && site.topology.rttMillis(site.self, decider) > FAR_MILLIS;
+  }
+
+  /** Another site's ID is refused under a lease, or else is left for the leader to forward. */
+  No decide(Redeem request) {
+    int decider = request.id().mintedFor();
+    if (!areOfUseFor(decider)) {
+      return No.UNDECIDED;
+    }
+    Key account = request.account();
+    Key id = request.id().key();
+    long toppedUp = lateRefusals.toppedUp(account);
+    site.send(decider, new Watch(account, id, request.units(), site.nowMillis, toppedUp));
+    renewIfDue(decider);
+    Lessor lessor = lessor(decider);
+    Refusal refusal = lessor.refusals.get(id);
+    if (refusal == null
+        || site.nowMillis >= lessor.termEndMillis
+        || !site.clocks.isSteadySince(lessor.termEndMillis - TERM_MILLIS)) {
+      return No.UNDECIDED;
+    }
+    if (refusal.units() == request.units() && lateRefusals.repeat(refusal, request)) {
+      return No.CUT_OFF;
+    }
+    lessor.refusals.remove(id);
+    return No.UNDECIDED;
+  }
+
+  /** An earlier lease is kept, since each counts twice the top-ups that crossed its watch. */
+  void onLease(int from, Lease lease) {
+    Watch watch = lease.watch();
+    var refusal =
+        new Refusal(No.CUT_OFF, watch.units(), lease.reachable(), watch.millis(), watch.toppedUp());
+    lessor(from).refusals.putIfAbsent(watch.id(), refusal);
+  }
+
+  void onRevoke(int from, Revoke revoke) {
+    Lessor lessor = lessor(from);
+    lessor.refusals.remove(revoke.id());
+    lessor.revocation = revoke.number();
+    lessor.mustReply = true;
+  }
+
+  void onRenewed(int from, Renewed renewed) {
+    lessor(from).termEndMillis = renewed.millis() + TERM_MILLIS;
+  }
+
+  void dropAll() {
+    lessors.values().forEach(lessor -> lessor.refusals.clear());
+  }
+
+  void flush() {
+    for (int decider : lessors.keySet()) {
+      Lessor lessor = lessor(decider);
+      if (lessor.mustReply || (!lessor.refusals.isEmpty() && site.view.up(decider))) {
+        renewIfDue(decider);
+      }
+    }
+  }
+
+  private void renewIfDue(int decider) {
+    Lessor lessor = lessor(decider);
+    if (lessor.mustReply || site.nowMillis >= lessor.nextRenewalMillis) {
+      lessor.mustReply = false;
+      lessor.nextRenewalMillis = site.nowMillis + Ledger.TICK_MILLIS / 2;
+      site.send(decider, new Renew(site.nowMillis, lessor.revocation));
+    }
+  }
+
+  boolean wantsTicks() {
+    return site.partitioned()
+        && lessors.values().stream().anyMatch(each -> !each.refusals.isEmpty());
+  }
+
+  void save(Encoder out) {
+    out.all(lessors.entrySet(), entry -> entry.getValue().save(out.count(entry.getKey())));
+  }
+
+  void load(Decoder in) {
+    in.repeat(() -> lessor(in.below(Topology.MAX_SITES)).load(in));
+  }
+}

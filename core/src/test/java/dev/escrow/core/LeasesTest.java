@@ -1,0 +1,158 @@
+package dev.escrow.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Request.Redeem;
+import dev.escrow.core.Sites.Pending;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** A site repeats a far site's refusal only while that site keeps it true. */
+class LeasesTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 2_000);
+  private static final int STEWARD = 0;
+  private static final int DECIDER = 1;
+  private static final int FORWARDER = 2;
+  private static final int AWAY = 3;
+  private static final Key ACME = Sites.key("acme");
+
+  private Sites sites = new Sites(4, 250, new EvenSplit());
+  private final Redeem job = new Redeem(ACME, sites.minted("job", DECIDER), 10);
+  private final Redeem forwarded = new Redeem(ACME, job.id(), 10, true);
+
+  private void lease() {
+    sites.isolate(AWAY);
+    sites.elapse(10);
+    assertThat(sites.settle(FORWARDER, job)).isEqualTo(No.UNDECIDED);
+    assertThat(sites.settle(DECIDER, forwarded)).isEqualTo(No.CUT_OFF);
+    assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.CUT_OFF);
+  }
+
+  private Pending topUp(int site, String id, long units) {
+    return sites.send(
+        site, new Request.Purchase(ACME, "acme", sites.minted(id, site), units, site));
+  }
+
+  private void roundTrip(int from, int to) {
+    sites.deliver(from, to, Lane.URGENT);
+    sites.deliver(to, from, Lane.URGENT);
+  }
+
+  @Test
+  void aTopUpAndAChargeWaitUntilTheLeaseIsGivenUp() {
+    lease();
+    Pending purchase = topUp(DECIDER, "order", 10);
+    roundTrip(DECIDER, STEWARD);
+    Pending direct = sites.send(DECIDER, job);
+    sites.reload(DECIDER);
+    assertThat(purchase.answer).isNull();
+    assertThat(direct.answer).isNull();
+
+    roundTrip(DECIDER, FORWARDER);
+    assertThat(purchase.isYes()).isTrue();
+    assertThat(direct.answer).isEqualTo(No.STALE);
+    assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.UNDECIDED);
+    assertThat(sites.settle(DECIDER, job)).isInstanceOf(Answer.Yes.class);
+  }
+
+  @Test
+  void orUntilItsHoldersTermHasRunOut() {
+    lease();
+    Pending purchase = topUp(DECIDER, "order", 10);
+    roundTrip(DECIDER, STEWARD);
+    sites.elapse(HeldLeases.TERM_MILLIS);
+    assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.UNDECIDED);
+    assertThat(purchase.answer).isNull();
+
+    sites.elapse(Ledger.TICK_MILLIS);
+    assertThat(purchase.isYes()).isTrue();
+  }
+
+  @Test
+  void aTopUpThatIsTooSmallEndsNoLease() {
+    lease();
+    Pending purchase = topUp(DECIDER, "order", 9);
+    roundTrip(DECIDER, STEWARD);
+    assertThat(purchase.isYes()).isTrue();
+    sites.runUntilQuiet();
+    assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.CUT_OFF);
+  }
+
+  @Test
+  void norDoesItWaitForOneThatEndsLater() {
+    lease();
+    Pending purchase = topUp(DECIDER, "order", 5);
+    sites.send(DECIDER, new Redeem(ACME, job.id(), 1));
+    roundTrip(DECIDER, STEWARD);
+    assertThat(purchase.isYes()).isTrue();
+  }
+
+  @Test
+  void aNewLeaderTrustsNoEarlierTerm() {
+    lease();
+    sites.elect(FORWARDER, sites.topology);
+    assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
+  void aRepeatedRefusalIsFinalForAnAttemptThatWasOnItsWay() {
+    lease();
+    sites.elapse(300);
+    assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.CUT_OFF);
+    topUp(DECIDER, "order", 10);
+    sites.runUntilQuiet();
+
+    long ticket = sites.ledger(DECIDER).nextTicket();
+    assertThat(sites.settle(DECIDER, job.withAge(100, 0))).isNull();
+    assertThat(sites.ledger(DECIDER).isParkedAsStale(ticket)).isTrue();
+  }
+
+  @Test
+  void noRefusalIsRepeatedOnceTheIdIsChargedOrToppedUpAtItsSite() {
+    int repeats = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      repeats += play(seed);
+    }
+    assertThat(repeats).isGreaterThan(SEEDS);
+  }
+
+  private int play(int seed) {
+    var random = new SplittableRandom(seed);
+    sites = new Sites(4, 250, new EvenSplit());
+    sites.isolate(AWAY);
+    boolean charged = false;
+    Pending purchase = new Pending();
+    boolean bought = false;
+    int repeats = 0;
+    for (int step = 0; step < 300; step++) {
+      int site = random.nextInt(3);
+      int dice = random.nextInt(100);
+      if (dice < 15) {
+        if (sites.send(FORWARDER, job).answer == No.CUT_OFF) {
+          repeats++;
+          boolean covered = purchase.isYes() && sites.ledger(DECIDER).held(ACME) >= job.units();
+          assertThat(charged || covered).as("seed %d", seed).isFalse();
+        }
+      } else if (dice < 25) {
+        sites.send(DECIDER, random.nextBoolean() ? job : forwarded);
+      } else if (dice == 25 && !bought) {
+        bought = true;
+        Pending sale = topUp(site, "order", 10);
+        purchase = site == DECIDER ? sale : purchase;
+      } else if (dice < 30) {
+        sites.elapse(random.nextInt(700));
+      } else if (dice == 30) {
+        sites.elapseWithout(site, random.nextInt(1500));
+      } else if (dice == 31) {
+        sites.see(site, 0, (((1 << random.nextInt(6)) & 7) | (1 << AWAY)) & ~(1 << site));
+      } else if (dice == 32) {
+        sites.reload(site);
+      } else {
+        sites.deliverOneRecord(site, (site + 1 + random.nextInt(2)) % 3, Lane.URGENT);
+      }
+      charged = sites.remembers(DECIDER, job.id().key());
+    }
+    return repeats;
+  }
+}
