@@ -7,6 +7,6 @@
 **The fix.** Such a balance is now `unavailable`, which claims nothing (`Reads`). While a site is cut off it is incomplete, as before.
 So it is while the steward's full disks keep other sites' IDs out, which can last for hours (`FullDisksTest`).
 
-**The test** is `LedgerTest.aReadWaitsASecondForIdsThatItsPollHasOvertaken`, which had required the wrong answer. We did not repeat the run on real processes.
+**The test** is `LedgerTest.aReadWaitsASecondForIdsThatItsPollHasOvertaken`, which had required the wrong answer. On real processes, a run of the same seed with half the ballast and six kinds of cut and failover then had no such balance among 34,935 calls. We did not show that it would have had one before.
 
 **What it cost.** While a long cut's backlog of IDs is crossing, a global balance no longer lists the sites' rights. `view=local` still gives each. The ledger's rules have a new version.

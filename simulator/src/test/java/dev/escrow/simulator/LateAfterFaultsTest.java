@@ -74,6 +74,34 @@ class LateAfterFaultsTest {
     assertThat(refused).allMatch(each -> each.tookMillis() <= 500);
   }
 
+  @Test
+  void inAPartitionARetryGetsAFarStewardsRefusal() {
+    retryInAPartition(0).gets("cut_off", 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "the top-up ends the kept refusal, and the steward is too far to be asked again in time",
+      withExceptions = AssertionError.class)
+  void soDoesOneAfterATopUpThatHasBeenSpent() {
+    retryInAPartition(10).gets("cut_off", 200);
+  }
+
+  private static Story.Asked retryInAPartition(long toppedUpAndSpent) {
+    var story = new Story(1, "iad", "sin", "fra");
+    story.isolate("fra");
+    story.pass(3_000);
+    story.redeem("sin", "job", 10);
+    story.pass(500);
+    if (toppedUpAndSpent > 0) {
+      story.buy("iad", story.mintedId("iad"), toppedUpAndSpent);
+      story.redeem("iad", story.ownId(), toppedUpAndSpent);
+    }
+    story.pass(1_000);
+    return story.redeem("sin", "job", 10);
+  }
+
   /** Any change of timing can make one seed pass by chance, so they are judged together. */
   @Test
   @ExpectedToFail(
