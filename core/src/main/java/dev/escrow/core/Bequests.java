@@ -105,7 +105,7 @@ final class Bequests {
     return !isEmpty() && heir != Topology.NOBODY && site.view.up(heir);
   }
 
-  boolean isEmpty() {
+  private boolean isEmpty() {
     return waiting.start() == waiting.end();
   }
 

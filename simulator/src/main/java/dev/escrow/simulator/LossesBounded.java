@@ -6,6 +6,7 @@ import dev.escrow.core.Answer;
 import dev.escrow.core.Key;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Ledger;
+import dev.escrow.core.Reach;
 import dev.escrow.core.Request;
 import dev.escrow.core.Topology;
 import dev.escrow.simulator.Histories.Sent;
@@ -14,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A fence loses only what {@code docs/guarantees.md} lists. This reads the sites' histories, so it
@@ -26,8 +26,8 @@ final class LossesBounded implements Histories.Reader {
     final int site;
     final long units;
 
-    /** For a sale of the lost site, the records that tell the steward or the heir of it. */
-    @Nullable Sent report;
+    /** For a sale of the lost site, the records that tell each other site of it. */
+    final List<List<Sent>> reports = new ArrayList<>();
 
     /** Whether a yes was given for it while another site was not cut off. */
     boolean acknowledgedInReach;
@@ -37,6 +37,9 @@ final class LossesBounded implements Histories.Reader {
       this.units = units;
     }
   }
+
+  /** A sale whose news a cut may be holding back from that site, which reads it in these lanes. */
+  private record Untold(Sale sale, int site, List<Lane> lanes) {}
 
   /** One site's charge for an ID. */
   private record Payment(int site, long units, boolean minted, boolean afterFence) {}
@@ -52,7 +55,7 @@ final class LossesBounded implements Histories.Reader {
   private final int lost;
   private final RightsInFlight inFlight;
   private final Map<Key, Account> accounts = new HashMap<>();
-  private final List<Sale> untoldToHeir = new ArrayList<>();
+  private final List<Untold> untold = new ArrayList<>();
 
   LossesBounded(Histories histories, Topology founding, int lost) {
     this.histories = histories;
@@ -74,7 +77,10 @@ final class LossesBounded implements Histories.Reader {
       if (verdict.request() instanceof Request.Purchase purchase) noteCredit(purchase, chapter);
       if (verdict.request() instanceof Request.Redeem redeem) notePayment(redeem, chapter);
     }
-    if (chapter.site() == lost && !chapter.ledger().hasUnsentBequests()) noteHeirTold();
+    if (chapter.site() == lost) {
+      untold.stream().filter(news -> isReleased(news, chapter)).forEach(this::noteTold);
+      untold.removeIf(news -> isReleased(news, chapter));
+    }
   }
 
   /** A purchase counts in the entry that brings it, though its yes may be held back. */
@@ -84,10 +90,15 @@ final class LossesBounded implements Histories.Reader {
     var sale = new Sale(chapter.site(), purchase.units());
     boolean isNew = account(account).sales.putIfAbsent(purchase.id().key(), sale) == null;
     if (!isNew || chapter.site() != lost) return;
-    if (isStewardLost(account)) {
-      untoldToHeir.add(sale);
-    } else {
-      sale.report = histories.sent(lost, founding.stewardOf(account), Lane.URGENT);
+    for (int other = 0; other < founding.size(); other++) {
+      if (other == lost) continue;
+      boolean isSteward = other == founding.stewardOf(account);
+      var news = new Untold(sale, other, isSteward ? List.of(Lane.URGENT) : Lane.ALL);
+      if (purchase.id().minted() && chapter.ledger().view().of(other) == Reach.CUT) {
+        untold.add(news);
+      } else {
+        noteTold(news);
+      }
     }
   }
 
@@ -127,10 +138,13 @@ final class LossesBounded implements Histories.Reader {
     earlier.add(new Payment(chapter.site(), redeem.units(), minted, isAfterFence(chapter)));
   }
 
-  private void noteHeirTold() {
-    Sent bequests = histories.sent(lost, founding.heirOf(lost), Lane.URGENT);
-    untoldToHeir.forEach(sale -> sale.report = bequests);
-    untoldToHeir.clear();
+  private static boolean isReleased(Untold news, Chapter chapter) {
+    return !chapter.ledger().defersNewsFor(news.site);
+  }
+
+  private void noteTold(Untold news) {
+    news.sale.reports.add(
+        news.lanes.stream().map(lane -> histories.sent(lost, news.site, lane)).toList());
   }
 
   /** Whether the surviving sites must know that the purchase was credited. */
@@ -142,7 +156,8 @@ final class LossesBounded implements Histories.Reader {
   private boolean mustBeRemembered(Sale sale) {
     return sale.site != lost
         || sale.acknowledgedInReach
-        || (sale.report != null && histories.hasArrived(sale.report));
+        || sale.reports.stream()
+            .anyMatch(report -> report.stream().allMatch(histories::hasArrived));
   }
 
   /** Checks an account's settled figures, before any credit. The survivors hold {@code held}. */
