@@ -15,8 +15,13 @@ On real processes, `check/spot id_from_the_future slow_clock_with_short_retentio
 
 **What it cost.** Under a period of less than two hours, one early ID keeps all of a site's IDs on its disks for up to four hours more. An ID that was never charged may be accepted for up to an hour after its period, if the other sites' clocks are slow or their news is old.
 
+**When the true time reached such a span,** fresh IDs were still `expired` while it lasted, since only the times of the forgotten IDs were known. The store forgets only by age, so the IDs now wait elsewhere (`EarlyIds`).
+While a site's clock is over two hours ahead of the median, and for a period after it has jumped that far, each minted ID is also appended to a spool. When its time is about to come, it is recorded again, so a retry replays and a fresh ID is new.
+`IdFromTheFutureTest.anIdIsFreshAtTheVeryTime…` was expected to fail, and passes unchanged. `theIdFromTheFutureIsNotChargedAgain…` now requires a replay where it required `expired`.
+It costs about 30 bytes for each such ID until that time, and a ledger's checkpoint has changed. A site with full disks gives the spool up, and keeps at most four periods' worth.
+
 **What remains.** Each has a test that is expected to fail.
 - **No design can cure this one.** Under a period shorter than a caller's clock is slow, its fresh ID is byte for byte one that a right clock minted before the period, which must be `expired`. The same holds if most sites' clocks are fast
-  (`RetentionTest.aCallersSlowClockChangesNoYes…`).
-- When the true time reaches a span that clocks hours ahead left behind, fresh IDs are `expired` while it lasts: a millisecond for one ID, and otherwise as long as the error lasted (`IdFromTheFutureTest.anIdIsFreshAtTheVeryTime…`).
-  The contract allows that of errors over an hour. A cure would keep those IDs themselves for as long as the clock was ahead, and the store can forget only by age.
+  (`RetentionTest.aCallersSlowClockChangesNoYes…`). We tried to refute that by keeping IDs for two hours, and accepting an old one that was never charged. But the contract calls any minted ID `expired` that is too old, charged or not, and `check/spot one_odd_retention` relies on it.
+- If most sites' clocks are ahead together, from their start or for over a period, no site suspects its own, and the spans remain (`IdFromTheFutureTest.andOneAtATimeThatTheyAllShowedForDays`). They remain too for a spool that was given up.
+  For IDs that had expired by every clock, no design with bounded disks can do better, since clocks that were behind and have been put right look the same. Those that were still on disk when the clocks went back could be saved, and are not.

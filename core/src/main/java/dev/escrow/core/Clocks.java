@@ -145,6 +145,10 @@ final class Clocks {
   private long lostMillis;
   private long wallMillis;
 
+  // The wall clock's lead over this one when it was last above suspicion, and when that was.
+  private long trustedLeadMillis;
+  private long trustedMillis = -1;
+
   /** It is a step after a lane was last held up, so that a steward has time to tell its heir. */
   private long behindUntilMillis;
 
@@ -155,6 +159,7 @@ final class Clocks {
 
   // These follow from each entry.
   private long agreedWallMillis;
+  private boolean farAhead;
   private boolean disksFull;
   private boolean lostTime;
   private Lane arrivingLane = Lane.URGENT;
@@ -189,6 +194,14 @@ final class Clocks {
    */
   long agreedWallMillis() {
     return agreedWallMillis;
+  }
+
+  /**
+   * Whether this site's wall clock leads that median by more than tolerable errors explain, or has
+   * jumped so far ahead within the retention period.
+   */
+  boolean mayBeFarAhead() {
+    return farAhead;
   }
 
   /**
@@ -238,9 +251,23 @@ final class Clocks {
     Arrays.sort(walls);
     long median = walls[(walls.length - 1) / 2];
     agreedWallMillis = Math.clamp(median, wallMillis - WALL_ERROR_MILLIS, wallMillis);
+    farAhead = followJumps() || wallMillis - median > 2 * WALL_ERROR_MILLIS;
     if (aLaneIsHeldUp()) {
       behindUntilMillis = site.nowMillis + 1000 * stepSeconds();
     }
+  }
+
+  /** Tells whether the wall clock has lately jumped far ahead while the site was running. */
+  private boolean followJumps() {
+    long leadMillis = wallMillis - site.nowMillis - lostMillis;
+    if (trustedMillis < 0
+        || leadMillis - trustedLeadMillis <= 2 * WALL_ERROR_MILLIS
+        || site.nowMillis - trustedMillis > 1000 * IdKind.REDEMPTION.keptSeconds(retentionSeconds)) {
+      trustedLeadMillis = leadMillis;
+      trustedMillis = site.nowMillis;
+      return false;
+    }
+    return true;
   }
 
   /**
@@ -556,7 +583,7 @@ final class Clocks {
     out.count(retentionSeconds).count(toldRetentionSeconds).count(stepMillis);
     out.count(steadySinceMillis).count(outageSecond).count(outageSeconds);
     out.count(nearlySteadySinceMillis).count(slippedMillis).count(lostMillis).signed(wallMillis);
-    out.count(behindUntilMillis);
+    out.count(behindUntilMillis).signed(trustedLeadMillis).signed(trustedMillis);
     for (int other = 0; other < site.topology.size(); other++) {
       Peer peer = peers[other];
       out.signed(peer.lateUntilSecond);
@@ -588,6 +615,8 @@ final class Clocks {
     lostMillis = in.count();
     wallMillis = in.signed();
     behindUntilMillis = in.count();
+    trustedLeadMillis = in.signed();
+    trustedMillis = in.signed();
     for (int other = 0; other < site.topology.size(); other++) {
       Peer peer = peers[other];
       peer.lateUntilSecond = in.signed();

@@ -207,8 +207,8 @@ public final class Ledger {
       site.clocks.mayHaveLostTime(entry.wallMillis() - entry.elapsedMillis());
     }
     site.clocks.advance(entry.wallMillis(), entry.disksFull());
-    redemptionIds.advance();
-    purchaseIds.advance();
+    redemptionIds.advance(entry.disksFull());
+    purchaseIds.advance(entry.disksFull());
     View view = viewOf(entry.view());
     if (wasAway || !view.equals(site.view)) {
       changeView(view, wasAway ? ~(1 << site.self) : site.view.notUp());
@@ -597,6 +597,8 @@ public final class Ledger {
     return (steward.wantsTicks()
             || reads.wantsTicks()
             || previews.wantsTicks()
+            || redemptionIds.isRestoring()
+            || purchaseIds.isRestoring()
             || redemptions.wantsTicks()
             || givenLeases.wantsTicks()
             || heldLeases.wantsTicks()

@@ -29,10 +29,13 @@ final class RequestIds {
     long oldestMillis = Long.MAX_VALUE;
     long newestMillis;
 
+    /** How many {@link EarlyIds} there had been by its end. */
+    long earlyEnd;
+
     void save(Encoder out) {
       out.count(endSecond).flag(newestMillis > 0);
       if (newestMillis > 0) {
-        out.count(oldestMillis).count(newestMillis);
+        out.count(oldestMillis).count(newestMillis).count(earlyEnd);
       }
     }
 
@@ -42,6 +45,7 @@ final class RequestIds {
       if (in.flag()) {
         mark.oldestMillis = in.count();
         mark.newestMillis = in.count();
+        mark.earlyEnd = in.count();
       }
       return mark;
     }
@@ -59,8 +63,12 @@ final class RequestIds {
 
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
   private final Spans forgottenMintedMillis = new Spans();
+  private final EarlyIds early;
   private Mark openMark = new Mark();
   private long markedWallMillis;
+
+  /** Whether the open mark's minted IDs are early ones. */
+  private boolean markIsEarly;
 
   /** No caller is answered from a record before this second. */
   private long endedSecond;
@@ -72,6 +80,7 @@ final class RequestIds {
     this.kind = kind;
     clocks = site.clocks;
     charges = shelf.charges(kind);
+    early = new EarlyIds(shelf.spool(3 * Streams.SPOOLS + kind.ordinal()), forgottenMintedMillis);
   }
 
   private long retentionSeconds() {
@@ -83,13 +92,13 @@ final class RequestIds {
   }
 
   /** Follows the time of an entry. */
-  void advance() {
+  void advance(boolean disksFull) {
     charges.keepFor(keptSeconds());
     while (!marks.isEmpty() && mayEnd(marks.getFirst())) {
       Mark mark = marks.removeFirst();
       endedSecond = mark.endSecond;
       if (mark.newestMillis > 0) {
-        forgottenMintedMillis.add(mark.oldestMillis, mark.newestMillis);
+        early.onEnded(mark.oldestMillis, mark.newestMillis, mark.earlyEnd);
       }
     }
     long needlessSecond = releasedSecond();
@@ -102,14 +111,36 @@ final class RequestIds {
       charges.forgetBefore(needlessSecond);
     }
     long stepSeconds = retentionSeconds() / Clocks.STEPS_PER_RETENTION + 1;
+    boolean isEarly = clocks.mayBeFarAhead() && !disksFull;
     if (marks.isEmpty()
+        || markIsEarly != isEarly
         || site.nowSecond() - marks.getLast().endSecond >= stepSeconds
         || Math.abs(clocks.wallMillis() - markedWallMillis) > 2000 * stepSeconds) {
       openMark.endSecond = site.nowSecond();
+      openMark.earlyEnd = early.end();
       marks.add(openMark);
       openMark = new Mark();
       markedWallMillis = clocks.wallMillis();
+      markIsEarly = isEarly;
     }
+    if (disksFull) {
+      early.giveUp();
+    } else if (!isEarly) {
+      early.giveUpUntil(expiryMillis());
+    }
+    if (isRestoring()) {
+      early.restore(latestMillis(), this::remember);
+    }
+  }
+
+  /** Whether the time has nearly come of some IDs that were accepted under a wrong clock. */
+  boolean isRestoring() {
+    return !markIsEarly && early.areDueBy(latestMillis());
+  }
+
+  /** No ID is accepted that was minted after this. */
+  private long latestMillis() {
+    return clocks.wallMillis() + 1000 * IdKind.toleranceSeconds(clocks.retentionSeconds());
   }
 
   /**
@@ -181,9 +212,7 @@ final class RequestIds {
     if (expired(id)) {
       return Answer.No.EXPIRED;
     }
-    long latestMillis =
-        clocks.wallMillis() + 1000 * IdKind.toleranceSeconds(clocks.retentionSeconds());
-    return id.minted() && id.mintedMillis() > latestMillis ? Answer.No.MINTED_IN_THE_FUTURE : null;
+    return id.minted() && id.mintedMillis() > latestMillis() ? Answer.No.MINTED_IN_THE_FUTURE : null;
   }
 
   /** At its steward an ID replays for any amount that was paid, even one that has since risen. */
@@ -204,7 +233,8 @@ final class RequestIds {
   boolean expired(RequestId id) {
     return id.minted()
         && (id.mintedMillis() <= expiryMillis()
-            || forgottenMintedMillis.contains(id.mintedMillis()));
+            || forgottenMintedMillis.contains(id.mintedMillis())
+ || early.mayHold(id.mintedMillis()));
   }
 
   private long expiryMillis() {
@@ -215,6 +245,9 @@ final class RequestIds {
     if (id.minted()) {
       openMark.oldestMillis = Math.min(openMark.oldestMillis, id.mintedMillis());
       openMark.newestMillis = Math.max(openMark.newestMillis, id.mintedMillis());
+      if (markIsEarly) {
+        early.add(id, units, chargedAt);
+      }
     }
     if (!id.minted() && holders() != 0) {
       setAsideEarlierUse(id.key());
@@ -474,6 +507,7 @@ final class RequestIds {
     out.signed(markedWallMillis).count(endedSecond).count(forgottenSecond);
     openMark.save(out.all(marks, mark -> mark.save(out)));
     forgottenMintedMillis.save(out);
+    early.save(out.flag(markIsEarly));
   }
 
   void load(Decoder in) {
@@ -483,5 +517,7 @@ final class RequestIds {
     marks.addAll(in.all(() -> Mark.load(in)));
     openMark = Mark.load(in);
     forgottenMintedMillis.load(in);
+    markIsEarly = in.flag();
+    early.load(in);
   }
 }
