@@ -70,7 +70,21 @@ The newest date was first taken from the urgent lane, which failed because the b
 
 **What it cost.** Up to 31 bytes in a frame that holds a date or is older than one. A site that pays and is *then* suspended in a cut cannot be told from one that pays on waking, so a new use within a period of its waking counts as a retry.
 
+## Several uses in one cut
+
+**How it showed.** `ExpiringIdsInAnyOrderTest` allowed a use to be free if an earlier one was unreported. Without that allowance, 46 of its 600 games failed, and some also charged a retry twice.
+
+**The causes.** The steward kept one earlier use, with no date, so a third was taken for that one. A preview made it forget when its other records had been made, and a note about an earlier use's void payment passed for one about the present use.
+
+**The fix.** Earlier uses form a chain, each with its date, for as long as a report of them can come, and at most 64 (`RequestIds.beginAnew`). A record without a note of its date is known to be at most about a seventh of the period late.
+Giving such notes to the payments of grants too took a full steward below its reserve (`TightDisksTest.aFullStewardOutlasts…`), so those stay undated.
+
+**Tests.** `LateDuplicatesTest.eachOfSeveralUsesInOneCutCostsOnce` failed before. The game now has no allowance unless sites go off, and `CensusInAnyOrderTest` has none for IDs that lapse.
+
+**What it cost.** In a cut, a new use of an ID rewrites its chain, with reads on the node's thread. While all lanes are prompt, nothing is set aside any more.
+
 ## What remains
 
-- If the steward is off for over a step while a first report is held up, a new use can still count as a retry (`LateDuplicatesTest.andIfItsStewardIsOff…`, expected to fail).
+- If the steward or a payer is off for over a step while a report is held up, the dates are in doubt. A new use can then count as a retry, and with other units the wrong payment can be returned (`LateDuplicatesTest.andIfItsStewardIsOff…`, expected to fail).
+- A holder keeps only its last use of an ID. So if it has used one again before a late fence, a duplicate of the earlier use is not listed. This is known only by reading.
 - A site whose disks are full keeps nothing for a fence (`soItIsThoughItsPayersDisksFilledMeanwhile`, expected to fail). Otherwise every site would turn all new IDs away through a long cut, for a fence that may never come.

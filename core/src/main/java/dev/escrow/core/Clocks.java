@@ -123,8 +123,11 @@ final class Clocks {
 
     long bulkDateMillis;
 
-    /** Those of its payments that were recorded by this second may have been made much earlier. */
+    /** Those of its payments that were recorded by this second may have been reported late. */
     long lateUntilSecond = -1;
+
+    /** Those by this one may be of any age, even if they have no note of their date. */
+    long undatedUntilSecond = -1;
   }
 
   private final Site site;
@@ -262,7 +265,8 @@ final class Clocks {
     long leadMillis = wallMillis - site.nowMillis - lostMillis;
     if (trustedMillis < 0
         || leadMillis - trustedLeadMillis <= 2 * WALL_ERROR_MILLIS
-        || site.nowMillis - trustedMillis > 1000 * IdKind.REDEMPTION.keptSeconds(retentionSeconds)) {
+        || site.nowMillis - trustedMillis
+            > 1000 * IdKind.REDEMPTION.keptSeconds(retentionSeconds)) {
       trustedLeadMillis = leadMillis;
       trustedMillis = site.nowMillis;
       return false;
@@ -494,8 +498,21 @@ final class Clocks {
 
   /** When a record's payment was made, if the record alone must tell. */
   Made madeAt(Charge record) {
+    if (record.second() <= peers[record.site()].undatedUntilSecond) {
+      return new Made(0, record.second());
+    }
     boolean prompt = record.second() > peers[record.site()].lateUntilSecond;
-    return new Made(prompt ? record.second() - 2 * stepSeconds() : 0, record.second());
+    long lateSeconds = prompt ? 2 * stepSeconds() : undatedSeconds();
+    return new Made(Math.max(0, record.second() - lateSeconds), record.second());
+  }
+
+  void leaveUndated(int payer) {
+    peers[payer].undatedUntilSecond = site.nowSecond();
+  }
+
+  /** A report that is later than this needs a note of its date beside its record. */
+  long undatedSeconds() {
+    return retentionSeconds / 8 + 2 * stepSeconds();
   }
 
   /** After a change of leader here, a later date must bear out that little time was lost. */
@@ -544,6 +561,17 @@ final class Clocks {
   long lapsedFor(int from, Preview payment) {
     return Math.max(
         lapsedFor(from, Lane.BULK), dateOf(peers[from], payment.date()).horizon(retentionSeconds));
+  }
+
+  /** The same for all that has yet to come from any site. A census may bring any payment. */
+  long lapsedForAll() {
+    long second = site.counting ? 0 : horizon(retentionSeconds);
+    for (int rest = others(); rest != 0; rest &= rest - 1) {
+      for (Lane lane : Lane.ALL) {
+        second = Math.min(second, lapsedFor(Integer.numberOfTrailingZeros(rest), lane));
+      }
+    }
+    return second;
   }
 
   /** No payment that has yet to come from the site can repeat a record before the result. */
@@ -595,7 +623,7 @@ final class Clocks {
       peer.bulkDate.save(out.count(peer.bulkDateMillis));
       Arrays.stream(peer.dates).forEach(date -> date.encode(out));
       peer.newestDate.save(out.count(peer.newestDateMillis));
-      peer.borneOut.save(out);
+      peer.borneOut.save(out.signed(peer.undatedUntilSecond));
       Arrays.stream(peer.vouchedSeconds).forEach(out::signed);
     }
     out.all(
@@ -633,6 +661,7 @@ final class Clocks {
       Arrays.setAll(peer.dates, _ -> Date.decode(in));
       peer.newestDateMillis = in.count();
       peer.newestDate = Dated.load(in);
+      peer.undatedUntilSecond = in.signed();
       peer.borneOut = Dated.load(in);
       Arrays.setAll(peer.vouchedSeconds, _ -> in.signed());
     }

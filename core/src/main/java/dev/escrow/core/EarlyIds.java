@@ -7,9 +7,9 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * The minted IDs that a site accepted while its clock may have been hours ahead. Their
- * records are forgotten long before the true time reaches them, and fresh IDs could then not be
- * told from them. So they wait in a spool, and are remembered again just before that time.
+ * The minted IDs that a site accepted while its clock may have been hours ahead. Their records are
+ * forgotten long before the true time reaches them, and fresh IDs could then not be told from them.
+ * So they wait in a spool, and are remembered again just before that time.
  */
 final class EarlyIds {
   /** These cover four retention periods of a wrong clock. Of any more, only the times are kept. */
@@ -127,7 +127,8 @@ final class EarlyIds {
 
   void save(Encoder out) {
     out.count(recorded);
-    out.all(batches, b -> out.count(b.oldestMillis).count(b.newestMillis).count(b.next).count(b.end));
+    out.all(
+        batches, b -> out.count(b.oldestMillis).count(b.newestMillis).count(b.next).count(b.end));
   }
 
   void load(Decoder in) {

@@ -57,18 +57,20 @@ final class Payments {
     Charge earlier = ids.anywhere(id, lapsedSecond);
     // A site pays for an ID again only after the retention period.
     if (earlier == null || earlier.site() == payer || isVoid(id, earlier, payment, lapsedSecond)) {
-      boolean anew = ids.rememberAnywhere(id, payment.units(), payer, lapsedSecond);
-      if (anew && !(payment instanceof Message.Taken) && id.equals(payment.id())) {
-        ids.dateArrival(id, payer, dating.made());
-      }
+      ids.rememberAnywhere(id, payment, payer, dating);
       return 0;
     }
     Voided smaller = new Voided(payment.account(), payment.id(), payer, payment.units());
     if (payment.units() > earlier.units()) {
-      ids.rememberAnywhere(id, payment.units(), payer, lapsedSecond);
+      ids.rememberAnywhere(id, payment, payer, dating);
       smaller = new Voided(payment.account(), payment.id(), earlier.site(), earlier.units());
     }
-    makeVoid(smaller);
+    Charge present = id.equals(payment.id()) ? null : ids.anywhere(payment.id(), 0);
+    if (present != null && present.site() == smaller.payer()) {
+      bequests.add(smaller); // A note here would pass for one about that site's present payment.
+    } else {
+      makeVoid(smaller);
+    }
     return smaller.units();
   }
 

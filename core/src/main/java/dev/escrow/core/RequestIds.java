@@ -3,6 +3,7 @@ package dev.escrow.core;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.escrow.core.Clocks.Dating;
 import dev.escrow.core.Clocks.Made;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -50,6 +51,9 @@ final class RequestIds {
       return mark;
     }
   }
+
+  /** This bounds the work of a new use, if an ID is used in every period of a very long cut. */
+  private static final int MAX_EARLIER_USES = 64;
 
   // The units of a note of a date: none, or two ages of up to two years.
   private static final long NO_DATE = 1;
@@ -212,7 +216,9 @@ final class RequestIds {
     if (expired(id)) {
       return Answer.No.EXPIRED;
     }
-    return id.minted() && id.mintedMillis() > latestMillis() ? Answer.No.MINTED_IN_THE_FUTURE : null;
+    return id.minted() && id.mintedMillis() > latestMillis()
+        ? Answer.No.MINTED_IN_THE_FUTURE
+        : null;
   }
 
   /** At its steward an ID replays for any amount that was paid, even one that has since risen. */
@@ -234,7 +240,7 @@ final class RequestIds {
     return id.minted()
         && (id.mintedMillis() <= expiryMillis()
             || forgottenMintedMillis.contains(id.mintedMillis())
- || early.mayHold(id.mintedMillis()));
+            || early.mayHold(id.mintedMillis()));
   }
 
   private long expiryMillis() {
@@ -249,20 +255,37 @@ final class RequestIds {
         early.add(id, units, chargedAt);
       }
     }
-    if (!id.minted() && holders() != 0) {
-      setAsideEarlierUse(id.key());
+    if (!id.minted() && holders() != 0 && charges.get(id.key()) != null) {
+      beginAnew(id.key(), units, chargedAt, 0);
+    } else {
+      charges.put(id.key(), new Charge(units, chargedAt, site.nowSecond()));
     }
-    charges.put(id.key(), new Charge(units, chargedAt, site.nowSecond()));
   }
 
-  /** An ID is being used anew, and reports of its last use may still be on their way. */
-  private void setAsideEarlierUse(Key id) {
-    Charge earlier = anywhere(id, 0);
-    if (earlier != null) {
-      charges.put(earlierKey(id), new Charge(earlier.units(), earlier.site(), site.nowSecond()));
-      if (charges.get(dateKey(id)) != null) {
-        charges.put(dateKey(id), new Charge(NO_DATE, site.self, site.nowSecond()));
+  /**
+   * An ID is being used anew. Its last use is set aside, and that one's predecessor in turn, for as
+   * long as reports of them may be on their way.
+   */
+  private void beginAnew(Key id, long units, int payer, int depth) {
+    Charge last = anywhere(id, 0);
+    if (last != null) {
+      Made made = madeBetween(id);
+      if (depth < MAX_EARLIER_USES && made.latestSecond() >= clocks.lapsedForAll()) {
+        beginAnew(earlierKey(id), last.units(), last.site(), depth + 1);
+        noteDate(earlierKey(id), last.site(), made);
       }
+    }
+    replace(id, units, payer);
+    if (charges.get(laterKey(id)) != null) {
+      replace(laterKey(id), units, payer); // It may be of this very second.
+    }
+  }
+
+  /** Puts a record, and cancels the note of its predecessor's date. */
+  private void replace(Key key, long units, int payer) {
+    charges.put(key, new Charge(units, payer, site.nowSecond()));
+    if (charges.get(dateKey(key)) != null) {
+      charges.put(dateKey(key), new Charge(NO_DATE, site.self, site.nowSecond()));
     }
   }
 
@@ -271,25 +294,16 @@ final class RequestIds {
     Charge first = charges.get(id);
     return first != null
             && made(id, first).earliestSecond() > payment.latestSecond() + retentionSeconds()
-        ? earlierKey(id)
+        ? useRepeatedBy(earlierKey(id), payment)
         : id;
   }
 
-  /** Whether the ID's present use was first recorded before that second, and has not lapsed. */
+  /** Whether the ID's present use began before that second, and has not lapsed. */
   boolean isInUseSinceBefore(Key id, long lapsedSecond) {
     Charge first = charges.get(id);
-    return first != null && first.second() < lapsedSecond && madeBy(id, first) >= lapsedSecond;
-  }
-
-  /**
-   * Notes when the payment was made that has just become the ID's only record. Most reports come
-   * within the eighth of a period by which an own ID may outlive it, and need no note.
-   */
-  void dateArrival(Key id, int payer, Made made) {
-    long lateSeconds = site.nowSecond() - made.earliestSecond();
-    if (lateSeconds > retentionSeconds() / 8 + 2 * clocks.stepSeconds()) {
-      noteDate(id, payer, made);
-    }
+    return first != null
+        && made(id, first).latestSecond() < lapsedSecond
+        && madeBy(id, first) >= lapsedSecond;
   }
 
   /** The note goes with the record of the same site and second. Its units hold two ages. */
@@ -317,7 +331,14 @@ final class RequestIds {
   /** The latest second at which any payment of the ID's present use can have been made. */
   private long madeBy(Key id, Charge first) {
     Charge later = laterCharge(id, first);
-    return later == null ? made(id, first).latestSecond() : later.second();
+    long second = made(id, first).latestSecond();
+    return later == null ? second : Math.max(second, made(laterKey(id), later).latestSecond());
+  }
+
+  /** The bounds of all the payments of a use that is on record. */
+  private Made madeBetween(Key id) {
+    Charge first = requireNonNull(charges.get(id));
+    return new Made(made(id, first).earliestSecond(), madeBy(id, first));
   }
 
   private static Key earlierKey(Key id) {
@@ -340,57 +361,67 @@ final class RequestIds {
         : requireNonNullElse(laterCharge(id, first), first);
   }
 
-  /** Returns whether the charge begins a new use of the ID. */
-  boolean rememberAnywhere(Key id, long units, int chargedAt, long lapsedSecond) {
+  /**
+   * Records a payment that counts. Most reports come within the eighth of a period by which an own
+   * ID may outlive it, and need no note of their date.
+   */
+  void rememberAnywhere(Key id, Message.Payment payment, int chargedAt, Dating dating) {
+    long units = payment.units();
+    long lapsedSecond = dating.lapsedSecond();
     Charge first = charges.get(id);
-    boolean anew =
-        first == null
-            || first.second() < lapsedSecond
-            || madeBy(id, first) < lapsedSecond
-            || (first.site() == chargedAt && laterCharge(id, first) == null);
-    if (anew && first != null) {
-      setAsideEarlierUse(id);
+    Key key = id;
+    if (first == null) {
+      charges.put(id, new Charge(units, chargedAt, site.nowSecond()));
+    } else if (first.second() < lapsedSecond
+        || madeBy(id, first) < lapsedSecond
+        || (first.site() == chargedAt && laterCharge(id, first) == null)) {
+      beginAnew(id, units, chargedAt, 0);
+    } else {
+      key = laterKey(id);
+      replace(key, units, chargedAt);
     }
     if (first != null && voided(id, chargedAt) != null) {
       // That was a payment of an earlier use, though a backlog may bring both in one second.
       charges.put(payerKey(id, chargedAt), new Charge(1, site.self, site.nowSecond()));
     }
-    charges.put(anew ? id : laterKey(id), new Charge(units, chargedAt, site.nowSecond()));
-    return anew;
+    if (site.nowSecond() - dating.made().earliestSecond() > clocks.undatedSeconds()) {
+      if (payment instanceof Message.Taken) {
+        clocks.leaveUndated(chargedAt); // A full steward takes these too, and has no room for more.
+      } else {
+        noteDate(key, chargedAt, dating.made());
+      }
+    }
   }
 
   /** Keeps the ID's records for another period, if a payment that is on its way repeats them. */
   void renew(Key id, long lapsedSecond) {
     if (anywhere(id, lapsedSecond) != null) {
-      Charge first = requireNonNull(charges.get(id));
-      Made made = new Made(made(id, first).earliestSecond(), madeBy(id, first));
-      clocks.recording(first.site(), false);
-      rewrite(id);
-      noteDate(id, first.site(), made);
-      rewrite(earlierKey(id));
+      long usedSecond = requireNonNull(charges.get(id)).second();
+      for (Key use = id; charges.get(use) != null; use = earlierKey(use)) {
+        Charge first = requireNonNull(charges.get(use));
+        Charge later = laterCharge(use, first);
+        rewrite(use, first);
+        if (later != null) {
+          rewrite(laterKey(use), later);
+        }
+      }
       // Without these notes, a reply to an inquiry could return the same duplicate again.
       rewriteNote(paidBeforeFenceKey(id), 0);
       for (int payer = 0; payer < site.topology.size(); payer++) {
-        rewriteNote(payerKey(id, payer), first.second());
+        rewriteNote(payerKey(id, payer), usedSecond);
       }
     }
+  }
+
+  private void rewrite(Key key, Charge record) {
+    noteDate(key, record.site(), made(key, record));
+    charges.put(key, new Charge(record.units(), record.site(), site.nowSecond()));
   }
 
   private void rewriteNote(Key key, long sinceSecond) {
     Charge note = charges.get(key);
     if (note != null && note.second() >= sinceSecond) {
       charges.put(key, new Charge(note.units(), note.site(), site.nowSecond()));
-    }
-  }
-
-  private void rewrite(Key id) {
-    Charge first = charges.get(id);
-    if (first != null) {
-      Charge later = laterCharge(id, first);
-      charges.put(id, new Charge(first.units(), first.site(), site.nowSecond()));
-      if (later != null) {
-        charges.put(laterKey(id), new Charge(later.units(), later.site(), site.nowSecond()));
-      }
     }
   }
 
@@ -492,7 +523,9 @@ final class RequestIds {
 
   private @Nullable Charge laterCharge(Key id, Charge first) {
     Charge charge = charges.get(laterKey(id));
-    return charge != null && charge.second() >= first.second() ? charge : null;
+    return charge != null && charge.second() >= first.second() && !charge.equals(first)
+        ? charge
+        : null;
   }
 
   private long lapsedSecond() {

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,8 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Sites join at any moment and are fenced, while callers send the same IDs to several sites. Cuts
  * strike at every stage of a census, and some outlast the retention period. A site is lost only
  * when it has reported everything, so the books must be exact: the purchases are those that were
- * made, and the write-off is what the lost sites held. The one exception is an ID that is repeated
- * across the end of the retention period. It may be charged twice, and a fence may list that.
+ * made, and the write-off is what the lost sites held.
  */
 class CensusInAnyOrderTest {
   private static final String NAME = "acme";
@@ -51,8 +48,6 @@ class CensusInAnyOrderTest {
     private final SplittableRandom random;
     private final Sites sites;
     private final List<Redemption> redemptions = new ArrayList<>();
-    private final Set<RequestId> sentSinceSettling = new HashSet<>();
-    private final Set<RequestId> lapsedUnsettled = new HashSet<>();
     private boolean calm;
     private int lost;
     private int newestId;
@@ -141,7 +136,6 @@ class CensusInAnyOrderTest {
     private void passTime() {
       if (random.nextInt(3) == 0) {
         sites.elapse(2_000 * Topology.DEFAULT_RETENTION_SECONDS);
-        lapsedUnsettled.addAll(sentSinceSettling);
         newestId++;
       } else {
         sites.elapse(random.nextInt(6_000));
@@ -161,7 +155,6 @@ class CensusInAnyOrderTest {
       newestId += random.nextInt(3) == 0 ? 1 : 0;
       RequestId id = Sites.own(unique ? "unique" + redemptions.size() : "job" + newestId);
       var request = new Request.Redeem(ACME, id, 1 + newestId % 6);
-      sentSinceSettling.add(id);
       redemptions.add(new Redemption(request, sites.send(site, request)));
     }
 
@@ -170,7 +163,6 @@ class CensusInAnyOrderTest {
       calm = true;
       sites.cutOff(lost);
       sites.runUntilSettled();
-      sentSinceSettling.clear();
       calm = wasCalm;
     }
 
@@ -192,10 +184,8 @@ class CensusInAnyOrderTest {
       assertThat(survivors()).noneMatch(site -> sites.ledger(site).isCounting());
       assertThat(balance.purchased()).as("purchased").isEqualTo(bought);
       assertThat(balance.heldBySite().stream().mapToLong(units -> units).sum()).isEqualTo(held);
-      assertThat(chargedTwice).as("charged twice").isBetween(0L, repeatedChargesOfLapsedIds());
-      assertThat(writtenOff)
-          .as("written off")
-          .isBetween(heldByLostSites, heldByLostSites + (lost == 0 ? 0 : chargedTwice));
+      assertThat(chargedTwice).as("charged twice").isZero();
+      assertThat(writtenOff).as("written off").isEqualTo(heldByLostSites);
       if (held > 0) {
         assertThat(sites.settle(survivor(), new Request.Redeem(ACME, Sites.own("rest"), held)))
             .isInstanceOf(Answer.Yes.class);
@@ -210,22 +200,6 @@ class CensusInAnyOrderTest {
           .filter(redemption -> redemption.pending.isYes())
           .forEach(redemption -> costs.put(redemption.request.id(), redemption.request.units()));
       return costs.values().stream().mapToLong(units -> units).sum();
-    }
-
-    /** The units of the second and later charges of IDs that lapsed before the sites settled. */
-    private long repeatedChargesOfLapsedIds() {
-      Set<RequestId> charged = new HashSet<>();
-      long units = 0;
-      for (Redemption redemption : redemptions) {
-        RequestId id = redemption.request.id();
-        if (lapsedUnsettled.contains(id)
-            && redemption.pending.answer instanceof Answer.Yes yes
-            && !yes.replayed()
-            && !charged.add(id)) {
-          units += yes.units();
-        }
-      }
-      return units;
     }
 
     private int steward() {

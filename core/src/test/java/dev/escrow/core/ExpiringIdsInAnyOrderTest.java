@@ -10,8 +10,9 @@ import org.junit.jupiter.api.Test;
 /**
  * Own IDs are retried at any site throughout their retention period, and used again long after it.
  * Meanwhile sites are cut off or switched off for days, lanes stall, disks fill and wall clocks
- * jump. Each use of an ID must cost once. Only one may cost nothing that began less than a period
- * after the last was reported, or in a game in which sites go off.
+ * jump. Each use of an ID must cost once. Only in a game in which sites go off may one cost
+ * nothing, and then only if the steward has been off, or if it began less than a period after the
+ * last was reported.
  */
 class ExpiringIdsInAnyOrderTest {
   private static final int STEWARD = 0;
@@ -57,6 +58,7 @@ class ExpiringIdsInAnyOrderTest {
     private int hour;
     private long mayPassForRetries;
     private boolean stewardIsFull;
+    private boolean stewardWentOff;
 
     Game(SplittableRandom random) {
       this.random = random;
@@ -100,6 +102,7 @@ class ExpiringIdsInAnyOrderTest {
       if (sitesGoOff) {
         int hours = random.nextInt(40);
         hour += hours;
+        stewardWentOff |= site == STEWARD;
         sites.elapseWithout(site, hours * HOUR);
       } else if (random.nextBoolean()) {
         settle();
@@ -153,7 +156,8 @@ class ExpiringIdsInAnyOrderTest {
         send(site, use);
       } else if (!use.isFollowed && hour - use.firstHour > 24 + 28) {
         use.isFollowed = true;
-        boolean surelyNew = !sitesGoOff && !use.followsInDoubt && hour - 28 > use.reportedHour;
+        boolean surelyNew =
+            !sitesGoOff || (!stewardWentOff && !use.followsInDoubt && hour - 28 > use.reportedHour);
         var next = new Use(use.id, surelyNew ? anyUnits() : use.units, hour);
         next.followsInDoubt = !surelyNew;
         mayPassForRetries += surelyNew ? 0 : next.units;
