@@ -9,7 +9,9 @@ so the IDs from before that reading age by as much. The wall clock is still not 
 
 **Tests.** `RetentionTest.anOwnIdIsNewSoonAfterAShortPeriod` and `ownIdsAgeWhileTheirSiteIsOff`. On real processes, `check/spot own_id_is_new_in_time` now holds. It cost nothing beyond those dates.
 
-**What remains.** The time off does not count for the IDs of the last 64th of a period before it, nor until the site has heard from another. If there is no other, or all were off, **no design can do better:**
+**What remains.** The time off does not count for the IDs that came after the last reading which another site had, nor until the site has heard from one. Readings used to be a 64th of the period apart, and a site that is at work
+now sends one each minute (`RetentionTest.soDoThoseOfItsLastMinutes`, which failed before), at the cost of three small messages for each pair of sites and direction.
+An ID that no other site has heard of may have been charged on waking from a suspension, so it cannot age. If there is no other site, or all were off, **no design can do better:**
 the site's disks and clocks are those of one that restarts at once with its wall clock far ahead, which must drop no ID. `RetentionTest.ownIdsAgeWhileTheOnlySiteIsOff` is expected to fail.
 
 **An independent attempt to break it** had IDs dropped early, so that a retry was charged twice. If a site's clock lost over a 64th of the period with no change of leader, the others took each of its later readings for one that had been held up,

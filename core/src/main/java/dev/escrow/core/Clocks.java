@@ -40,6 +40,9 @@ final class Clocks {
   /** No monotonic clock runs slow by more than one part in so many. */
   private static final int SLOWEST_CLOCK = 1_000;
 
+  /** Readings go out this often too, since an outage ages only the IDs from before the last. */
+  private static final long READING_MILLIS = 60_000;
+
   /** A lane whose date is older than so many steps is held up. */
   private static final int PROMPT_STEPS = 4;
 
@@ -136,6 +139,7 @@ final class Clocks {
   private long retentionSeconds;
   private long toldRetentionSeconds;
   private long stepMillis;
+  private long toldMillis;
 
   /** The clock has lost no time since this reading. */
   private long steadySinceMillis;
@@ -285,6 +289,7 @@ final class Clocks {
     toldRetentionSeconds = own;
     if (changed || site.nowMillis - stepMillis >= 1000 * stepSeconds()) {
       stepMillis = site.nowMillis;
+      toldMillis = site.nowMillis;
       forEachOther(
           other -> {
             date(other);
@@ -294,6 +299,14 @@ final class Clocks {
           });
     } else if (lostTime) {
       forEachOther(this::date);
+    } else if (site.nowMillis - toldMillis >= READING_MILLIS) {
+      toldMillis = site.nowMillis;
+      forEachOther(
+          other -> {
+            if (site.view.up(other)) {
+              sendClock(other, false);
+            }
+          });
     }
     lostTime = false;
   }
@@ -608,7 +621,7 @@ final class Clocks {
   }
 
   void save(Encoder out) {
-    out.count(retentionSeconds).count(toldRetentionSeconds).count(stepMillis);
+    out.count(retentionSeconds).count(toldRetentionSeconds).count(stepMillis).count(toldMillis);
     out.count(steadySinceMillis).count(outageSecond).count(outageSeconds);
     out.count(nearlySteadySinceMillis).count(slippedMillis).count(lostMillis).signed(wallMillis);
     out.count(behindUntilMillis).signed(trustedLeadMillis).signed(trustedMillis);
@@ -635,6 +648,7 @@ final class Clocks {
     retentionSeconds = in.count();
     toldRetentionSeconds = in.count();
     stepMillis = in.count();
+    toldMillis = in.count();
     steadySinceMillis = in.count();
     outageSecond = in.count();
     outageSeconds = in.count();

@@ -157,6 +157,17 @@ class RetentionTest {
   }
 
   @Test
+  void soDoThoseOfItsLastMinutes() {
+    buy("first", 100);
+    sites.settle(EAST, job(5));
+    pass(2, 60_000);
+    sites.elapseWithout(EAST, 60 * 24 * HOUR);
+    sites.runUntilQuiet();
+
+    assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, false));
+  }
+
+  @Test
   void thoseThatASiteChargesAfterItWasOffDoNotAgeWithThem() {
     buy("first", 100);
     pass(1, HOUR);
