@@ -86,5 +86,5 @@ Giving such notes to the payments of grants too took a full steward below its re
 ## What remains
 
 - If the steward or a payer is off for over a step while a report is held up, the dates are in doubt. A new use can then count as a retry, and with other units the wrong payment can be returned (`LateDuplicatesTest.andIfItsStewardIsOff…`, expected to fail).
-- A holder keeps only its last use of an ID. So if it has used one again before a late fence, a duplicate of the earlier use is not listed. This is known only by reading.
+- A holder keeps only its last use of an ID. So if it has used one again before a late fence, a duplicate of the earlier use is not listed (`soItIsThoughOneOfItsPayersHasUsedTheIdAgain`, expected to fail).
 - A site whose disks are full keeps nothing for a fence (`soItIsThoughItsPayersDisksFilledMeanwhile`, expected to fail). Otherwise every site would turn all new IDs away through a long cut, for a fence that may never come.
