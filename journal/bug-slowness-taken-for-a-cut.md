@@ -33,7 +33,7 @@ A loop that hangs would so keep the others waiting for ever, and nothing can tel
 **Tests.** Five stories of `SlownessIsNoCutTest`, two of which had been expected to fail, and `PulseTest`. We ran none of this on real processes.
 
 **What it cost.** Beacons have a new format. A busy node sends one datagram more to each node of its site, five times a second. A site whose loops hang gives the others `unavailable` for a minute, not 10 s.
-The beacons are datagrams, so where UDP is blocked a site that is busy for 10 s is still called cut.
+The beacons are datagrams, so where UDP is blocked a site that is busy for 10 s is still called cut. `SlownessIsNoCutTest.norIsOneWhileUdpIsBlocked` shows that, and is expected to fail.
 
 ## What no design can cure
 This has a story in `SlownessIsNoCutTest` that is expected to fail.

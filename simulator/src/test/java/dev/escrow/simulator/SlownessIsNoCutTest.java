@@ -95,6 +95,19 @@ class SlownessIsNoCutTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A busy node speaks only in datagrams",
+      withExceptions = AssertionError.class)
+  void norIsOneWhileUdpIsBlocked() {
+    var story = new Story(1, "iad", "fra");
+    story.blockUdp();
+    story.pass(3_000);
+    story.overwork(story.leader("iad"), 12_000);
+
+    assertThat(answersAtFra(story, 12_000)).doesNotContain("cut_off");
+  }
+
+  @Test
   void aSiteThatHasLongBeenDownStaysCutOffWhileItsLastNodeIsBusy() {
     assertThat(answersWhileTheLastNodeIsBusy(11_000)).containsOnly("cut_off");
   }
