@@ -7,8 +7,24 @@ The first of these is **open**, and the second is fixed. Neither gives a wrong a
 
 **The cause.** Any of those IDs may be a duplicate, whose units come back. Each passes through the steward's log, at about 0.9 million a second. They are all the one account's, so no reordering helps.
 
+**What waits, and what does not.** A request that the balance covers without a returned duplicate does not wait, since rights take the urgent lane.
+A read used to wait for the holder's whole bulk lane, so even an idle account of that steward had no complete balance until the backlog had crossed. **That part is fixed:** a holder notes where each account's last ID lies in the lane, and a read waits only for that.
+It costs a column of each holding. `ReadsTest.aBacklogOfIdsHoldsUpOnlyWhatADuplicateCouldChange` shows both.
+What still waits is the complete balance, the refusal and the returned duplicates of an account that has an ID in the backlog. A lane is in order, so that includes small accounts whose IDs lie among the hot one's.
+
+**Where the promise ends.** It holds for as many IDs as one steward takes in 9 s. That is about 7 million on real processes, or two minutes of the hot account, and 3.5 million on simulated one-core machines. The contract's limit is 60 million.
+A cut of 100 s (6 million) settled in 8.7 s. A busy host does worse: the cut of four minutes took 63 s on one whose processors and disk were shared with other work.
+
+**Attempts that failed.**
+
+| Attempt | What it showed |
+|---|---|
+| While nobody calls, keep six entries of IDs in flight instead of two, with no gap between them | The cut of 100 s settled in 7.3 s against 8.7, in one run each. The steward's thread is the limit, so it was taken out again |
+| Look the IDs up outside the log, and log only the matches | It was sized by a profile, and not built. Looking IDs up is already 37% of the steward's thread in a backlog, and applying them 42%. So it could gain at most 2.7 times, where 8 are needed. Every later payment would also have to be compared with IDs that no replica has yet |
+| Have the sites in reach compare their IDs during the cut | Argued, and not built. An ID may repeat one from before the cut, which only its payer and the steward know. So every site would look up all of the steward's IDs, 60,000 a second for the hot account. And it does nothing for a holder that is cut off alone |
+
 **How far it can be cured.** To tell whether two sites' sets of IDs intersect takes communication in proportion to their size (set disjointness: Kalyanasundaram and Schnitger, 1992). So no design settles every cut in 10 s.
-But four minutes' IDs are within a fast link's reach, so this case is not impossible. A cure would compare them outside the log, by a filter for instance, and log only the matches. It has not been tried.
+But 60 million IDs are within a fast link's reach, so this case is not impossible. It needs the comparison spread over many machines, for instance by choosing the site that compares an ID by the ID's hash and not by its account. That is another design.
 
 ## Behind the cut's purchases
 **How it shows.** A steward is cut off while other sites take millions of minted purchases: 4 million on real processes, which is 550 a second for two hours. After the heal even an idle account of that steward cannot be drained for 12 s or more.
@@ -23,3 +39,8 @@ A site's first sale to an account still goes by itself, since it brings the acco
 **Tests.** `SettlingAfterACutTest.anAccountThatWasIdleCanBeDrainedTenSecondsAfterTheHeal` failed without the fix. `DeferralsTest` has the bound, the pong and both fences.
 
 **What it cost.** A message (`Sold`), two columns of a holding, a table at each witness, and a new version of the rules.
+
+**The rerun.** On real processes, after 4 million purchases, the idle account was drained 5.3 s after the load had stopped, and had an exact balance at 5.9 s. The load's own calls took 4.5 s of that to end.
+
+**What is left** grows with the accounts. On a simulated one-core steward, a million accounts that each bought in the cut settled in 8.4 s, or in 12.8 s if all were new.
+With 2 million accounts, each of five stewards has 400,000, so each account can buy at two or three sites before promise 3 is at risk.

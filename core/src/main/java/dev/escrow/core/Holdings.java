@@ -73,11 +73,14 @@ final class Holdings {
   /** Whether the account may be near the most that it can buy: see {@link Headroom}. */
   private static final int LARGE = 10;
 
+  /** The cursor of the bulk lane to the steward once that has had the account's last Charged. */
+  private static final int CHARGED_END = 11;
+
   /** Whether the account is among the {@link Deferrals} for its steward. */
-  private static final int DEFERRED = 11;
+  private static final int DEFERRED = 12;
 
   /** The next Sold. It goes ahead of any other news of the account in the urgent lane. */
-  private static final int SOLD_UNTOLD = 12;
+  private static final int SOLD_UNTOLD = 13;
 
   final Table table = new Table();
   final Gifts gifts = new Gifts();
@@ -198,6 +201,7 @@ final class Holdings {
     } else if (site.strict) {
       handIn(account, new Charged(account, request.id().key(), units));
     } else {
+      row.set(CHARGED_END, site.streams.outbox(steward, Lane.BULK).end() + 1);
       site.send(steward, new Charged(account, request.id().key(), units));
     }
     if (site.view.up(steward)
@@ -271,6 +275,16 @@ final class Holdings {
         && (steward != site.self
             || claims.isOpen(id.key())
             || site.inheritedLately(request.account()));
+  }
+
+  /**
+   * How much of the bulk lane its steward needs for a read of the account. An heir's read also
+   * waits for the replies to its {@link Inquiries}, which follow the whole lane.
+   */
+  long bulkEndFor(Key account, int steward) {
+    return site.topology.firstStewardOf(account) == steward && steward != site.self
+        ? table.findOrBlank(account).get(CHARGED_END)
+        : site.streams.bulkEnd(steward);
   }
 
   /** Brings the steward's books up to date with everything that this site has done. */

@@ -77,7 +77,8 @@ sealed interface Message {
   record Sold(Key account, long units, long sold) implements About {}
 
   /**
-   * The reply to a {@link Poll}, with how long the holder's bulk lane then was, and its rights.
+   * The reply to a {@link Poll}, with where the account's IDs end in the holder's bulk lane, and
+   * its rights.
    *
    * @param undecided whether the holder may yet charge the ID that the poll asked about
    */

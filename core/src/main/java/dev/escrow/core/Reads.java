@@ -20,8 +20,8 @@ import java.util.TreeMap;
 /**
  * Balances and lookups. A steward hears of spending late, so it first polls every site: its answer
  * then reflects every yes that was given before the read began. A read is in no hurry, so it sits
- * out a silence, and does without a site only once that is cut off. It also waits a while for IDs
- * that the site's answer has overtaken.
+ * out a silence, and does without a site only once that is cut off. It also waits a while for the
+ * account's IDs that the site's answer has overtaken.
  */
 final class Reads {
   private static final int MAX_POLLING = 100_000;
@@ -160,7 +160,7 @@ final class Reads {
         from,
         new Polled(
             poll.ticket(),
-            site.streams.bulkEnd(from),
+            holdings.bulkEndFor(poll.account(), from),
             holdings.held(poll.account()),
             undecided,
             holdings.gifts.of(poll.account(), site.topology.size())));

@@ -44,6 +44,34 @@ class ReadsTest {
   }
 
   @Test
+  void aBacklogOfIdsHoldsUpOnlyWhatADuplicateCouldChange() {
+    var sites = new Sites(3, 250, new EvenSplit());
+    Key hot = Sites.key("hot");
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
+    sites.settle(STEWARD, new Request.Purchase(hot, "hot", own("other"), 900, STEWARD));
+    sites.settle(EAST, new Request.Redeem(ACME, own("before"), 10));
+    sites.isolate(STEWARD);
+    sites.settle(EAST, new Request.Redeem(hot, own("twice"), 10));
+    sites.settle(WEST, new Request.Redeem(hot, own("twice"), 10));
+    sites.heal();
+
+    Pending idle = sites.send(STEWARD, new Request.Balance(ACME));
+    Pending busy = sites.send(STEWARD, new Request.Balance(hot));
+    Pending tooMuch = sites.send(WEST, new Request.Redeem(ACME, own("too-much"), 891));
+    Pending covered = sites.send(WEST, new Request.Redeem(hot, own("covered"), 880));
+    Pending rest = sites.send(WEST, new Request.Redeem(hot, own("rest"), 10));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+
+    assertThat(idle.answer).extracting("complete").isEqualTo(true);
+    assertThat(tooMuch.answer).isEqualTo(Answer.No.INSUFFICIENT);
+    assertThat(covered.isYes()).isTrue();
+    assertThat(busy.answer).isNull();
+    assertThat(rest.answer).isNull();
+    sites.runUntilQuiet();
+    assertThat(rest.isYes()).isTrue();
+  }
+
+  @Test
   void duringALostStewardsCensusAReadStatesWhatEachSiteHolds() {
     var sites = new Sites(3, 250, new EvenSplit());
     sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
