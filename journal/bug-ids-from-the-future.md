@@ -19,6 +19,7 @@ On real processes, `check/spot id_from_the_future slow_clock_with_short_retentio
 While a site's clock is over two hours ahead of the median, and for a period after it has jumped that far, each minted ID is also appended to a spool. When its time is about to come, it is recorded again, so a retry replays and a fresh ID is new.
 `IdFromTheFutureTest.anIdIsFreshAtTheVeryTime…` was expected to fail, and passes unchanged. `theIdFromTheFutureIsNotChargedAgain…` now requires a replay where it required `expired`.
 It costs about 30 bytes for each such ID until that time, and a ledger's checkpoint has changed. A site with full disks gives the spool up, and keeps at most four periods' worth.
+On real processes `check/spot id_from_the_future clocks_days_ahead` still holds, but neither waits for that time.
 
 **What remains.** Each has a test that is expected to fail.
 - **No design can cure this one.** Under a period shorter than a caller's clock is slow, its fresh ID is byte for byte one that a right clock minted before the period, which must be `expired`. The same holds if most sites' clocks are fast

@@ -83,6 +83,8 @@ Giving such notes to the payments of grants too took a full steward below its re
 
 **What it cost.** In a cut, a new use of an ID rewrites its chain, with reads on the node's thread. While all lanes are prompt, nothing is set aside any more.
 
+After all of these changes, `check/spot duplicate_across_a_long_cut retries_after_a_stewards_fence` still holds on real processes. No spot has a late fence or a suspension.
+
 ## What remains
 
 - If the steward or a payer is off for over a step while a report is held up, the dates are in doubt. A new use can then count as a retry, and with other units the wrong payment can be returned (`LateDuplicatesTest.andIfItsStewardIsOff…`, expected to fail).
