@@ -26,10 +26,34 @@ The same rule covers borrowing in a partition, which writes to the lane of every
 New purchases now keep to the same limit (`BackpressureTest.soAreMintedPurchases…`). Over half were then answered throughout, and all was well a second after the flood.
 A flood of 44,000 balance reads a second also crowds out those redemptions, but only until 2 s after its end.
 
-**Rerun.** [An independent check](../check/RESULTS.md#overload) repeated the first case on real processes at `ac4fefd`, and **it still fails.** Twelve one-node sites ran on six cores that were idle as it began,
-beside one process that made the calls through the library, with its default retries, and also played the wide-area network. Before the pause there were 601,021 verdicts in 10 s.
-After it no call was told `insufficient` for 37 s, until 8 s after the load had stopped. Calls ended as `overloaded` or `unavailable`, and other accounts fell from 120 yeses a second to about 30.
-From 20 to 30 s after the pause, 490,780 calls got 167 verdicts. All were `cut_off`, though no cut was ordered; a stall of the process that played the network would explain that. No node died, and another account's books were exact 11.4 s after the load stopped.
+## The stall that real processes still showed
 
-A second run is void as a test, because other work took about two of the cores, and it collapsed before the pause. While it was stalled and had the cores to itself, the steward used under a quarter of a core, and the calling process 3.5 to 4.9.
-So the stall may now be kept up by the library's retries, which starve the played network, and not by the steward's queue. That has not been traced. It takes callers and a network on cores of their own to tell.
+    ./escrow train
+    tools/overload pause
+
+This is the first case on real processes: twelve one-node sites on six cores, beside one process that makes the calls through the library and also plays the wide-area network.
+[An independent check](../check/RESULTS.md#overload) ran it at `ac4fefd`, on idle cores. Before the pause there were 601,021 verdicts in 10 s, and after it no call was told `insufficient` until 8 s after the load had stopped.
+
+We traced it with a build that printed, four times a second, each ledger's view, claims and unanswered pings, and each second the library's attempts and every process's CPU. It had three causes, which fed each other.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| 60,000 calls a second made 700,000 to 900,000 attempts. The callers' process took 4.5 of the six cores, and the steward under a tenth of one | Back-off slows each call, but ten seconds of calls pile up, and each retries at least once a second | `RetryBudget`. A retry costs a token. A call earns a tenth of one, and a retry that gets its verdict earns 1.25. Retries without a token wait in the client, newest first, and those of accounts with few waiting go ahead. No call is given up before its deadline |
+| With the budget, the steward still refused nobody for 13 s. It applied one or two entries every 250 ms, and each took over 100 ms | It could not refuse while a site was silent, so its line grew to 50,000 claims. It walked all of them at every tick and every change of view. That made it miss the other sites' heartbeats, and ping them all again | It examines only the front of a line unless it has units in the pool or may refuse (`Steward.mayDecideAny`) |
+| It refused nobody for 3 s, though no silence lasted for over about half a second | A refusal needed one moment at which all eleven other sites were up and had answered their pings. Busy sites fall silent in turn | `CatchUps` knows, for each site, until when its purchases are known. A claim on an empty account is refused once that is later than the claim for every site |
+
+**Why the third fix gives no wrong refusal.** Take the later of the claim's latest ask and the moment since which the book has shown no unit and no purchase. Every site has since been up with no ping open, or has answered a ping that was sent since.
+So any purchase that was acknowledged by that moment has been booked, and none was. The account was therefore empty while the request was open. The rule is not used in a partition, in a census or for an inherited account.
+Those keep the old rule, and so does a request that is too large for an account that is not empty.
+
+**The 167 `cut_off`s were right.** In our trace all twelve nodes, each still applying entries, lost all the others within a quarter of a second, just as the callers' process stood still.
+That process carries every packet between sites, so its stall of over a second was a real cut. The check's own log has the like: its load fell behind in the seconds of those answers.
+
+**An attempt that failed.** A verdict first earned two tokens. A backlog then doubled with each round trip until it stalled the sites again, and in one run at 36,000 calls a second it never drained. With 1.25 it did, in one run.
+
+**Tests.** Each of these fails without its fix: `RetryBudgetTest.retriesThatComeToNothingAddLittleToTheLoad` (54,337 attempts for 5,000 calls),
+`HostileTenantTest.anEmptyAccountsLongLineCostsNoMoreThanAShortOneWhileASiteIsSilent` in `core`, and `SilencesInTurnTest.anEmptyAccountIsRefusedOnceEachSiteHasBeenHeard`.
+
+**What it cost.** The ledger's rules and its checkpoint changed. After an outage of more than a second or so, the library's backlog leaves gradually: over some seconds, if its calls need a far site. A call that is near its deadline by then may end undecided where it would have had one more try.
+
+**Rerun.** RERUN
