@@ -56,4 +56,18 @@ That process carries every packet between sites, so its stall of over a second w
 
 **What it cost.** The ledger's rules and its checkpoint changed. After an outage of more than a second or so, the library's backlog leaves gradually: over some seconds, if its calls need a far site. A call that is near its deadline by then may end undecided where it would have had one more try.
 
-**Rerun.** RERUN
+**Rerun.** `tools/overload pause` **passed** at `614e70a`, with its load and limits unchanged, on six cores of a machine whose other cores were busy.
+It had 600,040 verdicts in the 10 s before the pause, and 633,484 from 20 to 30 s after it. The books were exact 2.3 s after the load stopped, other accounts kept their 120 yeses a second, and nobody was told `cut_off`.
+
+**The recovery is not smooth.** Verdicts returned 4 s after the pause, at up to 100,000 a second. They then stopped twice more, for 4 and 5 s, so the backlog took 30 s to drain and about 700,000 calls ended undecided or turned away.
+We infer that the backlog still overshoots what those cores can carry. The nodes run under `nice` beside the callers' process, whose collector is busy while calls pile up.
+
+These are all the earlier runs, with the printing. The machine was then so busy that each fell behind before the pause, and so failed.
+
+| Build | Calls a second | Share with a verdict before the pause | 20 to 30 s after it | Settled after, s |
+|---|--:|--:|--:|--:|
+| No fix, and no start-up cache | 60,000 | 0% | 0% | 11.4 |
+| The budget, with two tokens for a verdict | 60,000 | 27% | 53% | 8.1 |
+| And the second fix | 60,000 | 29% | 0% | 11.5 |
+| The same | 36,000 | 67% | 54% | 4.9 |
+| The same with 1.25 tokens | 36,000 | 70% | 121% | 1.6 |

@@ -48,6 +48,11 @@ In the site of 60 the leader was 89% busy, and the median node 32%. That site on
 
 Of 77 restarts in that run, 20 were ready within 8 s. The median was 11 s and the slowest 23 s; these include waits for a site's other nodes. The small trials had about 6 s.
 
+## What the tests show
+`PeakOnOneCoreTest` gives three sites their shares of the peak for a second, on simulated one-core machines of half the usual speed (`--machine slow-one-core`), and then a tenth of that.
+Over half a million attempts are late, so `noAnswerIsLateAtThePeak` is expected to fail. The other two tests pass: five seconds after the load has fallen every call is answered in time, and the books settle exactly.
+Twelve simulated sites of the usual speed, at twice the peak for two seconds, had 1.7 million late attempts and then recovered likewise. We have not run the 239 real machines again.
+
 ## What to try next (argued, not built)
 1. **Let a saturated leader hand over to a much faster follower.** Every replica applies the same entries, so their times to apply compare the machines directly. [Fan-out](fan-out.md) rejected this because speeds drift, but it would act only when the leader has no idle time.
 2. **Compare `6394f50` and the present commit on the same 60 machines,** with the same leader.
