@@ -20,3 +20,4 @@ Ours first went by its own sales alone, and passed the limit. It now sells only 
 **While a site joins,** the census has yet to tell it. So a member that knows of any large account names one in its first message to the new site.
 That site holds each purchase until it has heard from the steward. If any account was named, it then asks before every sale until the census has ended. Such a question does not make the account large.
 `norDoesItAtASiteThatIsStillJoining` and the game `soDoThoseAmidCutsAndJoins` fail without that. It costs those purchases three hops, or in a partition their answer, and `Intent` has one more byte.
+At first the purchases that had been held were then told `overloaded`, since the new site's lanes were still long (`./escrow simulate --operations --block-udp --seed 24`, and 100). They now wait for that too.

@@ -49,4 +49,6 @@ The losses that are listed for a lost book now include all that the lost sites s
 **What failed.** With a message for each sale, a flood of purchases took more work than `HostileTenantTest` allows. An entry's sales to one account now share one.
 And a witness that was sent a copy as well fell behind 20,000 minted purchases a second on one core (`SettlingAfterACutTest`). It now takes the total from the request to attest, and passes it on to the members that are cut off.
 
+**Rerun.** On real processes, `check/spot two_sites_lost` and `last_purchases_of_a_lost_steward` hold. Neither checks the purchases after two losses.
+
 **What remains.** A purchase is [lost with all the sites that it has reached](bug-what-only-a-lost-site-knew.md). A site that joins later is not sent the earlier copies, but it inherits only when no older site is left.

@@ -97,14 +97,20 @@ final class Headroom {
     return isNew() && keeper != site.self && site.mayBeUnknownTo(keeper);
   }
 
-  /** Follows an entry's frames, which may have brought a steward's first word. */
+  /**
+   * Follows an entry's frames, which may have brought a steward's first word. A new site's lanes
+   * are long by then, and a purchase that has waited is not turned away for that.
+   */
   void flush() {
     if (waiting.isEmpty()) {
       return;
     }
     for (var entry : List.copyOf(waiting.entrySet())) {
       Waiting held = entry.getValue();
-      if (held.awaitedSites == 0 && !awaitsStewardsWord(held.request.account())) {
+      Key account = held.request.account();
+      if (held.awaitedSites == 0
+          && !awaitsStewardsWord(account)
+          && purchases.stewardKeepsUp(account)) {
         release(entry.getKey(), held);
         purchase(entry.getKey(), held.request, held.disksFull);
       }

@@ -141,7 +141,7 @@ final class Purchases {
   }
 
   /** {@link Backpressure} limits no lane to a site that is cut off, or to this one. */
-  private boolean stewardKeepsUp(Key account) {
+  boolean stewardKeepsUp(Key account) {
     return site.backpressure.admits(1 << site.topology.stewardOf(account), quota.isModest(account));
   }
 
