@@ -24,6 +24,10 @@ The third row still flooded a link of 500 KB/s, since its best time was taken be
 We have not traced them. The first column, with 3 nodes a site, took 1,090 to 1,175 ms by then. Three things are suspect. A frame that a datagram has overtaken is not timed, so the window does not grow by it.
 Among 12 sites a backlog may start by a relay. And fra takes in about 25 MB from all the others, at 128 KB an entry. The 0.75 s could also be nearer 1, which would have spared four of those five.
 
+**Since a cut's gifts are [reported once for each account](bug-settling-after-a-cut.md),** a shortened `partition-2h` passes. It has 20 times the rate for a twentieth of the time, the usual rate around the heal, and one node a site.
+Before, it had three late answers, and the two that it printed came 1.7 and 1.8 s after the heal. A still shorter form passes with one node a site and with three. Each is one run, and the full workload has not been run again.
+The margin is thin: syd's IDs take four round trips as the window opens, and have crossed about 1.2 s after the heal. A first window of 64 KB made that 0.8 s, but failed a test of a link of 50 KB/s, and was not kept.
+
 | Argued, and not built | Why not |
 |---|---|
 | Send the IDs of the account that is asked for first | It needs an index of the backlog by account, or a scan of up to 30 MB in the ledger |
