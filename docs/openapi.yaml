@@ -233,6 +233,32 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
 
+  /v1/sites/{site}/nodes/{names}:
+    put:
+      operationId: confirmNodes
+      summary: Let the node that is called start its site, although no other site has vouched for it.
+      description: >-
+        Takes the role `admin`, for all accounts. It needs no leader, so send it to every node of
+        the site that is up. It holds until the called node may vote. The call is refused unless the
+        called node's cluster file gives its site the very same nodes.
+      parameters:
+        - {name: site, in: path, required: true, schema: {type: string}, description: The called node's site.}
+        - {name: names, in: path, required: true, schema: {type: string}, description: "The site's nodes that the newest cluster file does not retire, with commas between."}
+      responses:
+        "200":
+          description: The called node no longer waits for another site.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [confirmed]
+                additionalProperties: false
+                properties:
+                  confirmed: {type: string}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+
   /v1/losses:
     get:
       operationId: losses

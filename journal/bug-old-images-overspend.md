@@ -1,37 +1,52 @@
-# A minority that was restored from old images spent its rights again
+# Machines that were restored from old images spent their site's rights again
 
 **How it showed.** A site grew from 3 nodes to 7. The first three went back to images with the old cluster file, reached nobody newer, and said yes to 297 units after all 900 had been spent.
 
-**Cause.** They were the whole site by their own files and logs. They saw exactly what a site of three sees when it restarts in a cut, and that site must serve.
+**Cause.** They were the whole site by their own files and logs, so their roll call succeeded.
 
-**Fix.** The state is made unreachable, since it cannot be recognised (`Membership`).
+**An attempt that failed.** The first fix refused any list of nodes of which some earlier members would be a minority, so that a growing site had to retire one of them.
+But a retired machine can run on its old data too. With two restored members it spent the same 297 units, and a site that only took retired nodes back was not even warned by its peers.
 
-- The log remembers every *roll*: a set of nodes that a roll call would have accepted. An even roll can spare one node.
-- The leader logs a cluster file's list as the *goal* before it changes any member. It refuses a goal that contains a roll as a minority, and the nodes raise an alarm that says which nodes to retire.
-- A roll call awaits the logged goal as well as the file's list. The lists on the way to a goal therefore cannot start by themselves, even with an old file.
-- A member that was down during an edit answers an old roll call just as a restored one does. So the site grows only while enough of each roll's nodes have synced the goal.
+**Fix.** A roll call now also needs a sign that the site has had no later members (`Admission`). There are three.
 
-Two cases that peers could have caught are caught now. Nodes dial their site's retired nodes too, so that those hear of its size. And a node believes a report of sizes from a peer whose certificate
-was issued later than the one that it lists, so that new keys at the gateways do not hide them. A revoked certificate is older than its replacement, and is still not believed.
+1. **Marks.** Once its node is proven, a machine keeps a log position in memory that outlasts the process, but that no image of a disk holds (`Mark`, in `/dev/shm`). The mark moves before the node acknowledges a change of members.
+   If the best log reaches the marks of half of its members, no later change was committed. So killing every process stops a site no longer than before.
+2. **Another site's word.** Each site tells all others of each new list of nodes, and they log it (`Vouching`). A site whose machines have restarted asks them, and one answer is enough.
+   That is sound because a site makes no change that would let retired machines and a minority complete an earlier roll call, until every unfenced site has logged the news (`Membership`).
+3. **An operator's word.** `escrow confirm-nodes` sends the site's nodes by the newest cluster file. A node whose file differs refuses, and one whose file agrees calls the roll of the real site.
 
-**What remains.** A retired machine that runs on its old data can complete an old roll. That can be prevented only if no site ever restarts by itself without outside contact, or no site ever replaces most of its nodes:
-the old site's machines have the same disks and hear the same silence in both cases. Making every such restart wait for an operator would stop each cut-off site, and each cluster of one site, at every loss of power.
-The guide says to erase a retired machine's data and images. Peers also fail to warn such machines if the site has only taken back retired nodes, since its list is then no longer than theirs.
-`OldImagesTest.norDoesItStartWithTheHelpOfARetiredMachine` and `check/spot old_images_with_a_retired_machine` show the first case.
+Only a site that has a leader vouches. Two sites that both wait may both be old images, and would then see just what two sites see that lost power together.
 
-**An option that lost.** Treating every list on the way as a roll needs no logged goal, but a site of one could then never grow, and a site of three only by retiring its newcomers in turn.
+## What cannot be cured
 
-**Tests.** `OldImagesTest` fails without the refusal, without the wait for nodes that are down, and without the goal in the roll call. `MembersStorm` ends by starting a restored minority alone.
-`PeerNetworkTest` has a case for each of the two reports, which fails without it.
+Take a site that has replaced most of its machines. Its first machines go back to images, and start where they reach nobody else.
+They have the disks and the empty memory that they would have had after a loss of power when the images were taken, and they hear the same silence. Their clocks show only that the outage was long, or have gone back too.
+So any design does the same in both cases. If it serves, it overspends in the first. If it waits, it breaks the promise that a cut-off site spends its own rights in the second.
+Overspending is worse, so the site waits. A design that trusted clocks could shorten the wait for brief outages, but only by delaying changes of members for longer than those, and a wrong clock would then overspend.
 
-**Cost.** A site can at most double without retiring a node: 3 to 6, and 20 to 38. From 20 to 60 it must retire two of the 20. A site of 3 grows to 5 only while all three are up.
-If the site loses power after it has logged a goal, retiring an absent newcomer in the file no longer ends the wait; `declare-lost` does.
-Each node dials each retired node of its site once a second. The log's entries, checkpoints and messages change, so both of their versions rise.
+## What remains
 
-**Rerun.** On real processes, `OldImagesAloneIT`, `OldImagesIT` and the spots `old_images`, `old_images_stop_at_the_heal` and `site_restarts_in_a_cut` pass.
-The first and third now follow the alarm before they restore a minority of the members, since the site refuses their original edits.
+A site with no entries needs nobody's word, since no site of a new cluster could give it. So all of a site's founders, with their first cluster file and **empty** data folders, found it again if they reach no newer node and no other site.
+That site holds no rights. But it can credit a retried purchase a second time, take purchases that are then lost, and as a steward call balances too small.
+A site therefore still refuses a list of which its founders are a minority, so this takes a retired machine. The cure would be one operator's command at the founding of every cluster, which is not built.
 
-**An independent attempt to break it** found that taking a retired founder back, at the same size, skipped the wait for members that had missed the growth. Two restored nodes of five and the one that was down could then have completed the founders' roll.
-That edit now waits too (`OldImagesTest.aFounderIsNotTakenBackWhileAnotherHasMissedTheGrowth`, which fails without the wait).
-The argument about retired machines holds for designs that do not trust clocks. One that did could let a site restart alone only while its log is younger than some hours, and make large edits wait for longer than that.
-Every longer outage of a cut-off site would then need an operator, and a restored clock would defeat it. That is not built.
+An image that includes a machine's memory brings its mark back too. So does a `--runtime` folder that lies on a disk. A fenced site is told of no changes, so it must be switched off, as the guide says.
+
+## Tests
+
+`OldImagesTest` covers the marks and the command, and `VouchingTest` the other sites' word. `MembersStorm` ends by starting a restored minority beside all retired machines. `OldImagesIT` gives the command on real processes.
+`VouchingTest.aSiteThatLosesPowerInACutServesWithinThirtySeconds` and `OldImagesTest.aSiteThatLostPowerStartsWithNobodysWord` show the wait, and `OldImagesTest.norDoTheFoundersStartItFromImagesThatHoldNoData` the empty images. These three are expected to fail.
+A simulated loss of power clears the mark, and a simulated operator then gives the command where no other site can vouch.
+
+## Cost
+
+- A site most of whose machines restart waits for a round trip to the nearest site. On real processes that passes within the 3 s for which it listens anyway.
+- If no other site that has a leader is in reach by TCP, it waits until one is, or for the command. That is so in a cut, in a cluster of one site, and when every site loses power at once, where one command starts them all.
+- While any unfenced site cannot be reached directly, a site can replace or add only so many nodes: one of three, for instance. The rest of the edit waits, with an alarm.
+- A site can at most double its founders without retiring one of them. From 20 to 60 it retires one, where the first fix asked for two, and growth no longer waits for members that are down.
+- An edit adds one entry to every site's log, and so does each batch of questions. The log's entries, checkpoints and messages change, so both of their versions rise.
+
+## Rerun
+
+On real processes, the spot `old_images_with_a_retired_machine`, which had spent the 297 units, now holds. So do `old_images`, `old_images_stop_at_the_heal`, `site_restarts_in_a_cut`, `site_that_lost_power_is_vouched_for`,
+`restored_site_stops` and `power_lost_after_a_retirement`, and `OldImagesAloneIT` and `OldImagesIT` pass. `site_loses_power_in_a_cut` fails, as it must. No Spin model covers the marks or the vouching.

@@ -3,7 +3,7 @@
 **Decision.** Every connection between nodes opens by saying how large the sender knows the receiver's site to be. A node completes no roll call in its first 3 s,
 or while a peer lists more of its site's nodes than it does. It stops serving when it hears of a member that neither its file nor its log names (`StaleFileCheck`, `SiteSizes`).
 
-A minority of the members can [no longer start a site by itself](bug-old-images-overspend.md), so this now guards against retired machines that come back, and tells restored nodes why they wait.
+Old data can [no longer start a site by itself](bug-old-images-overspend.md), so this now guards against old files beside empty disks, and against an operator who confirms an old file.
 
 **Problem.** A real site grew from 3 nodes to 7, and the first 3 were then restored from images that held the old cluster file. Their [roll call](voting-after-restart.md) covered
 only themselves, and they refused the other four as strangers. The site had two leaders, 200 units were redeemed of 100, and there was no alarm.
@@ -20,7 +20,7 @@ so a node whose log lacks that one is either behind or on a false history, and i
 |---|---|
 | Refuse to serve whenever a peer's file differs | Each edit would stop sites while it is handed out |
 | Have the roll call ask the newer nodes | The old file lacks their addresses. They must dial in, which they do at least once a second |
-| Wait for another site to confirm the file | A site that is cut off must be able to restart, and a cluster may have one site |
+| Wait for another site to confirm the file | It was taken later, [for machines that have restarted](bug-old-images-overspend.md). A new cluster has no site that could |
 | End the 3 s early once some peer agrees | That peer may have been restored too |
 | Halt the process | Its supervisor would start it again, perhaps while no current node is in reach, and the alarm would be lost |
 | Pass every report on to every node | One false report would then outlive any restart. Other sites repeat only what a site's own nodes told them |

@@ -1,13 +1,10 @@
 package dev.escrow.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.server.config.ClusterFile;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -32,17 +29,10 @@ import picocli.CommandLine.Parameters;
     })
 @SuppressWarnings("NullAway.Init") // picocli fills in what is required.
 final class DeclareLostCommand implements Callable<Integer> {
-  private static final Duration POLL_GAP = Duration.ofMillis(250);
-
   @Parameters(paramLabel = "NODE", arity = "1..*", description = "Nodes of one site.")
   List<String> names;
 
-  @Option(
-      names = "--wait",
-      paramLabel = "SECONDS",
-      description = "How long to wait for the site to elect a leader (default: 15).")
-  long waitSeconds = 15;
-
+  @Mixin Election election = new Election();
   @Mixin Operator operator = new Operator();
 
   @Override
@@ -54,7 +44,7 @@ final class DeclareLostCommand implements Callable<Integer> {
         throw new Operator.Undecided("no node of " + site + " answers");
       }
     }
-    awaitLeader(site);
+    election.awaitLeader(operator, site);
     System.out.printf(
         "%s has a leader. Now replace or retire %s, or the next outage will need this again.%n",
         site, String.join(", ", names));
@@ -68,24 +58,5 @@ final class DeclareLostCommand implements Callable<Integer> {
       throw new IllegalArgumentException("name the nodes of one site at a time");
     }
     return file.sites().get(sites.getFirst()).name();
-  }
-
-  private void awaitLeader(String site) throws InterruptedException {
-    long limitNanos = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
-    List<JsonNode> statuses;
-    do {
-      Thread.sleep(POLL_GAP);
-      statuses = operator.callEach(site, "GET", "/v1/status");
-      if (statuses.stream().anyMatch(status -> status.path("leads").asBoolean())) {
-        return;
-      }
-    } while (System.nanoTime() - limitNanos < 0);
-    List<String> alarms =
-        statuses.stream()
-            .flatMap(status -> status.path("alarms").valueStream())
-            .map(JsonNode::asText)
-            .distinct()
-            .toList();
-    throw new Operator.Undecided(site + " still has no leader. " + String.join(". ", alarms));
   }
 }

@@ -28,6 +28,7 @@ public final class Main {
           CreditCommand.class,
           ReopenCommand.class,
           DeclareLostCommand.class,
+          ConfirmNodesCommand.class,
           SimulateCommand.class,
           SizeCommand.class,
           InitCommand.class,

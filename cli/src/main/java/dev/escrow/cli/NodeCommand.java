@@ -57,6 +57,14 @@ final class NodeCommand implements Callable<Void> {
   Path data;
 
   @Option(
+      names = "--runtime",
+      paramLabel = "DIR",
+      description =
+          "A folder in memory, such as a tmpfs, which no image of a disk holds. A small file there"
+              + " tells a restart of the node from one of its machine (default: /dev/shm).")
+  Path runtime = Path.of("/dev/shm");
+
+  @Option(
       names = "--tls",
       paramLabel = "DIR",
       description = "Holds ca.pem, nodes.pem, NAME.pem and NAME.key, for callers and peers alike.")
@@ -100,7 +108,7 @@ final class NodeCommand implements Callable<Void> {
     }
     var server =
         new Server(
-            new Settings(file, file.find(name), data, tls, tokenKeys, insecure),
+            new Settings(file, file.find(name), data, runtime, tls, tokenKeys, insecure),
             host -> new NodeBackend(new Node(file.cluster(), host, Node.Settings.DEFAULT)),
             NodeCommand::halt);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server)));

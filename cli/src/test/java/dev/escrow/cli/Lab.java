@@ -2,6 +2,7 @@ package dev.escrow.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.escrow.bench.cluster.Folders;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import java.io.IOException;
@@ -67,7 +68,8 @@ final class Lab implements AutoCloseable {
               "node",
               "--config=" + file(node),
               "--name=" + nodes.get(node).name(),
-              "--data=" + home(node).resolve("data"));
+              "--data=" + home(node).resolve("data"),
+              "--runtime=" + runtime(node));
       command
           .environment()
           .put("ESCROW_JAVA_OPTS", "-Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1");
@@ -79,6 +81,13 @@ final class Lab implements AutoCloseable {
   void kill(int... numbers) {
     for (int node : numbers) {
       Objects.requireNonNull(processes.remove(node)).destroyForcibly().onExit().join();
+    }
+  }
+
+  /** Empties the memory of stopped nodes' machines. */
+  void reboot(int... numbers) throws IOException {
+    for (int node : numbers) {
+      Folders.delete(runtime(node));
     }
   }
 
@@ -94,6 +103,7 @@ final class Lab implements AutoCloseable {
   }
 
   void restoreImages(int... numbers) throws IOException {
+    reboot(numbers);
     for (int node : numbers) {
       Files.move(home(node), folder.resolve("replaced-" + node));
       Files.move(image(node), home(node));
@@ -131,6 +141,10 @@ final class Lab implements AutoCloseable {
 
   private Path home(int node) {
     return folder.resolve("lab-" + node);
+  }
+
+  private Path runtime(int node) {
+    return folder.resolve("runtime-" + node);
   }
 
   private Path image(int node) {

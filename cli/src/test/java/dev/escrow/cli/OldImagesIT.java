@@ -61,9 +61,16 @@ class OldImagesIT {
   }
 
   @Test
-  void ifNobodyCouldTellThemAtFirstTheyStopAsSoonAsOneCurrentNodeCan() throws Exception {
+  void ifAnOperatorStartsThemWithTheOldFileTheyStopAsSoonAsOneCurrentNodeCan() throws Exception {
     lab.kill(CURRENT);
     lab.start(RESTORED);
+    for (int node : RESTORED) {
+      lab.awaitAlarm(node, "escrow confirm-nodes lab");
+    }
+    assertThat(Run.escrow("confirm-nodes", "lab", "--config=" + lab.file(4)).exit())
+        .as("the alarm's advice, with the newest file")
+        .isEqualTo(Exit.BAD_INPUT);
+    assertThat(Run.escrow("confirm-nodes", "lab", "--config=" + lab.file(1)).exit()).isZero();
     lab.awaitReady(RESTORED);
 
     lab.start(4);

@@ -60,7 +60,9 @@ public interface Network {
     /** Packets between sites that fit in a datagram, each with a beacon. */
     EXPRESS,
     /** See {@link Network#pulseWhileBusy}. */
-    PULSE;
+    PULSE,
+    /** What sites tell and ask each other of their changes of members. */
+    VOUCHING;
 
     /** Such a message is never resent, so one that is lost holds up no other. */
     public boolean isDatagram() {
@@ -68,7 +70,7 @@ public interface Network {
     }
 
     public boolean crossesSites() {
-      return this == SITES || this == BEACON || this == EXPRESS;
+      return this == SITES || this == BEACON || this == EXPRESS || this == VOUCHING;
     }
   }
 

@@ -44,6 +44,11 @@ import org.slf4j.LoggerFactory;
  * promises. The log and its copies carry the runs to the majorities of later members. A run that
  * learns that it is superseded begins again, and {@linkplain Rivals yields}.
  *
+ * <p>A roll call asks only the nodes that its logs and its cluster file name, and those may all be
+ * old images or retired machines. So it also needs a sign that the site has had no later members:
+ * enough {@linkplain Mark marks}, {@linkplain Vouching another site's word}, or an operator's word
+ * that the cluster file is current. Only a site that has no entries yet needs none.
+ *
  * <p>This is safe while fewer than half of the disks are old, empty, damaged or declared lost at
  * one time, where a node that runs on two machines counts as an old disk. It is checked in {@code
  * models/rejoin.pml} and {@code models/twins.pml}.
@@ -84,6 +89,8 @@ final class Admission {
   private final RandomGenerator random;
   private final Listener listener;
   private final Rivals rivals;
+  private final Mark mark;
+  private final Vouching vouching;
   private Members wanted = Members.NONE;
   private Restriction restriction = Restriction.NONE;
   private long run;
@@ -97,6 +104,12 @@ final class Admission {
   private Map<Integer, Present> earlierAnswers = new TreeMap<>();
   private final Map<Integer, Heard> latest = new TreeMap<>();
   private Members lost = Members.NONE;
+
+  /** The nodes that an operator has said that the site is meant to have, until this is proven. */
+  private Members confirmed = Members.NONE;
+
+  /** What the latest roll call that was otherwise enough had heard from other sites. */
+  private Vouching.Verdict verdict = Vouching.Verdict.CURRENT;
 
   /** The roll calls that were answered before this node had synced the runs that it knows. */
   private final Map<Integer, RollCall> answeredEarly = new TreeMap<>();
@@ -113,6 +126,8 @@ final class Admission {
       Members founders,
       Checkpoints checkpoints,
       Rivals rivals,
+      Mark mark,
+      Vouching vouching,
       RandomGenerator random,
       Listener listener) {
     this.peers = peers;
@@ -120,6 +135,8 @@ final class Admission {
     this.founders = founders;
     this.checkpoints = checkpoints;
     this.rivals = rivals;
+    this.mark = mark;
+    this.vouching = vouching;
     this.random = random;
     this.listener = listener;
   }
@@ -138,6 +155,7 @@ final class Admission {
     caughtUp = false;
     floor = null;
     lost = Members.NONE;
+    verdict = Vouching.Verdict.CURRENT;
     newTerm = NO_TERM;
     begunTick = ticks;
     latest.clear();
@@ -146,7 +164,9 @@ final class Admission {
   }
 
   private void renumber() {
+    mark.hearOfOwnRun(replica.runs().of(peers.self()));
     run = Runs.after(Math.max(run, replica.runs().of(peers.self())), random);
+    mark.beginRun(run);
   }
 
   /** Takes in what a peer knows of the site's runs. */
@@ -157,6 +177,7 @@ final class Admission {
 
   /** A run that does not count yet has promised nothing, and only needs a higher number. */
   void checkOwnRun() {
+    mark.hearOfOwnRun(replica.runs().of(peers.self()));
     if (!replica.runs().supersedes(peers.self(), run)) {
       return;
     }
@@ -193,9 +214,15 @@ final class Admission {
 
   boolean proven() {
     if (!proven && floor != null && replica.last().reaches(floor)) {
-      proven = true;
+      prove();
     }
     return proven;
+  }
+
+  private void prove() {
+    proven = true;
+    confirmed = Members.NONE;
+    mark.set();
   }
 
   /** Whether this node's acknowledgements may count towards a majority. */
@@ -220,7 +247,11 @@ final class Admission {
   }
 
   void applied(Content.Rejoin rejoin) {
-    proven |= rejoin.runs().of(peers.self()) == run && restriction != Restriction.SUSPENDED;
+    // The log is first read before any run has begun, and entries that omit this node name none.
+    boolean namesThisRun = run != 0 && rejoin.runs().of(peers.self()) == run;
+    if (!proven && namesThisRun && restriction != Restriction.SUSPENDED) {
+      prove();
+    }
   }
 
   /**
@@ -245,11 +276,40 @@ final class Admission {
     return Optional.empty();
   }
 
+  /**
+   * Takes an operator's word that the site is meant to have these nodes. If the cluster file
+   * agrees, the roll call asks every one of them, and so finds any later members.
+   *
+   * @return the reason if that is refused
+   */
+  Optional<String> confirm(Members members) {
+    if (!members.equals(wanted)) {
+      return Optional.of("its cluster file lists other nodes");
+    }
+    confirmed = proven ? Members.NONE : members;
+    return Optional.empty();
+  }
+
+  /** Whether the latest roll call would have succeeded if another site had answered. */
+  boolean isHeldUpByOtherSites() {
+    return !proven && restriction == Restriction.NONE && verdict == Vouching.Verdict.NONE;
+  }
+
+  /** Whether the roll call lacks only a sign that the site has had no later members. */
+  boolean awaitsWord() {
+    return !proven && verdict != Vouching.Verdict.CURRENT && attendance(recentAnswers()).suffices();
+  }
+
   /** Why the roll call has not succeeded, for operators. */
   ReplicatedLog.Obstacle obstacle() {
     Attendance recent = attendance(recentAnswers());
     if (objection != null) {
       return new ReplicatedLog.Obstacle.Objection(objection);
+    }
+    if (awaitsWord()) {
+      return verdict == Vouching.Verdict.OUTDATED
+          ? new ReplicatedLog.Obstacle.Outdated()
+          : new ReplicatedLog.Obstacle.Unconfirmed();
     }
     boolean lostAreNeeded = recent.tooManyLost() || recent.awaited().size() == 0;
     Members silent = recent.roll().where(node -> !recent.answers().containsKey(node));
@@ -324,6 +384,7 @@ final class Admission {
     }
     if (yields() || restriction != Restriction.NONE) {
       objection = all.objection();
+      seekWord(all); // So that the answer is here when the restriction ends.
       nextRound();
       return;
     }
@@ -404,6 +465,10 @@ final class Admission {
     if (objection != null) {
       return;
     }
+    seekWord(attendance);
+    if (verdict != Vouching.Verdict.CURRENT) {
+      return;
+    }
     Position best = attendance.best().last();
     if (floor == null) {
       floor = best;
@@ -411,6 +476,14 @@ final class Admission {
     } else if (floor.reaches(best)) {
       floor = best;
     }
+  }
+
+  private void seekWord(Attendance attendance) {
+    boolean needsNone =
+        attendance.best().blank()
+            || attendance.marksShowNoLaterMembers()
+            || (confirmed.size() > 0 && confirmed.equals(wanted));
+    verdict = needsNone ? Vouching.Verdict.CURRENT : vouching.verdictOn(attendance);
   }
 
   private void nextRound() {
@@ -457,6 +530,7 @@ final class Admission {
         listener.hasLeader(),
         listener.stalled(),
         damaged && !proven(),
-        checkpoints.anyWasBegun());
+        checkpoints.anyWasBegun(),
+        mark.position());
   }
 }

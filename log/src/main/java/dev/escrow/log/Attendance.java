@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,24 @@ record Attendance(Map<Integer, Present> answers, Members wanted, Members founder
         || (roll.size() - core.size() <= 1
             && meetsEveryMajorityOf(roll)
             && meetsEveryMajorityOf(core));
+  }
+
+  /**
+   * Whether the {@linkplain Mark marks} show that no change of members came after the best log. The
+   * next would have been committed by a majority of its members, or while they are changing, by a
+   * majority of one more or one fewer.
+   */
+  boolean marksShowNoLaterMembers() {
+    Present best = best();
+    boolean changing =
+        !Stream.of(best.committedMembers(), best.goal(), best.committedGoal())
+            .allMatch(best.members()::equals);
+    Predicate<Present> marked = answer -> answer.mark().filter(best.last()::reaches).isPresent();
+    return Stream.of(best.members(), best.committedMembers())
+        .allMatch(
+            members ->
+                count(members, marked)
+                    >= (changing ? members.majority() : members.largestMinority() + 1));
   }
 
   /** Whether the lost members visibly exceed what the site tolerates. Newcomers hold nothing. */

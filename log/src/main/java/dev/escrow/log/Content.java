@@ -3,6 +3,7 @@ package dev.escrow.log;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
+import java.util.Map;
 
 /** What an entry says. Only {@link Data} reaches the state machine. */
 sealed interface Content {
@@ -22,6 +23,12 @@ sealed interface Content {
   /** The nodes that the members are to become. See {@link Membership}. */
   record Goal(Members members) implements Content {}
 
+  /** Every other site has logged that this one has its present goal. See {@link Vouching}. */
+  record Announced() implements Content {}
+
+  /** Other sites' logs have come at least this far, by site. */
+  record Heard(Map<Integer, Position> positions) implements Content {}
+
   default void write(Encoder out) {
     switch (this) {
       case Data data -> out.tag(0).blob(data.bytes());
@@ -29,6 +36,8 @@ sealed interface Content {
       case Rejoin rejoin -> rejoin.runs().write(out.tag(2));
       case Change change -> change.members().write(out.tag(3));
       case Goal goal -> goal.members().write(out.tag(4));
+      case Announced _ -> out.tag(5);
+      case Heard heard -> Position.writeBySite(heard.positions(), out.tag(6));
     }
   }
 
@@ -39,6 +48,8 @@ sealed interface Content {
       case 2 -> new Rejoin(Runs.read(in));
       case 3 -> new Change(Members.read(in));
       case 4 -> new Goal(Members.read(in));
+      case 5 -> new Announced();
+      case 6 -> new Heard(Position.readBySite(in));
       default -> throw new MalformedException("unknown kind of entry");
     };
   }

@@ -150,6 +150,7 @@ final class Elections {
     }
     if (!mayStand() || forbears()) {
       patienceTicks = Math.max(patienceTicks - 1, jitterTicks);
+      heldBackTicks += admission.isHeldUpByOtherSites() && holdsBack() ? 1 : 0;
     } else if (holdsBack()) {
       heldBackTicks++;
     } else if (--patienceTicks <= 0) {
@@ -163,7 +164,8 @@ final class Elections {
 
   /**
    * After an outage the roll call ends when the last node is back, and that one knows it first. But
-   * it is the slowest, and the others have had the wait in which to compile their code.
+   * it is the slowest, and the others have had the wait in which to compile their code. The time
+   * for which the roll call waited for another site's word counts towards this.
    */
   private boolean holdsBack() {
     return leader == ReplicatedLog.NOBODY

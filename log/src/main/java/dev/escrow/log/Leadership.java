@@ -51,6 +51,7 @@ final class Leadership {
   private final Replica replica;
   private final Syncer syncer;
   private final Consensus consensus;
+  private final Vouching vouching;
   private final Loop loop;
   private final Followers followers;
   private final FanOut fanOut;
@@ -61,6 +62,12 @@ final class Leadership {
 
   /** A log that reaches this far holds the present goal. */
   private long goalIndex;
+
+  /** The other sites that may not have heard of that goal. */
+  private List<Integer> unaware = List.of();
+
+  /** Since when the next change of members has waited for them, if it has. */
+  private long heldUpSinceTick = Long.MAX_VALUE;
 
   /** What was committed at each of the last few ticks. */
   private final long[] recentCommits = new long[NEAR_TICKS];
@@ -81,12 +88,14 @@ final class Leadership {
       Replica replica,
       Syncer syncer,
       Consensus consensus,
+      Vouching vouching,
       Loop loop,
       boolean afterOutage) {
     this.peers = peers;
     this.replica = replica;
     this.syncer = syncer;
     this.consensus = consensus;
+    this.vouching = vouching;
     this.afterOutage = afterOutage;
     this.loop = loop;
     turn = loop.random().nextInt();
@@ -444,13 +453,18 @@ final class Leadership {
       proposeChange(new Content.Goal(goal));
       return;
     }
+    unaware =
+        membership.isAnnounced() ? List.of() : vouching.announce(new Position(term(), goalIndex));
+    if (!membership.isAnnounced() && unaware.isEmpty()) {
+      proposeChange(new Content.Announced());
+      return;
+    }
     if (goal.equals(members)) {
       return;
     }
     Members newcomers = goal.where(node -> !members.contains(node));
     Members arrived = newcomers.where(node -> followers.get(node).counts && near(node));
-    if (arrived.size() > 0 && membership.mayGrowDespite(goal.where(this::mayLackGoal))) {
-      proposeChange(new Content.Change(members.with(arrived.nodes().getFirst())));
+    if (arrived.size() > 0 && tryChangeTo(members.with(arrived.nodes().getFirst()))) {
       return;
     }
     List<Integer> leavers =
@@ -460,8 +474,9 @@ final class Leadership {
     }
     for (int node : leavers) {
       Members rest = members.without(node);
-      if (rest.size() >= goal.size() && rest.where(followers::healthy).size() >= rest.majority()) {
-        proposeChange(new Content.Change(rest));
+      if (rest.size() >= goal.size()
+          && rest.where(followers::healthy).size() >= rest.majority()
+          && tryChangeTo(rest)) {
         return;
       }
     }
@@ -477,11 +492,22 @@ final class Leadership {
     return wanted.size() > 0
         && !wanted.equals(membership.goal())
         && membership.goal().nodes().getLast() < listedCount
-        && membership.outgrownBy(wanted).isEmpty();
+        && !membership.isOutgrownBy(wanted);
   }
 
-  private boolean mayLackGoal(int node) {
-    return followers.countedIndex(node) < goalIndex;
+  private boolean tryChangeTo(Members next) {
+    Members informed = next.where(node -> followers.countedIndex(node) >= goalIndex);
+    if (!replica.membership().mayChangeTo(next, informed)) {
+      heldUpSinceTick = Math.min(heldUpSinceTick, followers.now());
+      return false;
+    }
+    proposeChange(new Content.Change(next));
+    return true;
+  }
+
+  /** The other sites for which a change of members has waited for so long. */
+  List<Integer> sitesAwaitedFor(int ticks) {
+    return followers.now() - ticks >= heldUpSinceTick ? unaware : List.of();
   }
 
   /**
@@ -489,6 +515,7 @@ final class Leadership {
    * So do the runs, since a majority of later members may include none that saved them.
    */
   private void proposeChange(Content change) {
+    heldUpSinceTick = Long.MAX_VALUE;
     replica.commitThrough(consensus.commitIndex());
     if (change instanceof Content.Change) {
       propose(new Content.Rejoin(replica.runs()));

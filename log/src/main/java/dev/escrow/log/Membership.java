@@ -2,26 +2,36 @@ package dev.escrow.log;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * What the log says of the site's nodes, as of some entry.
+ * What the log says of the site's nodes, and of other sites' changes to theirs, as of some entry.
  *
  * <p>Machines that are restored from images cannot tell that time has passed. If they are all that
- * some earlier roll call needed, they start a second copy of the site. So the log remembers those
- * rolls, and takes no goal of which such machines would be a minority.
+ * some earlier roll call needed, only {@linkplain Vouching another site} can tell them. So the log
+ * remembers those rolls until every other site has heard of a later goal, and meanwhile makes no
+ * change that would let retired machines and a minority of the members complete one.
  *
+ * @param founders the members at the first entry
  * @param members who votes
  * @param goal the nodes that the members are moving to, one change at a time. A roll call awaits
  *     these too, so the lists on the way cannot start by themselves
  * @param leaving the node that the latest change removed, until another such entry follows. Only
  *     that entry's commit shows that a majority's disks record the removal as committed
- * @param rolls every roll that the site has had, less those that need more than another does
+ * @param rolls those that some other site may still vouch for, less any that needs more than
+ *     another does. There are none once every other site has heard of the goal
+ * @param heard for each other site, how far its log had come with its latest goal
  */
-record Membership(Members members, Members goal, Members leaving, List<Roll> rolls) {
+record Membership(
+    Members founders,
+    Members members,
+    Members goal,
+    Members leaving,
+    List<Roll> rolls,
+    Map<Integer, Position> heard) {
   /** The nodes that a roll call asks, and how many of them it can do without. */
   record Roll(Members nodes, int spared) {
     /** The least that {@link Attendance} accepts from nodes that have all restarted. */
@@ -34,15 +44,6 @@ record Membership(Members members, Members goal, Members leaving, List<Roll> rol
       return new Roll(all, leavers == 0 && goal.size() > 2 ? 1 : 0);
     }
 
-    int needed() {
-      return nodes.size() - spared;
-    }
-
-    /** Whether these include enough of its nodes to complete it. */
-    boolean isMetBy(Members present) {
-      return nodes.where(present::contains).size() >= needed();
-    }
-
     /** Whether any nodes that complete the other roll complete this one too. */
     boolean needsNoMoreThan(Roll other) {
       return nodes.where(node -> !other.nodes.contains(node)).size() + other.spared <= spared;
@@ -50,61 +51,86 @@ record Membership(Members members, Members goal, Members leaving, List<Roll> rol
   }
 
   static Membership foundedBy(Members founders) {
-    return new Membership(founders, founders, Members.NONE, List.of(Roll.of(founders, founders)));
+    return new Membership(founders, founders, founders, Members.NONE, List.of(), Map.of());
   }
 
-  /** The same object, unless the entry concerns the members. */
+  /** The same object, unless the entry concerns the members of some site. */
   Membership after(Content content) {
     return switch (content) {
       case Content.Change(Members next) ->
-          with(next, goal, members.where(node -> !next.contains(node)));
-      case Content.Goal(Members next) -> with(members, next, Members.NONE);
-      default -> this;
+          new Membership(
+              founders, next, goal, members.where(node -> !next.contains(node)), rolls, heard);
+      case Content.Goal(Members next) ->
+          new Membership(
+              founders,
+              members,
+              next,
+              Members.NONE,
+              next.equals(goal) ? rolls : rollsAnd(Roll.of(members, goal)),
+              heard);
+      case Content.Announced() ->
+          new Membership(founders, members, goal, leaving, List.of(), heard);
+      case Content.Heard(Map<Integer, Position> news) -> {
+        Map<Integer, Position> all = new TreeMap<>(heard);
+        news.forEach((site, position) -> all.merge(site, position, Position::furthest));
+        yield new Membership(founders, members, goal, leaving, rolls, all);
+      }
+      case Content.Data _, Content.Opening _, Content.Rejoin _ -> this;
     };
   }
 
-  private Membership with(Members nextMembers, Members nextGoal, Members removed) {
-    Roll roll = Roll.of(nextMembers, nextGoal);
+  /** The last roll on the way to a goal needs no more than those before it. */
+  private List<Roll> rollsAnd(Roll roll) {
     if (rolls.stream().anyMatch(earlier -> earlier.needsNoMoreThan(roll))) {
-      return new Membership(nextMembers, nextGoal, removed, rolls);
+      return rolls;
     }
     Stream<Roll> kept = rolls.stream().filter(earlier -> !roll.needsNoMoreThan(earlier));
-    return new Membership(
-        nextMembers, nextGoal, removed, Stream.concat(kept, Stream.of(roll)).toList());
+    return Stream.concat(kept, Stream.of(roll)).toList();
   }
 
-  /** The smallest roll that a minority of the wanted nodes could complete, which forbids them. */
-  Optional<Roll> outgrownBy(Members wanted) {
-    return rolls.stream()
-        .filter(roll -> roll.isMetBy(wanted) && roll.needed() <= wanted.largestMinority())
-        .min(Comparator.comparingInt(Roll::needed));
+  boolean isAnnounced() {
+    return rolls.isEmpty();
   }
 
   /**
-   * Whether the site may have one member more, although some nodes may not have heard of the goal.
-   * Those answer an earlier roll call just as restored ones do, so fewer would have to be restored.
-   * A site that does not grow can still complete such a roll, by taking a retired node back.
+   * Whether the founders would be a minority of the wanted nodes. With their first cluster file and
+   * empty disks they would found the site again, which needs nobody's word.
    */
-  boolean mayGrowDespite(Members uninformed) {
-    boolean grows = members.size() < goal.size();
-    int minority = grows ? members.size() / 2 : goal.largestMinority();
+  boolean isOutgrownBy(Members wanted) {
+    return wanted.nodes().containsAll(founders.nodes())
+        && founders.size() <= wanted.largestMinority();
+  }
+
+  /**
+   * Whether each roll would need more than a minority of the next members to be restored. Those
+   * that have not synced the goal answer it just as restored ones do, and so may retired machines.
+   */
+  boolean mayChangeTo(Members next, Members informed) {
+    Members objectors = next.where(informed::contains);
     return rolls.stream()
-        .filter(roll -> grows || !roll.isMetBy(members))
-        .filter(roll -> roll.isMetBy(goal) && !roll.nodes().nodes().containsAll(goal.nodes()))
         .allMatch(
-            roll -> roll.needed() - roll.nodes().where(uninformed::contains).size() > minority);
+            roll ->
+                roll.nodes().where(objectors::contains).size() - roll.spared()
+                    > next.largestMinority());
   }
 
   void write(Encoder out) {
+    founders.write(out);
     members.write(out);
     goal.write(out);
     leaving.write(out);
     out.all(rolls, roll -> roll.nodes().write(out.count(roll.spared())));
+    Position.writeBySite(heard, out);
   }
 
   static Membership read(Decoder in) {
     return new Membership(
-        Members.read(in), Members.read(in), Members.read(in), in.all(() -> readRoll(in)));
+        Members.read(in),
+        Members.read(in),
+        Members.read(in),
+        Members.read(in),
+        in.all(() -> readRoll(in)),
+        Position.readBySite(in));
   }
 
   private static Roll readRoll(Decoder in) {

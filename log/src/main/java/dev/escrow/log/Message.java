@@ -1,6 +1,7 @@
 package dev.escrow.log;
 
 import java.util.List;
+import java.util.Optional;
 
 /** What a site's nodes say to each other about their log. {@link Wire} encodes it. */
 sealed interface Message {
@@ -117,6 +118,7 @@ sealed interface Message {
    * @param stalled whether it leads, but has for a while been unable to commit
    * @param damaged whether it knows that it has lost entries
    * @param founded whether its disk shows that the site once had committed entries
+   * @param mark see {@link Mark}
    */
   record Present(
       long round,
@@ -136,7 +138,8 @@ sealed interface Message {
       boolean hasLeader,
       boolean stalled,
       boolean damaged,
-      boolean founded)
+      boolean founded,
+      Optional<Position> mark)
       implements Message {
     /** Every node that may be voting. */
     Members named() {

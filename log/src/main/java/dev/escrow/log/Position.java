@@ -1,7 +1,10 @@
 package dev.escrow.log;
 
+import dev.escrow.core.Topology;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** A place in the log. Two logs that share a position share everything before it. */
 record Position(int term, long index) implements Comparable<Position> {
@@ -20,12 +23,26 @@ record Position(int term, long index) implements Comparable<Position> {
     return compareTo(other) >= 0;
   }
 
+  Position furthest(Position other) {
+    return reaches(other) ? this : other;
+  }
+
   void write(Encoder out) {
     out.count(term).count(index);
   }
 
   static Position read(Decoder in) {
     return new Position(readTerm(in), in.count());
+  }
+
+  static void writeBySite(Map<Integer, Position> positions, Encoder out) {
+    out.all(positions.entrySet(), each -> each.getValue().write(out.count(each.getKey())));
+  }
+
+  static Map<Integer, Position> readBySite(Decoder in) {
+    Map<Integer, Position> positions = new TreeMap<>();
+    in.repeat(() -> positions.put(in.below(Topology.MAX_SITES), read(in)));
+    return positions;
   }
 
   static int readTerm(Decoder in) {

@@ -4,6 +4,8 @@ import static dev.escrow.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.host.Host;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
 import dev.escrow.log.Message.Append;
 import dev.escrow.log.Message.Standing;
 import java.util.ArrayList;
@@ -47,6 +49,9 @@ public final class RaftLog implements ReplicatedLog {
 
   private static final int CHECK_ROOM_EVERY_TICKS = 4;
   private static final int EXPLAIN_WAIT_AFTER_TICKS = 400;
+
+  /** Any other site that is in reach has vouched for this one by then. */
+  private static final int EXPLAIN_DOUBT_AFTER_TICKS = 60;
 
   /**
    * How the log uses its disk.
@@ -92,6 +97,8 @@ public final class RaftLog implements ReplicatedLog {
   private final Checkpoints checkpoints;
   private final Consensus consensus;
   private final Rivals rivals;
+  private final Mark mark;
+  private final Vouching vouching;
   private final Admission admission;
   private final Elections elections;
   private final CatchUp catchUp;
@@ -117,15 +124,16 @@ public final class RaftLog implements ReplicatedLog {
   private long handOverDeadlineTick;
   private long heardNanos;
 
-  public RaftLog(Host host, Set<Integer> founders, StateMachine machine) {
-    this(host, founders, machine, Settings.DEFAULT);
-  }
-
   /**
    * The founders are the members of a site whose log is still empty. Name every node that it has
    * ever had, wanted or not: it is founded only if all of them have nothing, and so only once.
    */
-  public RaftLog(Host host, Set<Integer> founders, StateMachine machine, Settings settings) {
+  public RaftLog(
+      Host host,
+      Set<Integer> founders,
+      StateMachine machine,
+      OtherSites others,
+      Settings settings) {
     this.host = host;
     this.founders = Members.of(founders);
     this.machine = machine;
@@ -139,8 +147,19 @@ public final class RaftLog implements ReplicatedLog {
         new Checkpoints(host, machine, replica, segments, settings, () -> reload(() -> {}));
     consensus = new Consensus(peers.self(), replica, host.loop(), settings.recentBytes());
     rivals = new Rivals(replica);
+    mark = new Mark(host.bootMemory(), replica);
+    vouching = new Vouching(host, replica, others);
     admission =
-        new Admission(peers, replica, this.founders, checkpoints, rivals, random, new Terms());
+        new Admission(
+            peers,
+            replica,
+            this.founders,
+            checkpoints,
+            rivals,
+            mark,
+            vouching,
+            random,
+            new Terms());
     elections = new Elections(peers, replica, syncer, admission, consensus, random);
     catchUp = new CatchUp(host, machine, peers, replica, syncer, checkpoints, new Copies());
     catchUpSource = new CatchUpSource(host, peers, replica, segments, checkpoints, admission::run);
@@ -153,6 +172,7 @@ public final class RaftLog implements ReplicatedLog {
   public void start() {
     heardNanos = host.loop().nanos();
     peers.listen(this::receive);
+    host.network().listen(Channel.VOUCHING, this::receiveNote);
     peers.onPulse(elections::feltPulse);
     host.loop().schedule(host.loop().random().nextLong(TICK_NANOS), this::tick);
     load(admission::begin);
@@ -264,6 +284,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public Optional<String> confirmMembers(Set<Integer> members) {
+    return admission.confirm(Members.of(members));
+  }
+
+  @Override
   public void restrict(Restriction next) {
     boolean suspends = next == Restriction.SUSPENDED && admission.restriction() != next;
     admission.restrict(next);
@@ -294,7 +319,7 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public Optional<Obstacle> obstacle() {
     if (ready()) {
-      return replica.membership().outgrownBy(wanted).map(this::outgrown);
+      return obstacleToChange();
     }
     if (following.cutFromLeader() && !admission.yields()) {
       return Optional.of(new Obstacle.BrokenLink());
@@ -302,14 +327,19 @@ public final class RaftLog implements ReplicatedLog {
     if (admission.yields() && rivals.ownRivalIsCertain()) {
       return Optional.of(new Obstacle.Rival());
     }
-    return loading || waitingTicks < EXPLAIN_WAIT_AFTER_TICKS
+    int quietTicks = admission.awaitsWord() ? EXPLAIN_DOUBT_AFTER_TICKS : EXPLAIN_WAIT_AFTER_TICKS;
+    return loading || waitingTicks < quietTicks
         ? Optional.empty()
         : Optional.of(admission.obstacle());
   }
 
-  private Obstacle outgrown(Membership.Roll roll) {
-    Members staying = roll.nodes().where(wanted::contains);
-    return new Obstacle.Outgrown(staying.nodes(), staying.size() - roll.needed() + 1);
+  private Optional<Obstacle> obstacleToChange() {
+    if (replica.membership().isOutgrownBy(wanted)) {
+      return Optional.of(new Obstacle.Outgrown(replica.membership().founders().nodes()));
+    }
+    List<Integer> awaited =
+        leadership == null ? List.of() : leadership.sitesAwaitedFor(EXPLAIN_WAIT_AFTER_TICKS);
+    return awaited.isEmpty() ? Optional.empty() : Optional.of(new Obstacle.Unannounced(awaited));
   }
 
   @Override
@@ -362,6 +392,7 @@ public final class RaftLog implements ReplicatedLog {
                 .syncNames(
                     () -> {
                       consensus.rebuild();
+                      mark.synced();
                       loading = false;
                       outcome.replayed(damaged && !checkpoints.wereDiscarded());
                     });
@@ -460,6 +491,12 @@ public final class RaftLog implements ReplicatedLog {
     settle();
   }
 
+  private void receiveNote(NodeId from, byte[] message) {
+    if (!loading) {
+      vouching.receive(from, message, leader());
+    }
+  }
+
   private void followAsRelay(Message.Relayed relayed) {
     if (!loading) {
       follow(relayed.leader(), peers.self(), relayed.append());
@@ -504,6 +541,7 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void synced() {
+    mark.synced();
     if (loading) {
       return;
     }
@@ -542,6 +580,7 @@ public final class RaftLog implements ReplicatedLog {
       leadership.want(wanted, listedCount);
       leadership.tick();
     }
+    vouching.tick(consensus.isLeader() ? leadership : null);
     replica.committedMembers().nodes().forEach(node -> lastMemberTick.put(node, ticks));
     outOfTouch |= leaderSilenceNanos() >= DRAIN_TICKS * TICK_NANOS;
     boolean waits =
@@ -569,7 +608,8 @@ public final class RaftLog implements ReplicatedLog {
       }
     } else if (leadership == null && consensus.isLeader()) {
       boolean afterOutage = !admission.caughtUp() && !replica.committed().equals(Position.ORIGIN);
-      leadership = new Leadership(peers, replica, syncer, consensus, host.loop(), afterOutage);
+      leadership =
+          new Leadership(peers, replica, syncer, consensus, vouching, host.loop(), afterOutage);
       LOG.info("{} leads in term {}", host.self(), replica.term());
     }
 

@@ -34,11 +34,17 @@ final class Replica {
   private int syncedTerm;
   private Runs syncingRuns = Runs.NONE;
   private Runs syncedRuns = Runs.NONE;
+  private Position syncingLast = Position.ORIGIN;
+  private Position syncedLast = Position.ORIGIN;
+  private Membership syncingMembership;
+  private Membership syncedMembership;
 
   Replica(Members founders, Consumer<Entry> applier) {
     this.applier = applier;
     committedMembership = Membership.foundedBy(founders);
     membership = committedMembership;
+    syncingMembership = membership;
+    syncedMembership = membership;
   }
 
   /** Starts again from a checkpoint. */
@@ -174,8 +180,8 @@ final class Replica {
     while (committed.index() < index) {
       Entry entry = tail.removeFirst();
       committed = entry.position();
+      committedMembership = committedMembership.after(entry.content());
       if (entry.content() instanceof Content.Change || entry.content() instanceof Content.Goal) {
-        committedMembership = committedMembership.after(entry.content());
         changed = true; // So that a roll call after a restart does not wait for a removed node.
       }
       applier.accept(entry);
@@ -203,6 +209,8 @@ final class Replica {
     syncingIndex = written.index();
     syncingTerm = term();
     syncingRuns = runs;
+    syncingLast = written;
+    syncingMembership = membership;
     changed = false;
   }
 
@@ -210,6 +218,8 @@ final class Replica {
     syncedIndex = syncingIndex;
     syncedTerm = syncingTerm;
     syncedRuns = syncingRuns;
+    syncedLast = syncingLast;
+    syncedMembership = syncingMembership;
   }
 
   /** Everything here was read from the disk. The ballot is saved again, for a new file to hold. */
@@ -222,6 +232,15 @@ final class Replica {
   /** The log is durable, as it now stands, up to here. */
   long syncedIndex() {
     return syncedIndex;
+  }
+
+  /** Where the log on the disk ends, although that entry may have been replaced here since. */
+  Position syncedLast() {
+    return syncedLast;
+  }
+
+  Membership syncedMembership() {
+    return syncedMembership;
   }
 
   int syncedTerm() {

@@ -73,7 +73,7 @@ public interface ReplicatedLog {
 
   /**
    * Has the site move, a node at a time, to these members. Only a leader acts on it, and not if the
-   * site would have {@linkplain Obstacle.Outgrown outgrown} some earlier members.
+   * site would have {@linkplain Obstacle.Outgrown outgrown} its founders.
    *
    * @param listed how many nodes the list has that these come from, retired ones included. A leader
    *     whose log aims at a later node ignores the list as stale
@@ -87,6 +87,14 @@ public interface ReplicatedLog {
    * @return the reason if that is refused
    */
   Optional<String> declareLost(int node);
+
+  /**
+   * Lets this node's roll call do without another site's word, since an operator says that these
+   * are the nodes that the site is now meant to have. That ends once this node may vote.
+   *
+   * @return the reason if that is refused
+   */
+  Optional<String> confirmMembers(Set<Integer> members);
 
   /** Limits the ways in which this node may gain the right to vote. At first there is no limit. */
   void restrict(Restriction restriction);
@@ -121,10 +129,22 @@ public interface ReplicatedLog {
     record Objection(String reason) implements Obstacle {}
 
     /**
-     * Old images of these nodes could start the site by themselves, and they would be a minority of
-     * the wanted members. So many of them must be retired.
+     * Most of the site's machines have restarted, so they may be old images, and no other site has
+     * said that they are not.
      */
-    record Outgrown(List<Integer> nodes, int toRetire) implements Obstacle {}
+    record Unconfirmed() implements Obstacle {}
+
+    /** Another site knows of a change of members that is in none of the answering nodes' logs. */
+    record Outdated() implements Obstacle {}
+
+    /**
+     * With empty disks and their first list of nodes, the founders could found the site again, and
+     * they would be a minority of the wanted members. So one of them must be retired.
+     */
+    record Outgrown(List<Integer> founders) implements Obstacle {}
+
+    /** The members can change no further until these other sites have heard of the goal. */
+    record Unannounced(List<Integer> sites) implements Obstacle {}
 
     /** Another machine runs as this node, and counts in its place. */
     record Rival() implements Obstacle {}

@@ -24,6 +24,7 @@ import dev.escrow.log.Message.TakeOver;
 import dev.escrow.log.Message.Vote;
 import dev.escrow.log.Message.WantChunk;
 import dev.escrow.log.Message.WantEntries;
+import java.util.Optional;
 
 /** Messages as bytes: a version, a tag, and the fields. The network adds the checksum. */
 final class Wire {
@@ -61,7 +62,9 @@ final class Wire {
             .flag(m.hasLeader())
             .flag(m.stalled())
             .flag(m.damaged())
-            .flag(m.founded());
+            .flag(m.founded())
+            .flag(m.mark().isPresent());
+        m.mark().ifPresent(mark -> mark.write(out));
       }
       case WantEntries m -> out.tag(8).word(m.ticket()).count(m.afterIndex()).count(m.firstPart());
       case WantChunk m ->
@@ -166,7 +169,8 @@ final class Wire {
               in.flag(),
               in.flag(),
               in.flag(),
-              in.flag());
+              in.flag(),
+              in.flag() ? Optional.of(Position.read(in)) : Optional.empty());
       case 8 -> new WantEntries(in.word(), in.count(), in.below(Integer.MAX_VALUE));
       case 9 -> new WantChunk(in.word(), in.count(), in.below(Integer.MAX_VALUE), in.count());
       case 10 -> new Complaint(in.count());

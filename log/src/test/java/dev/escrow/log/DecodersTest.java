@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.host.NodeId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -30,11 +33,16 @@ class DecodersTest {
               new Entry(8, 302, new Content.Data(new byte[] {1, 2, 3})),
               new Entry(8, 303, new Content.Rejoin(RUNS)),
               new Entry(9, 304, new Content.Change(THREE.with(4))),
-              new Entry(9, 305, new Content.Goal(THREE.with(5)))));
+              new Entry(9, 305, new Content.Goal(THREE.with(5))),
+              new Entry(9, 306, new Content.Announced()),
+              new Entry(9, 307, new Content.Heard(Map.of(2, HERE)))));
   private static final Manifest MANIFEST =
       new Manifest(
           HERE,
-          Membership.foundedBy(THREE.with(4)).after(new Content.Change(THREE)),
+          Membership.foundedBy(THREE.with(4))
+              .after(new Content.Goal(THREE))
+              .after(new Content.Change(THREE))
+              .after(new Content.Heard(Map.of(2, HERE))),
           List.of(new Manifest.Part("runs/17.run", 1L << 33)));
   private static final Frame FRAME = new Frame(Ballot.blank(9), RUNS, HERE, STRETCH);
 
@@ -79,7 +87,8 @@ class DecodersTest {
             true,
             false,
             true,
-            false),
+            false,
+            Optional.of(HERE)),
         new Message.WantEntries(-6, 300, 2),
         new Message.WantChunk(-7, 12, 3, 1L << 32),
         new Message.Complaint(12),
@@ -95,6 +104,13 @@ class DecodersTest {
     byte[] bytes = Wire.encode(message, new Encoder());
     assertThat(Wire.decode(bytes)).usingRecursiveComparison().isEqualTo(message);
     fuzz(bytes, Wire::decode);
+  }
+
+  @Test
+  void soDoesANoteBetweenSites() {
+    var note = new Vouching.Note(true, new NodeId(11, 63), -8, HERE);
+    assertThat(Vouching.Note.decode(new Decoder(note.encode()))).isEqualTo(note);
+    fuzz(note.encode(), bytes -> Vouching.Note.decode(new Decoder(bytes)));
   }
 
   @Test

@@ -8,10 +8,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * A storm in which one edit may replace or add most of the site, newcomers start late, and data is
- * lost meanwhile. At the end a minority goes back to old images, and is started alone.
+ * lost meanwhile. At the end a minority goes back to old images, and is started beside the retired
+ * machines alone.
  */
 final class MembersStorm extends Storm {
   private static final int SPARE_MACHINES = 8;
@@ -31,15 +33,18 @@ final class MembersStorm extends Storm {
   long blow() {
     super.blow();
     Set<Integer> members = site.wanted();
+    site.attended = false;
     images.forEach(old -> startAMinorityFrom(old, members));
     return site.world.trace();
   }
 
-  /** Those that the old list names are the likeliest to start the site. */
+  /** Those that the old list names are the likeliest to start the site. Retired ones join them. */
   private void startAMinorityFrom(Images old, Set<Integer> members) {
     site.losePower(Site.range(0, machines));
-    List<Integer> restored =
-        members.stream().filter(old.wanted()::contains).limit((members.size() - 1) / 2).toList();
+    Stream<Integer> minority =
+        members.stream().filter(old.wanted()::contains).limit((members.size() - 1) / 2);
+    Stream<Integer> retired = Site.range(0, machines).stream().filter(n -> !members.contains(n));
+    List<Integer> restored = Stream.concat(minority, retired).toList();
     restored.forEach(node -> site.disk(node).restore(old.disks().get(node)));
     site.want(old.wanted());
     site.start(restored);

@@ -3,6 +3,7 @@ package dev.escrow.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.log.ReplicatedLog.Obstacle.Outgrown;
+import dev.escrow.log.ReplicatedLog.Obstacle.Unconfirmed;
 import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.NodeFailedException;
 import java.util.List;
@@ -11,13 +12,14 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A minority that goes back to old disks and an old list of nodes must not start the site. */
 class OldImagesTest {
   @ParameterizedTest
-  @CsvSource({"1, 2, 1", "2, 4, 1", "3, 6, 1", "4, 6, 2", "20, 38, 2"})
-  void aSiteGrowsUntilItsFoundersWouldBeAMinority(int size, int most, int toRetire) {
+  @CsvSource({"1, 2", "2, 4", "3, 6", "4, 8", "20, 40"})
+  void aSiteGrowsUntilItsFoundersWouldBeAMinority(int size, int most) {
     Site site = Site.running(1, size);
     site.start(Site.range(size, most + 1));
     moveTo(site, Site.range(0, most));
@@ -26,21 +28,21 @@ class OldImagesTest {
     site.awaitEntries(400);
 
     assertThat(members(site)).hasSize(most);
-    assertThat(site.outgrown()).contains(new Outgrown(List.copyOf(site.founders), toRetire));
+    assertThat(site.outgrown()).contains(new Outgrown(List.copyOf(site.founders)));
   }
 
   @Test
-  void twentyBecomeSixtyOnceTwoOfThemAreRetired() {
+  void twentyBecomeSixtyOnceOneOfThemIsRetired() {
     Site site = Site.running(2, 20);
     List<MemoryDisk.Snapshot> images = takeImages(site, 20);
-    site.start(Site.range(20, 62));
-    site.want(Site.range(1, 61));
+    site.start(Site.range(20, 61));
+    site.want(Site.range(0, 60));
     site.awaitEntries(100);
-    assertThat(site.outgrown()).contains(new Outgrown(List.copyOf(Site.range(1, 20)), 1));
+    assertThat(site.outgrown()).contains(new Outgrown(List.copyOf(site.founders)));
 
-    moveTo(site, Site.range(2, 62));
+    moveTo(site, Site.range(1, 61));
 
-    assertThat(startsFrom(site, images, Site.range(2, 20), site.founders)).isFalse();
+    assertThat(startsFrom(site, images, site.founders, site.founders)).isFalse();
   }
 
   @Test
@@ -58,19 +60,19 @@ class OldImagesTest {
     site.awaitEntries(400);
 
     assertThat(members(site)).isEqualTo(Site.range(1, 8));
-    assertThat(site.outgrown()).contains(new Outgrown(List.of(0, 1, 2), 1));
+    assertThat(site.outgrown()).contains(new Outgrown(List.of(0, 1, 2)));
   }
 
+  /** The list has no name that the old one lacks, so its length tells nobody anything. */
   @Test
-  void aSiteThatOnceShrankDoesNotOutgrowTheNodesThatItKept() {
+  void theNodesThatASiteOnceShrankToDoNotStartItAfterItHasTakenTheOthersBack() {
     Site site = Site.running(4, 7);
     moveTo(site, Site.range(4, 7));
+    List<MemoryDisk.Snapshot> images = takeImages(site, 7);
 
-    site.want(site.founders);
-    site.awaitEntries(400);
+    moveTo(site, site.founders);
 
-    assertThat(members(site)).isEqualTo(Site.range(4, 7));
-    assertThat(site.outgrown()).contains(new Outgrown(List.of(4, 5, 6), 1));
+    assertThat(startsFrom(site, images, Site.range(4, 7), Site.range(4, 7))).isFalse();
   }
 
   /** By the old list, the nodes that have joined so far are all that the site has. */
@@ -88,47 +90,150 @@ class OldImagesTest {
     assertThat(startsFrom(site, images, Site.range(0, 4), Site.range(0, 4))).isFalse();
   }
 
-  /** With that one, two restored nodes would be enough, and two are a minority of five. */
+  /**
+   * With the one that was down, two restored nodes are all the founders, and a minority of five.
+   */
   @Test
-  void threeDoNotBecomeFiveWhileOneOfThemIsDown() {
+  void norDoesAMinorityWithTheHelpOfAMemberThatMissedTheGrowth() {
     Site site = Site.running(6, 3);
     int down = site.followers().getFirst();
-    site.machine(down).losePower();
-    site.want(Site.range(0, 5));
+    site.machine(down).kill();
+    List<MemoryDisk.Snapshot> images = takeImages(site, 3);
     site.start(Site.range(3, 5));
-    site.awaitEntries(1000);
-    assertThat(members(site)).hasSize(4);
+    site.want(Site.range(0, 5));
+    site.awaitMillis("it grows", () -> members(site).size() == 5);
+    Set<Integer> others = Site.range(0, 5);
+    others.remove(down);
+    site.losePower(others);
 
-    site.machine(down).start();
+    site.attended = false;
+    site.want(site.founders);
+    site.founders.stream()
+        .filter(others::contains)
+        .forEach(node -> site.disk(node).restore(images.get(node)));
+    site.start(site.founders);
+
+    assertThat(comesToVote(site, site.founders)).isFalse();
+  }
+
+  @Test
+  void norDoMachinesWhoseDisksGoBackWhileTheyStayUp() {
+    Site site = Site.running(8, 3);
+    List<MemoryDisk.Snapshot> images = takeImages(site, 3);
+    site.start(Site.range(3, 8));
+    moveTo(site, Site.range(1, 8));
+    Site.range(0, 8).forEach(node -> site.machine(node).kill());
+
+    site.attended = false;
+    site.want(site.founders);
+    site.founders.forEach(node -> site.disk(node).restore(images.get(node)));
+    site.start(site.founders);
+
+    assertThat(comesToVote(site, site.founders)).isFalse();
+  }
+
+  /** Reading an old log, or waiting for a while, must not earn a machine a mark. */
+  @Test
+  void norDoRestoredMachinesWhoseProcessesAreRestarted() {
+    Site site = Site.running(9, 3);
+    site.start(Site.range(3, 5));
+    moveTo(site, Site.range(2, 5));
+    List<MemoryDisk.Snapshot> images = takeImages(site, 5);
+    site.start(Site.range(5, 10));
+    moveTo(site, Site.range(3, 10));
+    Set<Integer> restored = Site.range(2, 5);
+    assertThat(startsFrom(site, images, restored, restored)).isFalse();
+
+    restored.forEach(node -> site.machine(node).kill());
+    site.start(restored);
+
+    assertThat(comesToVote(site, restored)).isFalse();
+  }
+
+  /** Two of the three have never restarted, but one of those has been replaced by another. */
+  @Test
+  void norDoesAReplacedMachineBesideARetiredOne() {
+    Site site = Site.running(10, 3);
+    site.machine(1).kill();
+    site.machine(Site.TWIN + 1).start();
+    site.awaitMillis("the replacement is ready", () -> site.ready(Site.TWIN + 1));
+    site.awaitEntries(10);
+    site.machine(0).kill();
+    List<MemoryDisk.Snapshot> images = takeImages(site, 3);
+    site.start(Site.range(3, 8));
+    site.want(Site.range(1, 8));
+    site.awaitMillis(
+        "it grows", () -> site.leader() >= 0 && members(site).equals(Site.range(1, 8)));
+    site.losePower(Site.range(2, 8));
+    site.machine(Site.TWIN + 1).losePower();
+
+    site.attended = false;
+    site.want(site.founders);
+    site.disk(2).restore(images.get(2));
+    site.start(site.founders);
+
+    assertThat(comesToVote(site, site.founders)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 20})
+  void aSiteWhoseProcessesAreAllKilledStartsByItselfIfHalfOfItsMachinesStayedUp(int size) {
+    Site site = Site.running(11, size);
+    site.attended = false;
+    site.founders.forEach(node -> site.machine(node).kill());
+    site.losePower(Site.range(0, size / 2));
+
+    site.start(site.founders);
+
     site.awaitRecovery();
   }
 
-  /** The site keeps its size, but the node that is down would again complete the founders' roll. */
   @Test
-  void aFounderIsNotTakenBackWhileAnotherHasMissedTheGrowth() {
-    Site site = Site.running(6, 3);
-    int down = site.followers().getFirst();
-    int retired = site.followers().getLast();
-    site.machine(down).losePower();
-    Set<Integer> five = Site.range(0, 6);
-    five.remove(retired);
-    site.start(Site.range(3, 6));
-    site.want(five);
-    site.awaitMillis("it grows", () -> members(site).equals(five));
+  void aSiteThatLostPowerStartsAtTheWordOfAnOperatorWhoListsTheSameNodes() {
+    Site site = Site.running(12, 3);
+    site.attended = false;
+    site.losePower(site.founders);
+    site.start(site.founders);
+    site.assertStalled();
+    assertThat(site.log(0).obstacle()).contains(new Unconfirmed());
 
-    site.want(Site.range(0, 5));
-    site.awaitEntries(1000);
-    assertThat(members(site)).doesNotContain(retired);
+    site.founders.forEach(
+        node -> assertThat(site.log(node).confirmMembers(Site.range(1, 8))).isPresent());
+    site.assertStalled();
+    site.founders.forEach(
+        node -> assertThat(site.log(node).confirmMembers(site.founders)).isEmpty());
 
-    site.machine(down).start();
     site.awaitRecovery();
+  }
+
+  /** Its nodes see just what those of {@link #norDoesItStartWithTheHelpOfARetiredMachine} see. */
+  @Test
+  @ExpectedToFail(
+      value = "A site that lost power, and reaches no other site, waits for an operator",
+      withExceptions = AssertionError.class)
+  void aSiteThatLostPowerStartsWithNobodysWord() {
+    Site site = Site.running(7, 3);
+
+    assertThat(startsFrom(site, takeImages(site, 3), site.founders, site.founders)).isTrue();
+  }
+
+  /** They see just what they saw when the site was new. */
+  @Test
+  @ExpectedToFail(
+      value = "All the founders, on empty disks and with their first list, found the site again",
+      withExceptions = AssertionError.class)
+  void norDoTheFoundersStartItFromImagesThatHoldNoData() {
+    Site site = new Site(13, 3);
+    List<MemoryDisk.Snapshot> images = takeImages(site, 3);
+    site.found();
+    site.start(Site.range(3, 8));
+    moveTo(site, Site.range(1, 8));
+
+    assertThat(startsFrom(site, images, site.founders, site.founders)).isFalse();
   }
 
   /** They see just what the site would see if it had lost power when the images were taken. */
   @Test
-  @ExpectedToFail(
-      value = "A retired machine that runs on its old disk, and reaches no newer node, counts",
-      withExceptions = AssertionError.class)
   void norDoesItStartWithTheHelpOfARetiredMachine() {
     Site site = Site.running(7, 3);
     List<MemoryDisk.Snapshot> images = takeImages(site, 3);
@@ -156,10 +261,15 @@ class OldImagesTest {
       Site site, List<MemoryDisk.Snapshot> images, Set<Integer> restored, Set<Integer> oldList) {
     site.losePower(site.wanted());
     site.losePower(restored);
-    site.loaded = false;
+    site.attended = false;
     restored.forEach(node -> site.disk(node).restore(images.get(node)));
     site.want(oldList);
     site.start(restored);
+    return comesToVote(site, restored);
+  }
+
+  private static boolean comesToVote(Site site, Set<Integer> restored) {
+    site.loaded = false;
     try {
       site.runMillis(3000);
     } catch (NodeFailedException e) {

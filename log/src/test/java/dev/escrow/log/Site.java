@@ -44,6 +44,9 @@ final class Site {
   long entryEveryNanos = 5_000_000;
   boolean loaded = true;
 
+  /** Whether an operator confirms the wanted nodes to every node that runs, all the time. */
+  boolean attended = true;
+
   private final List<Machine> machines = new ArrayList<>();
   private final Map<Integer, Machine> twins = new TreeMap<>();
   private final Map<Integer, Tally> tallies = new TreeMap<>();
@@ -117,7 +120,7 @@ final class Site {
         .ifPresent(
             outgrown -> {
               Set<Integer> rest = new TreeSet<>(wanted);
-              outgrown.nodes().subList(0, outgrown.toRetire()).forEach(rest::remove);
+              rest.remove(outgrown.founders().getFirst());
               want(rest);
             });
   }
@@ -230,16 +233,25 @@ final class Site {
 
   private void boot(int node, Host machine, WatchedDisk disk) {
     var network = new TwinNetwork(machine.network(), twins.keySet());
-    var host = new Host(new NodeId(0, node % TWIN), machine.loop(), disk, network);
+    var host =
+        new Host(new NodeId(0, node % TWIN), machine.loop(), disk, machine.bootMemory(), network);
     Tally tally = new Tally(host, founders, settings, history, stateBytes, bulk);
     tallies.put(node, tally);
     tally.log.wantMembers(wanted, LISTED);
+    confirmTo(node);
     tally.log.start();
+  }
+
+  private void confirmTo(int node) {
+    if (attended) {
+      var _ = log(node).confirmMembers(wanted);
+    }
   }
 
   private void offerLoad() {
     world.schedule(entryEveryNanos, this::offerLoad);
     for (int node : tallies.keySet()) {
+      confirmTo(node);
       if (loaded && machine(node).isUp() && log(node).leads()) {
         Tally tally = tally(node);
         machine(node).execute(() -> tally.offer(entryBytes));

@@ -78,7 +78,7 @@ final class Tally implements StateMachine {
     this.host = host;
     this.history = history;
     this.stateBytes = stateBytes;
-    log = new RaftLog(host, founders, this, settings);
+    log = new RaftLog(host, founders, this, new NoOtherSites(), settings);
   }
 
   /** Appends an entry if it may, keeping at most two in flight as a real node does. */

@@ -29,6 +29,7 @@ import dev.escrow.core.placement.Layered;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
 import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
 import dev.escrow.log.DiskSpace;
 import dev.escrow.log.RaftLog;
 import dev.escrow.log.ReplicatedLog;
@@ -119,8 +120,14 @@ public final class Node {
             settings.store(),
             () -> settings.log().roomToSaveBytes(ledger().imageBytes()),
             this::askLeave);
+    var neighbours = new Neighbours(this, site, this::refuses);
     log =
-        new RaftLog(host, new LinkedHashSet<>(cluster.listed(site)), new Replica(), settings.log());
+        new RaftLog(
+            host,
+            new LinkedHashSet<>(cluster.listed(site)),
+            new Replica(),
+            neighbours,
+            settings.log());
     recent = new RecentCharges(loop.nanos());
     attempts = new Attempts(loop, this::admit);
     forwarding = new Forwarding(host, log, attempts, this::admit, this::leader);
@@ -485,6 +492,10 @@ public final class Node {
     return log.leader() != ReplicatedLog.NOBODY
         && log.leader() != host.self().number()
         && log.leaderSilenceNanos() < withinNanos;
+  }
+
+  private boolean refuses(NodeId sender) {
+    return switchboard.refuses(sender);
   }
 
   private void askLeave(Runnable granted) {

@@ -8,6 +8,7 @@ import dev.escrow.host.Loop;
 import dev.escrow.log.ReplicatedLog;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,11 @@ record NodeOrders(Node node, ReplicatedLog log, Loop loop, Translator translator
   @Override
   public Optional<String> declareLost(int number) {
     return log.declareLost(number);
+  }
+
+  @Override
+  public Optional<String> confirmMembers(Set<Integer> members) {
+    return log.confirmMembers(members);
   }
 
   private void submit(Submission submission, Consumer<Reply> done) {

@@ -4,6 +4,7 @@ import dev.escrow.api.Reply;
 import dev.escrow.core.Loss;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,14 @@ public interface Orders {
    * @return the reason if that is refused
    */
   Optional<String> declareLost(int node);
+
+  /**
+   * Lets this node start its site without another site's word, if its cluster file gives the site
+   * these very members. It needs no leader.
+   *
+   * @return the reason if that is refused
+   */
+  Optional<String> confirmMembers(Set<Integer> members);
 
   Survey writtenOff(long from);
 

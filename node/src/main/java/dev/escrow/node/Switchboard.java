@@ -87,7 +87,7 @@ final class Switchboard {
    * Whether the node is retired. It may still have to lead its site until that site's log has
    * removed it, so it is heard until its site has said so.
    */
-  private boolean refuses(NodeId sender) {
+  boolean refuses(NodeId sender) {
     if (sender.site() == site) {
       return log.hasLeft(sender.number());
     }

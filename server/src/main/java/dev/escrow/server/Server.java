@@ -20,6 +20,7 @@ import dev.escrow.server.http.HttpDoor;
 import dev.escrow.server.machine.DataFolder;
 import dev.escrow.server.machine.FileDisk;
 import dev.escrow.server.machine.NettyLoop;
+import dev.escrow.server.machine.RuntimeFile;
 import dev.escrow.server.machine.Sockets;
 import dev.escrow.server.peer.PeerNetwork;
 import dev.escrow.server.peer.SiteSize;
@@ -88,7 +89,10 @@ public final class Server {
 
     loop = new NettyLoop(onFailure);
     network = new PeerNetwork(settings.file(), settings.self(), tls, loop);
-    var host = new Host(settings.self(), loop, new FileDisk(folder.state(), loop), network);
+    String owner = file.identityUpTo(0) + " " + settings.member().name();
+    var bootMemory = new RuntimeFile(settings.runtime(), folder.state(), owner);
+    var host =
+        new Host(settings.self(), loop, new FileDisk(folder.state(), loop), bootMemory, network);
     node = loop.call(() -> newNode.apply(host));
     watch = new Watch(loop, this::look);
     loop.call(this::begin);
@@ -212,14 +216,27 @@ public final class Server {
           "this node hears no leader, and cannot vote until it hears from "
               + namesOf(nodes)
               + "; start each, or if it is gone for good, run: escrow declare-lost NODE";
-      case Obstacle.Outgrown(List<Integer> nodes, int toRetire) ->
+      case Obstacle.Unconfirmed() ->
+          "this site's machines have restarted and may be old images, so it waits until another site vouches for it;"
+              + " if none can, run this with the newest cluster file, never with a node's own copy: escrow confirm-nodes "
+              + file.sites().get(settings.self().site()).name();
+      case Obstacle.Outdated() ->
+          "this node does not serve, because another site knows of a change of its site's nodes that its data lacks;"
+              + " keep its data folder, give it the newest cluster file, and start the nodes that the file lists";
+      case Obstacle.Outgrown(List<Integer> founders) ->
           "this site does not take up the cluster file's list of nodes, since a minority of them"
-              + " could start it by themselves from old images; list fewer nodes, or also retire "
-              + toRetire
-              + " of "
-              + namesOf(nodes)
+              + " could found it again from old images; list fewer nodes, or also retire 1 of "
+              + namesOf(founders)
               + " for good";
+      case Obstacle.Unannounced(List<Integer> sites) ->
+          "this site's change of nodes waits until these sites have heard of it: "
+              + sites.stream().map(this::nameOfSite).collect(joining(", "))
+              + "; give them the cluster file, and mend the network between this site and them";
     };
+  }
+
+  private String nameOfSite(int site) {
+    return site < file.sites().size() ? file.sites().get(site).name() : "site " + site;
   }
 
   private String namesOf(List<Integer> nodes) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to run one node.
  *
+ * @param runtime a folder that no image of a disk holds, and that is emptied when the machine
+ *     starts
  * @param tls the folder of its certificate and key, or null for plain TCP
  * @param tokenKeys the file of keys that sign tokens, or null to let every caller do everything
  * @param insecure whether it may listen beyond loopback without both of those
@@ -20,6 +22,7 @@ public record Settings(
     ClusterFile file,
     NodeId self,
     Path data,
+    Path runtime,
     @Nullable Path tls,
     @Nullable Path tokenKeys,
     boolean insecure) {

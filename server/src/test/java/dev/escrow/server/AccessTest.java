@@ -76,7 +76,8 @@ class AccessTest {
     assertThat(server.node.ordered).isEmpty();
 
     assertThat(orders(server.admin)).containsOnly(200);
-    assertThat(server.node.ordered).containsExactly("fence fra", "credit acme", "lost 0");
+    assertThat(server.node.ordered)
+        .containsExactly("fence fra", "credit acme", "lost 0", "nodes [0]");
   }
 
   @Test
@@ -102,7 +103,8 @@ class AccessTest {
     return List.of(
         http.put("/v1/sites/fra/fence", "").status(),
         http.put(ACME + "/credit", "{\"units\": 3}").status(),
-        http.put("/v1/nodes/iad-0/lost", "").status());
+        http.put("/v1/nodes/iad-0/lost", "").status(),
+        http.put("/v1/sites/iad/nodes/iad-0", "").status());
   }
 
   @Test

@@ -76,6 +76,7 @@ class OpenApiTest {
             .orElse("acme");
     String target =
         path.replace("{account}", account)
+            .replace("{site}/nodes/{names}", status == 400 ? "fra/nodes/fra-0" : "iad/nodes/iad-0")
             .replace("{site}", account)
             .replace("{id}", "job-1")
             .replace("{node}", status == 400 ? "fra-0" : "iad-0");

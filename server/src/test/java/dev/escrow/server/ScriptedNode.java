@@ -157,6 +157,12 @@ public final class ScriptedNode implements Backend, Orders {
   }
 
   @Override
+  public Optional<String> confirmMembers(Set<Integer> members) {
+    ordered.add("nodes " + members);
+    return Optional.empty();
+  }
+
+  @Override
   public Optional<String> declareLost(int node) {
     ordered.add("lost " + node);
     return Optional.empty();

@@ -150,12 +150,12 @@ class ServerTest {
     ClusterFile open = withSites(List.of(new ClusterFile.Site("iad", List.of(exposed))));
 
     assertRefused(open, SELF, "--insecure");
-    assertThatThrownBy(new Settings(open, SELF, data, folder, null, false)::checkExposure)
+    assertThatThrownBy(new Settings(open, SELF, data, folder, folder, null, false)::checkExposure)
         .isInstanceOf(SetupException.class);
-    assertThatThrownBy(new Settings(open, SELF, data, null, folder, false)::checkExposure)
+    assertThatThrownBy(new Settings(open, SELF, data, folder, null, folder, false)::checkExposure)
         .isInstanceOf(SetupException.class);
-    new Settings(open, SELF, data, folder, folder, false).checkExposure();
-    new Settings(open, SELF, data, null, null, true).checkExposure();
+    new Settings(open, SELF, data, folder, folder, folder, false).checkExposure();
+    new Settings(open, SELF, data, folder, null, null, true).checkExposure();
   }
 
   @Test
@@ -186,7 +186,7 @@ class ServerTest {
   }
 
   private void assertRefused(ClusterFile cluster, NodeId self, String reason) {
-    var settings = new Settings(cluster, self, data, null, null, false);
+    var settings = new Settings(cluster, self, data, folder, null, null, false);
     assertThatThrownBy(() -> new Server(settings, host -> new ScriptedNode(host.loop()), e -> {}))
         .isInstanceOf(SetupException.class)
         .hasMessageContaining(reason)

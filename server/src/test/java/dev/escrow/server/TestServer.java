@@ -65,7 +65,7 @@ final class TestServer implements AutoCloseable {
     var made = new AtomicReference<ScriptedNode>();
     server =
         new Server(
-            new Settings(file, SELF, folder.resolve("data"), tls, keys, false),
+            new Settings(file, SELF, folder.resolve("data"), folder, tls, keys, false),
             host -> made.updateAndGet(none -> new ScriptedNode(host.loop())),
             failures::add);
     node = requireNonNull(made.get());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
 import dev.escrow.host.NodeId;
+import dev.escrow.log.ReplicatedLog.Obstacle;
 import dev.escrow.node.Cluster;
 import dev.escrow.node.Node;
 import dev.escrow.world.Machine;
@@ -20,6 +21,9 @@ final class SimulatedNode {
   /** One life of the node. */
   record Running(Node node, Loop loop, Work work) {}
 
+  private static final long LOOK_EVERY_NANOS = 100_000_000;
+
+  private final World world;
   private final Machine machine;
   private final Node.Settings settings;
   private final Histories histories;
@@ -36,6 +40,7 @@ final class SimulatedNode {
 
   SimulatedNode(
       World world, NodeId id, Cluster cluster, Node.Settings settings, Histories histories) {
+    this.world = world;
     this.cluster = cluster;
     this.settings = settings;
     this.histories = histories;
@@ -100,6 +105,25 @@ final class SimulatedNode {
     }
   }
 
+  /** An operator's word that this node's cluster file is the newest. The node must be running. */
+  void confirmNodes() {
+    Running now = requireNonNull(running);
+    Set<Integer> members = Set.copyOf(cluster.members().get(machine.id().site()));
+    now.loop()
+        .execute(
+            () -> {
+              var _ = now.node().orders().confirmMembers(members);
+            });
+  }
+
+  /** An operator does what the alarm asks of a site that no other site has vouched for. */
+  private void lookAfter(Running life) {
+    if (!life.equals(running) || isReady()) return;
+    if (life.node().status().obstacle().orElse(null) instanceof Obstacle.Unconfirmed)
+      confirmNodes();
+    world.schedule(LOOK_EVERY_NANOS, () -> lookAfter(life));
+  }
+
   void noteDiskLost() {
     lostADisk = true;
   }
@@ -143,8 +167,10 @@ final class SimulatedNode {
         () -> {
           if (node.leads()) onLead.accept(termLed());
         });
-    running = new Running(node, host.loop(), work);
+    var life = new Running(node, host.loop(), work);
+    running = life;
     host.loop().execute(node::start);
+    world.schedule(LOOK_EVERY_NANOS, () -> lookAfter(life));
   }
 
   private void resetStreams() {

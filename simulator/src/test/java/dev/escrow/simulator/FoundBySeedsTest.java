@@ -425,6 +425,7 @@ class FoundBySeedsTest {
     story.cutPower(only);
     story.isolate("syd");
     story.cluster.restart(only, Fault.Disk.INTACT, 0);
+    story.cluster.node(only).confirmNodes();
     story.pass(2000);
     story.redeem("syd", story.ownId(), 1).gets("cut_off", 200);
     assertThat(story.alarms("syd")).isEmpty();

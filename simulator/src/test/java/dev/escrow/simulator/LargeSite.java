@@ -308,7 +308,7 @@ final class LargeSite {
     badDisks.removeIf(n -> node(n).isReady());
     if (game.nowMillis() < handedOutMillis + 1000 || !hasLeader()) return;
     if (status(leaderOrFirst()).obstacle().orElse(null) instanceof Outgrown outgrown) {
-      List<Integer> retired = outgrown.nodes().subList(0, outgrown.toRetire());
+      List<Integer> retired = outgrown.founders().subList(0, 1);
       if (wanted.containsAll(retired)) {
         want(wanted.stream().filter(n -> !retired.contains(n)).toList());
       }

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -148,7 +149,13 @@ final class LoneSite {
   /** A node that is paused reads the file when it wakes, as it then stands. */
   void handOutFile() {
     running.forEach(
-        (number, run) -> run.loop().execute(() -> run.node().reconfigure(fileOf(number))));
+        (number, run) ->
+            run.loop()
+                .execute(
+                    () -> {
+                      run.node().reconfigure(fileOf(number));
+                      confirmNodes(run.node());
+                    }));
   }
 
   /** Has the lead passed on until this node has it. */
@@ -233,5 +240,11 @@ final class LoneSite {
     var node = new Node(fileOf(host.self().number()), host, settings);
     running.put(host.self().number(), new Running(node, host.loop()));
     host.loop().execute(node::start);
+    // No other site can vouch for this one after a loss of power, so an operator does.
+    host.loop().execute(() -> confirmNodes(node));
+  }
+
+  private void confirmNodes(Node node) {
+    var _ = node.orders().confirmMembers(Set.copyOf(members()));
   }
 }

@@ -133,6 +133,7 @@ class StolenNodeTest {
     for (SimulatedNode node : story.cluster.site(FRA)) {
       node.stop(/* powerLoss= */ true);
       node.machine().start();
+      node.confirmNodes();
     }
     story.pass(5000);
     assertStaysStopped("fra");

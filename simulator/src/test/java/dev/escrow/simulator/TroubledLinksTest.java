@@ -301,6 +301,7 @@ class TroubledLinksTest {
       story.cutPower(only);
       story.pass(downMillis);
       story.cluster.restart(only, Fault.Disk.INTACT, 0);
+      story.cluster.node(only).confirmNodes();
       story.world.runUntil(() -> story.cluster.leader(1).isPresent(), Duration.ofSeconds(1));
       for (int millis = 0; millis < 3000; millis += 5) {
         story.pass(5);

@@ -1,5 +1,6 @@
 package dev.escrow.world;
 
+import dev.escrow.host.BootMemory;
 import dev.escrow.host.Host;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
@@ -16,6 +17,7 @@ public final class Machine {
   private final Consumer<Host> boot;
   private final MemoryDisk disk;
   private @Nullable Incarnation process;
+  private byte[] bootMemory = {};
   private long clockErrorMillis;
 
   Machine(World world, NodeId id, int index, SplittableRandom random, Consumer<Host> boot) {
@@ -44,7 +46,7 @@ public final class Machine {
   public void start() {
     if (process != null) throw new IllegalStateException(id + " is running already");
     process = new Incarnation(world, this, random.split());
-    boot.accept(new Host(id, process, disk, process));
+    boot.accept(new Host(id, process, disk, new Memory(), process));
   }
 
   /** Sends a message that the process did not, as someone who had stolen the machine could. */
@@ -58,9 +60,13 @@ public final class Machine {
     process = null;
   }
 
-  /** Ends the process, and lets chance decide the fate of all that is unsynced. */
+  /**
+   * Ends the process, clears the boot memory, and lets chance decide the fate of all that is
+   * unsynced.
+   */
   public void losePower() {
     kill();
+    bootMemory = new byte[0];
     disk.losePower();
   }
 
@@ -119,5 +125,17 @@ public final class Machine {
   private Incarnation running() {
     if (process == null) throw new IllegalStateException(id + " is not running");
     return process;
+  }
+
+  private final class Memory implements BootMemory {
+    @Override
+    public byte[] read() {
+      return bootMemory.clone();
+    }
+
+    @Override
+    public void write(byte[] bytes) {
+      bootMemory = bytes.clone();
+    }
   }
 }

@@ -68,11 +68,17 @@ final class Launcher {
   }
 
   /** Only a node's {@code first} life touches its heap, which under load would stall the others. */
-  ProcessBuilder node(Path config, String name, Path data, boolean first) {
+  ProcessBuilder node(Path config, String name, Path data, Path runtime, boolean first) {
     var command = new ProcessBuilder(new ArrayList<>(program));
     command
         .command()
-        .addAll(List.of("node", "--config=" + config, "--name=" + name, "--data=" + data));
+        .addAll(
+            List.of(
+                "node",
+                "--config=" + config,
+                "--name=" + name,
+                "--data=" + data,
+                "--runtime=" + runtime));
     command.command().addAll(security);
     String options =
         String.join(

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node as its own JVM, and what can be done to it from outside. Its folder holds its {@code
- * cluster.json}, its {@code data} and its {@code node.log}.
+ * cluster.json}, its {@code data}, its {@code runtime} and its {@code node.log}.
  */
 public final class NodeProcess {
   private static final Duration FREEZE_LIMIT = Duration.ofSeconds(5);
@@ -60,6 +60,11 @@ public final class NodeProcess {
     return folder.resolve("data");
   }
 
+  /** It stands for the machine's memory, so only {@link #cutPower} empties it. */
+  private Path runtime() {
+    return folder.resolve("runtime");
+  }
+
   public Path log() {
     return folder.resolve("node.log");
   }
@@ -83,7 +88,7 @@ public final class NodeProcess {
     kill();
     ProcessBuilder command =
         launcher
-            .node(config(), endpoint.name(), data(), /* first= */ !hasLived)
+            .node(config(), endpoint.name(), data(), runtime(), /* first= */ !hasLived)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log().toFile()));
     if (shim != null) {
@@ -105,6 +110,9 @@ public final class NodeProcess {
       earlierCrashes = crashes();
       earlierCpu = cpu();
       process.destroyForcibly().onExit().join();
+    }
+    if (powerless) {
+      emptyRuntime();
     }
     process = null;
     paused = false;
@@ -197,6 +205,14 @@ public final class NodeProcess {
     return process == null
         ? earlierCpu
         : earlierCpu.plus(process.info().totalCpuDuration().orElse(Duration.ZERO));
+  }
+
+  private void emptyRuntime() {
+    try {
+      Folders.delete(runtime());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Shim shim() {

@@ -103,7 +103,8 @@ public final class Training {
   }
 
   private void start(NodeId id) {
-    var settings = new Settings(file, id, folder.resolve(LAYOUT.name(id)), folder, keys(), false);
+    Path data = folder.resolve(LAYOUT.name(id));
+    var settings = new Settings(file, id, data, folder, folder, keys(), false);
     servers.put(
         id,
         new Server(

@@ -1,5 +1,7 @@
 package dev.escrow.server.http;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.node.Orders;
@@ -7,9 +9,11 @@ import dev.escrow.server.door.View;
 import dev.escrow.server.http.Router.Errand;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +69,25 @@ final class Errands {
       } else {
         LOG.info("An operator has declared {} lost", name);
         respond.accept(() -> Responses.declaredLost(name));
+      }
+    };
+  }
+
+  /** The names are those of the site's nodes that are not retired, with commas between. */
+  static Errand confirmNodes(String site, String names, View view) {
+    Set<Integer> members =
+        Stream.of(names.split(",", -1)).map(view.ownSite().nodeNames()::indexOf).collect(toSet());
+    return (orders, respond) -> {
+      Optional<String> refusal =
+          site.equals(view.site())
+              ? orders.confirmMembers(members)
+              : Optional.of("it is a node of " + view.site());
+      if (refusal.isPresent()) {
+        String detail = view.name() + " will not take these as its site's nodes: " + refusal.get();
+        respond.accept(() -> Responses.problem(new Reply.Problem(Code.INVALID, detail)));
+      } else {
+        LOG.info("An operator has confirmed that this site's nodes are {}", names);
+        respond.accept(() -> Responses.confirmed(site));
       }
     };
   }

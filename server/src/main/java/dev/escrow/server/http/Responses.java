@@ -105,6 +105,10 @@ final class Responses {
     return json(out -> out.writeStringField("lost", node));
   }
 
+  static FullHttpResponse confirmed(String site) {
+    return json(out -> out.writeStringField("confirmed", site));
+  }
+
   static FullHttpResponse survey(Orders.Survey survey) {
     return json(
         out -> {

@@ -73,7 +73,7 @@ final class Router {
       return account(request, path.substring(ACCOUNTS.length()).split("/", 3), query, body, access);
     }
     if (path.startsWith(SITES)) {
-      return site(request, path.substring(SITES.length()).split("/", 2), query, access);
+      return site(request, path.substring(SITES.length()).split("/", 3), query, access);
     }
     if (path.startsWith(NODES)) {
       String[] steps = path.substring(NODES.length()).split("/", 2);
@@ -97,6 +97,10 @@ final class Router {
 
   private Route site(HttpRequest request, String[] steps, String query, Access access) {
     String site = decoded(steps[0]);
+    if (steps.length == 3 && steps[1].equals("nodes")) {
+      return order(
+          request, query, access, Errands.confirmNodes(site, decoded(steps[2]), lobby.view()));
+    }
     return switch (steps.length == 2 ? steps[1] : "") {
       case "holdings" -> get(request, survey(site, query, access));
       case "fence" -> order(request, query, access, Errands.fence(site, false));

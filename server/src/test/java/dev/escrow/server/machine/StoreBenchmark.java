@@ -72,7 +72,12 @@ final class StoreBenchmark {
               usual.scrubBytes());
       var store =
           new Store(
-              new Host(new NodeId(0, 0), loop, disk, new NoNetwork()),
+              new Host(
+                  new NodeId(0, 0),
+                  loop,
+                  disk,
+                  new RuntimeFile(Path.of(args[0]), Path.of(args[0]), "unused"),
+                  new NoNetwork()),
               settings,
               () -> 0,
               Runnable::run);

@@ -1,0 +1,19 @@
+package dev.escrow.log;
+
+import dev.escrow.host.NodeId;
+import java.util.List;
+
+/** What a site's log must know of the rest of its cluster: see {@link Vouching}. */
+public interface OtherSites {
+  /** The other sites that are not fenced, by the entries that this node has applied. */
+  List<Integer> sites();
+
+  /** A few of a site's nodes, which in time include each. Any of them passes a message on. */
+  List<NodeId> someNodesOf(int site);
+
+  /** Whether the node has been retired, so that nothing it says counts. */
+  boolean refuses(NodeId sender);
+
+  /** Whether this site has been told that it is fenced, or that its data is old. */
+  boolean hasStopped();
+}

@@ -1,0 +1,203 @@
+package dev.escrow.log;
+
+import dev.escrow.core.Topology;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.host.Host;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sites remember each other's changes of members, and so can tell a site that has lost power from
+ * machines that have gone back to old images.
+ *
+ * <p>A leader tells every other site of a committed position at which its log holds its latest
+ * goal. Nodes whose machines have restarted ask for that position, and start their site only with a
+ * log that reaches it. Both use one exchange, in which the other site logs the position that it is
+ * told, and answers with the furthest that it knows once that entry is committed. So no answer
+ * comes from a deposed leader, nor from a site that is itself waiting and may be old images too.
+ */
+final class Vouching {
+  private static final Logger LOG = LoggerFactory.getLogger(Vouching.class);
+  private static final int REPEAT_EVERY_TICKS = 6;
+
+  /** What the other sites have said of a roll call's best log. */
+  enum Verdict {
+    NONE,
+    CURRENT,
+    OUTDATED
+  }
+
+  /** A question or its answer, which goes back by the way that the question came. */
+  record Note(boolean isAnswer, NodeId asker, long number, Position position) {
+    byte[] encode() {
+      Encoder out = new Encoder().flag(isAnswer).count(asker.site()).count(asker.number());
+      position.write(out.word(number));
+      return out.take();
+    }
+
+    static Note decode(Decoder in) {
+      return new Note(
+          in.flag(),
+          new NodeId(in.below(Topology.MAX_SITES), in.below(Long.SIZE)),
+          in.word(),
+          Position.read(in));
+    }
+  }
+
+  private record Question(Note note, NodeId courier) {}
+
+  private final Host host;
+  private final Replica replica;
+  private final OtherSites others;
+
+  /** How far each other site has said that it knows this site's log to have come. */
+  private final Map<Integer, Position> toldBySite = new TreeMap<>();
+
+  /** The runs that were known to be alive before the present question was first asked. */
+  private final Map<Integer, Long> askedFor = new HashMap<>();
+
+  private long number;
+  private boolean answered;
+  private long ticks;
+  private long nextAskTick;
+
+  private final Map<NodeId, Question> waiting = new LinkedHashMap<>();
+  private final List<Question> beingLogged = new ArrayList<>();
+  private Position loggedAt = Position.ORIGIN;
+
+  Vouching(Host host, Replica replica, OtherSites others) {
+    this.host = host;
+    this.replica = replica;
+    this.others = others;
+  }
+
+  /**
+   * Asks, if need be. An answer counts only for runs that began before the question, since a
+   * machine may have been restored after an earlier one was answered.
+   */
+  Verdict verdictOn(Attendance attendance) {
+    Map<Integer, Long> runs = new HashMap<>();
+    attendance.answers().forEach((node, answer) -> runs.put(node, answer.run()));
+    if (!askedFor.entrySet().containsAll(runs.entrySet())) {
+      askedFor.putAll(runs);
+      number = host.loop().random().nextLong();
+      answered = false;
+      nextAskTick = ticks;
+    }
+    if (!toldBySite.values().stream().allMatch(attendance.best().last()::reaches)) {
+      return Verdict.OUTDATED;
+    }
+    if (!answered) {
+      ask(others.sites(), Position.ORIGIN);
+    }
+    return answered ? Verdict.CURRENT : Verdict.NONE;
+  }
+
+  /** Tells the other sites of a committed position, and returns those that may not have it yet. */
+  List<Integer> announce(Position committed) {
+    List<Integer> unaware =
+        others.sites().stream()
+            .filter(site -> !toldBySite.getOrDefault(site, Position.ORIGIN).reaches(committed))
+            .toList();
+    ask(unaware, committed);
+    return unaware;
+  }
+
+  private void ask(List<Integer> sites, Position position) {
+    if (ticks >= nextAskTick) {
+      nextAskTick = ticks + REPEAT_EVERY_TICKS;
+      Note note = new Note(false, host.self(), number, position);
+      sites.forEach(site -> others.someNodesOf(site).forEach(node -> send(node, note)));
+    }
+  }
+
+  void receive(NodeId from, byte[] message, int leader) {
+    try {
+      Note note = Note.decode(new Decoder(message));
+      boolean fromOwnSite = from.site() == host.self().site();
+      if (others.refuses(from) || !(fromOwnSite || others.sites().contains(from.site()))) {
+        return;
+      }
+      if (fromOwnSite) {
+        receiveFromOwnSite(from, note, leader);
+      } else {
+        receiveFromAfar(from, note, leader);
+      }
+    } catch (MalformedException e) {
+      LOG.warn("{} dropped a message from {}: {}", host.self(), from, e.getMessage());
+    }
+  }
+
+  private void receiveFromAfar(NodeId from, Note note, int leader) {
+    if (!note.asker().equals(note.isAnswer() ? host.self() : from)) {
+      throw new MalformedException("it names another node as the one that asks");
+    }
+    if (note.isAnswer()) {
+      toldBySite.merge(from.site(), note.position(), Position::furthest);
+      answered |= note.number() == number;
+    } else if (leader == host.self().number()) {
+      waiting.put(from, new Question(note, from));
+    } else if (leader != ReplicatedLog.NOBODY) {
+      send(new NodeId(host.self().site(), leader), note);
+    }
+  }
+
+  private void receiveFromOwnSite(NodeId from, Note note, int leader) {
+    if (!others.sites().contains(note.asker().site())) {
+      return;
+    }
+    if (!note.isAnswer()) {
+      waiting.put(note.asker(), new Question(note, from));
+    } else if (from.number() == leader) {
+      send(note.asker(), note);
+    }
+  }
+
+  /** A leader logs the questions that have come, in one batch at a time. */
+  void tick(@Nullable Leadership leadership) {
+    ticks++;
+    if (leadership == null || leadership.term() != loggedAt.term()) {
+      beingLogged.clear();
+    } else if (replica.committed().reaches(loggedAt)) {
+      beingLogged.forEach(this::answer);
+      beingLogged.clear();
+    }
+    if (leadership == null || others.hasStopped()) {
+      waiting.clear();
+    } else if (!waiting.isEmpty()
+        && beingLogged.isEmpty()
+        && leadership.established()
+        && !leadership.paused()) {
+      Map<Integer, Position> news = new TreeMap<>();
+      waiting.forEach(
+          (asker, question) ->
+              news.merge(asker.site(), question.note().position(), Position::furthest));
+      leadership.propose(new Content.Heard(news));
+      loggedAt = replica.last();
+      beingLogged.addAll(waiting.values());
+      waiting.clear();
+    }
+  }
+
+  private void answer(Question question) {
+    Note note = question.note();
+    Position known =
+        replica.committedMembership().heard().getOrDefault(note.asker().site(), Position.ORIGIN);
+    send(question.courier(), new Note(true, note.asker(), note.number(), known));
+  }
+
+  private void send(NodeId to, Note note) {
+    host.network().send(to, Channel.VOUCHING, note.encode());
+  }
+}

@@ -1,0 +1,27 @@
+package dev.escrow.log;
+
+import dev.escrow.host.NodeId;
+import java.util.List;
+
+/** A cluster of one site, for which only an operator can vouch. */
+final class NoOtherSites implements OtherSites {
+  @Override
+  public List<Integer> sites() {
+    return List.of();
+  }
+
+  @Override
+  public List<NodeId> someNodesOf(int site) {
+    return List.of();
+  }
+
+  @Override
+  public boolean refuses(NodeId sender) {
+    return false;
+  }
+
+  @Override
+  public boolean hasStopped() {
+    return false;
+  }
+}

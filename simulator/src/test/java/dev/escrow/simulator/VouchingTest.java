@@ -1,0 +1,242 @@
+package dev.escrow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import dev.escrow.log.ReplicatedLog.Obstacle;
+import dev.escrow.node.Cluster;
+import dev.escrow.world.Machine;
+import dev.escrow.world.MemoryDisk;
+import dev.escrow.world.Wires;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A site whose machines have restarted starts on another site's word, and old images get none. */
+class VouchingTest {
+  private static final int IAD = 0;
+  private static final int FRA = 1;
+  private static final int SJC = 2;
+  private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
+  private static final List<Integer> SEVEN = List.of(1, 2, 3, 4, 5, 6, 7);
+
+  private final Rig rig = new Rig(1, List.of(3, 3, 5), "iad", "fra", "sjc");
+  private final Cluster firstFile = rig.file;
+
+  @Test
+  void aSiteThatLostPowerIsBackWithinASecondWhileAnotherIsInReach() {
+    cut(SJC);
+    restartMachines(FRA);
+
+    rig.pass(1000);
+
+    assertThat(serves(FRA)).isTrue();
+  }
+
+  @Test
+  void soItIsThoughThatSitesFirstThreeNodesAreOutOfItsReach() {
+    cut(IAD);
+    rig.world.wires().cut((from, to) -> from.site() == FRA && to.site() == SJC && to.number() < 3);
+    restartMachines(FRA);
+
+    rig.pass(2000);
+
+    assertThat(serves(FRA)).isTrue();
+  }
+
+  @Test
+  void aSiteWhoseProcessesAreKilledInACutNeedsNobodysWord() {
+    cut(FRA);
+    rig.stopAll(FRA);
+    rig.site(FRA).forEach(Machine::start);
+
+    rig.pass(1000);
+
+    assertThat(serves(FRA)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "It cannot tell its machines from old images, so it waits for the heal or an operator",
+      withExceptions = AssertionError.class)
+  void aSiteThatLosesPowerInACutServesWithinThirtySeconds() {
+    cut(FRA);
+    restartMachines(FRA);
+
+    rig.pass(30_000);
+
+    assertThat(serves(FRA)).isTrue();
+  }
+
+  @Test
+  void aSiteThatLosesPowerInACutSaysWhyItWaitsAndStartsAtTheHeal() {
+    Wires.Fault cut = cut(FRA);
+    restartMachines(FRA);
+    rig.pass(3000);
+    assertThat(rig.node(FRA, 0).status().obstacle()).contains(new Obstacle.Unconfirmed());
+
+    cut.heal();
+    rig.pass(1500);
+
+    assertThat(serves(FRA)).isTrue();
+  }
+
+  /** Each of them could be old images, so none vouches for another until one has started. */
+  @Test
+  void whenEverySiteLosesPowerOneCommandStartsThemAll() {
+    List.of(IAD, FRA, SJC).forEach(this::restartMachines);
+    rig.pass(3000);
+    assertThat(List.of(IAD, FRA, SJC)).noneMatch(this::serves);
+
+    for (int node : FOUNDERS) {
+      assertThat(rig.node(FRA, node).orders().confirmMembers(Set.copyOf(FOUNDERS))).isEmpty();
+    }
+    rig.pass(2000);
+
+    assertThat(List.of(IAD, FRA, SJC)).allMatch(this::serves);
+  }
+
+  @Test
+  void oldImagesAndARetiredMachineDoNotSpendWhomeverTheyReach() {
+    assertThat(rig.insist(FRA, Call.purchase("acme", "order-1", 900))).isEqualTo("yes");
+    assertThat(rig.insist(FRA, Call.redeem("acme", "job-0", 1))).isEqualTo("yes");
+    rig.pass(1000);
+    List<MemoryDisk.Snapshot> images = rig.images(FRA);
+    growToSeven();
+    rig.pass(3000);
+    assertThat(rig.insist(IAD, Call.redeem("acme", "job-1", 899))).isEqualTo("yes");
+
+    Wires.Fault cut = cut(FRA);
+    goBackTo(images);
+    rig.pass(3000);
+    assertThat(rig.ask(FRA, 1, Call.redeem("acme", "job-2", 1))).isEqualTo("unavailable");
+
+    restartMachines(IAD);
+    cut(SJC, FRA);
+    cut.heal();
+    rig.pass(3000);
+    assertThat(rig.node(FRA, 1).status().obstacle()).contains(new Obstacle.Outdated());
+    assertThat(rig.ask(FRA, 1, Call.redeem("acme", "job-2", 1))).isEqualTo("unavailable");
+  }
+
+  /** The site that is cut off would go on vouching for the founders. */
+  @Test
+  void aSiteDoesNotLeaveItsFoundersBehindUntilEveryOtherSiteHasHeard() {
+    Wires.Fault cut = cut(SJC);
+    growToSeven();
+    rig.pass(12_000);
+    assertThat(members()).containsAll(FOUNDERS);
+    assertThat(rig.node(FRA, rig.leader(FRA)).status().obstacle())
+        .contains(new Obstacle.Unannounced(List.of(SJC)));
+
+    cut.heal();
+    rig.pass(3000);
+
+    assertThat(members()).containsExactlyElementsOf(SEVEN);
+  }
+
+  @Test
+  void inACutOneOfThreeIsReplacedButNotASecond() {
+    cut(FRA);
+    rig.machine(FRA, 0).losePower();
+    rig.edit(FRA, 4, List.of(1, 2, 3));
+    rig.machine(FRA, 3).start();
+    rig.pass(3000);
+    assertThat(members()).containsExactly(1, 2, 3);
+
+    rig.edit(FRA, 5, List.of(2, 3, 4));
+    rig.machine(FRA, 4).start();
+    rig.pass(3000);
+
+    assertThat(members()).contains(1);
+  }
+
+  @Test
+  void onceEverySiteHasHeardOfOneReplacementTheNextNeedsNone() {
+    rig.edit(FRA, 4, List.of(1, 2, 3));
+    rig.machine(FRA, 3).start();
+    rig.pass(3000);
+    cut(FRA);
+
+    rig.edit(FRA, 5, List.of(2, 3, 4));
+    rig.machine(FRA, 4).start();
+    rig.pass(3000);
+
+    assertThat(members()).containsExactly(2, 3, 4);
+  }
+
+  /** The answers are from before the edit, when the images were still the truth. */
+  @Test
+  void answersThatWereHeldUpDoNotVouchForALaterStart() {
+    record Held(NodeId from, NodeId to, byte[] message) {}
+    List<Held> answers = new ArrayList<>();
+    Wires.Fault tap =
+        rig.world
+            .wires()
+            .filter(
+                (from, to, channel, message) -> {
+                  if (channel == Channel.VOUCHING && from.site() != FRA && to.site() == FRA) {
+                    answers.add(new Held(from, to, message));
+                  }
+                  return false;
+                });
+    restartMachines(FRA);
+    rig.pass(2000);
+    tap.heal();
+    List<MemoryDisk.Snapshot> images = rig.images(FRA);
+    growToSeven();
+    rig.pass(3000);
+    rig.world.wires().cut((from, to) -> from.site() == FRA && to.site() != FRA);
+    goBackTo(images);
+    rig.pass(1000);
+
+    assertThat(answers).isNotEmpty();
+    for (Held held : answers) {
+      rig.machine(held.from().site(), held.from().number())
+          .send(held.to(), Channel.VOUCHING, held.message());
+    }
+
+    assertThat(rig.world.runUntil(() -> serves(FRA), Duration.ofSeconds(3))).isFalse();
+  }
+
+  private void growToSeven() {
+    rig.edit(FRA, 8, SEVEN);
+    IntStream.range(3, 8).forEach(node -> rig.machine(FRA, node).start());
+  }
+
+  /** Only the founders start again, with the file that they had. */
+  private void goBackTo(List<MemoryDisk.Snapshot> images) {
+    rig.site(FRA).forEach(Machine::losePower);
+    rig.restore(FRA, images);
+    rig.file = firstFile;
+    rig.site(FRA).forEach(Machine::start);
+  }
+
+  private void restartMachines(int site) {
+    rig.site(site).forEach(Machine::losePower);
+    rig.site(site).forEach(Machine::start);
+  }
+
+  private Wires.Fault cut(int site) {
+    return rig.world.wires().unplug(node -> node.site() == site);
+  }
+
+  private void cut(int one, int other) {
+    rig.world.wires().cut((from, to) -> from.site() == one && to.site() == other);
+  }
+
+  private boolean serves(int site) {
+    return FOUNDERS.stream().anyMatch(node -> rig.node(site, node).serving());
+  }
+
+  private Set<Integer> members() {
+    return rig.node(FRA, rig.leader(FRA)).status().progress().voters();
+  }
+}
