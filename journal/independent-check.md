@@ -157,15 +157,7 @@ Every change to a test, a check or a fault injector since `1834556` was read by 
 Of the earlier rounds' changes, several were looser. Two were reverted, and the rest have been made strict again, with three exceptions: planted bugs may take 1,000 seeds to catch, not 500;
 without UDP, `cut_off` is due after 10 s, not one; and `bench` warms its driver and touches the nodes' heaps.
 
-## Excuses in `workload` that are looser than the contract
+## Excuses in `workload` that were looser than the contract
 
-| Excuse | The contract | The check |
-|---|---|---|
-| `failover_elsewhere`, `packet_loss_elsewhere` | Attempts that *need* the site or link | Any attempt in earshot, for any length of time |
-| `fetching_rights`, `fetched_in_vain` | Only if a retry will succeed | Also when the retry is refused |
-| `decider_out_of_reach` | When it is | Every own-ID purchase in any partition |
-| `heal_unheard` | `cut_off` while connected is wrong | Allowed for a round trip and 200 ms, which physics needs; and throughout an added delay of 1 s |
-| `link_healing` | Attempts that need the link | Attempts at any site |
-
-`check/` shares these in some form, since a caller cannot see what its attempt needed or when a site heard of a heal. `workload` also judges no global
+They have [since been narrowed](bug-loosened-tests.md#the-checks-excuses). `workload` also judges no global
 read or lookup during load, so it could not have seen finding 1.

@@ -25,6 +25,8 @@ At `e7fc41b` it was 1,004 and about 210, so this is no better. Some flaws went, 
 | `unexplained` | 70 | 2,135 | Not shown to be. See below |
 | `no_fault` | 0 | 0 | It fails the seed |
 
+Two causes came later. `bystander` is for a redemption that needed no other site's rights, and `absent_decider` for an ID whose site is fenced or has yet to join. Neither is taken for a limit.
+
 **So not every late answer is the network's limit.** The causes are told from the timeline and what the caller got, not by tracing each request, so a limit can hide a flaw of ours in the same second.
 
 The `unexplained` that we traced were of these kinds:

@@ -21,8 +21,8 @@ So no random test met a purchase that is retried after a fence, and such a purch
   Every own-ID purchase of the run is sent again at another site, before and after the operator blocks the unknown ones and reopens the accounts.
 
 ## What is checked
-Without a fence, all of the contract's checks apply. The fault timeline takes a node that is not yet or no longer a member for a stopped one, and a site that has yet to join for one that is down.
-That excuses `cut_off` before a join, and makes ordinary waits look late, so late answers are not counted.
+Without a fence, all of the contract's checks apply. The fault timeline takes a node that is not yet or no longer a member for a stopped one.
+A site that has yet to join partitions nobody, and nor does a fenced one once every survivor has ended its census. Late answers are counted by cause, with or without a fence.
 
 With a fence, the checks that read the logs go on: replicas agree, a majority has synced, no rights are made, and no `insufficient` is said while the surviving sites hold enough.
 No purchase may be credited twice. `cut_off` needs a cut, among the survivors once the census has ended, and no charge may follow a refusal or a 404 that ruled it out (`RefusalsAroundFence`).

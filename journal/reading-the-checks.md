@@ -11,8 +11,8 @@ measured. Most have a test with a legal history and a wrong one a millisecond or
   A link that loses every packet is cut. Slow disks and wrong clocks partition nobody.
 - A site may **feel** cut off until the network's longest round trip plus 200 ms after a heal: only an
   exchange shows a link to work both ways, and 200 ms is the contract's time to act on what a site knows.
-  After a site's majority returns it is at least the contract's 1 s for an election. A link with 1 s or more of added
-  delay cannot be told from a cut. `cut_off` at these times is counted as `heal_unheard`; later it is wrong.
+  After a site's majority returns it is at least the contract's 1 s for an election. No added delay is a cut.
+  `cut_off` at these times is counted as `heal_unheard`; later it is wrong.
 - Delay that is added within 50 ms after a site's heal counts in that round trip, which still runs from the heal. This excuses `cut_off` alone:
   it does not lengthen the time in which a purchase may go unheard. A detour that begins in those 50 ms does not count.
 
@@ -49,12 +49,12 @@ measured. Most have a test with a legal history and a wrong one a millisecond or
 - The 500 ms grow by a minted ID's round trip to its site, and by the most that detours and delays add to two round trips
   (asking a site, which asks another). The 200 ms never grow.
 - `unavailable` within 200 ms is an answer for an attempt sent in a cut's first second; for a minted ID whose site is out of reach;
-  for an own-ID purchase, whose deciding site a client cannot know; and at a site with a reachable neighbour, until 500 ms
+  for an own-ID purchase whose steward is, which the runner names; and at a site with a reachable neighbour, until 500 ms
   after the request's first such answer there was asked for. No site can promise that a fetch will succeed and still share its rights,
   so a retry that is then refused is not late; it is counted as `fetched_in_vain`.
 - [A racer that a cut leaves undecided](racers.md) is late. We excused it for a time, as one whose deciding site is out of reach, but the contract says which site decides.
-- A client cannot see which other sites its attempt needed. So a failover or a lossy link excuses attempts at all sites that can hear
-  of it, but those are counted apart, as `failover_elsewhere` and `packet_loss_elsewhere`. **This is the loosest point.**
+- A client cannot see which other sites its attempt needed. The simulator tells the check of redemptions that needed no rights from another site.
+  For any other attempt, a failover or a lossy link excuses it at all sites that can hear of it, but those are counted apart, as `failover_elsewhere` and `packet_loss_elsewhere`. **This is the loosest point.**
 - `backlog` excuses `unavailable` only after a cut of over 10 minutes at over 100,000 a second, and only on an account with an own ID
   tried at two sites. The audit then waits for at most as long as the cut lasted, and `audited_after_s` says how long it took.
 

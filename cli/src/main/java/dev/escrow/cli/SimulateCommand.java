@@ -108,8 +108,8 @@ final class SimulateCommand implements Callable<Integer> {
       passed = run(scenario, line -> {});
     } else {
       int count = Objects.requireNonNull(seeds);
-      passed = operations || runSeeds(count);
-      passed &= runSeedsWithOperations(count);
+      passed = operations || runSeeds(randomScenarios(), count);
+      passed &= runSeeds(randomScenarios().withOperations(), count);
     }
     return passed ? ExitCode.OK : ExitCode.SOFTWARE;
   }
@@ -126,6 +126,13 @@ final class SimulateCommand implements Callable<Integer> {
       }
       case Outcome.SurvivedFence survived -> {
         survived.faults().forEach(System.out::println);
+        survived
+            .late()
+            .forEach(
+                (cause, cases) ->
+                    System.out.printf(
+                        "late, %s: %d, such as %s%n",
+                        cause.name().toLowerCase(Locale.ROOT), cases.count(), cases.example()));
         System.out.println("PASSED: the fence lost no more than the guarantees allow");
       }
       case Outcome.BrokeDown brokeDown -> {
@@ -137,36 +144,22 @@ final class SimulateCommand implements Callable<Integer> {
     return outcome.passed();
   }
 
-  private boolean runSeeds(int count) throws IOException {
+  private boolean runSeeds(Seeds scenarios, int count) {
     long startNanos = System.nanoTime();
-    List<Seeds.Result> results =
-        randomScenarios().run(firstSeed, count, threads, System.out::println);
+    List<Seeds.Result> results = scenarios.run(firstSeed, count, threads, System.out::println);
     printCauses(results);
     printElections(results);
     long failed = count(Seeds.Verdict.FAILED, results);
     long beyondLimits = results.stream().filter(Seeds.Result::wasLateBeyondLimits).count();
     System.out.printf(
-        "%d seeds in %.0f s: %d failed, %d more had a late answer, %d one that is no proven limit%n",
+        "%d seeds%s in %.0f s: %d failed, %d more had a late answer, %d one that is no proven limit%n",
         count,
+        scenarios.operations() ? " with operations" : "",
         (System.nanoTime() - startNanos) / 1e9,
         failed,
         count(Seeds.Verdict.LATE, results),
         beyondLimits);
     return failed == 0 && !(strict && beyondLimits > 0);
-  }
-
-  /**
-   * Late answers are not counted: the checks take a site that has yet to join for one that is down.
-   */
-  private boolean runSeedsWithOperations(int count) throws IOException {
-    long startNanos = System.nanoTime();
-    Seeds scenarios = randomScenarios().withOperations();
-    long failed =
-        count(Seeds.Verdict.FAILED, scenarios.run(firstSeed, count, threads, System.out::println));
-    System.out.printf(
-        "%d seeds with operations in %.0f s: %d failed%n",
-        count, (System.nanoTime() - startNanos) / 1e9, failed);
-    return failed == 0;
   }
 
   private static void printCauses(List<Seeds.Result> results) {

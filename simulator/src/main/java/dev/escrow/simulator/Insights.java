@@ -3,6 +3,7 @@ package dev.escrow.simulator;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.core.Key;
+import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
 import dev.escrow.core.Topology;
 import dev.escrow.node.Cluster;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** The figures that take a look inside the sites. It counts between {@link #open} and close. */
 final class Insights implements Figures, Histories.Reader {
   private static final long ALL_SITES = -1;
+
+  /** No yes is late that comes sooner than this. */
+  private static final long PROMPT_NANOS = 200_000_000;
 
   private final Topology topology;
   private final Translator translator;
@@ -88,6 +92,27 @@ final class Insights implements Figures, Histories.Reader {
       int group = groupByKey.getOrDefault(transfer.account(), 0);
       transfers[group]++;
       unitsMoved[group] += transfer.units();
+    }
+  }
+
+  /** Tells the checks which sites an attempt needed, before its end is judged. */
+  void noteNeeds(Attempt attempt, long tookNanos, @Nullable Reply reply) {
+    boolean promptYes = reply instanceof Reply.Yes && tookNanos < PROMPT_NANOS;
+    if (promptYes
+        || !(translator.prepare(attempt.call())
+            instanceof Submission.Valid(Request request, _, _))) {
+      return;
+    }
+    if (request instanceof Request.Purchase) {
+      Ledger ledger = histories.latest(attempt.site());
+      attempt.stewardedBy(
+          (ledger == null ? topology : ledger.topology()).stewardOf(request.account()));
+    } else if (request instanceof Request.Redeem redeem
+        && counting
+        && !waitingIds.contains(redeem.id().key())) {
+      long decider = 1L << redeem.decidedBy(topology, attempt.site());
+      boolean covered = histories.held(redeem.account(), decider) >= redeem.units();
+      if (covered || reply instanceof Reply.Yes) attempt.markNeededNoRights();
     }
   }
 

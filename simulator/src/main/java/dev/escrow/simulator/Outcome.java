@@ -1,6 +1,8 @@
 package dev.escrow.simulator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.escrow.workload.check.Cause;
+import dev.escrow.workload.check.Findings;
 import dev.escrow.workload.report.Report;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,9 @@ public sealed interface Outcome {
 
   /** What was wrong, in a line. */
   String reason();
+
+  /** Its late attempts, by cause. */
+  Map<Cause, Findings.Cases> late();
 
   /**
    * It ran to the end of its audit.
@@ -32,6 +37,11 @@ public sealed interface Outcome {
           .collect(Collectors.joining(", "));
     }
 
+    @Override
+    public Map<Cause, Findings.Cases> late() {
+      return report.lateByCause();
+    }
+
     boolean wasOnlyLate() {
       return brokenChecks().allMatch(counter -> counter.getKey().equals("late"));
     }
@@ -47,7 +57,8 @@ public sealed interface Outcome {
    *
    * @param faults what was injected and when, for people
    */
-  record SurvivedFence(List<String> faults, long trace) implements Outcome {
+  record SurvivedFence(List<String> faults, Map<Cause, Findings.Cases> late, long trace)
+      implements Outcome {
     @Override
     public boolean passed() {
       return true;
@@ -74,6 +85,11 @@ public sealed interface Outcome {
     @Override
     public String reason() {
       return "at %.3f s, %s".formatted(atS, cause.getMessage());
+    }
+
+    @Override
+    public Map<Cause, Findings.Cases> late() {
+      return Map.of();
     }
   }
 }

@@ -27,8 +27,8 @@ import java.util.function.LongSupplier;
  * attempt that no later call has ruled out.
  */
 final class RefusalsAroundFence implements Histories.Reader {
-  // The contract's figures: a heal is noticed in the longest round trip and this margin, a majority
-  // that returns in a second, and a link that holds packets for as long cannot be told from a cut.
+  // The contract's figures: a heal is noticed in the longest round trip and this margin, and a
+  // majority that returns in a second.
   private static final long MARGIN_NANOS = 200_000_000;
   private static final long SECOND_NANOS = 1_000_000_000;
 
@@ -80,6 +80,11 @@ final class RefusalsAroundFence implements Histories.Reader {
     }
   }
 
+  /** Whether every survivor has ended a census without the lost site. */
+  boolean hasCensusEnded() {
+    return counted == (((1 << sites) - 1) & ~(1 << lost));
+  }
+
   /** Follows the driver, which has given the attempt its reply. */
   void ended(Attempt attempt, long waitedNanos) {
     Call call = attempt.call();
@@ -104,7 +109,7 @@ final class RefusalsAroundFence implements Histories.Reader {
     for (Era era : timeline.eras().reversed()) {
       graceNanos = Math.max(graceNanos, slowestRoundTrip(era) + MARGIN_NANOS);
       if (untilNanos < sentNanos - graceNanos) break;
-      boolean givenUp = counted == survivors && countedNanos < sentNanos - graceNanos;
+      boolean givenUp = hasCensusEnded() && countedNanos < sentNanos - graceNanos;
       if (isCut(era, givenUp ? survivors : all)) return;
       untilNanos = era.fromNanos();
     }
@@ -127,8 +132,7 @@ final class RefusalsAroundFence implements Histories.Reader {
   private boolean isCut(Era era, int members) {
     for (int a = 0; a < sites; a++) {
       for (int b = 0; b < sites; b++) {
-        if ((members >> a & members >> b & 1) != 0
-            && (!era.carries(a, b) || era.link(a, b).addedDelayNanos() >= SECOND_NANOS)) {
+        if ((members >> a & members >> b & 1) != 0 && !era.carries(a, b)) {
           return true;
         }
       }

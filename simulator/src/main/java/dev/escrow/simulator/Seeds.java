@@ -82,7 +82,7 @@ public record Seeds(
   }
 
   public static Verdict judge(Outcome outcome) {
-    if (outcome.passed()) return Verdict.CLEAN;
+    if (outcome.passed()) return outcome.late().isEmpty() ? Verdict.CLEAN : Verdict.LATE;
     boolean onlyLate =
         outcome instanceof Outcome.Finished finished
             && finished.wasOnlyLate()
@@ -100,13 +100,11 @@ public record Seeds(
       verdict = Verdict.FAILED;
       reason = "a second run took another course";
     }
-    Map<Cause, Findings.Cases> late =
-        outcome instanceof Outcome.Finished finished ? finished.report().lateByCause() : Map.of();
     int elections =
         outcome instanceof Outcome.Finished finished
             ? finished.report().tree().path("elections_without_fault").size()
             : 0;
-    var result = new Result(seed, verdict, reason, late, elections, replayCommand(seed));
+    var result = new Result(seed, verdict, reason, outcome.late(), elections, replayCommand(seed));
     if (verdict == Verdict.FAILED) onFailure.accept(result);
     return result;
   }

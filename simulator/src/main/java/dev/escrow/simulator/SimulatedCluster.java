@@ -1,5 +1,6 @@
 package dev.escrow.simulator;
 
+import dev.escrow.core.Topology;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Cluster;
 import dev.escrow.node.Node;
@@ -34,12 +35,15 @@ final class SimulatedCluster implements Injector {
   private record Membership(long appliedIndex, Set<Integer> nodes) {}
 
   private final Wires wires;
+  private final Histories histories;
+  private final int foundingSites;
   private final List<List<SimulatedNode>> sites = new ArrayList<>();
   private final List<SimulatedNode> founders = new ArrayList<>();
   private final List<Membership> memberships = new ArrayList<>();
   private final Map<DiskCopy, MemoryDisk.Snapshot> diskCopies = new HashMap<>();
   private final Map<Direction, Wires.Fault> linkFaults = new HashMap<>();
   private List<Wires.Fault> unplugged = List.of();
+  private int givenUp = Topology.NOBODY;
 
   SimulatedCluster(
       World world, Wan wan, Cluster cluster, Node.Settings settings, Histories histories) {
@@ -54,6 +58,8 @@ final class SimulatedCluster implements Injector {
       List<Integer> machineCounts,
       Node.Settings settings,
       Histories histories) {
+    this.histories = histories;
+    foundingSites = cluster.topology().size();
     wires = world.wires();
     wires.setDelays((from, to) -> wan.oneWayNanos(from.site(), to.site()));
     for (int site = 0; site < wan.size(); site++) {
@@ -113,7 +119,13 @@ final class SimulatedCluster implements Injector {
 
   @Override
   public IntPredicate members(int site) {
-    return committedMembers(site)::contains;
+    boolean absent = site == givenUp || (site >= foundingSites && histories.latest(site) == null);
+    return absent ? _ -> false : committedMembers(site)::contains;
+  }
+
+  /** The others have fenced the site and counted without it, so it partitions nobody any more. */
+  void giveUp(int site) {
+    givenUp = site;
   }
 
   /**

@@ -158,7 +158,7 @@ public final class Simulation {
     runUntil(() -> world.nanos() >= auditNanos, "settle");
     requireNonNull(fenceRefusals).checkFinality();
     runUntil(audit.start()::isDone, "finish its audit");
-    return new Outcome.SurvivedFence(timeline.events(), world.trace());
+    return new Outcome.SurvivedFence(timeline.events(), driver.lateByCause(), world.trace());
   }
 
   private void tell(Consumer<String> progress, Progress earlier) {
@@ -235,6 +235,8 @@ public final class Simulation {
     for (Operation operation : scenario.operations()) {
       if (operation instanceof Operation.ChangeMembers change) {
         watchMembers(change.site(), cluster.committedMembers(change.site()), noteChange);
+      } else if (operation instanceof Operation.LoseSite loss) {
+        watchCensus(loss.site(), noteChange);
       }
     }
   }
@@ -250,6 +252,15 @@ public final class Simulation {
         });
   }
 
+  private void watchCensus(int lost, Runnable noteChange) {
+    if (requireNonNull(fenceRefusals).hasCensusEnded()) {
+      cluster.giveUp(lost);
+      noteChange.run();
+    } else {
+      world.schedule(MEMBERS_POLL_NANOS, () -> watchCensus(lost, noteChange));
+    }
+  }
+
   private void runUntil(BooleanSupplier done, String task) {
     long limitNanos = world.nanos() + Workload.nanos(workload.durationS()) + PATIENCE.toNanos();
     while (!done.getAsBoolean()) {
@@ -260,6 +271,7 @@ public final class Simulation {
   }
 
   private void ended(Attempt attempt, long sentNanos, @Nullable Reply reply) {
+    insights.noteNeeds(attempt, world.nanos() - sentNanos, reply);
     if (reply == null) {
       driver.timedOut(attempt, world.nanos());
     } else {

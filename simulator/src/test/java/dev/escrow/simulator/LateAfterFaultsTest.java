@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.workload.check.Cause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -113,16 +114,34 @@ class LateAfterFaultsTest {
     assertThat(
             LongStream.of(31, 62, 64, 66, 100, 112)
                 .parallel()
-                .mapToObj(seed -> summaryOf(new Simulation(seeds.scenario(seed)).run()))
+                .mapToObj(seed -> onlyLate(new Simulation(seeds.scenario(seed)).run()))
+                .flatMap(outcome -> outcome.late().keySet().stream())
                 .toList())
-        .noneMatch(summary -> summary.contains("late, unexplained"));
+        .doesNotContain(Cause.UNEXPLAINED, Cause.BYSTANDER);
+  }
+
+  /** The same holds for these seeds. Callers of a site that is absent are left aside. */
+  @Test
+  @ExpectedToFail(
+      value = "during fences, joins and changes of members, some answers are late",
+      withExceptions = AssertionError.class)
+  void noAnswerIsLateDuringOperationsForAnUnexplainedReason() {
+    var seeds = new Seeds(Story.NETWORK, Policies.SHIPPED, false).withOperations();
+
+    assertThat(
+            LongStream.of(1, 30, 35, 45)
+                .parallel()
+                .mapToObj(seed -> onlyLate(new Simulation(seeds.scenario(seed)).run()))
+                .flatMap(outcome -> outcome.late().keySet().stream())
+                .toList())
+        .doesNotContain(Cause.UNEXPLAINED, Cause.BYSTANDER);
   }
 
   /** Anything worse than a late answer is no expected failure. */
-  private static String summaryOf(Outcome outcome) {
+  private static Outcome onlyLate(Outcome outcome) {
     if (Seeds.judge(outcome) == Seeds.Verdict.FAILED) {
       throw new IllegalStateException(outcome.reason());
     }
-    return ((Outcome.Finished) outcome).report().summary();
+    return outcome;
   }
 }

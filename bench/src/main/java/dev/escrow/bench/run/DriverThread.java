@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ final class DriverThread implements AutoCloseable {
 
   private final Workload workload;
   private final Shard shard;
+  private final ToIntFunction<String> stewardOf;
   private final List<EscrowClient> clients;
   private final List<Silences> silences;
   private final Driver driver;
@@ -38,17 +40,20 @@ final class DriverThread implements AutoCloseable {
   private volatile boolean closed;
 
   /**
+   * @param stewardOf the site that stewards an account, by the account's name
    * @param clients one for each site
    * @param silences likewise
    */
   DriverThread(
       Workload workload,
       Shard shard,
+      ToIntFunction<String> stewardOf,
       Timeline timeline,
       List<EscrowClient> clients,
       List<Silences> silences) {
     this.workload = workload;
     this.shard = shard;
+    this.stewardOf = stewardOf;
     this.clients = clients;
     this.silences = silences;
     driver = new Driver(workload, shard, timeline, this::send);
@@ -109,6 +114,9 @@ final class DriverThread implements AutoCloseable {
   }
 
   private void send(Attempt attempt) {
+    if (attempt.request().isPurchase()) {
+      attempt.stewardedBy(stewardOf.applyAsInt(attempt.call().account()));
+    }
     var ending = new Ending(attempt);
     int node = attempt.node() == Attempt.ANY_NODE ? EscrowClient.ANY_NODE : attempt.node();
     long timeoutNanos = workload.client().timeoutNanos(attempt.call());

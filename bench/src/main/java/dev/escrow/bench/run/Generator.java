@@ -2,6 +2,8 @@ package dev.escrow.bench.run;
 
 import dev.escrow.bench.cluster.Credentials;
 import dev.escrow.client.EscrowClient;
+import dev.escrow.node.Cluster;
+import dev.escrow.node.Translator;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.workload.faults.Timeline;
 import dev.escrow.workload.load.Driver;
@@ -15,6 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -54,8 +57,17 @@ final class Generator implements AutoCloseable {
     threads =
         IntStream.range(0, count)
             .mapToObj(i -> new Shard(share.index() + i * share.count(), count * share.count()))
-            .map(shard -> new DriverThread(workload, shard, timeline, clients, silences))
+            .map(
+                shard ->
+                    new DriverThread(
+                        workload, shard, stewards(cluster), timeline, clients, silences))
             .toList();
+  }
+
+  private static ToIntFunction<String> stewards(ClusterFile file) {
+    Cluster cluster = file.cluster();
+    var translator = new Translator(cluster);
+    return account -> cluster.topology().stewardOf(translator.account(account));
   }
 
   void awaitOpened() throws InterruptedException {

@@ -17,6 +17,8 @@ public class Attempt {
   private final int site;
   private int node;
   private boolean waitedOnWan;
+  private int steward;
+  private boolean neededNoRights;
 
   @Nullable Attempt previous;
   long sentNanos;
@@ -39,6 +41,7 @@ public class Attempt {
     this.call = call;
     this.site = site;
     this.node = node;
+    steward = site;
   }
 
   public final Call call() {
@@ -62,6 +65,22 @@ public class Attempt {
   /** Names the node that got the attempt. If that stays unknown, no node's fault excuses it. */
   public final void sentTo(int node) {
     this.node = node;
+  }
+
+  /**
+   * Names the site that decides a purchase with an own ID. If that stays unknown, no other site's
+   * being out of reach excuses it.
+   */
+  public final void stewardedBy(int steward) {
+    this.steward = steward;
+  }
+
+  /**
+   * For runners that can tell that a redemption never waited for another site's rights. No fault
+   * then excuses it but those of its own site, the deciding site and the route between them.
+   */
+  public final void markNeededNoRights() {
+    neededNoRights = true;
   }
 
   /** For runners that can tell, before they deliver the answer. No check reads it. */
@@ -133,6 +152,16 @@ public class Attempt {
   /** The site that a redemption is decided by. */
   final int decidingSite() {
     return request.isMinted() ? request.mintedAt : site;
+  }
+
+  /** The same, but for a purchase with an own ID it is the account's steward. */
+  final int answeringSite() {
+    return (request.isPurchase() && !request.isMinted()) ? steward : decidingSite();
+  }
+
+  /** Whether it may have needed a third site. It may share the wait of another with its ID. */
+  final boolean mayNeedOthers() {
+    return !neededNoRights || hasSiblings();
   }
 
   /** Whether one site decides both attempts, and so must remember one when it gets the other. */

@@ -31,6 +31,10 @@ public enum Cause {
   EXTRA_SYNC,
   /** Units had to make a further trip, on a route with no time for one. */
   EXTRA_HOP,
+  /** The site that decides its ID had been fenced, or had yet to join. */
+  ABSENT_DECIDER,
+  /** It needed no other site's rights, and some fault was near. */
+  BYSTANDER,
   /** Some fault was near, but none of the above fits. */
   UNEXPLAINED,
   /** Nothing was wrong at all. */
@@ -39,7 +43,16 @@ public enum Cause {
   public boolean isLimit() {
     return switch (this) {
       case DELAY_STEP, LONG_DELAY, SLOW_DISKS, FAR_CUT, WIDER_CUT, RACE_CUT_SHORT -> true;
-      case SLACK, LINK_STEP, FAR_DECIDER, EXTRA_SYNC, EXTRA_HOP, UNEXPLAINED, NO_FAULT -> false;
+      case SLACK,
+          LINK_STEP,
+          FAR_DECIDER,
+          EXTRA_SYNC,
+          EXTRA_HOP,
+          ABSENT_DECIDER,
+          BYSTANDER,
+          UNEXPLAINED,
+          NO_FAULT ->
+          false;
     };
   }
 }

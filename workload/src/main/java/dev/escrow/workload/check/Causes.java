@@ -35,7 +35,9 @@ final class Causes {
   Cause of(Attempt attempt, boolean inTime, long allowedNanos) {
     boolean unavailable = attempt.got(Code.UNAVAILABLE);
     Cause lookalike = unavailable ? lookalikes.of(attempt) : null;
-    if (unavailable && hasFarDecider(attempt)) {
+    if (inTime && mayLackItsDecider(attempt)) {
+      return Cause.ABSENT_DECIDER;
+    } else if (unavailable && hasFarDecider(attempt)) {
       return Cause.FAR_DECIDER;
     } else if (lookalike != null) {
       return lookalike;
@@ -54,12 +56,22 @@ final class Causes {
     }
     boolean faulty =
         past.ever(attempt.sentNanos - AFTERMATH_NANOS, attempt.endedNanos, Era::hasFault);
-    return faulty ? Cause.UNEXPLAINED : Cause.NO_FAULT;
+    if (!faulty) {
+      return Cause.NO_FAULT;
+    }
+    return attempt.mayNeedOthers() ? Cause.UNEXPLAINED : Cause.BYSTANDER;
+  }
+
+  /** A fenced steward's accounts take no new purchase with an own ID until they are reopened. */
+  private boolean mayLackItsDecider(Attempt attempt) {
+    long absent = past.at(attempt.endedNanos).era.absent();
+    boolean stewardDecides = attempt.request.isPurchase() && !attempt.request.isMinted();
+    return stewardDecides ? absent != 0 : Stretch.has(absent, attempt.decidingSite());
   }
 
   private boolean hasFarDecider(Attempt attempt) {
     int site = attempt.site();
-    int decider = attempt.decidingSite();
+    int decider = attempt.answeringSite();
     Era era = past.at(attempt.endedNanos).era;
     return era.isPartitioned(site)
         && !Stretch.has(era.outOfReach(site), decider)

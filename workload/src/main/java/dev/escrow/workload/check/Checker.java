@@ -7,6 +7,7 @@ import dev.escrow.workload.faults.Timeline;
 import dev.escrow.workload.model.Accounts;
 import dev.escrow.workload.model.Workload;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,6 +146,11 @@ public final class Checker {
   /** The violations so far. Some wrong refusals show only at {@link #finish}. */
   public long violations() {
     return verdicts.byGroup().stream().mapToLong(Findings::total).sum();
+  }
+
+  /** The late attempts so far. */
+  public Map<Cause, Findings.Cases> lateByCause() {
+    return verdicts.byGroup().stream().reduce(Findings.none(), Findings::plus).late();
   }
 
   /** The first few stories of each kind of violation so far. */

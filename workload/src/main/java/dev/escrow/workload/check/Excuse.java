@@ -9,7 +9,7 @@ public enum Excuse {
   /** Those of {@link #FETCHING_RIGHTS} whose retry was refused after all. */
   FETCHED_IN_VAIN,
 
-  // These are excused from `late`. A client cannot see which other sites its attempt needed, so
+  // These are excused from `late`. An attempt that waits for rights may need any site in reach, so
   // those that only may have needed the faulty one are kept apart as "elsewhere".
   FAULTY_NODE,
   NO_MAJORITY,

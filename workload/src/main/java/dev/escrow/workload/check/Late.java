@@ -6,7 +6,6 @@ import static dev.escrow.workload.check.Limits.FETCH_NANOS;
 import static dev.escrow.workload.check.Limits.PARTITIONED_NANOS;
 
 import dev.escrow.api.Code;
-import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,7 @@ final class Late {
     long allowedNanos = allowedWhileConnected(attempt);
     long deadlineNanos = deadline(attempt, allowedNanos);
     boolean inTime = attempt.endedNanos <= deadlineNanos;
-    if (inTime && attempt.isFinal()) {
+    if (inTime && (attempt.isFinal() || namesAFencedSite(attempt))) {
       return;
     }
     Excuse excuse =
@@ -61,6 +60,12 @@ final class Late {
           excuse == Excuse.FETCHING_RIGHTS && !metFaultyNode(attempt, attempt.endedNanos);
       verdicts.excuse(excuse, attempt);
     }
+  }
+
+  /** The contract's answer to such an ID is {@code expired}. */
+  private boolean namesAFencedSite(Attempt attempt) {
+    return attempt.got(Code.EXPIRED)
+        && Stretch.has(past.at(attempt.endedNanos).era.absent(), attempt.decidingSite());
   }
 
   /** 500 ms, and the travel that forwarding, detours and delays add. */
@@ -106,32 +111,43 @@ final class Late {
     if (attempt.sentNanos < end.cutBeganNanos[site] + ADJUST_NANOS) {
       return Excuse.FIRST_SECOND_OF_CUT;
     }
-    // Which site decides a purchase with an own ID is the service's secret.
-    boolean deciderUnknown = attempt.request.isPurchase() && !attempt.request.isMinted();
-    if (deciderUnknown || Stretch.has(end.era.outOfReach(site), attempt.decidingSite())) {
+    if (Stretch.has(end.era.outOfReach(site), attempt.answeringSite())) {
       return Excuse.DECIDER_OUT_OF_REACH;
     }
     boolean fetching =
         attempt.endedNanos - attempt.sentNanos >= FETCH_NANOS
             && end.era.reachesAnother(site)
+            && (attempt.mayNeedOthers() || attempt.decidingSite() != site)
             && !fetchIsOverdue(attempt, end, allowedNanos);
     return fetching ? Excuse.FETCHING_RIGHTS : null;
   }
 
   /** Whether an earlier attempt at this site began a fetch that has had its time, undisturbed. */
-  private static boolean fetchIsOverdue(Attempt attempt, Stretch now, long allowedNanos) {
-    long disturbedNanos =
-        Math.max(
-            Math.max(now.cutBeganNanos[attempt.site()], now.reroutedNanos),
-            Arrays.stream(now.failoverNanos).max().orElseThrow());
+  private boolean fetchIsOverdue(Attempt attempt, Stretch now, long allowedNanos) {
     for (Attempt a = attempt.previous; a != null && !a.isFinal(); a = a.previous) {
       if (a.fetching
           && a.site() == attempt.site()
           && attempt.sentNanos - a.sentNanos > allowedNanos) {
-        return a.sentNanos > disturbedNanos + ADJUST_NANOS;
+        long needed = mayNeed(attempt, a.sentNanos, attempt.endedNanos);
+        return a.sentNanos > now.cutBeganNanos[attempt.site()] + ADJUST_NANOS
+            && (now.failedOverSince(a.sentNanos - ADJUST_NANOS) & needed) == 0
+            && !past.wasRerouted(needed, a.sentNanos - ADJUST_NANOS, attempt.endedNanos);
       }
     }
     return false;
+  }
+
+  /** The sites that an attempt is not known to have done without. Any of them may be a relay. */
+  private long mayNeed(Attempt attempt, long fromNanos, long toNanos) {
+    int site = attempt.site();
+    int decider = attempt.answeringSite();
+    long sites = (1L << site) | (1L << decider);
+    for (Stretch s = past.at(fromNanos); s != null; s = s.nextBy(toNanos)) {
+      if (attempt.mayNeedOthers() || (site != decider && s.era.hasCut())) {
+        sites |= s.era.audible(site);
+      }
+    }
+    return sites;
   }
 
   private boolean metFaultyNode(Attempt attempt, long untilNanos) {
@@ -150,17 +166,13 @@ final class Late {
       return Excuse.NO_MAJORITY;
     }
     Stretch end = past.at(untilNanos);
+    long needed = mayNeed(attempt, sent, untilNanos);
     long lossy = 0;
-    long audible = 0;
     for (Stretch s = past.at(sent); s != null; s = s.nextBy(untilNanos)) {
-      lossy |= s.era.lossy();
-      audible |= s.era.audible(site);
+      lossy |= s.era.lossyAmong(needed);
     }
-    long failingOver = 0;
-    for (int other = 0; other < end.failoverNanos.length; other++) {
-      failingOver |= sent <= end.failoverNanos[other] + ADJUST_NANOS ? 1L << other : 0;
-    }
-    long own = (1L << site) | (1L << attempt.decidingSite());
+    long failingOver = end.failedOverSince(sent - ADJUST_NANOS);
+    long own = (1L << site) | (1L << attempt.answeringSite());
     boolean answered = attempt.isFinal() || attempt.got(Code.UNAVAILABLE);
     if ((failingOver & own) != 0) {
       return Excuse.FAILOVER;
@@ -168,11 +180,11 @@ final class Late {
       return Excuse.PACKET_LOSS;
     } else if (answered
         && attempt.endedNanos - sent <= allowedNanos
-        && sent <= end.reroutedNanos + ADJUST_NANOS) {
+        && past.wasRerouted(needed, sent - ADJUST_NANOS, untilNanos)) {
       return Excuse.LINK_HEALING;
-    } else if ((failingOver & audible) != 0) {
+    } else if ((failingOver & needed) != 0) {
       return Excuse.FAILOVER_ELSEWHERE;
-    } else if ((lossy & audible) != 0) {
+    } else if (lossy != 0) {
       return Excuse.PACKET_LOSS_ELSEWHERE;
     }
     boolean awaitsDuplicate =

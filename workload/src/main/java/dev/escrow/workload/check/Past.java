@@ -48,6 +48,21 @@ final class Past {
     return false;
   }
 
+  /**
+   * Whether a link between two of these sites healed or was routed round from one time to the
+   * other.
+   */
+  boolean wasRerouted(long sites, long fromNanos, long toNanos) {
+    Stretch s = at(fromNanos - 1);
+    for (Stretch next = s.nextBy(toNanos); next != null; next = s.nextBy(toNanos)) {
+      if (next.era.reroutedSince(s.era, sites)) {
+        return true;
+      }
+      s = next;
+    }
+    return false;
+  }
+
   /** Whether the site was partitioned during the attempt, or could not yet know otherwise. */
   boolean mayFeelCutOff(int site, Attempt attempt) {
     return at(attempt.endedNanos).feelsCutOffUntilNanos[site] >= attempt.sentNanos;

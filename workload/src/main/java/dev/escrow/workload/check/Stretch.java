@@ -34,9 +34,6 @@ final class Stretch {
   /** By site: when its leader failed or its majority returned. */
   final long[] failoverNanos;
 
-  /** When a link healed or was routed round. */
-  long reroutedNanos = NEVER;
-
   /** When it last changed which sites can hear which. */
   long reshapedNanos = NEVER;
 
@@ -65,16 +62,14 @@ final class Stretch {
     healHiddenUntilNanos = before.healHiddenUntilNanos.clone();
     failoverNanos = before.failoverNanos.clone();
     long now = era.fromNanos();
-    reroutedNanos = era.reroutedSince(before.era) ? now : before.reroutedNanos;
     reshapedNanos = before.reshapedNanos;
     long returned = before.era.down() & ~era.down();
     long hearingNanos =
         Math.max(slowestRoundTrip() + PARTITIONED_NANOS, returned == 0 ? 0 : ADJUST_NANOS);
-    boolean stalled = isStalled();
     for (int site = 0; site < workload.sites(); site++) {
       noteCuts(site, before.era);
       noteHeal(site, before.era);
-      if (era.isPartitioned(site) || stalled) {
+      if (era.isPartitioned(site)) {
         feelsCutOffUntilNanos[site] = FOR_NOW;
       } else if (feelsCutOffUntilNanos[site] == FOR_NOW) {
         feelsCutOffUntilNanos[site] = now + hearingNanos;
@@ -102,14 +97,25 @@ final class Stretch {
     return next != null && next.fromNanos() <= nanos ? next : null;
   }
 
+  /** The sites whose leader has failed, or whose majority has returned, at that time or later. */
+  long failedOverSince(long nanos) {
+    long sites = 0;
+    for (int site = 0; site < failoverNanos.length; site++) {
+      sites |= failoverNanos[site] >= nanos ? 1L << site : 0;
+    }
+    return sites;
+  }
+
   private void noteCuts(int site, Era before) {
-    long lost = era.outOfReach(site) & ~before.outOfReach(site);
+    long lost = era.outOfReach(site) & ~era.absent() & (~before.outOfReach(site) | before.absent());
     for (int other = 0; other < cutBeganNanos.length; other++) {
       if (has(lost, other)) {
         boolean oneWay = era.carries(site, other) || era.carries(other, site);
         long lag = before.travelNanos(other, site) + (oneWay ? before.travelNanos(site, other) : 0);
         cutBeganNanos[site] = fromNanos();
-        cutNoticeableNanos[site] = Math.max(cutNoticeableNanos[site], fromNanos() + lag);
+        cutNoticeableNanos[site] =
+            Math.max(
+                cutNoticeableNanos[site], fromNanos() + (has(before.absent(), other) ? 0 : lag));
       }
     }
   }
@@ -150,17 +156,5 @@ final class Stretch {
       }
     }
     return slowest;
-  }
-
-  /** A link that holds packets for longer than a cut may go unnoticed cannot be told from one. */
-  private boolean isStalled() {
-    for (int a = 0; a < cutBeganNanos.length; a++) {
-      for (int b = 0; b < cutBeganNanos.length; b++) {
-        if (era.link(a, b).addedDelayNanos() >= ADJUST_NANOS) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 }

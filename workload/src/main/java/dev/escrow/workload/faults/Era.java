@@ -2,6 +2,7 @@ package dev.escrow.workload.faults;
 
 import dev.escrow.workload.model.Wan;
 import java.util.Arrays;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
@@ -18,11 +19,11 @@ public final class Era {
   private final Health[][] health;
   private final long leadersFailed;
   private final long down;
+  private final long absent;
   private final long[][] travelNanos;
   private final long[] outOfReach;
   private final long[] audible;
   private final long[] addedTravelNanos;
-  private final long lossy;
   private final boolean hasCut;
 
   Era(Wan wan, long fromNanos, Link[][] links, Health[][] health, long leadersFailed) {
@@ -33,6 +34,7 @@ public final class Era {
     this.leadersFailed = leadersFailed;
     int sites = wan.size();
     down = where(site -> !isMajority(site, members(site).filter(Health::serves).count()));
+    absent = where(site -> members(site).findAny().isEmpty());
     travelNanos = new long[sites][sites];
     for (int site = 0; site < sites; site++) {
       int from = site;
@@ -44,7 +46,6 @@ public final class Era {
     Arrays.setAll(audible, this::findAudible);
     addedTravelNanos = new long[sites];
     Arrays.setAll(addedTravelNanos, this::findAddedTravel);
-    lossy = where(a -> where(b -> isLossy(links[a][b]) || isLossy(links[b][a])) != 0);
     hasCut = where(a -> where(b -> !links[a][b].delivers()) != 0) != 0;
   }
 
@@ -73,9 +74,14 @@ public final class Era {
     return down;
   }
 
-  /** The sites at either end of a link that loses some of its packets. */
-  public long lossy() {
-    return lossy;
+  /** The sites that have yet to join or have been given up. They are down, but partition nobody. */
+  public long absent() {
+    return absent;
+  }
+
+  /** The sites at either end of a link between two of these that loses some of its packets. */
+  public long lossyAmong(long sites) {
+    return endsAmong(sites, this::isLossy);
   }
 
   public boolean isFaulty(int site, int node) {
@@ -104,7 +110,7 @@ public final class Era {
   }
 
   public boolean isPartitioned(int site) {
-    return outOfReach[site] != 0;
+    return (outOfReach[site] & ~absent) != 0;
   }
 
   public boolean reachesAnother(int site) {
@@ -148,9 +154,9 @@ public final class Era {
     return isLossy(links[from][to]);
   }
 
-  /** Whether some link came back, or some pair of sites had to take a detour, since then. */
-  public boolean reroutedSince(Era earlier) {
-    return where(a -> where(b -> reroutedSince(earlier, a, b)) != 0) != 0;
+  /** Whether, since then, a link between two of these sites came back or was routed round. */
+  public boolean reroutedSince(Era earlier, long sites) {
+    return endsAmong(sites, (a, b) -> reroutedSince(earlier, a, b)) != 0;
   }
 
   /** Whether delay has been added to some link since then. */
@@ -231,6 +237,10 @@ public final class Era {
 
   private Stream<Health> members(int site) {
     return Arrays.stream(health[site]).filter(Health::member);
+  }
+
+  private long endsAmong(long sites, BiPredicate<Integer, Integer> link) {
+    return sites & where(a -> (sites & where(b -> link.test(a, b) || link.test(b, a))) != 0);
   }
 
   private long where(IntPredicate test) {

@@ -19,7 +19,10 @@ public interface Injector {
   /** The node that now decides the site's requests, if any. */
   OptionalInt leader(int site);
 
-  /** Which of the site's nodes are its members now: all, unless the runner changes members. */
+  /**
+   * Which of the site's nodes are its members now: all, unless the runner changes members. A site
+   * that has yet to join, or that the others have given up, has none.
+   */
   default IntPredicate members(int site) {
     return _ -> true;
   }

@@ -2,6 +2,7 @@ package dev.escrow.workload.load;
 
 import dev.escrow.api.Reply;
 import dev.escrow.workload.check.Attempt;
+import dev.escrow.workload.check.Cause;
 import dev.escrow.workload.check.Checker;
 import dev.escrow.workload.check.Findings;
 import dev.escrow.workload.faults.Timeline;
@@ -11,6 +12,7 @@ import dev.escrow.workload.report.Count;
 import dev.escrow.workload.report.Progress;
 import dev.escrow.workload.report.Results;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +135,11 @@ public final class Driver {
 
   public List<String> examplesOfViolations() {
     return run.checker().examples();
+  }
+
+  /** The late attempts so far, for a run that ends without the audit. */
+  public Map<Cause, Findings.Cases> lateByCause() {
+    return run.checker().lateByCause();
   }
 
   /** What this shard measured and found. Only once it {@link #isDone}. */

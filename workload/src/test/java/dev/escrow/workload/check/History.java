@@ -171,6 +171,16 @@ final class History {
       return this;
     }
 
+    Try stewardedBy(int site) {
+      attempt.stewardedBy(site);
+      return this;
+    }
+
+    Try withLocalRights() {
+      attempt.markNeededNoRights();
+      return this;
+    }
+
     Id yes(long waitMs) {
       return ends(waitMs, new Reply.Yes(attempt.call().units(), "site", false));
     }

@@ -94,9 +94,52 @@ class LateTest {
   void unavailableIsAnAnswerWhenTheDeciderIsOutOfReach() {
     var h = new History(isolate(FAR));
     h.redeemMinted(EAST, 1).at(FAR, 12_000).gets(UNAVAILABLE, 5);
-    h.buy(1).at(FAR, 12_000).gets(UNAVAILABLE, 5);
+    h.buy(1).at(FAR, 12_000).stewardedBy(EAST).gets(UNAVAILABLE, 5);
     h.redeemMinted(FAR, 1).at(FAR, 13_000).gets(UNAVAILABLE, 5);
     h.isLateOnlyLast(Excuse.DECIDER_OUT_OF_REACH);
+  }
+
+  @Test
+  void aPurchaseWhoseStewardIsInReachIsOwedItsAnswerInAPartition() {
+    var h = new History(isolate(FAR));
+    h.buy(1).at(WEST, 12_000).stewardedBy(FAR).gets(UNAVAILABLE, 5);
+    h.buy(1).at(WEST, 13_000).stewardedBy(EAST).gets(UNAVAILABLE, 5);
+    h.isLateOnlyLast(Excuse.DECIDER_OUT_OF_REACH);
+  }
+
+  @Test
+  void aRedemptionFromLocalRightsHasAskedNoOtherSite() {
+    var h = new History(isolate(FAR));
+    h.redeem(1).at(EAST, 12_000).withLocalRights().gets(UNAVAILABLE, 180);
+    h.isLateOnlyLast();
+  }
+
+  @Test
+  void aFailoverExcusesNoAttemptThatDidWithoutThatSite() {
+    var h =
+        new History(
+            during(new Fault.Stop(Nodes.of(EAST, Pick.LEADER), false, Fault.Disk.INTACT, 0)));
+    h.redeemMinted(EAST, 1).at(WEST, 10_100).withLocalRights().timesOut();
+    h.redeem(1).at(WEST, 10_200).withLocalRights().timesOut();
+    h.isLateOnlyLast(Excuse.FAILOVER);
+  }
+
+  @Test
+  void packetLossExcusesNoAttemptThatDidWithoutThatLink() {
+    var h =
+        new History(
+            during(new Fault.Degrade(new Links(List.of(EAST), List.of(WEST), false), 0, 0.02)));
+    h.redeemMinted(WEST, 1).at(EAST, 12_000).withLocalRights().timesOut();
+    h.redeemMinted(FAR, 1).at(EAST, 13_000).withLocalRights().timesOut();
+    h.isLateOnlyLast(Excuse.PACKET_LOSS);
+  }
+
+  @Test
+  void aHealExcusesNoAttemptThatDidWithoutThatLink() {
+    var h = new History(isolate(FAR));
+    h.redeemMinted(FAR, 1).at(EAST, 20_100).withLocalRights().gets(UNAVAILABLE, 150);
+    h.redeemMinted(WEST, 1).at(EAST, 20_200).withLocalRights().gets(UNAVAILABLE, 150);
+    h.isLateOnlyLast(Excuse.LINK_HEALING);
   }
 
   @Test

@@ -215,6 +215,13 @@ class WrongRefusalTest {
     h.failsOnce(Check.WRONG_REFUSAL);
   }
 
+  @Test
+  void noDelayIsACut() {
+    var h = new History(History.during(new Fault.Degrade(Links.around(FAR), 2000, 0)));
+    h.redeem(5).at(FAR, 15_000).gets(CUT_OFF, 5);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
   /** The cut heals at 20 s, and the delay makes the longest round trip 840 ms. */
   private static History delayAfterHeal(double afterMs) {
     var delay = new Fault.Degrade(Links.around(FAR), 300, 0);
