@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs in which packets and work take time, and what their reports say of the machines. */
 class ChargedMachinesTest {
-  /** A stall of a machine can make an answer late with no fault near, so lateness is not judged. */
+  /** In other seeds a machine's stall makes an answer late: see {@link LateSeedsTest}. */
   @ParameterizedTest
   @EnumSource(names = {"ONE_CORE", "TWO_CORE"})
   void randomFaultsGiveNoWrongAnswerAndNoNeedlessElection(MachineKind kind) {
@@ -28,7 +28,7 @@ class ChargedMachinesTest {
     assertThat(seeds.run(1, 32, Math.min(8, Runtime.getRuntime().availableProcessors()), _ -> {}))
         .allSatisfy(
             result -> {
-              assertThat(result.reason()).matches("(late \\d+)?");
+              assertThat(result.verdict()).as("%s", result).isNotEqualTo(Seeds.Verdict.FAILED);
               assertThat(result.electionsWithoutFault()).isZero();
             });
   }

@@ -60,6 +60,6 @@ class HostileTenantTest {
     redemptions.forEach(call -> call.gets("yes", LOCAL_MILLIS));
     purchases.forEach(call -> call.gets("yes", STEWARD_MILLIS));
     // A balance goes to the steward, which then polls every site.
-    balances.forEach(call -> call.gets("yes", 2 * STEWARD_MILLIS));
+    balances.forEach(call -> call.gets("yes", 500));
   }
 }

@@ -21,7 +21,7 @@ class PacingTest {
   @Test
   void theBusierItsLeaderTheFewerEntriesASiteMakes() {
     assertThat(entriesPerSecond(site(Hardware.INSTANT))).isBetween(320L, 340L);
-    assertThat(entriesPerSecond(site(SLOW))).isBetween(62L, 170L);
+    assertThat(entriesPerSecond(site(SLOW))).isBetween(83L, 170L);
   }
 
   @Test

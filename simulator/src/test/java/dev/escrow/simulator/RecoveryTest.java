@@ -89,6 +89,15 @@ class RecoveryTest {
     assertThat(afterAnOutage.at("/violations/late").asInt(-1)).isZero();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Fresh calls share the leader's one core with the retries that an outage saves up",
+      withExceptions = AssertionError.class)
+  void afterThatOutageFreshCallsWaitAsUsual() {
+    assertUsualMedian(afterAnOutage);
+    assertUsualTail(afterAnOutage);
+  }
+
   private static void assertUsualMedian(JsonNode report) {
     JsonNode waits = localWaits(report);
     assertThat(waits.get("p50").asDouble()).as("the median").isLessThan(2 * usualMedianMillis);
