@@ -178,7 +178,10 @@ final class LossesBounded implements Histories.Reader {
     requireBetween(name, "the charges", cost - unreported - mistaken, charged, cost);
 
     long missing = sold - cost - held - histories.held(key, 1L << lost);
-    long unreturned = duplicates(account, p -> inherited || p.site == lost);
+    long unreturned =
+        account.payments.values().stream()
+            .mapToLong(all -> mayStayUnreturned(all, inherited))
+            .sum();
     requireBetween(name, "the rights at no site", 0, missing, inFlight.atMost(key) + unreturned);
   }
 
@@ -188,7 +191,8 @@ final class LossesBounded implements Histories.Reader {
 
   /** Each ID costs the largest of its payments. */
   private static long cost(Account account) {
-    return paid(account, _ -> true) - duplicates(account, _ -> true);
+    return paid(account, _ -> true)
+        - account.payments.values().stream().mapToLong(LossesBounded::excess).sum();
   }
 
   private static long paid(Account account, Predicate<Payment> which) {
@@ -199,13 +203,16 @@ final class LossesBounded implements Histories.Reader {
         .sum();
   }
 
-  /** What was paid beyond their cost, for the IDs that have a payment of the given kind. */
-  private static long duplicates(Account account, Predicate<Payment> kind) {
-    return account.payments.values().stream()
-        .filter(all -> all.stream().anyMatch(kind))
-        .map(all -> all.stream().mapToLong(Payment::units).summaryStatistics())
-        .mapToLong(units -> units.getSum() - units.getMax())
-        .sum();
+  /** A lost steward may have returned a duplicate from before its fence, and spent those units. */
+  private long mayStayUnreturned(List<Payment> payments, boolean inherited) {
+    if (payments.stream().anyMatch(payment -> payment.site == lost)) return excess(payments);
+    return excess(payments.stream().filter(payment -> inherited && !payment.afterFence).toList());
+  }
+
+  /** What these payments for one ID come to beyond the largest. */
+  private static long excess(List<Payment> payments) {
+    return payments.stream().mapToLong(Payment::units).sum()
+        - payments.stream().mapToLong(Payment::units).max().orElse(0);
   }
 
   private static void requireBetween(String name, String what, long least, long found, long most) {

@@ -1,0 +1,54 @@
+# Tests and checks that had been loosened
+
+**How it showed.** An independent check listed the tests that had been loosened after they failed, and the excuses that the checks gave and the contract does not.
+Each is now restored, shown to have been wrong, or named here as still loose. None of this changes the service.
+
+## The tests
+
+| Test | What had been loosened | Now |
+|---|---|---|
+| `RecoveryTest`, after an outage | Twice the usual wait became 200 ms, and late attempts went unchecked | Both strict assertions are back, and are expected to fail: `afterThatOutageFreshCallsWaitAsUsual` and `afterThatOutageNoRetryIsTurnedAway`. Its machines still never stall; `LateSeedsTest` shows what stalls do |
+| The simulator's `HostileTenantTest` | A balance had 546 ms, not 500 | Restored |
+| `BusyMachinesTest` | A pause of 80 ms is cut short so that it ends within 195 ms | The old test was wrong. The contract forbids `unavailable` before 150 ms, so no service answers in 200 ms through a pause from 130 to 210 ms |
+| `FinalRefusalsTest` | A wait of 145 ms dropped the case of a broken connection | Restored, with [the fix](bug-charged-after-hanging-up.md) |
+| `PacingTest` | At least 62 entries a second, not 83 | Restored |
+| `ChargedMachinesTest` | It judged no lateness | A late answer with no fault near fails it, as in any seed. Seeds that do fail so are in `LateSeedsTest` |
+| `SimulationTest` | It passes a late answer with a fault near | Still so. Each is counted by cause, and `LateAfterFaultsTest` and `TimeBoundsTest` hold strict assertions that are expected to fail |
+| Its hidden heal | Only one world of several need show `heal_unheard` | That assertion only shows that the case arose, which is up to chance. Every world must give no wrong answer |
+| Seeds with operations | Late answers went uncounted; with a fence, `cut_off` and finality went unchecked | All three are checked, and `cut_off` before a join too. They still lose only one site |
+| `LossesBounded` | It excused sums lost in a join's census, what a lost site had acknowledged, and any duplicate on a lost steward's accounts | It excuses [what only the lost site knew](bug-what-only-a-lost-site-knew.md), and [duplicates from before the fence](bug-duplicates-before-a-fence.md), which are a known issue |
+| `check/loss.py` | It excused IDs that survivors knew | It excuses only those that the lost site alone knew. It takes the write-off as stated, so it does not see those duplicates |
+| `CensusInAnyOrderTest` | It allowed second charges of lapsed IDs | Restored, with [the fix](bug-late-duplicates.md) |
+| `check/timeline.py` | A leader without a majority may relay for 1 s | The old rule was wrong. The figures that it rejected were the far site's own, and relaying needs no majority |
+| Without UDP | `cut_off` is due after 10 s, not one | [A known issue](bug-cut-without-udp.md), whose strict test is expected to fail |
+| `tools/planted-bugs` | A bug may survive 1,000 seeds, not 500 | Still so. It measures the seeds and not the service, and `SEEDS=500` gives the old limit |
+| `bench` | It warms its driver, and uses `nice` on a crowded machine | Still so. Neither changes what is judged, but both can spare it late answers |
+| `one-site-deaths` | Its new seed had never been run | It passes in the simulator with `--scale 0.001`. We did not run it on real processes |
+
+## The checks' excuses
+
+| Excuse | It was given | Now |
+|---|---|---|
+| `cut_off` under added delay | At every site, while any link had 1 s or more | Never. It is a `wrong_refusal`, with or without a fence |
+| `cut_off` after a heal | For the longest round trip and 200 ms, with delay added in the first 50 ms | Unchanged: the contract gives it, since no news of the heal need have crossed before that delay |
+| `decider_out_of_reach` | To every own-ID purchase in a partition | Only if its steward is out of reach. `bench` and the simulator name the steward |
+| `failover_elsewhere`, `packet_loss`, `link_healing` | For a fault anywhere in earshot, or a heal anywhere at all | Only for a site or link that the attempt may have needed |
+| `fetching_rights` | To any `unavailable` after 150 ms, and anew after a failover or heal anywhere | Not to a redemption that local rights covered, and anew only for a site or link that it may have needed |
+| `fetched_in_vain` | When the retry was refused | Unchanged. The contract owes the retry a verdict, not a yes, so this is only a count |
+
+The simulator sees in the sites' logs which redemptions never waited for rights and were covered where they were decided. These need only their own site, the deciding one and the route between.
+If such a one is late near a fault, and no other cause fits, its cause is `bystander`. `LateTest` and `WrongRefusalTest` have a case for each narrowed excuse but the renewal of a fetch's time.
+
+**What is still loose.** Any other attempt is taken to have needed every site in reach, since any may hold its rights, witness its purchase or relay its messages. `bench` sees no logs, so it takes every attempt so.
+Counting those as late would fail runs for what the contract does excuse.
+
+## Late answers during operations
+
+The fault timeline took a site that had yet to join, or had been fenced, for one that is down. All the others then seemed partitioned, which excused `cut_off` and made ordinary waits look late.
+Such a site now has no members, and partitions nobody. A fenced site counts as down until the last survivor has ended its census, which holds the others to 200 ms a little longer than they can know.
+
+    ./escrow simulate --seeds 180 --operations
+
+None fails, and 100 have a late answer. In 73 one cause is `absent_decider`: purchases that wait for a lost steward's accounts to be reopened, and IDs minted for a site that is absent.
+Of the rest we read a few. They were retries that still found no verdict 500 ms after a steward's loss, `unavailable` before 150 ms, and calls to a node that had no leader. None is traced.
+`LateAfterFaultsTest.noAnswerIsLateDuringOperationsForAnUnexplainedReason` is expected to fail for them.
