@@ -3,7 +3,7 @@
 **How it showed.** `cut_off` while connected: 0.9 s after a majority of a site's loops became busy; 10 s after its leader began to stall for 650 ms at a time; and when a link's delay jumped by 900 ms.
 
 **The causes and the fixes.**
-- *Busy loops send no beacons.* Now another thread of each node sends a short one every 200 ms while its loop is stuck, to three nodes of each other site. That marks the link as working, for detours too (`Spokesman.standBy`, `Pulse`).
+- *Busy loops send no beacons.* Now another thread of each node sends a short one every 200 ms while its loop is stuck, to a few nodes of each other site. That marks the link as working, for detours too (`Spokesman.standBy`, `Pulse`).
 - *A stalling leader has a pulse,* so it kept its place, yet never ran for long enough to meet the other sites. It now hands over after three such stalls in a row (`Leader`).
 - *The first refusal came about 900 ms into a silence,* although a call that comes after a cut's first second may wait 200 ms. The ledger still learns of the cut then, and starts to borrow.
   But the leader holds its refusals until 1,170 ms after the last packet left that crossed straight. If another comes meanwhile, they become `unavailable` (`Ticketing`).
@@ -34,6 +34,15 @@ A loop that hangs would so keep the others waiting for ever, and nothing can tel
 
 **What it cost.** Beacons have a new format. A busy node sends one datagram more to each node of its site, five times a second. A site whose loops hang gives the others `unavailable` for a minute, not 10 s.
 The beacons are datagrams, so where UDP is blocked a site that is busy for 10 s is still called cut. `SlownessIsNoCutTest.norIsOneWhileUdpIsBlocked` shows that, and is expected to fail.
+
+**An independent attempt to break it** found that a bare majority was called cut for as long as it was busy, if one of its nodes had chosen three far nodes that were dead and the far leader failed too. With 9 of 20 dead at both sites, that was 6 runs of 8.
+A busy node now tells three groups of three in turn, in as many datagrams as before, and none of those runs fails. `aBareMajorityThatIsBusyIsHeardThoughTheFarNodesThatItTellsFirstAreDead` failed before.
+A site of 19 nodes or more can still lose all nine. With the most dead at both sites, we calculate that chance at under 1 in 10,000 for 20 nodes, and 2% for 60. `andThoughTenOfThemAre` shows it, and is expected to fail.
+Telling a majority of every site would cure it, with ten times the datagrams at 60 nodes; that was not tried, since fewer had already overwhelmed slow machines.
+570 random games of busy and dead nodes, with failovers at either site and with stalls in series, found nothing else.
+
+By reading, a frozen process counts one beat and does not halt, and neither does a node that is starting or copying a checkpoint. But the loop writes to files, so storage that hangs for a minute halts every node that it serves.
+If those are a majority while another node is dead, the site then [waits for that one](bug-two-intact-nodes-of-three-wait.md), where it used to go on when the storage did.
 
 ## What no design can cure
 This has a story in `SlownessIsNoCutTest` that is expected to fail.

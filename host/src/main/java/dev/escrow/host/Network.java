@@ -37,10 +37,10 @@ public interface Network {
 
   /**
    * The same for the sake of other sites: whenever the loop has not repeated this call for {@link
-   * #BUSY_BEACON_NANOS}, they get this message on {@link Channel#BEACON} at that pace. A real host
-   * halts if that goes on for a minute.
+   * #BUSY_BEACON_NANOS}, this message is sent on {@link Channel#BEACON} at that pace, to each of
+   * these groups in turn. A real host halts if that goes on for a minute.
    */
-  void beaconWhileBusy(List<NodeId> nodes, byte[] message);
+  void beaconWhileBusy(List<List<NodeId>> groups, byte[] message);
 
   /**
    * A key that only this node and that one have, or null if that node is unknown or its certificate

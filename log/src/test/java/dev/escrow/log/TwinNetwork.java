@@ -32,8 +32,8 @@ record TwinNetwork(Network wires, Set<Integer> twins) implements Network {
   }
 
   @Override
-  public void beaconWhileBusy(List<NodeId> nodes, byte[] message) {
-    wires.beaconWhileBusy(nodes, message);
+  public void beaconWhileBusy(List<List<NodeId>> groups, byte[] message) {
+    wires.beaconWhileBusy(groups, message);
   }
 
   @Override

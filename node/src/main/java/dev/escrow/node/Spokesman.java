@@ -52,8 +52,11 @@ final class Spokesman {
 
   private static final long STAND_BY_EVERY_NANOS = Millis.toNanos(50);
 
-  /** How many nodes of each site hear from a busy node, and for how long they stay the same. */
+  /** How many nodes of each site get each of a busy node's beacons. */
   private static final int LISTENERS = 3;
+
+  /** A few may all be dead, so as many groups take turns as can before a link counts as broken. */
+  private static final int GROUPS = (int) (Leg.BROKEN_AFTER_NANOS / Network.BUSY_BEACON_NANOS);
 
   private static final long CHOOSE_EVERY_NANOS = Millis.toNanos(10_000);
 
@@ -63,7 +66,10 @@ final class Spokesman {
   private final Couriers couriers;
   private final Supplier<List<Integer>> members;
   private final Map<Integer, Long> presentNanos = new HashMap<>();
-  private final List<NodeId> listeners = new ArrayList<>();
+
+  /** Some nodes of each other site. */
+  private final List<List<NodeId>> listeners = new ArrayList<>();
+
   private long choseNanos;
   private long stoodByNanos;
   private long remindedNanos;
@@ -77,6 +83,7 @@ final class Spokesman {
   private long busyNanos;
 
   private long joinedNanos;
+  private int nextGroup;
   private int turn;
 
   Spokesman(Host host, Lookout lookout, Couriers couriers, Supplier<List<Integer>> members) {
@@ -170,17 +177,21 @@ final class Spokesman {
       listeners.clear();
       for (int other = 0; other < sites; other++) {
         if (other != site) {
-          listeners.addAll(couriers.someEntrances(other, LISTENERS));
+          listeners.add(couriers.someEntrances(other, GROUPS * LISTENERS));
         }
       }
     }
-    List<NodeId> told = new ArrayList<>(farListeners());
-    for (int node : members.get()) {
-      if (node != host.self().number()) {
-        told.add(new NodeId(site, node));
+    List<List<NodeId>> groups = new ArrayList<>();
+    for (int group = 0; group < GROUPS; group++) {
+      List<NodeId> told = new ArrayList<>(farListeners(group));
+      for (int node : members.get()) {
+        if (node != host.self().number()) {
+          told.add(new NodeId(site, node));
+        }
       }
+      groups.add(told);
     }
-    host.network().beaconWhileBusy(told, presence(List.of()));
+    host.network().beaconWhileBusy(groups, presence(List.of()));
   }
 
   void heardBusyNode() {
@@ -203,14 +214,21 @@ final class Spokesman {
     if (hasBusyNode(now) && now - joinedNanos >= Network.BUSY_BEACON_NANOS) {
       joinedNanos = now;
       byte[] beacon = presence(others);
-      farListeners().forEach(to -> host.network().send(to, Channel.BEACON, beacon));
+      farListeners(nextGroup).forEach(to -> host.network().send(to, Channel.BEACON, beacon));
+      nextGroup = (nextGroup + 1) % GROUPS;
     }
   }
 
-  private List<NodeId> farListeners() {
-    Set<NodeId> all = new LinkedHashSet<>(listeners);
-    listeners.forEach(listener -> couriers.lastHeardAt(listener.site()).ifPresent(all::add));
-    return List.copyOf(all);
+  private Set<NodeId> farListeners(int group) {
+    Set<NodeId> all = new LinkedHashSet<>();
+    for (List<NodeId> nodes : listeners) {
+      int each = Math.min(LISTENERS, nodes.size());
+      for (int i = 0; i < each; i++) {
+        all.add(nodes.get((group * each + i) % nodes.size()));
+      }
+    }
+    listeners.forEach(nodes -> couriers.lastHeardAt(nodes.getFirst().site()).ifPresent(all::add));
+    return all;
   }
 
   /** Of this node and those. */

@@ -3,8 +3,12 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.host.NodeId;
 import dev.escrow.workload.faults.NodeRef;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -144,6 +148,45 @@ class SlownessIsNoCutTest {
     story.overwork(busy, 13_000);
 
     assertThat(answersAtFra(story, 15_000)).doesNotContain("cut_off");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 17})
+  void aBareMajorityThatIsBusyIsHeardThoughTheFarNodesThatItTellsFirstAreDead(int nodes) {
+    assertThat(answersOnceABusyNodesListenersDie(nodes)).doesNotContain("cut_off");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A busy node tells at most ten nodes of each other site",
+      withExceptions = AssertionError.class)
+  void andThoughTenOfThemAre() {
+    assertThat(answersOnceABusyNodesListenersDie(21)).doesNotContain("cut_off");
+  }
+
+  /** As many die as their site can spare, in the order in which one busy node tells them. */
+  private static List<String> answersOnceABusyNodesListenersDie(int nodes) {
+    var story = new Story(nodes, "iad", "fra");
+    List<NodeRef> iad = IntStream.range(0, nodes).mapToObj(n -> story.follower("iad", n)).toList();
+    iad.subList(nodes / 2 + 1, nodes).forEach(story::cutPower);
+    story.pass(1_000);
+    iad.subList(0, nodes / 2 + 1).forEach(node -> story.overwork(node, 5_000));
+    var busy = new NodeId(iad.get(1).site(), iad.get(1).node());
+    Set<NodeRef> listeners = new LinkedHashSet<>();
+    story
+        .world
+        .wires()
+        .filter(
+            (from, to, _, _) -> {
+              if (from.equals(busy) && to.site() != busy.site()) {
+                listeners.add(new NodeRef(to.site(), to.number()));
+              }
+              return false;
+            });
+    story.pass(1_000);
+    listeners.stream().limit(nodes / 2).toList().forEach(story::cutPower);
+    story.pass(1_500);
+    return answersAtFra(story, 2_000);
   }
 
   @ParameterizedTest

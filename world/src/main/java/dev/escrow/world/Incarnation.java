@@ -117,12 +117,12 @@ final class Incarnation implements Loop, Network {
 
   @Override
   public void pulseWhileBusy(List<NodeId> nodes) {
-    pulse.renew(nodes, new byte[0]);
+    pulse.renew(nodes.isEmpty() ? List.of() : List.of(nodes), new byte[0]);
   }
 
   @Override
-  public void beaconWhileBusy(List<NodeId> nodes, byte[] message) {
-    busyBeacon.renew(nodes, message);
+  public void beaconWhileBusy(List<List<NodeId>> groups, byte[] message) {
+    busyBeacon.renew(groups, message);
   }
 
   @Override
@@ -146,17 +146,19 @@ final class Incarnation implements Loop, Network {
   private final class Pulse {
     private final Channel channel;
     private final long everyNanos;
-    private List<NodeId> nodes = List.of();
+    private List<List<NodeId>> groups = List.of();
     private byte[] message = {};
     private long orders;
+    private int beats;
 
     Pulse(Channel channel, long everyNanos) {
       this.channel = channel;
       this.everyNanos = everyNanos;
     }
 
-    void renew(List<NodeId> nextNodes, byte[] nextMessage) {
-      nodes = nextNodes;
+    void renew(List<List<NodeId>> nextGroups, byte[] nextMessage) {
+      groups = nextGroups;
+      beats = 0;
       message = nextMessage;
       if (processor.charges()) beatUnlessRenewed(++orders);
     }
@@ -171,7 +173,7 @@ final class Incarnation implements Loop, Network {
       world.schedule(
           everyNanos,
           () -> {
-            if (order == orders && !ended && !nodes.isEmpty()) {
+            if (order == orders && !ended && !groups.isEmpty()) {
               if (!paused && !processor.isStalled()) beat();
               beatUnlessRenewed(order);
             }
@@ -179,8 +181,8 @@ final class Incarnation implements Loop, Network {
     }
 
     private void beat() {
-      if (ended) return;
-      for (NodeId to : nodes) {
+      if (ended || groups.isEmpty()) return;
+      for (NodeId to : groups.get(beats++ % groups.size())) {
         world.wires().send(machine, to, channel, message, processor.sendDatagram(message.length));
       }
     }

@@ -80,25 +80,38 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
   }
 
   void pulseWhileBusy(List<NodeId> peers, Function<NodeId, Address> addressOf) {
-    renew(pulse, peers, addressOf, new byte[0]);
+    renew(pulse, List.of(peers), addressOf, new byte[0]);
   }
 
-  void beaconWhileBusy(List<NodeId> peers, Function<NodeId, Address> addressOf, byte[] message) {
-    renew(busyBeacon, peers, addressOf, message);
+  void beaconWhileBusy(
+      List<List<NodeId>> groups, Function<NodeId, Address> addressOf, byte[] message) {
+    renew(busyBeacon, groups, addressOf, message);
   }
 
   private void renew(
-      Pulse speaker, List<NodeId> peers, Function<NodeId, Address> addressOf, byte[] message) {
+      Pulse speaker,
+      List<List<NodeId>> groups,
+      Function<NodeId, Address> addressOf,
+      byte[] message) {
     if (socket.isActive()) {
-      List<Pulse.Target> targets = new ArrayList<>();
-      for (NodeId peer : peers) {
-        InetSocketAddress address = addresses.find(addressOf.apply(peer));
-        if (address != null) {
-          targets.add(new Pulse.Target(peer, address));
-        }
-      }
-      speaker.renew(targets, message);
+      speaker.renew(
+          groups.stream()
+              .map(peers -> targets(peers, addressOf))
+              .filter(group -> !group.isEmpty())
+              .toList(),
+          message);
     }
+  }
+
+  private List<Pulse.Target> targets(List<NodeId> peers, Function<NodeId, Address> addressOf) {
+    List<Pulse.Target> targets = new ArrayList<>();
+    for (NodeId peer : peers) {
+      InetSocketAddress address = addresses.find(addressOf.apply(peer));
+      if (address != null) {
+        targets.add(new Pulse.Target(peer, address));
+      }
+    }
+    return targets;
   }
 
   @Override

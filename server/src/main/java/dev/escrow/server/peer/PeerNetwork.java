@@ -166,9 +166,11 @@ public final class PeerNetwork implements Network {
   }
 
   @Override
-  public void beaconWhileBusy(List<NodeId> nodes, byte[] message) {
+  public void beaconWhileBusy(List<List<NodeId>> groups, byte[] message) {
     datagrams.beaconWhileBusy(
-        nodes.stream().filter(members::contains).toList(), to -> file.member(to).peer(), message);
+        groups.stream().map(nodes -> nodes.stream().filter(members::contains).toList()).toList(),
+        to -> file.member(to).peer(),
+        message);
   }
 
   @Override

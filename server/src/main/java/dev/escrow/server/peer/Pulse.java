@@ -25,7 +25,7 @@ final class Pulse implements AutoCloseable {
   record Target(NodeId node, InetSocketAddress address) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Orders are never compared.
-  private record Order(List<Target> targets, byte[] message, long givenNanos) {}
+  private record Order(List<List<Target>> groups, byte[] message, long givenNanos) {}
 
   private final Seals seals;
   private final Channel channel;
@@ -48,12 +48,12 @@ final class Pulse implements AutoCloseable {
     this.seals = seals;
   }
 
-  /** On the loop. With no targets, the thread sleeps. */
-  void renew(List<Target> targets, byte[] message) {
-    order = new Order(targets, message, System.nanoTime());
-    if (beating == null && !targets.isEmpty()) {
+  /** On the loop. Each beat goes to the next group. With none, the thread sleeps. */
+  void renew(List<List<Target>> groups, byte[] message) {
+    order = new Order(groups, message, System.nanoTime());
+    if (beating == null && !groups.isEmpty()) {
       beating = thread.scheduleWithFixedDelay(this::beat, everyNanos, everyNanos, NANOSECONDS);
-    } else if (beating != null && targets.isEmpty()) {
+    } else if (beating != null && groups.isEmpty()) {
       beating.cancel(false);
       beating = null;
     }
@@ -61,7 +61,7 @@ final class Pulse implements AutoCloseable {
 
   private void beat() {
     Order last = order;
-    if (System.nanoTime() - last.givenNanos < everyNanos) {
+    if (last.groups.isEmpty() || System.nanoTime() - last.givenNanos < everyNanos) {
       return;
     }
     beats = last.givenNanos == busySinceNanos ? beats + 1 : 1;
@@ -70,7 +70,7 @@ final class Pulse implements AutoCloseable {
       onHang.run();
     }
     try (var socket = DatagramChannel.open()) {
-      for (Target target : last.targets) {
+      for (Target target : last.groups.get((beats - 1) % last.groups.size())) {
         byte[] datagram = seals.seal(target.node, channel, last.message);
         if (datagram != null) {
           socket.send(ByteBuffer.wrap(datagram), target.address);

@@ -198,7 +198,7 @@ final class StoreBenchmark {
     public void pulseWhileBusy(List<NodeId> nodes) {}
 
     @Override
-    public void beaconWhileBusy(List<NodeId> nodes, byte[] message) {}
+    public void beaconWhileBusy(List<List<NodeId>> groups, byte[] message) {}
 
     @Override
     public byte[] keySharedWith(NodeId peer) {

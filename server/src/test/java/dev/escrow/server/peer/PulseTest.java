@@ -2,17 +2,46 @@ package dev.escrow.server.peer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 
 class PulseTest {
+  @Test
+  void theGroupsTakeTurns() throws IOException {
+    var self = new NodeId(0, 0);
+    var keys = new PairKeys(self, 0, _ -> new SecretKeySpec(new byte[32], "Generic"));
+    var seals = new Seals(self, keys, Instant.now());
+
+    try (var first = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+        var second = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+        var pulse = new Pulse(seals, Channel.BEACON, 10_000_000, () -> {})) {
+      pulse.renew(List.of(groupAt(first), groupAt(second)), new byte[0]);
+
+      for (DatagramSocket socket : List.of(first, second, first, second)) {
+        socket.setSoTimeout(60_000);
+        assertThatNoException()
+            .isThrownBy(() -> socket.receive(new DatagramPacket(new byte[1], 1)));
+      }
+    }
+  }
+
+  private static List<Pulse.Target> groupAt(DatagramSocket socket) {
+    var address = (InetSocketAddress) socket.getLocalSocketAddress();
+    return List.of(new Pulse.Target(new NodeId(1, 0), address));
+  }
+
   @Test
   void aLoopThatNeverComesBackIsReportedAsHung() throws InterruptedException {
     var self = new NodeId(0, 0);
@@ -23,7 +52,7 @@ class PulseTest {
 
     try (var pulse = new Pulse(seals, Channel.BEACON, everyNanos, hung::countDown)) {
       long startNanos = System.nanoTime();
-      pulse.renew(List.of(new Pulse.Target(new NodeId(1, 0), nowhere)), new byte[0]);
+      pulse.renew(List.of(List.of(new Pulse.Target(new NodeId(1, 0), nowhere))), new byte[0]);
 
       assertThat(hung.await(60, SECONDS)).isTrue();
       assertThat(System.nanoTime() - startNanos).isGreaterThan(Pulse.BEATS_OF_A_HANG * everyNanos);
