@@ -26,4 +26,5 @@ At `07b9ba7`, `./escrow simulate --seed 95000046 --operations --block-udp` ended
 The workload sent the ninth, at 18.2 s, to `gru-0`, which had been retired and switched off at 2 s. When that timed out, the next backoff ran past the audit's start. No running node was asked after the faults had ended, so nothing in the service was stuck.
 
 An independent trace of that run agrees: it was the only attempt in the 10 s before the audit, and the audit found the request uncharged.
-The seed passed for a while by chance, and now ends in the same way again. The workload's retries are [fixed by its format](../workloads/FORMAT.md), so we have left them alone.
+Once the load has ended, the simulator's callers now let the library pick a node in place of one that has been retired and switched off. The draws, the backoff and every check are unchanged, and one more attempt reaches the service.
+The seed then settles (`SimulationTest.noRequestStaysUnsettledForARetryAtARetiredNode`). Its answers are still [late in cuts, for want of UDP](bug-cut-without-udp.md).

@@ -8,12 +8,14 @@ import dev.escrow.client.core.Connector;
 import dev.escrow.client.core.Dispatcher;
 import dev.escrow.client.core.Timers;
 import dev.escrow.workload.check.Attempt;
+import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.workload.load.Service;
 import dev.escrow.workload.model.Client;
 import dev.escrow.workload.model.Workload;
 import dev.escrow.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ final class Clients implements Service {
   private final Listener listener;
   private final List<Dispatcher> dispatchers = new ArrayList<>();
   private final Map<Integer, Integer> redirects = new HashMap<>();
+  private final Set<NodeRef> forgotten = new HashSet<>();
   private @Nullable Set<Call> payments;
 
   Clients(
@@ -78,9 +81,12 @@ final class Clients implements Service {
   public void send(Attempt attempt) {
     long sentNanos = world.nanos();
     boolean direct = !isRedirected(attempt.site());
+    boolean pinned =
+        attempt.node() != Attempt.ANY_NODE
+            && !forgotten.contains(new NodeRef(attempt.site(), attempt.node()));
     send(
         redirects.getOrDefault(attempt.site(), attempt.site()),
-        direct && attempt.node() != Attempt.ANY_NODE ? attempt.node() : Dispatcher.ANY_NODE,
+        direct && pinned ? attempt.node() : Dispatcher.ANY_NODE,
         attempt.call(),
         new AttemptListener() {
           @Override
@@ -128,6 +134,11 @@ final class Clients implements Service {
   /** Sends the workload's attempts for one site to another from now on. */
   void redirect(int site, int to) {
     redirects.put(site, to);
+  }
+
+  /** From now on the library picks a node for the attempts that are meant for this one. */
+  void forget(NodeRef node) {
+    forgotten.add(node);
   }
 
   void endRedirects() {

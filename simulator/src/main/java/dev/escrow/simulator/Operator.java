@@ -76,6 +76,7 @@ final class Operator {
         .flatMap(site -> nodesOf(site).stream())
         .filter(node -> !cluster.node(node).machine().isUp())
         .forEach(node -> switchOff(node, false));
+    long loadEndNanos = loadStartNanos + Workload.nanos(scenario.workload().durationS());
     Procedure edits = newProcedure();
     List<Operation> inOrder =
         scenario.operations().stream().sorted(Comparator.comparingDouble(Operation::atS)).toList();
@@ -84,7 +85,7 @@ final class Operator {
       long dueNanos = loadStartNanos + Workload.nanos(operation.atS());
       steps.until("the operation is due", () -> world.nanos() >= dueNanos);
       switch (operation) {
-        case ChangeMembers change -> changeMembers(change, steps);
+        case ChangeMembers change -> changeMembers(change, steps, loadEndNanos);
         case AddSite _ -> addSite(steps);
         case LoseSite loss -> loseSite(loss, steps);
       }
@@ -96,7 +97,7 @@ final class Operator {
     return procedures.stream().allMatch(Procedure::isDone);
   }
 
-  private void changeMembers(ChangeMembers change, Procedure steps) {
+  private void changeMembers(ChangeMembers change, Procedure steps, long loadEndNanos) {
     int site = change.site();
     List<NodeRef> nodes = nodesOf(site);
     int before = nodes.size() - change.added();
@@ -119,6 +120,10 @@ final class Operator {
     steps.then(
         () -> {
           if (site != lostSite) retired.forEach(node -> switchOff(nodes.get(node), false));
+          // The audit needs every request decided, and a late retry here would only time out.
+          world.schedule(
+              Math.max(0, loadEndNanos - world.nanos()),
+              () -> retired.forEach(node -> clients.forget(nodes.get(node))));
         });
   }
 

@@ -77,6 +77,14 @@ class SimulationTest {
     assertThat(Seeds.judge(outcome)).as(outcome.reason()).isNotEqualTo(Seeds.Verdict.FAILED);
   }
 
+  /** A request's last retry before the audit used to go to a node that had been switched off. */
+  @Test
+  void noRequestStaysUnsettledForARetryAtARetiredNode() {
+    Scenario scenario = seeds.withOperations().scenario(95_000_046).withUdpBlocked(true);
+    Outcome outcome = new Simulation(scenario).run();
+    assertThat(Seeds.judge(outcome)).as(outcome.reason()).isNotEqualTo(Seeds.Verdict.FAILED);
+  }
+
   /**
    * Seed 7003178 found this. In most worlds no beacon crosses in the 6 ms between the heal and the
    * delay. Between sites of three nodes one of the connections nearly always shows the heal.
