@@ -12,3 +12,6 @@ A follower that has waited for 60 ms without sending anything sends an empty bat
 **Tests.** `LostInASiteTest` fails without the fix. `OneCallGameTest` no longer excuses such calls. We did not run this on real processes.
 
 **What it cost.** Each such message has about 15 more bytes, and is kept until the other end has it or its calls' deadlines have passed. A follower whose calls wait for another site sends up to 16 empty batches a second.
+
+**An independent attempt to break it** ran 140 random seeds in which each follower's calls and answers were also lost, for 2 to 50% of the time, in spells of 4 ms to 4 s. None had a wrong answer, a call that entered a log after its deadline, or an unsettled request.
+By reading, a copy keeps its deadline and its age, so a refusal makes it stale as it does any slow attempt, and what is kept is bounded by the follower's window. It was not tried under overload.

@@ -43,6 +43,8 @@ The tests are in `PausedDoorsTest`, `ArrivalsTest` and `WithoutEpollTest`, and e
 That has a cost. A caller with over 256 requests and 64 KiB more unanswered on one connection gets `unavailable` for a stale attempt, and so does one there whose `Prefer: wait` needs a second attempt.
 An HTTP socket's receive buffer is fixed at 128 KiB, and a full pipeline holds up to 64 KiB more.
 
+**An independent attempt to break it,** by reading only, found no way to a wrong yes. A connection that has a backlog in every 100 ms gets no confirmation while that lasts, so its stale attempts are `unavailable`.
+
 ## What cannot be cured
 A proxy, or the network, may hold a plain HTTP request until its caller has timed out, been refused and topped up. The node then gets the same bytes, at the same time, as it would from a caller who retries after that top-up, and the contract requires that retry to work.
 No design can treat the two differently. We tried to refute this with a probe, since a closed socket answers `100 Continue` with a reset. But a proxy that holds the request acknowledges the probe itself. A token that each retry must carry would work, and is a date by another name, which plain callers do not send.

@@ -25,3 +25,5 @@ which has three readers meet trims, full disks, restores and losses of power whi
 **A backlog of terabytes could not be copied.** The offer of a checkpoint named all its files in one message, and a source whose list passed 8 MiB halted when a peer asked for it.
 An offer now names about 1 MiB of them, and the peer asks for the rest, or starts again if the source has saved another checkpoint meanwhile. The log's messages have a new version.
 `LargeStateTest.aCheckpointIsCopiedThoughTheListOfItsFilesIsLongerThanAMessage` failed before. It uses long names in place of so many files, and nothing was run on real processes.
+
+**An independent attempt to break it** read the offer in parts for repeated requests, a source that restarts and a checkpoint that changes between two parts, and found nothing. Those cases have no test.

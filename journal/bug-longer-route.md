@@ -15,3 +15,5 @@ under 32 KiB had been ahead of it on its stream, and the age is below the defaul
 **Cost.** A queue of under 32 KiB on a slow link no longer narrows its caller's window.
 
 **Rerun** on a real node, with the library at 50 calls a second: seven laps of 20 s on the longer route each gave 1,000 yeses of 1,000. So did three laps after the second fix.
+
+**An independent attempt to break it,** by reading only, found that distance steers nothing but the caller's window, and that a queue in the node, its socket or the stream's flow control still counts as one.

@@ -37,3 +37,5 @@ Now a `Rejoin` entry with all the leader's runs precedes each change of members,
 One last number served both machines. Now each process has its own (`Seals`), for a node's 16 that were heard last. Two cases of `SealsTest` show it, and the one that needs no new method failed before. It was not run on real processes.
 A process that a peer has not yet heard, and whose clock is behind, is believed once it connects, as after any restart with the clock set back.
 The datagrams' version rises to 8. A datagram that a dead process sent last, and that never arrived, can now be delivered once though its successor has been heard.
+
+**An independent attempt to break it** read the numbering of datagrams by process, for restarts of either end and for clocks that step, and found no replay that the old numbering had refused but the one admitted here. It ran nothing.

@@ -20,3 +20,5 @@ No design can keep a flipped bit in the node that answers from changing that one
 **Cost.** An entry grows by eight bytes. A follower that distrusts its leader reads on its loop until one of them halts. Findings from before a follower's restored checkpoint cannot be compared, and are believed.
 The checks in memory change no format, and filters take 1.6% more of it. In `StoreBenchmark`, up to 40 million IDs on a busy machine, an ID took 147 to 182 ns on the loop where it had taken 137 to 148, and about a fifth more processor time in all.
 No case was run on real processes.
+
+**An independent attempt to break it** read the checks of filters, fences and tables for a single flipped bit that a lookup would believe, and found none. It ran nothing.
