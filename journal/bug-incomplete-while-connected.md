@@ -9,4 +9,10 @@ So it is while the steward's full disks keep other sites' IDs out, which can las
 
 **The test** is `LedgerTest.aReadWaitsASecondForIdsThatItsPollHasOvertaken`, which had required the wrong answer. On real processes, a run of the same seed with half the ballast and six kinds of cut and failover then had no such balance among 34,935 calls. We did not show that it would have had one before.
 
-**What it cost.** While a long cut's backlog of IDs is crossing, a global balance no longer lists the sites' rights. `view=local` still gives each. The ledger's rules have a new version.
+**What it cost.** While a long cut's backlog of IDs is crossing, the global balance of an account with an ID in it no longer lists the sites' rights. `view=local` still gives each. The ledger's rules have a new version.
+
+**An independent attempt to break it,** by reading, found that no total is lost: the old answer had none either. The wait ends with the backlog, which is [an issue of its own](bug-settling-after-a-cut.md).
+
+## What is left
+At a steward with full disks the figures that a balance states are true, but it has no totals for as long as the IDs stay out, and promise 3 allows 10 s. `unavailable` would last just as long, and say less.
+`FullDisksTest.itsAccountsHaveTheirTotalsTenSecondsAfterTheLoad` shows it, and is expected to fail. A cure would compare the IDs at a site that has room, and was not tried.

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sites whose disks fill with request IDs, and that must recover without an operator. */
 class FullDisksTest {
@@ -144,6 +145,37 @@ class FullDisksTest {
     story.pass(3 * FORGOTTEN_MILLIS);
     story.redeem("iad", story.ownId(), 10_000_000 - 12 * 5000).gets("yes", 500);
     story.redeem("iad", story.ownId(), 1).gets("insufficient", 500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The totals need the IDs that the steward has no room for",
+      withExceptions = AssertionError.class)
+  void itsAccountsHaveTheirTotalsTenSecondsAfterTheLoad() {
+    Story story = storyWithSmallDisks("iad");
+    story.buy("fra", story.mintedId("fra"), 10_000_000).answer();
+    story.cluster.site(0).forEach(node -> node.machine().disk().setCapacity(1_800 << 10));
+    for (int second = 0; second < 12; second++) {
+      spendAtFra(story);
+    }
+    story.pass(10_000);
+
+    assertThat(story.ask(story.leader("iad"), Call.balance(Story.ACCOUNT)).complete()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its followers' disks fill so far that its log, and with it its clock, stops",
+      withExceptions = AssertionError.class)
+  void itRecoversThoughTheOtherSiteGoesOnForLonger() {
+    Story story = storyWithSmallDisks("iad");
+    story.buy("fra", story.mintedId("fra"), 10_000_000).answer();
+    for (int second = 0; second < 16; second++) {
+      spendAtFra(story);
+    }
+    story.pass(3 * FORGOTTEN_MILLIS);
+
+    assertThat(story.redeem("iad", story.ownId(), 1).answer()).isNotEqualTo("overloaded");
   }
 
   @Test
