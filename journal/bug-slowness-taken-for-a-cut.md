@@ -41,7 +41,7 @@ A site of 19 nodes or more can still lose all nine. With the most dead at both s
 Telling a majority of every site would cure it, with ten times the datagrams at 60 nodes; that was not tried, since fewer had already overwhelmed slow machines.
 570 random games of busy and dead nodes, with failovers at either site and with stalls in series, found nothing else.
 
-By reading, a frozen process counts one beat and does not halt, and neither does a node that is starting or copying a checkpoint. But the loop writes to files, so storage that hangs for a minute halts every node that it serves.
+In a real process with only a loop and its datagrams, a hung loop halted after a minute, and a process that was stopped for 65 s went on. By reading, a node that is starting or copying a checkpoint does not halt. But the loop writes to files, so storage that hangs for a minute halts every node that it serves.
 If those are a majority while another node is dead, the site then [waits for that one](bug-two-intact-nodes-of-three-wait.md), where it used to go on when the storage did.
 
 ## What no design can cure
