@@ -49,6 +49,6 @@ Such a site now has no members, and partitions nobody. A fenced site counts as d
 
     ./escrow simulate --seeds 180 --operations
 
-None fails, and 100 have a late answer. In 73 one cause is `absent_decider`: purchases that wait for a lost steward's accounts to be reopened, and IDs minted for a site that is absent.
+None fails, and 106 have a late answer. In 73 one cause is `absent_decider`: purchases that wait for a lost steward's accounts to be reopened, and IDs minted for a site that is absent.
 Of the rest we read a few. They were retries that still found no verdict 500 ms after a steward's loss, `unavailable` before 150 ms, and calls to a node that had no leader. None is traced.
 `LateAfterFaultsTest.noAnswerIsLateDuringOperationsForAnUnexplainedReason` is expected to fail for them.
