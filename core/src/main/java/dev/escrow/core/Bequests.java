@@ -105,7 +105,7 @@ final class Bequests {
     return !isEmpty() && heir != Topology.NOBODY && site.view.up(heir);
   }
 
-  private boolean isEmpty() {
+  boolean isEmpty() {
     return waiting.start() == waiting.end();
   }
 

@@ -99,7 +99,7 @@ final class Deferrals {
     return Arrays.stream(waiting).allMatch(spool -> spool.start() == spool.end());
   }
 
-  boolean waitFor(int to) {
+  private boolean waitFor(int to) {
     return waiting[to].start() < waiting[to].end();
   }
 

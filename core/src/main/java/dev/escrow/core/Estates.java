@@ -145,6 +145,16 @@ final class Estates {
     }
   }
 
+  /**
+   * After the heal the copies wait behind the cut's IDs. A holder's sale reaches the steward ahead
+   * of those, and so must a steward's reach its heir, which then serves as the witness.
+   */
+  void onSoldAlone(Sale sale) {
+    if (site.topology.stewardOf(sale.account()) == site.self) {
+      bequests.add(new Message.Attest(sale));
+    }
+  }
+
   // As a witness.
 
   /**

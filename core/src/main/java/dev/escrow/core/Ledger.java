@@ -644,9 +644,9 @@ public final class Ledger {
     return stopped() ? null : census.nextUnsettled(disksFull);
   }
 
-  /** Whether a cut has held back news for that site, which is in no stream yet. */
-  public boolean defersNewsFor(int other) {
-    return deferrals.waitFor(other);
+  /** Whether this site has sales or duplicates to tell its heir of that are in no stream yet. */
+  public boolean hasUnsentBequests() {
+    return !estates.bequests.isEmpty();
   }
 
   /** The time on the ledger's own clock, by which IDs expire. */

@@ -296,6 +296,9 @@ final class Purchases {
     if (purchase.steward != Topology.NOBODY) {
       stopAwaitingSteward(purchase);
     }
+    if (!purchase.replay && !purchase.copied) {
+      estates.onSoldAlone(purchase.sale);
+    }
     if (purchase.replay || !purchase.copied) {
       ids.setSoleCopy(purchase.sale.id(), !purchase.copied);
     }

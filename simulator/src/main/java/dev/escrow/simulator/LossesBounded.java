@@ -12,8 +12,10 @@ import dev.escrow.core.Topology;
 import dev.escrow.simulator.Histories.Sent;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -55,7 +57,9 @@ final class LossesBounded implements Histories.Reader {
   private final int lost;
   private final RightsInFlight inFlight;
   private final Map<Key, Account> accounts = new HashMap<>();
+  private final Set<Key> soldToByLost = new HashSet<>();
   private final List<Untold> untold = new ArrayList<>();
+  private final List<Sale> untoldToHeir = new ArrayList<>();
 
   LossesBounded(Histories histories, Topology founding, int lost) {
     this.histories = histories;
@@ -80,6 +84,7 @@ final class LossesBounded implements Histories.Reader {
     if (chapter.site() == lost) {
       untold.stream().filter(news -> isReleased(news, chapter)).forEach(this::noteTold);
       untold.removeIf(news -> isReleased(news, chapter));
+      if (!chapter.ledger().hasUnsentBequests()) noteHeirTold();
     }
   }
 
@@ -90,11 +95,13 @@ final class LossesBounded implements Histories.Reader {
     var sale = new Sale(chapter.site(), purchase.units());
     boolean isNew = account(account).sales.putIfAbsent(purchase.id().key(), sale) == null;
     if (!isNew || chapter.site() != lost) return;
+    boolean hasSoldBefore = !soldToByLost.add(account);
     for (int other = 0; other < founding.size(); other++) {
       if (other == lost) continue;
       boolean isSteward = other == founding.stewardOf(account);
       var news = new Untold(sale, other, isSteward ? List.of(Lane.URGENT) : Lane.ALL);
-      if (purchase.id().minted() && chapter.ledger().view().of(other) == Reach.CUT) {
+      boolean mayWait = purchase.id().minted() && (hasSoldBefore || !isSteward);
+      if (mayWait && !isReleased(news, chapter)) {
         untold.add(news);
       } else {
         noteTold(news);
@@ -106,8 +113,11 @@ final class LossesBounded implements Histories.Reader {
     Sale sale = account(purchase.account()).sales.get(purchase.id().key());
     Ledger ledger = chapter.ledger();
     int uncut = ledger.topology().roster().members() & ~ledger.view().cut();
-    if (sale != null && purchase.madeAt() == chapter.site() && uncut != 1 << chapter.site()) {
+    if (sale == null || purchase.madeAt() != chapter.site()) return;
+    if (uncut != 1 << chapter.site()) {
       sale.acknowledgedInReach = true;
+    } else if (chapter.site() == lost && isStewardLost(purchase.account())) {
+      untoldToHeir.add(sale);
     }
   }
 
@@ -138,8 +148,16 @@ final class LossesBounded implements Histories.Reader {
     earlier.add(new Payment(chapter.site(), redeem.units(), minted, isAfterFence(chapter)));
   }
 
+  /** No scenario has so many accounts that their totals need more than one entry. */
   private static boolean isReleased(Untold news, Chapter chapter) {
-    return !chapter.ledger().defersNewsFor(news.site);
+    return chapter.ledger().view().of(news.site) != Reach.CUT;
+  }
+
+  /** What a steward has acknowledged alone does not wait for the bulk lane. */
+  private void noteHeirTold() {
+    Sent bequests = histories.sent(lost, founding.heirOf(lost), Lane.URGENT);
+    untoldToHeir.forEach(sale -> sale.reports.add(List.of(bequests)));
+    untoldToHeir.clear();
   }
 
   private void noteTold(Untold news) {
