@@ -136,7 +136,12 @@ final class Census {
     this.losses = losses;
     this.names = names;
     this.ids = ids;
-    passingOn = List.of(new Pass(estates.copies::orphans, estates.copies::passOn));
+    passingOn =
+        List.of(
+            new Pass(estates.copies::orphans, estates.copies::passOn),
+            new Pass(
+                () -> followsASecondLoss() ? names.size() : 0,
+                position -> estates.tellOfLostSales(names.get(position))));
     counting = List.of(over(holdings.table, this::count), over(estates.table, this::inheritIfDue));
     closing = List.of(over(steward.books, losses::close), overNames(this::nameToHeir));
   }
@@ -144,6 +149,10 @@ final class Census {
   /** The fenced sites that must still count as cut off. */
   int missedSites() {
     return site.topology.roster().fenced() & ~writtenOff;
+  }
+
+  private boolean followsASecondLoss() {
+    return missedSites() != 0 && Integer.bitCount(site.topology.roster().fenced()) > 1;
   }
 
   /** A site that has just joined has the right roster, but has yet to take part. */

@@ -163,9 +163,9 @@ final class Estates {
    */
   void onAttest(Sale sale) {
     int steward = site.topology.stewardOf(sale.account());
-    int sites = 1 << steward | 1 << site.topology.heirOf(steward);
+    int sites = 1 << site.self | 1 << steward | 1 << site.topology.heirOf(steward);
     if (sale.minted()) {
-      sites |= 1 << site.self | (site.view.cut() & site.topology.roster().members());
+      sites |= site.view.cut() & site.topology.roster().members();
     }
     for (int rest = sites & ~(1 << sale.seller()); rest != 0; rest &= rest - 1) {
       deferrals.passOn(Integer.numberOfTrailingZeros(rest), sale);
@@ -244,6 +244,27 @@ final class Estates {
     if (!sale.minted()) {
       purchaseIds.remember(RequestId.own(sale.id()), sale.units(), sale.seller());
     }
+  }
+
+  /**
+   * A witness passes a sale on to the steward and its heir. If the account has gone on to a third
+   * site, that one must be told what the lost sites are known to have sold.
+   */
+  void tellOfLostSales(Names.Name name) {
+    Topology topology = site.topology;
+    int steward = topology.stewardOf(name.account());
+    int firstStewards = 1 << steward | topology.foundedWithHeir(steward);
+    if (steward == site.self
+        || (firstStewards >> topology.firstStewardOf(name.account()) & 1) != 0) {
+      return;
+    }
+    List<Totals> sold =
+        totalsIn(table.findOrBlank(name.account())).stream()
+            .filter(totals -> topology.roster().isFenced(totals.site()) && totals.sold() > 0)
+            .map(totals -> new Totals(totals.site(), totals.sold(), 0))
+            .toList();
+    site.streams.send(
+        steward, Lane.BULK, new Bequest(name.account(), false, 0, 0, sold, name.text()));
   }
 
   void onPaid(int steward, Paid payment) {
