@@ -24,7 +24,10 @@ final class Deferrals {
 
   private static final int SOLD = 0;
 
-  /** The latest total of each sale that waits, by its account, its seller and its receiver. */
+  /** The sites for which it waits, a bit each. */
+  private static final int RECEIVERS = 1;
+
+  /** The latest total of each sale that waits, by its account and its seller. */
   final Table sales = new Table();
 
   private final Site site;
@@ -64,8 +67,9 @@ final class Deferrals {
       site.streams.send(to, Lane.BULK, sale);
       return;
     }
-    Table.Row latest = sales.findOrAdd(keyOf(to, sale));
-    if (latest.get(SOLD) == 0) {
+    Table.Row latest = sales.findOrAdd(keyOf(sale));
+    if ((latest.get(RECEIVERS) >> to & 1) == 0) {
+      latest.add(RECEIVERS, 1L << to);
       Encoder out = new Encoder();
       sale.account().encode(out);
       sale.encode(out);
@@ -74,10 +78,9 @@ final class Deferrals {
     latest.set(SOLD, Math.max(latest.get(SOLD), sale.sold()));
   }
 
-  private static Key keyOf(int to, Sale sale) {
+  private static Key keyOf(Sale sale) {
     Key account = sale.account();
-    return new Key(
-        Long.rotateLeft(account.high(), sale.seller()), Long.rotateLeft(account.low(), to));
+    return new Key(Long.rotateLeft(account.high(), sale.seller()), account.low());
   }
 
   void onPing(int from) {
@@ -128,9 +131,9 @@ final class Deferrals {
   }
 
   private void sendLatest(int to, Sale first) {
-    Table.Row latest = sales.findOrAdd(keyOf(to, first));
+    Table.Row latest = sales.findOrAdd(keyOf(first));
     site.streams.send(to, Lane.BULK, first.withSold(latest.get(SOLD)));
-    latest.set(SOLD, 0);
+    latest.add(RECEIVERS, -(1L << to));
   }
 
   private void pongIfDone(int to) {

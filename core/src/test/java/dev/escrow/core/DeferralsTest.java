@@ -3,6 +3,7 @@ package dev.escrow.core;
 import static dev.escrow.core.Sites.key;
 import static dev.escrow.core.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,20 @@ class DeferralsTest {
     assertThat(backlog()).isLessThan(10);
     assertThat(sites.settle(1, redemption(ACCOUNT, 1, 301))).isEqualTo(Answer.No.INSUFFICIENT);
     assertThat(sites.settle(1, redemption(ACCOUNT, 1, 300))).isInstanceOf(Answer.Yes.class);
+  }
+
+  /** Rows never go, and a site that is alone has news for every other. */
+  @Test
+  void aSaleThatWaitsForManySitesTakesNoMoreMemoryThanOneThatWaitsForOne() {
+    assertThat(rowBytesAfterSellingInACutOf(SELLER))
+        .isCloseTo(rowBytesAfterSellingInACutOf(OTHER), withinPercentage(10));
+  }
+
+  private long rowBytesAfterSellingInACutOf(int lonely) {
+    var twelve = new Sites(12, 20, new EvenSplit());
+    twelve.isolate(lonely);
+    twelve.sendAll(SELLER, IntStream.range(0, 2_000).mapToObj(i -> purchase("a" + i, 5)).toList());
+    return twelve.ledger(SELLER).imageBytes();
   }
 
   @Test
