@@ -150,6 +150,10 @@ final class CatchUp {
    * these. They are applied in a later task, since the request is sent by one.
    */
   private void take(Entries entries) {
+    if (syncer.shortOfDisk()) {
+      stop();
+      return;
+    }
     boolean asksAhead = entries.more() && !syncer.congested();
     if (asksAhead) {
       long lastIndex = Math.max(entries.stretch().last().index(), replica.committed().index());
@@ -211,6 +215,10 @@ final class CatchUp {
       makeRoom(download);
       return;
     }
+    if (syncer.shortOfDisk()) {
+      stop();
+      return;
+    }
     LOG.info(
         "{} is copying a checkpoint from node {}, and lacks {} of its {} bytes",
         host.self(),
@@ -241,7 +249,8 @@ final class CatchUp {
   }
 
   private void ask(Request request) {
-    if (syncer.shortOfDisk()) {
+    // A checkpoint's offer may show that the node can make room.
+    if (syncer.cannotWrite() || (syncer.shortOfDisk() && !(request instanceof WantEntries))) {
       stop();
       return;
     }

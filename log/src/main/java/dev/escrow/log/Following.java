@@ -13,6 +13,12 @@ final class Following {
 
   private static final int UNREACHABLE_TICKS = 4 * PROBE_EVERY_TICKS;
 
+  /**
+   * A node that takes no entries forgets no IDs, and the leader leaves it alone. So it asks this
+   * often whether the site's checkpoint has become small enough to replace its own.
+   */
+  private static final int SEEK_ROOM_TICKS = 1200;
+
   private final Peers peers;
   private final Replica replica;
   private final Syncer syncer;
@@ -34,6 +40,9 @@ final class Following {
 
   /** For how long it has heard this term's leader with that doubt. */
   private long unansweredTicks;
+
+  /** For how long it has been short of disk, since it last sought room. */
+  private long fullTicks;
 
   private long matchedIndex;
   private long reportedIndex;
@@ -72,6 +81,11 @@ final class Following {
   void tick() {
     if (leader() != NOBODY && linkInDoubt && ++unansweredTicks % PROBE_EVERY_TICKS == 0) {
       peers.send(leader, new Message.Probe());
+    }
+    fullTicks = syncer.shortOfDisk() ? fullTicks + 1 : 0;
+    if (fullTicks >= SEEK_ROOM_TICKS && leader() != NOBODY && adrift) {
+      fullTicks = 0;
+      catchUp.startFrom(leader, leader);
     }
     if (++silentTicks > Elections.SILENCE_TICKS) {
       leader = NOBODY;

@@ -35,7 +35,7 @@ final class LoneSite {
   static final String ACCOUNT = "acme";
   static final String NAME = "lab";
 
-  private static final RaftLog.Settings SMALL_LOG =
+  static final RaftLog.Settings SMALL_LOG =
       new RaftLog.Settings(32 << 10, 4 << 10, 16 << 10, 1 << 20);
 
   private record Running(Node node, Loop loop) {}
