@@ -142,6 +142,21 @@ class MostUnitsTest {
 
   @Test
   @ExpectedToFail(
+      value = "a joining site is told that some account is large, but not which ones are",
+      withExceptions = AssertionError.class)
+  void andInACutDuringTheJoinThoughAnotherAccountIsLarge() {
+    var sites = new Sites(3, 50, new EvenSplit());
+    sites.settle(STEWARD, new Request.Purchase(Sites.key("big"), "big", own("all"), Units.MAX, 0));
+    int newcomer = sites.join();
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    Invariants.check(sites.ledger(newcomer).isCounting(), "the site is still joining");
+    sites.isolate(newcomer);
+
+    assertThat(sites.send(newcomer, order(sites, "first", newcomer, 1)).isYes()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "a site that is cut off cannot know whether another has just sold the most",
       withExceptions = AssertionError.class)
   void aHugePurchaseIsDecidedInACut() {
