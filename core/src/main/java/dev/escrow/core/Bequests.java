@@ -91,12 +91,16 @@ final class Bequests {
     }
   }
 
-  /** A census has restated every estate. What was on its way to an earlier heir is gone. */
-  void endRestating() {
+  /**
+   * A census has restated every estate. What was on its way to an earlier heir is gone.
+   *
+   * @param lostBooks the first stewards whose estates were not whole even here
+   */
+  void endRestating(int lostBooks) {
     if (site.topology.isSteward(site.self)) {
       unsettled = site.topology.roster().members() & ~(1 << site.self);
       settle();
-      add(new Restated(heir, site.topology.succeededBy(site.self)));
+      add(new Restated(heir, site.topology.succeededBy(site.self) & ~lostBooks));
     }
   }
 

@@ -251,7 +251,7 @@ final class Census {
   private boolean closeMoreBooks() {
     boolean allClosed = sweep(closing);
     if (allClosed) {
-      estates.bequests.endRestating();
+      estates.bequests.endRestating(estates.lostBooks());
     }
     return allClosed;
   }
