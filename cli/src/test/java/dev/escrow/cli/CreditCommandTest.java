@@ -1,0 +1,110 @@
+package dev.escrow.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One scripted node lists a loss for an account of each of two first stewards. */
+class CreditCommandTest {
+  private final Path dir;
+  private final HttpServer node;
+  private final String ofIad;
+  private final String ofFra;
+  private final List<String> credited = new CopyOnWriteArrayList<>();
+  private volatile String lostBooks = "[]";
+
+  CreditCommandTest(@TempDir Path dir) throws IOException {
+    this.dir = dir;
+    assertThat(run("init DIR --site=iad=127.0.0.1 --site=fra=127.0.0.2")).isZero();
+    ofIad = accountOf("iad");
+    ofFra = accountOf("fra");
+    node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext("/", this::answer);
+    node.start();
+    Files.writeString(
+        dir.resolve("demo.json"),
+        """
+        {"token": "t", "sites": {"iad": ["http://127.0.0.1:%d"]}, "grpc": {}, "control": "/"}
+        """
+            .formatted(node.getAddress().getPort()));
+  }
+
+  @AfterEach
+  void stop() {
+    node.stop(0);
+  }
+
+  @Test
+  void allCreditsEveryLoss() {
+    assertThat(run("credit --all --dir DIR")).isZero();
+
+    assertThat(credited).containsExactlyInAnyOrder(ofIad, ofFra);
+  }
+
+  /** Its write-off includes all that the lost sites ever spent. */
+  @Test
+  void butLeavesOutAnAccountWhoseBookWasLost() {
+    lostBooks = "[\"fra\"]";
+
+    assertThat(run("credit --all --dir DIR")).isZero();
+
+    assertThat(credited).containsExactly(ofIad);
+  }
+
+  @Test
+  void whichIsCreditedByName() {
+    lostBooks = "[\"fra\"]";
+
+    assertThat(run("credit --dir DIR " + ofFra)).isZero();
+
+    assertThat(credited).containsExactly(ofFra);
+  }
+
+  private String accountOf(String steward) {
+    var operator = new Operator();
+    operator.dir = dir;
+    var firstStewards = operator.firstStewards();
+    return IntStream.range(0, 100)
+        .mapToObj(number -> "account-" + number)
+        .filter(account -> firstStewards.apply(account).equals(steward))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    String path = exchange.getRequestURI().getPath();
+    String loss = "{\"account\": \"%s\", \"units\": 7, \"credited\": 0}";
+    String body =
+        switch (path) {
+          case "/v1/status" -> "{\"ready\": true, \"site\": \"iad\", \"reach\": {\"iad\": \"up\"}}";
+          case "/v1/losses" ->
+              "{\"accounts\": [%s, %s], \"lost_books\": %s}"
+                  .formatted(loss.formatted(ofIad), loss.formatted(ofFra), lostBooks);
+          default -> {
+            credited.add(path.replace("/v1/accounts/", "").replace("/credit", ""));
+            yield "{\"units\": 7}";
+          }
+        };
+    try (exchange) {
+      exchange.sendResponseHeaders(200, 0);
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+  }
+
+  private int run(String command) {
+    return Main.lineOf(Main.COMMANDS).execute(command.replace("DIR", dir.toString()).split(" "));
+  }
+}
