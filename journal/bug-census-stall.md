@@ -40,3 +40,7 @@ It recounts a kilobyte a second, in which forgotten IDs take almost no room. `aC
 
 **What remains.** That is about 50 live IDs a second, so a large backlog, or the reports of a busy cluster, still hold the census up (`soDoesOneThatHasManyLiveIdsToRecount`, expected to fail).
 Recounting 16 KiB at a time, as at the other levels, was tried, and the first part took one of the test's disks below its reserve. A pace that follows the free bytes would do better on large disks, but followers report only their level.
+
+**A second independent attempt to break it** looked at that test's disks. The census took the fullest node of three below its reserve, where it stayed after the site had recovered, since a node that takes no entries forgets no IDs.
+Such a node now asks the leader every 30 s for its checkpoint, and replaces its own if that makes room, as a node that was away does (`Following`, `CatchUp`). It counts as an empty disk until it has caught up.
+`aNodeBelowItsReserveRejoinsOnceItsSiteHasForgottenTheIdsThatFillIt` fails without that. It was not run on real processes. A census can still take a node below its reserve until then, since the level goes by the best majority.

@@ -21,3 +21,6 @@ Ours first went by its own sales alone, and passed the limit. It now sells only 
 That site holds each purchase until it has heard from the steward. If any account was named, it then asks before every sale until the census has ended. Such a question does not make the account large.
 `norDoesItAtASiteThatIsStillJoining` and the game `soDoThoseAmidCutsAndJoins` fail without that. It costs those purchases three hops, or in a partition their answer, and `Intent` has one more byte.
 At first the purchases that had been held were then told `overloaded`, since the new site's lanes were still long (`./escrow simulate --operations --block-udp --seed 24`, and 100). They now wait for that too.
+
+**A second independent attempt** could not refute the argument for an account that may be near the limit. It does not cover the other accounts at a joining site, since the members could name every large account and not just one.
+That case is open (`andInACutDuringTheJoinThoughAnotherAccountIsLarge`, expected to fail).

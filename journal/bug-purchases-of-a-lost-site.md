@@ -39,11 +39,12 @@ By reading, a witness's `Heard` never ends the wait for a steward that is in rea
 A seller that was lost with its witness or its steward took those that the heir had not been sent, though other sites had been in reach.
 
 **Fix** (`Copies`). The seller sends every other site a copy, in the bulk lane, and each keeps what an heir keeps of it: the seller's total, the account's name and an own ID.
-A site also keeps the latest copies themselves, until the seller says that every member has them. If the seller is fenced first, the census passes those on to all. This replaces the steward's bequest of its own sales, and the census's round of names.
+A site also keeps the latest copies themselves, until the seller says that every member has them. If the seller is fenced first, the census passes those on to all.
 
 **Tests.** `SurvivorsKnowledgeTest.purchasesOutliveTheirStewardAndItsHeir` and the three after it fail without the fix. `RosterInAnyOrderTest` no longer excuses a steward that is lost with its heir.
 
-**Cost.** About 55 bytes to every site for each purchase, of which a cut holds back own IDs singly and minted ones as one total for each account. Every site keeps a row and a name for every account, and the own IDs of all purchases. That was not measured at full scale.
+**Cost.** About 55 bytes to every site for each purchase, of which a cut holds back own IDs singly and minted ones as one total for each account. Every site keeps a row and a name for every account, and the own IDs of all purchases.
+For 2 million accounts at one site of twelve, those rows measured 164 MB of heap with one seller for each account, and 240 MB with eleven sellers of 10¹² units each. The names took 68 MB of disk.
 The losses that are listed for a lost book now include all that the lost sites spent, so `credit --all` leaves those accounts out. The formats of messages and checkpoints have changed.
 
 **What failed.** With a message for each sale, a flood of purchases took more work than `HostileTenantTest` allows. An entry's sales to one account now share one.
@@ -52,3 +53,14 @@ And a witness that was sent a copy as well fell behind 20,000 minted purchases a
 **Rerun.** On real processes, `check/spot two_sites_lost` and `last_purchases_of_a_lost_steward` hold. Neither checks the purchases after two losses.
 
 **What remains.** A purchase is [lost with all the sites that it has reached](bug-what-only-a-lost-site-knew.md). A site that joins later is not sent the earlier copies, but it inherits only when no older site is left.
+
+**An independent attempt to break it** found three faults, which are fixed. Each has a test in `SurvivorsKnowledgeTest` that fails without its fix. None was run on real processes.
+- The copies had replaced a steward's bequest of its own sales. So what it had acknowledged alone waited behind the cut's IDs after the heal, and was lost with it in that time, which it had not been before.
+  It now sends its heir an `Attest` for each, paced like any bequest (`whatAStewardSoldAloneDoesNotWaitBehindTheBacklogOfIds`).
+- A purchase that only its witness had was forgotten if the steward and its heir were lost, though the witness survived. After a second loss, each member now tells such an account's steward
+  its name and what the lost sites are known to have sold (`aPurchaseThatOnlyItsWitnessHasOutlivesItsStewardAndItsHeir`). That costs the census a pass over the names, and a message from each member for each such account.
+- A lost book counted as whole again after its next steward was lost too, so `credit --all` would have paid for all that the first two had spent (`theirBookStillCountsAsLostAfterAThirdLoss`). `CreditCommandTest` now covers that option.
+
+`LossesBounded` had been changed with the copies, rightly in part: it took a minted sale in a cut to be in the stream at once, which [is no longer so](bug-settling-after-a-cut.md). But it had also come to excuse the first fault,
+and asked the ledger itself whether a deferred sale was due. It now requires that sale from the first entry in which its receiver is not cut off, a holder's first sale to an account at once, and a lone steward's acknowledged sales in the urgent lane.
+It remains later than before for one kind of sale: a steward's that was never acknowledged is required only once its copy has arrived.

@@ -19,3 +19,5 @@ That lasts no longer than the census had already lost. The checkpoint's format c
 **Strict sites now lend.** A gift was forbidden because a book could close between the reports of its two ends. Both ends now mark a strict site's gift in their reports, with the number of the count (`Gifted`).
 The steward sums the marks of the present count, and takes the difference for rights in flight. Those of an earlier count are flushed out by the markers, like any gift.
 `CensusTest.aSiteThatSitsOutACutStillLends` fails without that, and seed 876 of `CensusInAnyOrderTest` without the marks. It costs a few bytes at each end, and a field of `Gift` has changed.
+
+**An independent attempt to break it** read the marks against changes of round and roster, and found no fault. It wrote no new game.

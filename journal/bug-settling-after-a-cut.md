@@ -44,3 +44,6 @@ A site's first sale to an account still goes by itself, since it brings the acco
 
 **What is left** grows with the accounts. On a simulated one-core steward, a million accounts that each bought in the cut settled in 8.4 s, or in 12.8 s if all were new.
 With 2 million accounts, each of five stewards has 400,000, so each account can buy at two or three sites before promise 3 is at risk.
+
+**An independent attempt to break it** found no purchase that the deferral loses. A link carries no records while it is called cut, even one way, and the totals begin to leave in the entry that ends the cut.
+But the table of deferred sales had a row for each account and receiver, and rows never go: 634 MB of heap for a lone site of twelve that sells to 2 million accounts. It now has one for each account and seller, which measured 66 MB (`DeferralsTest.aSaleThatWaitsForManySites…`).

@@ -21,10 +21,8 @@ from the retry of one that was credited and spent. A yes may credit it twice, wh
 | Skip the suspension if the steward was connected until it died | The survivors cannot tell a site that died from one that was cut off and died later |
 | Let a steward that is alone credit no own-ID purchase | It would end the third fault, and the first for own IDs. But the deciding site would then leave its own callers undecided in every cut, which the contract forbids, to guard against a loss that may never come |
 
-**Two losses** can likewise take a holder's IDs with its steward, or a steward's spending with its heir. A purchase [goes to every site](bug-purchases-of-a-lost-site.md#two-losses), so it is lost only with all that it has reached.
+**Two losses** can likewise take a holder's IDs with its steward, or a steward's spending with its heir. That is [not impossible to cure](#what-two-losses-take-needlessly). A purchase [goes to every site](bug-purchases-of-a-lost-site.md#two-losses), so it is lost only with all that it has reached.
 The first argument holds for any group of sites: one that is cut off from the rest must say yes, and can leave no copy outside.
-Nor can the yes wait for every site that seems to be in reach, in time. When a cut begins, the seller cannot know which sites still are, and the contract gives it 200 ms, which is less than the round trip to the farthest.
-Waiting regardless would save only the purchases of the moment before a cut is proven, and only if both sites were destroyed within it, since they would say yes afterwards. It has not been built.
 `aPurchaseOutlivesItsSellerAndItsWitness` has two sites that are cut off from all others from before the purchase until their end, and is expected to fail.
 
 **An independent attempt to break it** could not refute the three arguments. They did not cover the IDs that a steward charged
@@ -33,3 +31,13 @@ while only its heir was cut off, which [now have a witness](bug-ids-after-a-stew
 It also found a fourth fault on real processes, twice in one run of `check/run --seed 84201 --duration 60 --lose steward --cut-first --cut-in-census`. A steward refused the loser of a race on the winner's promise not to withdraw.
 If a cut caught the grant and the steward was then lost, nobody won, and the units were written off.
 That is [cured](racers.md#when-the-steward-is-lost): the loser's site now carries a copy of the grant.
+
+## What two losses take needlessly
+
+**An independent attempt to break it** could not refute the argument for a group of sites that is cut off. But the argument does not cover sites that were connected, so these three cases are open. Each has a test in `SurvivorsKnowledgeTest` that is expected to fail.
+
+| Case | What would cure it, and has not been built |
+|---|---|
+| A seller and its witness are destroyed after the yes, and before a copy has reached a third site. The copies take the bulk lane, so after a cut that can be minutes | The yes could wait for every site in reach. The contract allows `unavailable` as a cut begins, but a forwarded purchase would then take two far round trips |
+| A holder is lost with its steward, and the own IDs that it charged are new again | The steward could pass every ID on to its heir, which doubles what stewards store. Three losses would still take them |
+| A steward is lost with its heir, and so are its own IDs and the record of what both had spent | Every site could be told of those, as it is of purchases |
