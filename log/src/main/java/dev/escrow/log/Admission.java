@@ -164,7 +164,8 @@ final class Admission {
   }
 
   private void renumber() {
-    mark.hearOfOwnRun(replica.runs().of(peers.self()));
+    mark.checkOwnRun();
+    replica.learn(mark.runs());
     run = Runs.after(Math.max(run, replica.runs().of(peers.self())), random);
     mark.beginRun(run);
   }
@@ -177,7 +178,7 @@ final class Admission {
 
   /** A run that does not count yet has promised nothing, and only needs a higher number. */
   void checkOwnRun() {
-    mark.hearOfOwnRun(replica.runs().of(peers.self()));
+    mark.checkOwnRun();
     if (!replica.runs().supersedes(peers.self(), run)) {
       return;
     }

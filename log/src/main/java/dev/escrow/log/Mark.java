@@ -3,6 +3,8 @@ package dev.escrow.log;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.host.BootMemory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -14,25 +16,31 @@ import org.jspecify.annotations.Nullable;
  * moves before any acknowledgement of a new membership or in a new term, through every restart of
  * the process. So a site whose processes were all killed can tell that it has not gone back to an
  * earlier list of nodes, though a site that lost power cannot.
+ *
+ * <p>A machine that has been replaced misses what its replacement acknowledges, so it drops its
+ * mark when it hears of that run. The marks hold the {@link Runs} too, so that among enough marked
+ * machines one always tells it, whatever has happened to their disks.
  */
 final class Mark {
   private final BootMemory memory;
   private final Replica replica;
+  private final int self;
   private @Nullable Position position;
   private @Nullable Membership marked;
+  private Runs runs = Runs.NONE;
 
-  /** The highest number of any run on this machine before the present one. */
-  private long earlierRun;
+  /** The runs begun on this machine, which may come to supersede the node's among those. */
+  private final List<Long> begun = new ArrayList<>();
 
-  private long run;
-
-  Mark(BootMemory memory, Replica replica) {
+  Mark(BootMemory memory, Replica replica, int self) {
+    this.self = self;
     this.memory = memory;
     this.replica = replica;
     Decoder in = new Decoder(memory.read());
     if (in.hasMore() && in.tag() == Seal.VERSION) {
       position = Position.read(in);
-      earlierRun = in.word();
+      runs = Runs.read(in);
+      begun.addAll(in.all(in::word));
     }
   }
 
@@ -44,11 +52,13 @@ final class Mark {
   void set() {
     position = replica.last();
     marked = replica.membership();
+    keepRuns();
     save();
   }
 
   /** Call it after each sync, before anybody hears of that. */
   void synced() {
+    keepRuns();
     Position last = replica.syncedLast();
     if (position != null
         && last.reaches(position)
@@ -59,25 +69,40 @@ final class Mark {
     }
   }
 
-  void beginRun(long next) {
-    earlierRun = Math.max(earlierRun, run);
-    run = next;
+  /** The runs that this machine has known of, though its disk may have forgotten them. */
+  Runs runs() {
+    return runs;
+  }
+
+  void beginRun(long run) {
+    begun.add(run);
     save();
   }
 
   /** A machine that has run as this node since may have acknowledged more than this one has. */
-  void hearOfOwnRun(long known) {
-    if (position != null && known > earlierRun && known != run) {
+  void checkOwnRun() {
+    long known = replica.runs().of(self);
+    if (position != null && known > runs.of(self) && !begun.contains(known)) {
       position = null;
       save();
     }
   }
 
+  private void keepRuns() {
+    checkOwnRun();
+    if (position != null && !runs.covers(replica.runs())) {
+      runs = runs.and(replica.runs());
+      save();
+    }
+  }
+
   private void save() {
+    begun.removeIf(run -> run <= runs.of(self));
     Encoder out = new Encoder();
     if (position != null) {
       position.write(out.tag(Seal.VERSION));
-      out.word(Math.max(earlierRun, run));
+      runs.write(out);
+      out.all(begun, run -> out.word(run));
     }
     memory.write(out.take());
   }

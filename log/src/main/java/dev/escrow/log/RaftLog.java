@@ -147,7 +147,7 @@ public final class RaftLog implements ReplicatedLog {
         new Checkpoints(host, machine, replica, segments, settings, () -> reload(() -> {}));
     consensus = new Consensus(peers.self(), replica, host.loop(), settings.recentBytes());
     rivals = new Rivals(replica);
-    mark = new Mark(host.bootMemory(), replica);
+    mark = new Mark(host.bootMemory(), replica, peers.self());
     vouching = new Vouching(host, replica, others);
     admission =
         new Admission(

@@ -154,25 +154,75 @@ class OldImagesTest {
   @Test
   void norDoesAReplacedMachineBesideARetiredOne() {
     Site site = Site.running(10, 3);
-    site.machine(1).kill();
-    site.machine(Site.TWIN + 1).start();
-    site.awaitMillis("the replacement is ready", () -> site.ready(Site.TWIN + 1));
-    site.awaitEntries(10);
+    replaceNodeOne(site);
     site.machine(0).kill();
     List<MemoryDisk.Snapshot> images = takeImages(site, 3);
-    site.start(Site.range(3, 8));
-    site.want(Site.range(1, 8));
-    site.awaitMillis(
-        "it grows", () -> site.leader() >= 0 && members(site).equals(Site.range(1, 8)));
-    site.losePower(Site.range(2, 8));
-    site.machine(Site.TWIN + 1).losePower();
+    growToSevenAndLosePower(site);
 
-    site.attended = false;
-    site.want(site.founders);
     site.disk(2).restore(images.get(2));
     site.start(site.founders);
 
     assertThat(comesToVote(site, site.founders)).isFalse();
+  }
+
+  /** Its own attempts to start are numbered like its replacement's, and may be the higher. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void norDoesAReplacedMachineThatHasBeenTryingToStartMeanwhile(long seed) {
+    Site site = Site.running(seed, 3);
+    replaceNodeOne(site);
+    site.machine(0).kill();
+    List<MemoryDisk.Snapshot> images = takeImages(site, 3);
+    growToSevenAndLosePower(site);
+    for (int attempt = 0; attempt < 5; attempt++) {
+      site.machine(1).start();
+      site.runMillis(200);
+      site.machine(1).kill();
+    }
+
+    site.disk(2).restore(images.get(2));
+    site.start(site.founders);
+
+    assertThat(comesToVote(site, site.founders)).isFalse();
+  }
+
+  @Test
+  void norDoesAReplacedMachineWhoseReplacementIsOnNoneOfTheirDisks() {
+    Site site = Site.running(14, 3);
+    List<MemoryDisk.Snapshot> images = takeImages(site, 3);
+    replaceNodeOne(site);
+    site.machine(0).kill();
+    growToSevenAndLosePower(site);
+
+    List.of(0, 2).forEach(node -> site.disk(node).restore(images.get(node)));
+    site.start(site.founders);
+
+    assertThat(comesToVote(site, site.founders)).isFalse();
+  }
+
+  /** Their logs admit other nodes' runs from before they joined, which proves nothing of theirs. */
+  @Test
+  void norDoLaterMembersWhoseDisksGoBackWhileTheyStayUp() {
+    Site site = new Site(15, 3);
+    site.settings = RaftLog.Settings.DEFAULT;
+    site.found();
+    site.wipeAndRestart(site.followers().getFirst());
+    site.awaitRecovery();
+    Set<Integer> restored = Site.range(3, 6);
+    site.start(restored);
+    moveTo(site, restored);
+    site.awaitEntries(100);
+    List<MemoryDisk.Snapshot> images = takeImages(site, 6);
+    site.start(Site.range(6, 10));
+    moveTo(site, Site.range(3, 10));
+    Site.range(0, 10).forEach(node -> site.machine(node).kill());
+
+    site.attended = false;
+    site.want(restored);
+    restored.forEach(node -> site.disk(node).restore(images.get(node)));
+    site.start(restored);
+
+    assertThat(comesToVote(site, restored)).isFalse();
   }
 
   @ParameterizedTest
@@ -241,6 +291,45 @@ class OldImagesTest {
     moveTo(site, Site.range(1, 8));
 
     assertThat(startsFrom(site, images, site.founders, site.founders)).isFalse();
+  }
+
+  /** The newest list is the images' own again, but the site of seven has not yet seen it. */
+  @Test
+  @ExpectedToFail(
+      value = "An operator's word starts old images whose list an unfinished edit goes back to",
+      withExceptions = AssertionError.class)
+  void norDoesAnOperatorsWordStartThemDuringAnEditThatGoesBackToTheirList() {
+    Site site = Site.running(16, 3);
+    List<MemoryDisk.Snapshot> images = takeImages(site, 3);
+    site.start(Site.range(3, 8));
+    moveTo(site, Site.range(1, 8));
+    site.losePower(Site.range(0, 8));
+
+    site.want(site.founders);
+    site.founders.forEach(node -> site.disk(node).restore(images.get(node)));
+    site.start(site.founders);
+
+    assertThat(comesToVote(site, site.founders)).isFalse();
+  }
+
+  /** Its first machine stays up. */
+  private static void replaceNodeOne(Site site) {
+    site.machine(1).kill();
+    site.machine(Site.TWIN + 1).start();
+    site.awaitMillis("the replacement is ready", () -> site.ready(Site.TWIN + 1));
+    site.awaitEntries(10);
+  }
+
+  /** Nodes that start afterwards have the first list, and no operator. */
+  private static void growToSevenAndLosePower(Site site) {
+    site.start(Site.range(3, 8));
+    site.want(Site.range(1, 8));
+    site.awaitMillis(
+        "it grows", () -> site.leader() >= 0 && members(site).equals(Site.range(1, 8)));
+    site.losePower(Site.range(2, 8));
+    site.machine(Site.TWIN + 1).losePower();
+    site.attended = false;
+    site.want(site.founders);
   }
 
   private static void moveTo(Site site, Set<Integer> members) {
