@@ -56,6 +56,7 @@ public final class Server {
    */
   private static final long NOTICE_MILLIS = 400;
 
+  private static final long KEEP_RUNTIME_FILE_NANOS = SECONDS.toNanos(1);
   private static final long KEY_RELOAD_NANOS = SECONDS.toNanos(1);
 
   private final Settings settings;
@@ -106,6 +107,7 @@ public final class Server {
     }
     network.open();
     loop.execute(this::checkFile);
+    loop.execute(() -> keep(bootMemory));
     grpc = new GrpcDoor(settings.member().grpc(), lobby, tls, doorThreads);
     watch.onNews(grpc::announce);
     HttpDoor.open(settings.member().http(), lobby, tls, doorThreads);
@@ -167,6 +169,11 @@ public final class Server {
     fileCheck.tick(
         new SiteSize(listed, node.highestMember() + 1), network.reportedSize(), view.ready());
     node.restrict(fileCheck.restriction());
+  }
+
+  private void keep(RuntimeFile file) {
+    loop.schedule(KEEP_RUNTIME_FILE_NANOS, () -> keep(file));
+    file.keep();
   }
 
   private void reloadKeys() {

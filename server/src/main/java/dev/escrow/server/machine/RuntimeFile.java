@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,8 +21,10 @@ import org.slf4j.LoggerFactory;
 public final class RuntimeFile implements BootMemory {
   private static final Logger LOG = LoggerFactory.getLogger(RuntimeFile.class);
 
+  private final Path folder;
   private final Path file;
   private final Path data;
+  private byte[] written = {};
   private boolean hasWarned;
 
   /**
@@ -31,15 +34,17 @@ public final class RuntimeFile implements BootMemory {
    */
   public RuntimeFile(Path folder, Path data, String owner) {
     String key = owner + " " + data.toAbsolutePath().normalize();
+    this.folder = folder;
     this.file = folder.resolve("escrow-" + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)));
     this.data = data;
   }
 
-  /** Other users may write to the folder, so only a file of the data's owner is believed. */
+  /** Other users may write to the folder, so only this user and the data's owner are believed. */
   @Override
   public byte[] read() {
     try {
-      if (Files.getOwner(file, NOFOLLOW_LINKS).equals(Files.getOwner(data))) {
+      UserPrincipal owner = Files.getOwner(file, NOFOLLOW_LINKS);
+      if (owner.equals(Files.getOwner(data)) || owner.equals(ownerOfANewFile())) {
         return Files.readAllBytes(file);
       }
       throw new SetupException(file + " belongs to another user; delete it");
@@ -52,6 +57,7 @@ public final class RuntimeFile implements BootMemory {
 
   @Override
   public void write(byte[] bytes) {
+    written = bytes.clone();
     try {
       if (bytes.length == 0 || !replaceWith(bytes)) {
         Files.deleteIfExists(file);
@@ -61,10 +67,30 @@ public final class RuntimeFile implements BootMemory {
     }
   }
 
+  /**
+   * Writes the file again if it has gone. By default, systemd deletes an ordinary user's files from
+   * {@code /dev/shm} when that user logs out.
+   */
+  public void keep() {
+    if (written.length > 0 && Files.isDirectory(folder) && Files.notExists(file)) {
+      write(written);
+    }
+  }
+
+  /** The process's user, who need have no name. */
+  private UserPrincipal ownerOfANewFile() throws IOException {
+    Path probe = Files.createTempFile(folder, "escrow-", ".probe");
+    try {
+      return Files.getOwner(probe);
+    } finally {
+      Files.delete(probe);
+    }
+  }
+
   private boolean replaceWith(byte[] bytes) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".new");
     try {
-      Files.createDirectories(draft.getParent(), OwnerOnly.FOLDER);
+      Files.createDirectories(folder, OwnerOnly.FOLDER);
       Files.deleteIfExists(draft);
       Files.move(Files.write(Files.createFile(draft, OwnerOnly.FILE), bytes), file, ATOMIC_MOVE);
       return true;

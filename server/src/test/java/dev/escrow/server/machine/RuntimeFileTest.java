@@ -39,6 +39,37 @@ class RuntimeFileTest {
     assertThat(memoryOf("iad-0").read()).isEmpty();
   }
 
+  @Test
+  void aFileThatIsDeletedUnderARunningNodeComesBack() throws IOException {
+    RuntimeFile running = memoryOf("iad-0");
+    running.write(new byte[] {1});
+    try (Stream<Path> files = Files.list(runtime)) {
+      Files.delete(files.findFirst().orElseThrow());
+    }
+
+    running.keep();
+
+    assertThat(memoryOf("iad-0").read()).containsExactly(1);
+  }
+
+  @Test
+  void aNodeReadsItsOwnFileThoughItsDataFolderIsAnotherUsers() throws IOException {
+    boolean isRoot = Files.getAttribute(data, "unix:uid").equals(0);
+    Path foreign = isRoot ? Files.setAttribute(data, "unix:uid", 10_001) : Path.of("/");
+    new RuntimeFile(runtime, foreign, "iad-0").write(new byte[] {1});
+
+    assertThat(new RuntimeFile(runtime, foreign, "iad-0").read()).containsExactly(1);
+  }
+
+  @Test
+  void aFolderThatCannotBeMadeCostsOnlyTheBytes() {
+    var memory = new RuntimeFile(Path.of("/proc/none"), data, "iad-0");
+
+    memory.write(new byte[] {1});
+
+    assertThat(memory.read()).isEmpty();
+  }
+
   private RuntimeFile memoryOf(String node) {
     return new RuntimeFile(runtime, data, node);
   }
