@@ -30,12 +30,21 @@ A site with no entries needs nobody's word, since no site of a new cluster could
 That site holds no rights. But it can credit a retried purchase a second time, take purchases that are then lost, and as a steward call balances too small.
 A site therefore still refuses a list of which its founders are a minority, so this takes a retired machine. The cure would be one operator's command at the founding of every cluster, which is not built.
 
-An image that includes a machine's memory brings its mark back too. So does a `--runtime` folder that lies on a disk. A fenced site is told of no changes, so it must be switched off, as the guide says.
+No cure leaves the first start as it is. An image that was taken before the first start has the same bits as the new machine, whatever a node writes later, and in a cut it hears the same silence as a site that is started before the others.
+So a design that founds the new site also founds the second. It can tell them apart only by something that it waits for: an operator, or another site, which a cluster of one site lacks and which may be empty images too. A date in the file would do only while clocks are right.
+
+An image that includes a machine's memory brings its mark back too. So does a `--runtime` folder that lies on a disk.
+
+A fenced site is told of no changes, and images from before the fence do not know of it. If it was left running it vouches for them, and they spend again. Waiting for it would stop large edits for ever, so it must be switched off, as the guide says.
+
+The operator's word proves only that the newest file has the images' list. If an unfinished edit goes back to that list, the site still has other members, and the images start all the same. The guide says to confirm a list that retires no possible member.
+Logging the length of the file's list with each goal, and asking every node beyond it, would cure this unless the edits only took nodes back. That is not built.
 
 ## Tests
 
 `OldImagesTest` covers the marks and the command, and `VouchingTest` the other sites' word. `MembersStorm` ends by starting a restored minority beside all retired machines. `OldImagesIT` gives the command on real processes.
-`VouchingTest.aSiteThatLosesPowerInACutServesWithinThirtySeconds` and `OldImagesTest.aSiteThatLostPowerStartsWithNobodysWord` show the wait, and `OldImagesTest.norDoTheFoundersStartItFromImagesThatHoldNoData` the empty images. These three are expected to fail.
+`VouchingTest.aSiteThatLosesPowerInACutServesWithinThirtySeconds` and `OldImagesTest.aSiteThatLostPowerStartsWithNobodysWord` show the wait, and `OldImagesTest.norDoTheFoundersStartItFromImagesThatHoldNoData` the empty images. These three are expected to fail,
+and so are `VouchingTest.oldImagesDoNotStartOnTheWordOfAFencedSite` and `OldImagesTest.norDoesAnOperatorsWordStartThemDuringAnEditThatGoesBackToTheirList`.
 A simulated loss of power clears the mark, and a simulated operator then gives the command where no other site can vouch.
 
 ## Cost
@@ -45,6 +54,20 @@ A simulated loss of power clears the mark, and a simulated operator then gives t
 - While any unfenced site cannot be reached directly, a site can replace or add only so many nodes: one of three, for instance. The rest of the edit waits, with an alarm.
 - A site can at most double its founders without retiring one of them. From 20 to 60 it retires one, where the first fix asked for two, and growth no longer waits for members that are down.
 - An edit adds one entry to every site's log, and so does each batch of questions. The log's entries, checkpoints and messages change, so both of their versions rise.
+
+## An independent attempt to break it
+
+It showed the last two cases under "What remains", did not refute the argument for the wait, and found three faults that are now fixed. Each has a test that fails without its fix.
+
+- **A replaced machine that had stayed up could keep its mark,** and so start old images beside a retired one. That happened if its own attempts to start were numbered above its replacement's, or if the restored disks had forgotten the replacement.
+  A mark now holds the site's runs, and those that were begun on its machine (`OldImagesTest.norDoesAReplacedMachine…`).
+- **A node refused to start a second time** if its data folder belonged to another user, as under `sudo`, since it took its own mark for a stranger's (`RuntimeFileTest`).
+- **A mark that was deleted under a running node stayed away** until the next election, and systemd deletes such files when their user logs out. A node now looks for it every second (`RuntimeFileTest`).
+
+On real processes, a cluster of one site then started by itself after its marks had been deleted, its processes killed, and its data folders given to another user.
+
+Three waits do not follow from that argument, and stay open with tests in `VouchingTest` that are expected to fail: the questions travel neither by datagram, nor through a third site, nor through another node of the asker's site.
+Sending them through other nodes after 600 ms cured the last. But the slowest call of `RecoveryTest.afterAnOutageWhoseCallersHaveSavedUpTheirRetries` then took 227 ms against its limit of 200, for a reason that was not traced, so that is not built in.
 
 ## Rerun
 

@@ -51,6 +51,32 @@ class VouchingTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A node asks other sites only by its own route",
+      withExceptions = AssertionError.class)
+  void aSiteThatLostPowerStartsThoughOnlyOneOfItsOwnNodesReachesOtherSites() {
+    cutAllBut(2);
+    restartMachines(FRA);
+
+    rig.pass(4000);
+
+    assertThat(serves(FRA)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Sites ask and answer only by TCP", withExceptions = AssertionError.class)
+  void aSiteThatLostPowerStartsThoughOnlyDatagramsReachOtherSites() {
+    rig.world
+        .wires()
+        .filter((from, to, channel, _) -> from.site() != to.site() && !channel.isDatagram());
+    restartMachines(FRA);
+
+    rig.pass(10_000);
+
+    assertThat(serves(FRA)).isTrue();
+  }
+
+  @Test
   void aSiteWhoseProcessesAreKilledInACutNeedsNobodysWord() {
     cut(FRA);
     rig.stopAll(FRA);
@@ -143,6 +169,54 @@ class VouchingTest {
   }
 
   @Test
+  void aSiteGrowsThoughOnlyAFollowerReachesOtherSites() {
+    int exit = rig.leader(FRA) == 1 ? 2 : 1;
+    cutAllBut(exit);
+
+    growToSeven();
+    rig.pass(6000);
+
+    assertThat(members()).containsExactlyElementsOf(SEVEN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No third site passes on the news of an edit",
+      withExceptions = AssertionError.class)
+  void aSiteGrowsThoughItReachesAnotherOnlyThroughAThird() {
+    cut(FRA, SJC);
+    cut(SJC, FRA);
+
+    growToSeven();
+    rig.pass(10_000);
+
+    assertThat(members()).containsExactlyElementsOf(SEVEN);
+  }
+
+  /** The site cannot wait for it to hear of the edit, and the images know of no fence. */
+  @Test
+  @ExpectedToFail(
+      value = "A fenced site that was left running vouches for old images",
+      withExceptions = AssertionError.class)
+  void oldImagesDoNotStartOnTheWordOfAFencedSite() {
+    List<MemoryDisk.Snapshot> images = rig.images(FRA);
+    Wires.Fault cut = cut(SJC);
+    rig.pass(3000);
+    rig.machine(IAD, rig.leader(IAD))
+        .execute(() -> rig.node(IAD, rig.leader(IAD)).orders().fence("sjc", false, _ -> {}));
+    rig.pass(3000);
+    growToSeven();
+    rig.pass(3000);
+    if (!members().equals(Set.copyOf(SEVEN))) throw new IllegalStateException("it has not grown");
+
+    cut(IAD);
+    goBackTo(images);
+    cut.heal();
+
+    assertThat(rig.world.runUntil(() -> serves(FRA), Duration.ofSeconds(3))).isFalse();
+  }
+
+  @Test
   void inACutOneOfThreeIsReplacedButNotASecond() {
     cut(FRA);
     rig.machine(FRA, 0).losePower();
@@ -204,6 +278,15 @@ class VouchingTest {
     }
 
     assertThat(rig.world.runUntil(() -> serves(FRA), Duration.ofSeconds(3))).isFalse();
+  }
+
+  /** Leaves only that node of Frankfurt with a route to other sites. */
+  private void cutAllBut(int exit) {
+    rig.world.wires().cut((from, to) -> isInland(from, to, exit) || isInland(to, from, exit));
+  }
+
+  private static boolean isInland(NodeId node, NodeId peer, int exit) {
+    return node.site() == FRA && node.number() != exit && peer.site() != FRA;
   }
 
   private void growToSeven() {
