@@ -140,9 +140,7 @@ public final class Retrier {
     }
 
     private void decided(Reply reply) {
-      if (retries > 0) {
-        budget.decidedAfter(retries);
-      }
+      budget.decidedAfter(retries);
       done.accept(reply);
     }
 
@@ -202,7 +200,7 @@ public final class Retrier {
         awaitedBudget = true;
         timers.schedule(leftNanos, () -> budget.dismiss(number));
       }
-      budget.await(number, call.account(), this::retryOrEnd);
+      budget.await(number, retries, call.account(), this::retryOrEnd);
     }
 
     private void retryOrEnd() {

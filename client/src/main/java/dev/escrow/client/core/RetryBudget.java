@@ -15,6 +15,10 @@ import java.util.TreeMap;
  * <p>A retry costs a token (as in Finagle's retry budget), and waits here until there is one. Calls
  * and time earn a few. A retry that gets a verdict earns its own back and a little more, so a
  * backlog leaves at a rate that grows with each round trip for as long as the site keeps up.
+ *
+ * <p>A site that is well can still fail many calls, if they need one that is cut off. Their retries
+ * would starve those that can succeed. So a verdict at a first attempt earns a <em>spare</em> token,
+ * which pays only for a call's early retries, and not for those of a hot account.
  */
 final class RetryBudget {
   private static final double TOKENS_PER_CALL = 0.1;
@@ -29,13 +33,18 @@ final class RetryBudget {
   /** Tokens fade in about this time. So a second's calls are saved up, which covers an election. */
   private static final double SAVED_SECONDS = 10;
 
+  /** Spare tokens show that the site is well now, so they fade sooner. */
+  private static final double SPARE_SECONDS = 0.25;
+
   private static final double IDLE_TOKENS = TOKENS_PER_SECOND * SAVED_SECONDS;
   private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
   /** An account with fewer retries waiting goes first, so that a hot one holds up no other. */
   private static final int FEW_RETRIES = 16;
 
-  private static final long AHEAD = 1L << 62;
+  // These are added to a call's number: if its account has few waiting, and if it is early too.
+  private static final long AHEAD = 1L << 61;
+  private static final long EARLY = 1L << 62;
 
   private record Retry(String account, Runnable task) {}
 
@@ -46,6 +55,7 @@ final class RetryBudget {
 
   private final Map<String, Integer> waitingByAccount = new HashMap<>();
   private double tokens = IDLE_TOKENS;
+  private double spareTokens;
   private long agedNanos;
   private boolean tickScheduled;
 
@@ -60,6 +70,7 @@ final class RetryBudget {
 
   void decidedAfter(int retries) {
     earn(Math.min(retries, MOST_USEFUL_RETRIES) * TOKENS_PER_USEFUL_RETRY);
+    spareTokens += retries == 0 ? 1 : 0;
   }
 
   /** Pays for a retry that need not wait, and tells whether it could. */
@@ -76,10 +87,12 @@ final class RetryBudget {
    * Runs the task once: when its retry has been paid for, or sooner if it is dismissed.
    *
    * @param number the call's, which is higher for a later call
+   * @param retries how many the call has had
    */
-  void await(long number, String account, Runnable task) {
+  void await(long number, int retries, String account, Runnable task) {
     boolean few = waitingByAccount.merge(account, 1, Integer::sum) <= FEW_RETRIES;
-    waiting.put(few ? AHEAD + number : number, new Retry(account, task));
+    long lead = retries < MOST_USEFUL_RETRIES ? EARLY : AHEAD;
+    waiting.put(few ? lead + number : number, new Retry(account, task));
     scheduleTick();
   }
 
@@ -87,6 +100,7 @@ final class RetryBudget {
   void dismiss(long number) {
     release(number);
     release(AHEAD + number);
+    release(EARLY + number);
   }
 
   void dismissAll() {
@@ -97,9 +111,10 @@ final class RetryBudget {
 
   private void earn(double more) {
     long nowNanos = timers.nanos();
-    double kept = Math.exp((agedNanos - nowNanos) / (SAVED_SECONDS * SECONDS.toNanos(1)));
+    double seconds = (double) (nowNanos - agedNanos) / SECONDS.toNanos(1);
     agedNanos = nowNanos;
-    tokens = IDLE_TOKENS + (tokens - IDLE_TOKENS) * kept + more;
+    tokens = IDLE_TOKENS + (tokens - IDLE_TOKENS) * Math.exp(-seconds / SAVED_SECONDS) + more;
+    spareTokens *= Math.exp(-seconds / SPARE_SECONDS);
   }
 
   private void scheduleTick() {
@@ -112,6 +127,10 @@ final class RetryBudget {
   private void tick() {
     tickScheduled = false;
     earn(0);
+    while (spareTokens >= 1 && !waiting.isEmpty() && waiting.lastKey() >= EARLY) {
+      spareTokens--;
+      release(waiting.lastKey());
+    }
     while (tokens >= 1 && !waiting.isEmpty()) {
       tokens--;
       release(waiting.lastKey());

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -85,6 +86,53 @@ class RetryBudgetTest {
     assertThat(results)
         .hasSize(100)
         .allMatch(result -> result.reply.equals(YES) && result.waitMillis < 300);
+  }
+
+  /** As in a partition: a fifth of the calls need a site that is cut off, and a few a far one. */
+  @Test
+  void norDoManyAccountsWhoseCallsFailAtASiteThatIsWell() {
+    var attempts = new HashMap<String, Integer>();
+    site.decide =
+        call ->
+            call.account().startsWith("cut")
+                    || (call.account().startsWith("far")
+                        && attempts.merge(call.id(), 1, Integer::sum) <= 2)
+                ? UNAVAILABLE
+                : YES;
+    for (int milli = 0; milli < 6_000; milli++) {
+      if (milli >= 4_000 && milli < 5_000 && milli % 10 == 0) {
+        call("far" + milli);
+      }
+      call("cut" + milli);
+      IntStream.range(0, 4).forEach(i -> call("near" + i));
+      site.runMillis(1);
+    }
+    assertThat(attempts.values()).hasSize(100).containsOnly(3);
+  }
+
+  @Test
+  void butASiteThatDecidesNothingGetsFewRetriesHoweverManyTheAccounts() {
+    for (int milli = 0; milli < 8_000; milli++) {
+      if (milli == 2_000) {
+        site.decide = call -> UNAVAILABLE;
+      } else if (milli == 7_000) {
+        site.admitted.clear();
+      }
+      IntStream.range(0, CALLS_PER_MILLI).forEach(i -> call("account" + calls));
+      site.runMillis(1);
+    }
+    assertThat(site.admitted.size()).isBetween(5_000, 6_000);
+  }
+
+  @Test
+  void aNewClientsBatchThatMeetsAnElectionIsDecidedInTime() {
+    site.decisionMillis = 200;
+    site.decide = call -> UNAVAILABLE;
+    IntStream.range(0, 10_000).forEach(i -> call("account" + i));
+    site.runMillis(1_000);
+    site.decide = call -> YES;
+    site.runMillis(TIMEOUT_MILLIS);
+    assertThat(results).hasSize(calls).allMatch(result -> result.reply.equals(YES));
   }
 
   @Test
