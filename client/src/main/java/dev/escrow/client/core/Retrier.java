@@ -33,6 +33,9 @@ public final class Retrier {
   private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(1000);
 
+  /** A timer cannot be cancelled, and keeps its call in memory. So none waits for a far deadline. */
+  private static final long WATCH_NANOS = MILLISECONDS.toNanos(10_000);
+
   /** These can be said without a look at the ledger. */
   private static final Set<Code> OBJECTIONS =
       EnumSet.of(Code.INVALID, Code.UNAUTHENTICATED, Code.FORBIDDEN, Code.TOO_LARGE);
@@ -106,7 +109,7 @@ public final class Retrier {
     private boolean mayHaveCounted;
     private boolean turnedAway;
     private int retries;
-    private boolean awaitedBudget;
+    private boolean watching;
     private String detail = "";
 
     Effort(Call call, long deadlineNanos, Consumer<Reply> done) {
@@ -196,11 +199,20 @@ public final class Retrier {
         retryOrEnd();
         return;
       }
-      if (!awaitedBudget) {
-        awaitedBudget = true;
-        timers.schedule(leftNanos, () -> budget.dismiss(number));
-      }
       budget.await(number, retries, call.account(), this::retryOrEnd);
+      if (!watching) {
+        watchDeadline();
+      }
+    }
+
+    private void watchDeadline() {
+      long leftNanos = deadlineNanos - timers.nanos();
+      watching = leftNanos > 0 && budget.isWaiting(number);
+      if (watching) {
+        timers.schedule(Math.min(leftNanos, WATCH_NANOS), this::watchDeadline);
+      } else {
+        budget.dismiss(number);
+      }
     }
 
     private void retryOrEnd() {

@@ -96,6 +96,12 @@ final class RetryBudget {
     scheduleTick();
   }
 
+  boolean isWaiting(long number) {
+    return waiting.containsKey(number)
+        || waiting.containsKey(AHEAD + number)
+        || waiting.containsKey(EARLY + number);
+  }
+
   /** Does nothing unless that call is waiting. */
   void dismiss(long number) {
     release(number);

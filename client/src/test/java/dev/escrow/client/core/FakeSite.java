@@ -61,6 +61,10 @@ final class FakeSite implements Connector, Timers {
     nowNanos = endNanos;
   }
 
+  int timers() {
+    return events.size();
+  }
+
   long openStreams() {
     return nodes.stream().mapToLong(node -> node.streams.size()).sum();
   }

@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A site that decides nothing gets few retries, and still no call is given up before its time. */
 class RetryBudgetTest {
   private static final int CALLS_PER_MILLI = 5;
-  private static final long TIMEOUT_MILLIS = 10_000;
   private static final Reply UNAVAILABLE = new Reply.Problem(Code.UNAVAILABLE, "");
 
   private record Result(Reply reply, long waitMillis) {}
@@ -30,6 +29,7 @@ class RetryBudgetTest {
   private final Retrier retrier =
       new Retrier(new Dispatcher("iad", 3, site, site, random), site, random);
   private final List<Result> results = new ArrayList<>();
+  private long timeoutMillis = 10_000;
   private int calls;
 
   @ParameterizedTest
@@ -131,7 +131,7 @@ class RetryBudgetTest {
     IntStream.range(0, 10_000).forEach(i -> call("account" + i));
     site.runMillis(1_000);
     site.decide = call -> YES;
-    site.runMillis(TIMEOUT_MILLIS);
+    site.runMillis(timeoutMillis);
     assertThat(results).hasSize(calls).allMatch(result -> result.reply.equals(YES));
   }
 
@@ -139,11 +139,28 @@ class RetryBudgetTest {
   void aCallThatWaitsForTheBudgetEndsOnceAndAtItsDeadline() {
     site.decide = call -> UNAVAILABLE;
     offer(2_000);
-    site.runMillis(2 * TIMEOUT_MILLIS);
+    site.runMillis(2 * timeoutMillis);
     assertThat(results)
         .hasSize(calls)
         .allMatch(result -> ((Reply.Problem) result.reply).code() == Code.UNAVAILABLE)
-        .allMatch(result -> Math.abs(result.waitMillis - TIMEOUT_MILLIS) <= 5);
+        .allMatch(result -> Math.abs(result.waitMillis - timeoutMillis) <= 5);
+  }
+
+  @Test
+  void soDoesOneWithAFarDeadline() {
+    timeoutMillis = 25_000;
+    aCallThatWaitsForTheBudgetEndsOnceAndAtItsDeadline();
+  }
+
+  @Test
+  void aDecidedCallIsNotKeptUntilItsDeadline() {
+    timeoutMillis = 3_600_000;
+    site.decide = call -> UNAVAILABLE;
+    offer(2_000);
+    site.decide = call -> YES;
+    site.runMillis(20_000);
+    assertThat(results).hasSize(calls);
+    assertThat(site.timers()).isLessThan(10);
   }
 
   @Test
@@ -154,7 +171,7 @@ class RetryBudgetTest {
     retrier.close(() -> endedBeforeClosed.add(results.size()));
     site.runMillis(2_005);
     assertThat(endedBeforeClosed).containsExactly(calls);
-    site.runMillis(TIMEOUT_MILLIS);
+    site.runMillis(timeoutMillis);
     assertThat(results).hasSize(calls);
   }
 
@@ -171,7 +188,7 @@ class RetryBudgetTest {
     long startNanos = site.nanos();
     retrier.call(
         Call.redeem(account, "job-" + calls++, 1),
-        startNanos + TIMEOUT_MILLIS * MS,
+        startNanos + timeoutMillis * MS,
         reply -> results.add(new Result(reply, (site.nanos() - startNanos) / MS)));
   }
 }
