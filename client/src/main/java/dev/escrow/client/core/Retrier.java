@@ -33,7 +33,9 @@ public final class Retrier {
   private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(1000);
 
-  /** A timer cannot be cancelled, and keeps its call in memory. So none waits for a far deadline. */
+  /**
+   * A timer cannot be cancelled, and keeps its call in memory. So none waits for a far deadline.
+   */
   private static final long WATCH_NANOS = MILLISECONDS.toNanos(10_000);
 
   /** These can be said without a look at the ledger. */

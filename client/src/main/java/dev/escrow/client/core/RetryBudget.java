@@ -17,8 +17,8 @@ import java.util.TreeMap;
  * backlog leaves at a rate that grows with each round trip for as long as the site keeps up.
  *
  * <p>A site that is well can still fail many calls, if they need one that is cut off. Their retries
- * would starve those that can succeed. So a verdict at a first attempt earns a <em>spare</em> token,
- * which pays only for a call's early retries, and not for those of a hot account.
+ * would starve those that can succeed. So a verdict at a first attempt earns a <em>spare</em>
+ * token, which pays only for a call's early retries, and not for those of a hot account.
  */
 final class RetryBudget {
   private static final double TOKENS_PER_CALL = 0.1;

@@ -8,6 +8,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site that decides nothing gets few retries, and still no call is given up before its time. */
 class RetryBudgetTest {
@@ -88,9 +91,21 @@ class RetryBudgetTest {
         .allMatch(result -> result.reply.equals(YES) && result.waitMillis < 300);
   }
 
-  /** As in a partition: a fifth of the calls need a site that is cut off, and a few a far one. */
   @Test
   void norDoManyAccountsWhoseCallsFailAtASiteThatIsWell() {
+    assertThat(attemptsOfFarCalls(1)).hasSize(100).containsOnly(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The library cannot tell which retries are in vain",
+      withExceptions = AssertionError.class)
+  void norWhenMostCallsFail() {
+    assertThat(attemptsOfFarCalls(4)).containsOnly(3);
+  }
+
+  /** As in a partition: some calls need a site that is cut off, and a few need two retries. */
+  private Collection<Integer> attemptsOfFarCalls(int failingPerMilli) {
     var attempts = new HashMap<String, Integer>();
     site.decide =
         call ->
@@ -99,15 +114,16 @@ class RetryBudgetTest {
                         && attempts.merge(call.id(), 1, Integer::sum) <= 2)
                 ? UNAVAILABLE
                 : YES;
-    for (int milli = 0; milli < 6_000; milli++) {
+    for (int milli = 0; milli < 8_000; milli++) {
       if (milli >= 4_000 && milli < 5_000 && milli % 10 == 0) {
         call("far" + milli);
       }
-      call("cut" + milli);
-      IntStream.range(0, 4).forEach(i -> call("near" + i));
+      for (int i = 0; i < CALLS_PER_MILLI; i++) {
+        call((i < failingPerMilli ? "cut" : "near") + calls);
+      }
       site.runMillis(1);
     }
-    assertThat(attempts.values()).hasSize(100).containsOnly(3);
+    return attempts.values();
   }
 
   @Test
@@ -135,8 +151,10 @@ class RetryBudgetTest {
     assertThat(results).hasSize(calls).allMatch(result -> result.reply.equals(YES));
   }
 
-  @Test
-  void aCallThatWaitsForTheBudgetEndsOnceAndAtItsDeadline() {
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, 25_000})
+  void aCallThatWaitsForTheBudgetEndsOnceAndAtItsDeadline(long millis) {
+    timeoutMillis = millis;
     site.decide = call -> UNAVAILABLE;
     offer(2_000);
     site.runMillis(2 * timeoutMillis);
@@ -144,12 +162,6 @@ class RetryBudgetTest {
         .hasSize(calls)
         .allMatch(result -> ((Reply.Problem) result.reply).code() == Code.UNAVAILABLE)
         .allMatch(result -> Math.abs(result.waitMillis - timeoutMillis) <= 5);
-  }
-
-  @Test
-  void soDoesOneWithAFarDeadline() {
-    timeoutMillis = 25_000;
-    aCallThatWaitsForTheBudgetEndsOnceAndAtItsDeadline();
   }
 
   @Test
