@@ -6,6 +6,7 @@ import dev.escrow.core.Answer.No;
 import dev.escrow.core.Claim.Asker;
 import dev.escrow.core.Clocks.Dating;
 import dev.escrow.core.Clocks.Made;
+import dev.escrow.core.Line.Standstill;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Found;
@@ -501,7 +502,9 @@ final class Claims {
         entry -> {
           entry.getKey().encode(out);
           out.word(entry.getValue().inDoubt).count(entry.getValue().nextDrainMillis);
-          out.word(entry.getValue().emptyMillis);
+          Standstill still = entry.getValue().standstill;
+          out.signed(still.ceiling()).signed(still.pool()).count(still.sinceMillis());
+          out.word(entry.getValue().leastUnits);
           Arrays.stream(entry.getValue().recalled).forEach(out::count);
           out.all(entry.getValue().claims(), claim -> claim.id.encode(out));
         });
@@ -526,7 +529,8 @@ final class Claims {
           lines.put(Key.decode(in), line);
           line.inDoubt = in.word();
           line.nextDrainMillis = in.count();
-          line.emptyMillis = in.word();
+          line.standstill = new Standstill(in.signed(), in.signed(), in.count());
+          line.leastUnits = in.word();
           Arrays.setAll(line.recalled, _ -> in.count());
           in.repeat(() -> enqueue(requireNonNull(byId.get(Key.decode(in)))));
         });

@@ -17,8 +17,6 @@ final class Line {
    */
   static final int FRONT = 64;
 
-  static final long NOT_EMPTY = Long.MAX_VALUE;
-
   private static final long BILLION = 1_000_000_000;
 
   private static final Comparator<Claim> BY_DEADLINE =
@@ -36,8 +34,19 @@ final class Line {
    */
   long inDoubt;
 
-  /** Since when the steward's book has shown no unit, and no purchase. */
-  long emptyMillis = NOT_EMPTY;
+  /** The book's figures, and since when they have stood there with no purchase booked. */
+  record Standstill(long ceiling, long pool, long sinceMillis) {
+    static final Standstill NONE = new Standstill(0, -1, 0);
+
+    boolean lastsIn(Book book) {
+      return ceiling == book.ceiling() && pool == book.row.get(Book.POOL);
+    }
+  }
+
+  Standstill standstill = Standstill.NONE;
+
+  /** No claim here asks for less. */
+  long leastUnits = Long.MAX_VALUE;
 
   /** The other sites are not sent another {@link Message.Drain} before this. */
   long nextDrainMillis;
@@ -55,6 +64,7 @@ final class Line {
   void add(Claim claim) {
     claim.arrival = arrivals++;
     claims.add(claim);
+    leastUnits = Math.min(leastUnits, claim.units);
     billions += claim.units / BILLION;
     remainder += claim.units % BILLION;
   }
@@ -63,6 +73,12 @@ final class Line {
     claims.remove(claim);
     billions -= claim.units / BILLION;
     remainder -= claim.units % BILLION;
+  }
+
+  void watch(Book book) {
+    if (!standstill.lastsIn(book)) {
+      standstill = new Standstill(book.ceiling(), book.row.get(Book.POOL), book.nowMillis());
+    }
   }
 
   /** How many claims have ever been added. */

@@ -143,7 +143,7 @@ final class Steward {
   private Book enter(Key account, long units, int buyer) {
     Line line = claims.lines.get(account);
     if (line != null) {
-      line.emptyMillis = Line.NOT_EMPTY;
+      line.standstill = Line.Standstill.NONE;
     }
     Book book = open(account);
     book.row.add(Book.PURCHASED, units);
@@ -358,8 +358,7 @@ final class Steward {
     Book book = read(account);
     Line line = claims.lines.get(account);
     if (line != null) {
-      boolean empty = book.ceiling() == 0 && book.pool() == 0;
-      line.emptyMillis = empty ? Math.min(line.emptyMillis, site.nowMillis) : Line.NOT_EMPTY;
+      line.watch(book);
       book.reserve(serve(book, line));
       if (line.isEmpty()) {
         claims.lines.remove(account);
@@ -368,11 +367,14 @@ final class Steward {
     if (!offered.containsKey(account) && book.hasRightsToPlace()) {
       placement.place(book);
     }
+    if (line != null) {
+      line.watch(book); // Or later news could undo a grant or a loan unnoticed.
+    }
   }
 
   /** Decides the claims that can be decided, and returns what the rest are gathering. */
   private long serve(Book book, Line line) {
-    int depth = reviewingAll && mayDecideAny(book) ? Integer.MAX_VALUE : Line.FRONT;
+    int depth = reviewingAll && mayDecideAny(book, line) ? Integer.MAX_VALUE : Line.FRONT;
     List<Claim> passedOver = new ArrayList<>();
     long gathering;
     boolean draining;
@@ -398,7 +400,7 @@ final class Steward {
         }
         // Only once all that remains is in the pool can no site have an unreported charge.
         boolean mayBeReused = claim.mayExceedAnEarlierCharge();
-        if ((catchUps.areComplete() || wasSurelyEmptyFor(claim, line))
+        if ((catchUps.areComplete() || bookWasCompleteFor(claim, book, line))
             && !site.mayMissANewSitesRights()
             && (!mayBeReused || book.ceiling() <= book.pool())) {
           claims.refuseTheBeaten(claim, line, book.ceiling());
@@ -445,12 +447,12 @@ final class Steward {
   }
 
   /**
-   * Otherwise a claim can be decided only for its age, and the oldest are at the front. An empty
+   * Otherwise a claim can be decided only for its age, and the oldest are at the front. A spent
    * account's line is longest just then, while some site is silent. Walking all of it would make
    * this site fall silent too, again and again, so that it would never have heard from every other.
    */
-  private boolean mayDecideAny(Book book) {
-    return book.pool() > 0 || catchUps.areComplete() || site.partitioned();
+  private boolean mayDecideAny(Book book, Line line) {
+    return book.pool() >= line.leastUnits || catchUps.areComplete() || site.partitioned();
   }
 
   /**
@@ -499,15 +501,14 @@ final class Steward {
   }
 
   /**
-   * Whether the account is known to have been empty at some moment since the claim was last asked
-   * for. Busy sites fall briefly silent in turn, so that there may be no moment at which all are up
-   * and have answered their pings. It is enough that each has done so since.
+   * Whether the book, as it is now, lacked no acknowledged purchase at some moment since the claim
+   * was last asked for. Busy sites fall briefly silent in turn, so that there may be no moment at
+   * which all are up and have answered their pings. It is enough that each has done so since.
    */
-  private boolean wasSurelyEmptyFor(Claim claim, Line line) {
-    return catchUps.cover(Math.max(claim.askedMillis, line.emptyMillis))
-        && !site.partitioned()
-        && !site.counting
-        && !site.topology.isInherited(claim.account);
+  private boolean bookWasCompleteFor(Claim claim, Book book, Line line) {
+    return catchUps.cover(Math.max(claim.askedMillis, line.standstill.sinceMillis()))
+        && line.standstill.lastsIn(book)
+        && !site.partitioned();
   }
 
   private void recall(Book book, Line line, long shortfall) {

@@ -66,6 +66,13 @@ class HostileTenantTest {
   }
 
   @Test
+  void norDoesThatOfAnAccountWithTooFewUnitsForAnyClaim() throws ReflectiveOperationException {
+    IntToLongFunction steps =
+        Steps.metered(SilencesBesideARemainder.class, IntToLongFunction.class);
+    assertThat(steps.applyAsLong(20_000)).isLessThan(2 * steps.applyAsLong(100));
+  }
+
+  @Test
   void manyAmountsForAnIdCostNoMoreThanOne() throws ReflectiveOperationException {
     IntToLongFunction steps = Steps.metered(AmountsForAnId.class, IntToLongFunction.class);
     assertThat(steps.applyAsLong(396)).isLessThan(2 * steps.applyAsLong(1));
@@ -184,10 +191,18 @@ class HostileTenantTest {
   static final class SilencesBesideClaims implements IntToLongFunction {
     @Override
     public long applyAsLong(int claims) {
+      return steps(claims, 0);
+    }
+
+    static long steps(int claims, long left) {
       var random = new SplittableRandom(1);
       var sites = new Sites(SITES, 100, new EvenSplit());
+      if (left > 0) {
+        sites.settle(
+            STEWARD, new Request.Purchase(HOSTILE, "hostile", ownId(random), left, STEWARD));
+      }
       sites.see(STEWARD, 1 << LAGGARD, 0);
-      Supplier<Request> one = () -> new Request.Redeem(HOSTILE, ownId(random), 1);
+      Supplier<Request> one = () -> new Request.Redeem(HOSTILE, ownId(random), left + 1);
       sites.sendAll(EAST, Stream.generate(one).limit(claims).toList());
       sites.deliver(EAST, STEWARD, Lane.URGENT);
       return Steps.of(
@@ -197,6 +212,14 @@ class HostileTenantTest {
               sites.apply(STEWARD, Ledger.TICK_MILLIS, List.of(), List.of(), List.of());
             }
           });
+    }
+  }
+
+  /** The same, with a unit left that is of no use to any of them. */
+  static final class SilencesBesideARemainder implements IntToLongFunction {
+    @Override
+    public long applyAsLong(int claims) {
+      return SilencesBesideClaims.steps(claims, 1);
     }
   }
 

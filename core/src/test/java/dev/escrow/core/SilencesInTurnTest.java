@@ -4,20 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Sites.Pending;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Busy sites fall briefly silent, each before the last has answered the steward's ping. An empty
- * account is refused all the same, but only once each site has spoken since the request came.
+ * Busy sites fall briefly silent, each before the last has answered the steward's ping. A request
+ * that is too large is refused all the same, but only once each site has spoken since it came.
  */
 class SilencesInTurnTest {
-  private static final int STEWARD = 0;
   private static final int ASKER = 1;
   private static final int EAST = 2;
   private static final int WEST = 3;
+  private static final int TURNS = 8;
   private static final Key ACME = Sites.key("acme");
 
   private final Sites sites = new Sites(4, 100, new EvenSplit());
+  private int steward;
 
   @Test
   void anEmptyAccountIsRefusedOnceEachSiteHasBeenHeard() {
@@ -31,10 +35,53 @@ class SilencesInTurnTest {
     assertThat(call.answer).isNull();
 
     fallsSilent(WEST);
-    sites.reload(STEWARD);
+    sites.reload(steward);
     answersItsPing(EAST);
     hearVerdicts();
     assertThat(call.answer).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  void soIsARequestForMoreThanIsLeft() {
+    buy(5);
+    assertThat(answerAmidSilences(sites.minted("job", ASKER), 6, () -> {}))
+        .isEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  void soIsOneInTheCensusOfAJoin() {
+    int newcomer = sites.join();
+    sites.runUntilQuiet();
+    sites.elapse(0);
+    assertThat(sites.ledger(steward).topology().roster().has(newcomer)).isTrue();
+
+    assertThat(answerAmidSilences(Sites.own("job"), 1, () -> {})).isEqualTo(No.INSUFFICIENT);
+    assertThat(sites.ledger(steward).isCounting()).isTrue();
+  }
+
+  @Test
+  void soIsOneForAnInheritedAccount() {
+    sites.elapse(0);
+    sites.isolate(steward);
+    sites.send(ASKER, new Request.Fence(steward, false));
+    sites.runUntilSettled();
+    steward = sites.ledger(ASKER).topology().stewardOf(ACME);
+
+    assertThat(answerAmidSilences(Sites.own("job"), 1, () -> {})).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A ceiling that keeps falling may do so by the spending of an unheard purchase",
+      withExceptions = AssertionError.class)
+  void soIsOneForAnAccountThatIsBeingSpent() {
+    buy(1_000);
+    var jobs = IntStream.range(0, TURNS).iterator();
+    Runnable spend =
+        () -> sites.send(ASKER, new Request.Redeem(ACME, Sites.own("job" + jobs.next()), 1));
+
+    assertThat(answerAmidSilences(sites.minted("job", ASKER), 2_000, spend))
+        .isEqualTo(No.INSUFFICIENT);
   }
 
   @Test
@@ -90,17 +137,63 @@ class SilencesInTurnTest {
     assertThat(call.isYes()).isTrue();
   }
 
+  /** The ID's own charge is still in its bulk lane, and is all that keeps the ceiling up. */
+  @Test
+  void aCeilingThatFellForAnUnheardPurchaseRefusesNoChargedId() {
+    for (int site : new int[] {EAST, WEST}) {
+      var order = new Request.Purchase(ACME, "acme", sites.minted("first" + site, site), 1, site);
+      sites.settle(site, order);
+      sites.send(site, new Request.Redeem(ACME, Sites.own("job" + site), 1));
+    }
+    sites.deliver(EAST, steward, Lane.BULK);
+    fallsSilent(EAST);
+    Pending retry = ask("job" + WEST);
+    fallsSilent(WEST);
+    answersItsPing(EAST);
+    fallsSilent(EAST);
+    answersItsPing(WEST);
+
+    buyWithoutTheSteward(EAST);
+    assertThat(sites.send(EAST, new Request.Redeem(ACME, Sites.own("other"), 1)).isYes()).isTrue();
+    sites.deliverOneRecord(EAST, steward, Lane.BULK);
+    hearVerdicts();
+    assertThat(retry.answer).isNull();
+
+    sites.heal();
+    sites.runUntilSettled();
+    assertThat(retry.isYes()).isTrue();
+  }
+
+  private void buy(long units) {
+    sites.settle(steward, new Request.Purchase(ACME, "acme", Sites.own("order"), units, steward));
+    sites.elapse(Settling.MILLIS);
+    sites.runUntilQuiet();
+  }
+
+  /** Everything is delivered at each turn, and yet some site is always silent. */
+  private @Nullable Answer answerAmidSilences(RequestId id, long units, Runnable eachTurn) {
+    fallsSilent(WEST);
+    Pending call = sites.send(ASKER, new Request.Redeem(ACME, id, units));
+    for (int turn = 0; turn < TURNS; turn++) {
+      fallsSilent(turn % 2 == 0 ? EAST : WEST);
+      eachTurn.run();
+      sites.runUntilQuiet();
+      sites.elapse(Ledger.TICK_MILLIS);
+    }
+    return call.answer;
+  }
+
   /** Whichever site was silent until now is up again. */
   private void fallsSilent(int site) {
     sites.elapse(10);
-    sites.see(STEWARD, 1 << site, 0);
+    sites.see(steward, 1 << site, 0);
     sites.elapse(10);
   }
 
   private void answersItsPing(int site) {
-    sites.deliver(STEWARD, site, Lane.URGENT);
+    sites.deliver(steward, site, Lane.URGENT);
     sites.elapse(Deferrals.BATCH_MILLIS);
-    sites.deliver(site, STEWARD, Lane.URGENT);
+    sites.deliver(site, steward, Lane.URGENT);
   }
 
   private void buyWithoutTheSteward(int site) {
@@ -111,12 +204,12 @@ class SilencesInTurnTest {
 
   private Pending ask(String id) {
     Pending call = sites.send(ASKER, new Request.Redeem(ACME, Sites.own(id), 1));
-    sites.deliver(ASKER, STEWARD, Lane.URGENT);
+    sites.deliver(ASKER, steward, Lane.URGENT);
     return call;
   }
 
   private void hearVerdicts() {
     sites.elapse(Ledger.TICK_MILLIS);
-    sites.deliver(STEWARD, ASKER, Lane.URGENT);
+    sites.deliver(steward, ASKER, Lane.URGENT);
   }
 }
