@@ -14,6 +14,7 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Packet.Envelope;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,6 +33,10 @@ final class Links {
   /** A briefing with more calls would take longer than it saves. */
   private static final int MAX_BRIEFED_CALLS = 50_000;
 
+  // A node that is short of processor time loses datagrams too, or reads them late, for seconds.
+  private static final long UDP_ALARM_NANOS = Millis.toNanos(5_000);
+  private static final long MTU_ALARM_NANOS = Millis.toNanos(10_000);
+
   private final Host host;
   private final int self;
   private final Topology topology;
@@ -42,6 +47,11 @@ final class Links {
   private final Lookout lookout;
   private final Reachability reachability;
   private final List<Link> links = new ArrayList<>();
+
+  // By site, when there was last no sign that it loses all datagrams, or the long ones.
+  private final long[] datagramsPassedNanos;
+  private final long[] longDatagramsPassedNanos;
+
   private Packet.Hearing announced = Packet.Hearing.NONE;
   private long addedDelayNanos;
 
@@ -68,6 +78,9 @@ final class Links {
     topology = cluster.topology();
     reign = new Reign(term);
     long now = host.loop().nanos();
+    datagramsPassedNanos = new long[topology.size()];
+    Arrays.fill(datagramsPassedNanos, now);
+    longDatagramsPassedNanos = datagramsPassedNanos.clone();
     reachability = new Reachability(topology, self, streams::members, lookout, inherited, now);
     var home =
         new Link.Home(
@@ -149,7 +162,15 @@ final class Links {
       } else if (link.site != self) {
         link.tick(nowNanos, news);
       }
+      datagramsPassedNanos[link.site] =
+          isBlocked(link) ? datagramsPassedNanos[link.site] : nowNanos;
+      longDatagramsPassedNanos[link.site] =
+          link.longDatagrams.areLost() ? longDatagramsPassedNanos[link.site] : nowNanos;
     }
+  }
+
+  private boolean isBlocked(Link link) {
+    return Reachability.has(reachability.view().blocked(), link.site);
   }
 
   void hurry(int sites, IntToLongFunction spareMillis) {
@@ -180,6 +201,7 @@ final class Links {
 
   List<String> alarms() {
     List<String> alarms = new ArrayList<>();
+    long now = host.loop().nanos();
     for (Link link : links) {
       String other = topology.sites().get(link.site);
       if (link.leader.wallClockIsFarOff()) {
@@ -197,11 +219,12 @@ final class Links {
                 + other
                 + ", so request IDs cross only slowly; open the peers' port for it");
       }
-      if (link.longDatagrams.areLost()) {
+      if (link.longDatagrams.areLost()
+          && now - longDatagramsPassedNanos[link.site] >= MTU_ALARM_NANOS) {
         alarms.add(
             "UDP packets of 1,280 bytes do not get to " + other + "; raise the path's MTU to that");
       }
-      if (Reachability.has(reachability.view().blocked(), link.site)) {
+      if (isBlocked(link) && now - datagramsPassedNanos[link.site] >= UDP_ALARM_NANOS) {
         alarms.add(
             "UDP does not get to "
                 + other
