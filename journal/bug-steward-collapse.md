@@ -39,12 +39,11 @@ We traced it with a build that printed, four times a second, each ledger's view,
 | Seen | Cause | Fix |
 |---|---|---|
 | 60,000 calls a second made 700,000 to 900,000 attempts. The callers' process took 4.5 of the six cores, and the steward under a tenth of one | Back-off slows each call, but ten seconds of calls pile up, and each retries at least once a second | `RetryBudget`. A retry costs a token. A call earns a tenth of one, and a retry that gets its verdict earns 1.25. Retries without a token wait in the client, newest first, and those of accounts with few waiting go ahead. No call is given up before its deadline |
-| With the budget, the steward still refused nobody for 13 s. It applied one or two entries every 250 ms, and each took over 100 ms | It could not refuse while a site was silent, so its line grew to 50,000 claims. It walked all of them at every tick and every change of view. That made it miss the other sites' heartbeats, and ping them all again | It examines only the front of a line unless it has units in the pool or may refuse (`Steward.mayDecideAny`) |
-| It refused nobody for 3 s, though no silence lasted for over about half a second | A refusal needed one moment at which all eleven other sites were up and had answered their pings. Busy sites fall silent in turn | `CatchUps` knows, for each site, until when its purchases are known. A claim on an empty account is refused once that is later than the claim for every site |
+| With the budget, the steward still refused nobody for 13 s. It applied one or two entries every 250 ms, and each took over 100 ms | It could not refuse while a site was silent, so its line grew to 50,000 claims. It walked all of them at every tick and every change of view. That made it miss the other sites' heartbeats, and ping them all again | It examines only the front of a line unless the pool could pay some claim, or it may refuse (`Steward.mayDecideAny`) |
+| It refused nobody for 3 s, though no silence lasted for over about half a second | A refusal needed one moment at which all eleven other sites were up and had answered their pings. Busy sites fall silent in turn | `CatchUps` knows, for each site, until when its purchases are known. A claim is refused once, for every site, that is later than the claim and than the last change of its book |
 
-**Why the third fix gives no wrong refusal.** Take the later of the claim's latest ask and the moment since which the book has shown no unit and no purchase. Every site has since been up with no ping open, or has answered a ping that was sent since.
-So any purchase that was acknowledged by that moment has been booked, and none was. The account was therefore empty while the request was open. The rule is not used in a partition, in a census or for an inherited account.
-Those keep the old rule, and so does a request that is too large for an account that is not empty.
+**Why the third fix gives no wrong refusal.** Take the later of the claim's latest ask and the moment since which the ceiling and the pool have stood still, with no purchase booked. Every site has since been up with no ping open, or has answered a ping that was sent since.
+So any purchase that was acknowledged by that moment has been booked, and none was. The book was therefore complete at a moment when the request was open, and still has the same figures. The rule is not used in a partition.
 
 **The 167 `cut_off`s were right.** In our trace all twelve nodes, each still applying entries, lost all the others within a quarter of a second, just as the callers' process stood still.
 That process carries every packet between sites, so its stall of over a second was a real cut. The check's own log has the like: its load fell behind in the seconds of those answers.
@@ -71,3 +70,23 @@ These are all the earlier runs, with the printing. The machine was then so busy 
 | And the second fix | 60,000 | 29% | 0% | 11.5 |
 | The same | 36,000 | 67% | 54% | 4.9 |
 | The same with 1.25 tokens | 36,000 | 70% | 121% | 1.6 |
+
+## An independent attempt to break it
+
+It found no wrong refusal. `SilencesInAnyOrderTest` has sites fall silent in turn while they sell, lend and spend without the steward, also after a fence and in a join.
+It requires that the balance was too small at some step of each refused request, and passed 25,000 seeds. It fails if the request's own time is left out of the rule.
+If the book's time is left out, `SilencesInTurnTest.aCeilingThatFellForAnUnheardPurchaseRefusesNoChargedId` fails. The attempt did find these faults. Each test fails without its fix, and none was rerun on real processes.
+
+| Fault | Fix | Test |
+|---|---|---|
+| The new rule was only for empty accounts, and not for inherited ones or the census of a join | It holds for any book that stands still | `SilencesInTurnTest.soIs…` |
+| With one unit in the pool that no claim could use, the steward walked the whole line again | A line knows its smallest claim | `HostileTenantTest.norDoesThatOfAnAccountWithTooFewUnitsForAnyClaim` |
+| The budget starved calls that could succeed. In a partition a fifth of a client's calls may need a site that is cut off. Their retries took every token, and a call that needed two retries at a healthy site got only one | A verdict at a first attempt earns a spare token, for a quarter of a second. Those pay only for the first two retries of calls whose accounts have few waiting | `RetryBudgetTest.norDoManyAccountsWhoseCallsFailAtASiteThatIsWell` |
+| A call that had waited for the budget stayed in memory until its deadline, however far off | It is kept for 10 s at most after its end | `RetryBudgetTest.aDecidedCallIsNotKeptUntilItsDeadline` |
+| Starved nodes raised alarms about UDP and the MTU, which mostly cleared within some seconds | The first must last for 5 s, and the second for 10 s. A longer starvation may still raise them | `BlockedConnectionTest.datagramsThatAreDroppedForSomeSecondsRaiseNoAlarm` |
+
+**What is left.**
+- An account that is being spent never stands still, so silences in turn still hold up a request for more than it has (`SilencesInTurnTest.soIsOneForAnAccountThatIsBeingSpent`, expected to fail).
+  Ignoring the falls would be wrong, since a fall may be the spending of a purchase that has not been heard of.
+- The budget still delays calls that a healthy site would answer. A new client's 10,000 calls that meet an election of a second, and whose verdicts take 200 ms, need 5.5 s in all.
+  Once over about a third of a client's calls can only fail, they use up the spare tokens too (`RetryBudgetTest.norWhenMostCallsFail`, expected to fail).
