@@ -19,7 +19,7 @@ def cause(promise, call, timeline, noise):
     no_udp = any(f.get("why") == "udp_blocked" for f in near)
     if any(f.get("why") == "leader_off_the_wan" and f["end"] >= sent for f in near):
         return "only a leader had lost its route to the other sites"
-    is_undecided_in_a_cut = promise in ("late_partitioned_undecided", "late_far_refusal", "late_far_racer")
+    is_undecided_in_a_cut = promise in ("late_partitioned_undecided", "late_far_racer")
     if is_undecided_in_a_cut and no_udp:
         return "no cut is proven without UDP"
     if promise == "late_purchase_held_back":
