@@ -62,8 +62,10 @@ final class GivenLeases {
     final List<Long> waiting = new ArrayList<>();
 
     long leastUnits = Long.MAX_VALUE;
-    long watchedMillis;
     int holders;
+
+    /** When it was last watched, or else when it was revoked. */
+    long sinceMillis;
 
     /** The number of its revocation, or 0. */
     long revocation;
@@ -101,6 +103,10 @@ final class GivenLeases {
 
   void onWatch(int from, Watch watch) {
     Leased lease = live.get(watch.id());
+    if (lease != null && isOutdated(lease)) {
+      revoke(lease);
+      lease = null;
+    }
     if (lease != null && lateRefusals.holds(lease.refusal, watch.account(), watch.units())) {
       grant(lease, from, watch);
     } else if (site.partitioned() && watches.size() < MAX_KEPT) {
@@ -109,6 +115,12 @@ final class GivenLeases {
       bySite.put(from, watch);
       watches.putLast(watch.id(), new Watches(site.nowMillis, bySite));
     }
+  }
+
+  /** Rights also come in reach with no top-up, as when a duplicate's units return. */
+  private boolean isOutdated(Leased lease) {
+    return site.nowMillis - lease.refusal.sinceMillis() > LateRefusals.KEEP_MILLIS
+        || !lateRefusals.holds(lease.refusal, lease.account, lease.leastUnits);
   }
 
   /** The request has just been refused. Its ID must be neither charged nor parked. */
@@ -137,7 +149,7 @@ final class GivenLeases {
   private void grant(Leased lease, int holder, Watch watch) {
     lease.holders |= 1 << holder;
     lease.leastUnits = Math.min(lease.leastUnits, watch.units());
-    lease.watchedMillis = site.nowMillis;
+    lease.sinceMillis = site.nowMillis;
     file(lease);
     site.send(holder, new Lease(watch, lateRefusals.reachableNow(lease.refusal, lease.account)));
   }
@@ -190,7 +202,7 @@ final class GivenLeases {
   /** Revokes those of the account's leases that a top-up may have made untrue. */
   void review(Key account) {
     for (Leased lease : List.copyOf(leasesOf(account).values())) {
-      if (!lateRefusals.holds(lease.refusal, account, lease.leastUnits)) {
+      if (isOutdated(lease)) {
         revoke(lease);
       }
     }
@@ -215,6 +227,7 @@ final class GivenLeases {
     leasesOf(lease.account).remove(lease.id);
     liveByAccount.remove(lease.account, Map.of());
     lease.revocation = ++revocations;
+    lease.sinceMillis = site.nowMillis;
     file(lease);
     site.sendToAll(lease.holders, new Revoke(lease.id, lease.revocation));
   }
@@ -236,14 +249,16 @@ final class GivenLeases {
       watches.pollFirstEntry();
     }
     while (!live.isEmpty()
-        && site.nowMillis - live.firstEntry().getValue().watchedMillis > KEEP_MILLIS) {
+        && site.nowMillis - live.firstEntry().getValue().sinceMillis > KEEP_MILLIS) {
       revoke(live.firstEntry().getValue());
     }
     return !revoked.isEmpty() && revoked.values().removeIf(this::endIfHeeded);
   }
 
   private boolean endIfHeeded(Leased lease) {
-    for (int rest = lease.holders; rest != 0; rest &= rest - 1) {
+    // A holder that the revocation does not reach may go on asking for terms, but gets none.
+    int unsure = site.nowMillis - lease.sinceMillis > TERM_MILLIS ? 0 : lease.holders;
+    for (int rest = unsure; rest != 0; rest &= rest - 1) {
       if (heededBy(Integer.numberOfTrailingZeros(rest)) < lease.revocation) {
         return false;
       }
@@ -284,7 +299,7 @@ final class GivenLeases {
           lease.account.encode(out);
           lease.id.encode(out);
           lease.refusal.encode(out);
-          out.count(lease.leastUnits).count(lease.watchedMillis).count(lease.holders);
+          out.count(lease.leastUnits).count(lease.sinceMillis).count(lease.holders);
           out.count(lease.revocation).all(lease.waiting, out::count);
         });
   }
@@ -308,7 +323,7 @@ final class GivenLeases {
         () -> {
           var lease = new Leased(Key.decode(in), Key.decode(in), Refusal.decode(in));
           lease.leastUnits = in.count();
-          lease.watchedMillis = in.count();
+          lease.sinceMillis = in.count();
           lease.holders = (int) in.count();
           lease.revocation = in.count();
           lease.waiting.addAll(in.all(in::count));

@@ -26,6 +26,9 @@ final class HeldLeases {
   /** A nearer site's own refusal comes in time for the retry. */
   private static final int FAR_MILLIS = 130;
 
+  /** A suspension shows only on the wall clock. A shorter one fits in the decider's margin. */
+  private static final long SUSPENSION_MILLIS = 50;
+
   /** What this site has from one other. */
   private static final class Lessor {
     final Map<Key, Refusal> refusals = new LinkedHashMap<>();
@@ -33,11 +36,22 @@ final class HeldLeases {
     long nextRenewalMillis;
     long revocation;
 
+    /** The wall clock's lead over the ledger's at the last entry. */
+    long wallLeadMillis;
+
+    /** No term that began before this is trusted. */
+    long awakeMillis;
+
     /** This lasts only until the end of an entry. */
     boolean mustReply;
 
+    Lessor(long wallLeadMillis) {
+      this.wallLeadMillis = wallLeadMillis;
+    }
+
     void save(Encoder out) {
       out.count(termEndMillis).count(nextRenewalMillis).count(revocation);
+      out.signed(wallLeadMillis).count(awakeMillis);
       out.all(
           refusals.entrySet(),
           entry -> {
@@ -50,6 +64,8 @@ final class HeldLeases {
       termEndMillis = in.count();
       nextRenewalMillis = in.count();
       revocation = in.count();
+      wallLeadMillis = in.signed();
+      awakeMillis = in.count();
       in.repeat(() -> refusals.put(Key.decode(in), Refusal.decode(in)));
     }
   }
@@ -64,7 +80,11 @@ final class HeldLeases {
   }
 
   private Lessor lessor(int decider) {
-    return lessors.computeIfAbsent(decider, _ -> new Lessor());
+    return lessors.computeIfAbsent(decider, _ -> new Lessor(wallLeadMillis()));
+  }
+
+  private long wallLeadMillis() {
+    return site.clocks.wallMillis() - site.nowMillis;
   }
 
   boolean areOfUseFor(int decider) {
@@ -88,6 +108,7 @@ final class HeldLeases {
     Refusal refusal = lessor.refusals.get(id);
     if (refusal == null
         || site.nowMillis >= lessor.termEndMillis
+        || lessor.termEndMillis - TERM_MILLIS < lessor.awakeMillis
         || !site.clocks.isSteadySince(lessor.termEndMillis - TERM_MILLIS)) {
       return No.UNDECIDED;
     }
@@ -124,6 +145,10 @@ final class HeldLeases {
   void flush() {
     for (int decider : lessors.keySet()) {
       Lessor lessor = lessor(decider);
+      if (wallLeadMillis() - lessor.wallLeadMillis > SUSPENSION_MILLIS) {
+        lessor.awakeMillis = site.nowMillis + 1;
+      }
+      lessor.wallLeadMillis = wallLeadMillis();
       if (lessor.mustReply || (!lessor.refusals.isEmpty() && site.view.up(decider))) {
         renewIfDue(decider);
       }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LateRefusals {
   /** Several retries in a row may go to a site that is down, and each ends in a long pause. */
-  private static final long KEEP_MILLIS = 60_000;
+  static final long KEEP_MILLIS = 60_000;
 
   private static final int MAX_KEPT = 100_000;
   private static final int MAX_REPEATED = 20_000;

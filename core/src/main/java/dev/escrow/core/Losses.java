@@ -115,6 +115,9 @@ final class Losses {
     table.findOrAdd(account).add(CREDITED, more);
     steward.purchase(account, more, site.self);
     estates.onCredit(account, more);
+    if (site.partitioned()) {
+      site.sendToAll(site.uncutSites(), new Message.ToppedUp(account, more));
+    }
     return new Answer.Yes(request.totalUnits(), site.self, false);
   }
 

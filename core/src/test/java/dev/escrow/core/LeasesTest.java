@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Request.Redeem;
 import dev.escrow.core.Sites.Pending;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A site repeats a far site's refusal only while that site keeps it true. */
 class LeasesTest {
@@ -67,6 +70,84 @@ class LeasesTest {
 
     sites.elapse(Ledger.TICK_MILLIS);
     assertThat(purchase.isYes()).isTrue();
+  }
+
+  /** Nothing reaches the holder, whose requests for another term still arrive. */
+  @Test
+  void aHolderThatMissesTheRevocationCannotProlongTheWait() {
+    lease();
+    Pending purchase = topUp(DECIDER, "order", 10);
+    roundTrip(DECIDER, STEWARD);
+    for (int tick = 0; tick < 5; tick++) {
+      sites.elapse(Ledger.TICK_MILLIS);
+      sites.deliver(FORWARDER, DECIDER, Lane.URGENT);
+    }
+
+    assertThat(purchase.isYes()).isTrue();
+    assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
+  void aSuspendedHolderTrustsNoEarlierTerm() {
+    lease();
+    sites.elapse(Ledger.TICK_MILLIS);
+    sites.deliver(FORWARDER, DECIDER, Lane.URGENT);
+    Pending purchase = topUp(DECIDER, "order", 10);
+    roundTrip(DECIDER, STEWARD);
+    sites.elapseUnevenly(FORWARDER, 2_000, 0);
+    assertThat(purchase.isYes()).isTrue();
+    assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.UNDECIDED);
+
+    sites.deliverOneRecord(DECIDER, FORWARDER, Lane.URGENT); // The term that it asked for before.
+    assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.UNDECIDED);
+  }
+
+  /** A duplicate's units return to the steward's pool, and nobody is told of a top-up. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 61"})
+  void retriesDoNotKeepALeaseThatHasBecomeUntrue(int decider, int seconds) {
+    sites =
+        new Sites(
+            4,
+            250,
+            new EvenSplit() {
+              @Override
+              public void place(Book book) {}
+            });
+    List<Integer> payers = List.of(DECIDER, FORWARDER);
+    payers.forEach(site -> topUp(site, "order at " + site, 10));
+    sites.runUntilQuiet();
+    sites.isolate(AWAY);
+    sites.elapse(10);
+    payers.forEach(site -> sites.send(site, new Redeem(ACME, Sites.own("twice"), 10)));
+    var retry = new Redeem(ACME, sites.minted("job", decider), 10);
+    sites.send(FORWARDER, retry);
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    sites.send(decider, new Redeem(ACME, retry.id(), 10, true));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    assertThat(sites.send(FORWARDER, retry).answer).isEqualTo(No.CUT_OFF);
+    sites.runUntilQuiet();
+
+    for (int tick = 0; tick < seconds * 1000L / Ledger.TICK_MILLIS; tick++) {
+      sites.elapse(Ledger.TICK_MILLIS);
+      sites.settle(FORWARDER, retry);
+    }
+    assertThat(sites.settle(FORWARDER, retry)).isEqualTo(No.UNDECIDED);
+    assertThat(sites.settle(decider, retry)).isInstanceOf(Answer.Yes.class);
+  }
+
+  @Test
+  void aCreditEndsALeaseAsATopUpDoes() {
+    sites = new Sites(5, 250, new EvenSplit());
+    topUp(4, "lost", 10);
+    sites.deliver(4, STEWARD, Lane.URGENT);
+    sites.isolate(4);
+    sites.send(STEWARD, new Request.Fence(4, false));
+    sites.runUntilSettled();
+    lease();
+
+    assertThat(sites.settle(STEWARD, new Request.Credit(ACME, 10))).isInstanceOf(Answer.Yes.class);
+    assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.UNDECIDED);
   }
 
   @Test
