@@ -25,11 +25,11 @@ Within those 118 ms, any of these can happen at `sin`, and a caller there can be
 
 ## How it works
 - In a partition, a redemption for a site over 130 ms away and back first passes through the forwarder's log (`HeldLeases`). It is refused there under a lease, or else forwarded behind a `Watch`.
-- The decider answers a watch with a `Lease` once it has refused the ID and has no attempt at it parked (`GivenLeases`). It keeps the lease for 10 s after the last retry.
+- The decider answers a watch with a `Lease` once it has refused the ID and has no attempt at it parked (`GivenLeases`). It keeps the lease for 10 s after the last retry, and no retry prolongs one that is a minute old.
 - It sends `Revoke` when a top-up could cover the request, when an attempt might be charged, or when the partition changes. That purchase or attempt waits until the forwarder has confirmed.
   The lease's end counts as a refusal, so an attempt that was on its way is [stale](final-refusals.md).
 - A forwarder that is cut off in its turn cannot confirm. So its leases hold only during a *term* of a second, which it renews for all of them at once (Yin et al., "Volume leases", 1999).
-  It counts the term from when it asked, and a new leader trusts none. The decider counts a tenth more, from when it was asked.
+  It counts the term from when it asked, and neither a new leader trusts an earlier one, nor one whose wall clock has jumped ahead, as after a suspension. The decider counts a tenth more, from when it was asked.
 
 A top-up at a third site ends the refusal [as it ends any that is kept](bug-kept-refusal-after-a-top-up.md). `id_reused` and `expired` stay true, so the forwarder simply keeps those, like a yes.
 
@@ -37,6 +37,13 @@ A top-up at a third site ends the refusal [as it ends any that is kept](bug-kept
 `LeasesTest` has each rule and a game in any order, and `WaitingInAPartitionTest` a top-up and a reused ID. On real processes, `check/spot far_refusal_in_a_cut` and `far_yes_in_a_cut` held.
 
 **Cost.** Five new messages, and one more commit for such a redemption. A top-up at the decider waits for the round trip, so it can be `unavailable` at first, and for up to 1.4 s if the forwarder has just been cut off.
-An attempt just after a revocation, such as one after the heal, waits for it too. The lease assumes that clocks' rates differ by under a tenth, and that a leader's clock does not stand still.
+An attempt just after a revocation, such as one after the heal, waits for it too. The lease assumes that clocks' rates differ by under a tenth, and that a leader's two clocks do not both stand still.
 
-**Limits.** A retry that comes over 10 s after the last is `unavailable` once more. So are the retries beyond 1,000 leased IDs of one account, or 100,000 of one site, until there is room.
+**Limits.** A retry that comes over 10 s after the last is `unavailable` once more, and so is one each minute. So are the retries beyond 1,000 leased IDs of one account, or 100,000 of one site, until there is room.
+
+**An independent attempt to break it** found four faults. Each is fixed, and has a test in `LeasesTest` that failed before.
+
+- Retries kept a lease alive for a whole partition, although a returned duplicate had brought enough rights in reach. The decider now revokes it at the next retry if those are its own, and otherwise after a minute, as for any kept refusal.
+- A holder that got nothing from the decider, but whose requests for a term still arrived, held a top-up's yes back for as long as that lasted. The wait now ends one term after the revocation.
+- A holder whose machine had been suspended repeated a refusal after its term and a top-up.
+- An operator's credit ended no kept or leased refusal. It is now announced like a top-up.

@@ -39,12 +39,16 @@ Of seeds 1 to 700 with their faults taken out, the same two have late answers as
 
 **A bug that the games then found.** An ask that had waited for a whole retention period at its steward's own site could be told yes, as a replay, for more units than its ID had been charged. It is now told `id_reused` (`AnyViewsTest`, seed 7904).
 
+**An independent attempt to break it** found no way for a copy to make rights. It added a game to `RacesTest` in which sites share own IDs, see a cut at different times, and end with a heal, one fence or two (6,000 seeds).
+It refuted our argument that the farthest pairs are beyond cure: its 338 + 169 ms fetched the units from the loser's own site. With binding optional, Spin's longest search has 16.8 million states instead of 12.7.
+
 ## What is left
-**For the farthest pairs no design has it all.** A request may need rights from a third site, and word that the winner has them must then reach the loser. Even if every holder sent its units straight to the winner, and the winner told the loser itself,
-racers at gru and sin could need 338 + 169 ms of travel. So the loser must be refused before it can know that the winner was paid. A winner that is cut off just then cannot say yes, for want of rights, nor no, which could make that refusal wrong.
+**A bound ask that a cut catches stays undecided.** Its loser may have been refused before it could know that the winner was paid. A winner that is cut off just then cannot say yes, for want of rights, nor no, which could make that refusal wrong.
 It cannot tell whether it has beaten anybody either, since the rest of the balance may have been spent elsewhere. The contract names this limit, and the checks count these attempts as `late`, with the cause `race_cut_short`.
 
-**That argument does not cover every pair that we bind.** Our confirmation goes by way of the steward, and we leave over 90 ms for commits and packets. Two sites that are near each other and far from their steward could be spared by a direct confirmation, which we have not built.
+**It is not shown that every design must bind.** At the least, the loser's request must reach a holder that has just sent its units to the winner, those must arrive, and the winner's word must reach the loser.
+So no design can do without a promise where the way round three sites takes over 500 ms. On `wan-12.json` the longest, round gru, jnb and syd, takes 446 ms. That would leave 54 ms for commits and packets, where we allow over 90.
+A design that granted and confirmed directly might thus spare every pair, and could spare most. Ours goes by way of the steward, so that racers cannot each hold half, and we have not built the other.
 `TimeBoundsTest.aRequestThatIsTooFarFromItsRivalGetsAVerdictDuringACut` shows such a pair, and is expected to fail.
 
 If the *winner's* site is lost with a grant on its way, its request counts as charged there, and the units are written off. The survivors cannot tell it from [one that was](bug-what-only-a-lost-site-knew.md).

@@ -161,10 +161,7 @@ class RacesTest {
     sites.runUntilSettled();
 
     assertThat(calls).allMatch(call -> call.site == STEWARD || call.pending.answer != null);
-    Map<Key, Long> costs = new HashMap<>();
-    calls.stream()
-        .filter(call -> call.pending.isYes())
-        .forEach(call -> costs.merge(call.request.id().key(), call.request.units(), Math::max));
+    Map<Key, Long> costs = costsOf(calls);
     long left = bought - costs.values().stream().mapToLong(units -> units).sum();
     assertThat(heldBySurvivors()).as("nothing is overspent").isLessThanOrEqualTo(left);
     assertThat(heldBySurvivors() + writtenOff()).as("or lost").isGreaterThanOrEqualTo(left);
@@ -175,6 +172,81 @@ class RacesTest {
         assertThat(costs).containsKey(call.request.id().key());
       }
     }
+  }
+
+  /** Sites share own IDs, retry in the cut, and see it at different times. */
+  @Test
+  void noCopyMakesRightsWhetherTheCutEndsInAHealOrInFences() {
+    int paidInACut = 0;
+    for (int seed = 0; seed < SEEDS / 5; seed++) {
+      try {
+        paidInACut += playThroughACut(new SplittableRandom(seed));
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+    assertThat(paidInACut).isGreaterThan(SEEDS / 500);
+  }
+
+  private int playThroughACut(SplittableRandom random) {
+    sites = new Sites(5, 250, new NoLoans());
+    long bought = 2L + random.nextInt(5);
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), bought, STEWARD));
+    List<Call> calls = new ArrayList<>();
+    for (int racers = 3 + random.nextInt(3); racers > 0; racers--) {
+      calls.add(send(1 + random.nextInt(4), own("job" + random.nextInt(3)), 2));
+    }
+    for (int steps = 40 + random.nextInt(80); steps > 0; steps--) {
+      int from = random.nextInt(5);
+      int to = random.nextInt(5);
+      if (from != STEWARD || to >= EAST) { // Its grants to the others are caught.
+        stir(random, from, to);
+      }
+    }
+    List<Call> waiting = calls.stream().filter(call -> call.pending.answer == null).toList();
+    int fences = random.nextInt(3);
+    int lost = fences == 2 ? 1 << STEWARD | 1 << HEIR : 1 << STEWARD;
+    for (int steps = random.nextInt(60); steps > 0; steps--) {
+      int site = 1 + random.nextInt(4);
+      switch (random.nextInt(10)) {
+        case 0 -> sites.see(site, 0, 1 << STEWARD);
+        case 1 -> calls.add(send(site, own("job" + random.nextInt(3)), 1L + random.nextInt(2)));
+        default -> stir(random, site, 1 + random.nextInt(4));
+      }
+    }
+    for (int fenced = 0; fenced < fences; fenced++) {
+      sites.cutOff((2 << fenced) - 1);
+      sites.send(WEST + random.nextInt(3), new Request.Fence(fenced, false));
+      for (int steps = random.nextInt(150); steps > 0; steps--) {
+        int site = fenced + 1 + random.nextInt(4 - fenced);
+        if (random.nextInt(25) == 0) {
+          calls.add(send(site, own("job" + random.nextInt(3)), 2));
+        }
+        stir(random, site, fenced + 1 + random.nextInt(4 - fenced));
+      }
+    }
+    int paidInACut = (int) waiting.stream().filter(call -> call.pending.isYes()).count();
+    sites.cutOff(fences == 0 ? 0 : lost);
+    sites.runUntilSettled();
+    sites.elapse(Ledger.TICK_MILLIS);
+    sites.runUntilSettled();
+
+    assertThat(calls).allMatch(call -> call.site < fences || call.pending.answer != null);
+    long held = IntStream.range(fences, 5).mapToLong(site -> sites.ledger(site).held(ACME)).sum();
+    long left = bought - costsOf(calls).values().stream().mapToLong(units -> units).sum();
+    assertThat(held).as("nothing is overspent").isLessThanOrEqualTo(left);
+    if (fences == 0) {
+      assertThat(held).as("or lost").isEqualTo(left);
+    }
+    return paidInACut;
+  }
+
+  private static Map<Key, Long> costsOf(List<Call> calls) {
+    Map<Key, Long> costs = new HashMap<>();
+    calls.stream()
+        .filter(call -> call.pending.isYes())
+        .forEach(call -> costs.merge(call.request.id().key(), call.request.units(), Math::max));
+    return costs;
   }
 
   private void stir(SplittableRandom random, int from, int to) {
