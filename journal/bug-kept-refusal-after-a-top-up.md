@@ -25,5 +25,12 @@ In a partition a repeated refusal now takes up to 100 ms, and a purchase at leas
 ## What is left
 This rests on the usual delays. If a lost packet or added delay holds the news up, the retry can still be told `cut_off`. `WaitingInAPartitionTest.norWhenTheNewsOfTheTopUpIsDelayed` shows it, and is expected to fail.
 
-To be right under any delay, one of the two calls must hear from the other's site, which takes up to 338 ms. If it is the retry, it can never be refused in time. So it would have to be the purchase, by [a lease](far-refusals.md) from every site in reach.
-The contract allows that, but each top-up that follows a refusal would then be `unavailable` at first, where `aRefusalThatCameTooLateIsNotRepeatedAfterATopUpElsewhere` requires a yes within 200 ms. We have not built it.
+To be right under any delay, each call must know how old its news of the other's site is. [A lease](far-refusals.md) from every site in reach would do, but each top-up that follows a refusal would then be `unavailable` at first,
+where `aRefusalThatCameTooLateIsNotRepeatedAfterATopUpElsewhere` requires a yes within 200 ms.
+
+**An attempt that is not in this code.** In a partition, each packet between leaders said how long its urgent lane was, and for how long its site would acknowledge no other top-up: the measured way, less 55 ms.
+A refusal was repeated only once every site in reach had so covered the moment of the retry. That test then passed unchanged, and so did new ones with lasting delays of up to 250 ms, so the bug is not beyond cure.
+But with it the steward's disks filled for good in `TightDisksTest.aFullStewardOutlastsALongCutAndThenForgetsItsIds`. That looks like [a known fault](bug-full-steward-stops.md), but we did not trace it.
+
+**A second case** was found by an independent attempt to break the fix. A seller announces its top-ups only once it has noticed the partition. If another site has noticed it sooner and kept a refusal, a top-up in between does not end that.
+`RefusalsTest.aKeptRefusalEndsWithATopUpAtASiteThatNoticesTheCutLast` shows it, and is expected to fail. The steward could pass such purchases on, which we have not built.

@@ -9,6 +9,7 @@ import dev.escrow.core.Sites.Pending;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Refusals that a review found to be wrong, each in the one order of events that showed it. */
 class RefusalsTest {
@@ -85,6 +86,28 @@ class RefusalsTest {
     sites.deliver(EAST, WEST, Lane.URGENT);
     assertThat(sites.send(STEWARD, job(5)).answer).isEqualTo(No.INSUFFICIENT);
     assertThat(borrower.answer).isEqualTo(No.CUT_OFF);
+  }
+
+  /** See journal/bug-kept-refusal-after-a-top-up.md. */
+  @Test
+  @ExpectedToFail(
+      value = "a seller that has yet to notice the cut does not announce its top-up",
+      withExceptions = AssertionError.class)
+  void aKeptRefusalEndsWithATopUpAtASiteThatNoticesTheCutLast() {
+    int away = 3;
+    sites = new Sites(4, 250, new EvenSplit());
+    sites.see(STEWARD, 0, 1 << away);
+    sites.see(EAST, 0, 1 << away);
+    Pending first = sites.send(EAST, job(10));
+    sites.elapse(150);
+    sites.runUntilQuiet();
+    Invariants.check(first.answer == No.CUT_OFF, "the refusal comes late");
+    var topUp = new Request.Purchase(ACME, "acme", sites.minted("top-up", WEST), 10, WEST);
+    Invariants.check(sites.settle(WEST, topUp) instanceof Answer.Yes, "it is acknowledged");
+    sites.isolate(away);
+    sites.runUntilQuiet();
+
+    assertThat(sites.settle(EAST, job(10))).isNotEqualTo(No.CUT_OFF);
   }
 
   @Test
