@@ -67,7 +67,7 @@ It showed the last two cases under "What remains", did not refute the argument f
 On real processes, a cluster of one site then started by itself after its marks had been deleted, its processes killed, and its data folders given to another user.
 
 Three waits do not follow from that argument, and stay open with tests in `VouchingTest` that are expected to fail: the questions travel neither by datagram, nor through a third site, nor through another node of the asker's site.
-Sending them through other nodes after 600 ms cured the last in a trial, which has not been tested enough to be built in.
+Sending them through other nodes after 600 ms cured the last in a trial. But the slowest call of `RecoveryTest.afterAnOutageWhoseCallersHaveSavedUpTheirRetries` then took 203 ms against its limit of 200, for a reason that was not traced, so that is not built in.
 
 ## Rerun
 
