@@ -17,4 +17,8 @@ A change in what a field means, with the same bytes, is still refused only if it
 
 **An independent attempt to break it.** The checksum does not see how a field is written. `EncodingsTest` now pins that for entries and the findings in them, the streams' messages, the log's messages, packets, beacons, calls and answers,
 so such a change fails the build and names the version to raise. It does not cover the few headers that are read where they are used, such as that of a forwarded batch.
-No check of bytes can see a change of meaning. Only refusing every other build would, and that would rule out rolling upgrades.
+
+**A change of meaning** keeps its bytes, so no peer can see it. Only refusing every other build would do, and that would rule out rolling upgrades. It has to be caught before the release.
+`RulesTest` plays a hundred fixed histories, with cuts, fences and joins, and pins a checksum of all that the ledgers answer, send and save together with `Rules.VERSION`.
+So a change to the ledger that shows in those histories fails the build, and is told to raise the version. It does not cover the log's and the node's own messages, whose versions are still raised by hand.
+This release cannot meet the fault by itself: its nodes all mean the same, and its versions differ from the last release's. A later release that forgot to raise one would be the one with the bug.
