@@ -60,6 +60,9 @@ final class Checkpoints {
    */
   private static final int RECLAIM_EVERY_TICKS = 400;
 
+  /** It does so at once if the machine's files have shrunk by this share of a margin. */
+  private static final int MARGIN_PER_RECLAIM = 4;
+
   /**
    * Only a restart reads the latest image and the log after it. So even an idle node supersedes
    * them twice a day, before they can have rotted on many disks.
@@ -98,6 +101,7 @@ final class Checkpoints {
   private long bytesUntilDue;
   private long ticks;
   private long restUntilTick;
+  private long savedWorkingBytes;
   private long nextReclaimTick;
   private long nextRefreshTick = REFRESH_EVERY_TICKS;
   private long imageBytes;
@@ -237,12 +241,19 @@ final class Checkpoints {
     }
     boolean outdated =
         replica.committed().index() > (latest == null ? Position.ORIGIN.index() : latest.index());
-    boolean reclaims = DiskSpace.of(freeMargins - 1) != DiskSpace.AMPLE && now >= nextReclaimTick;
+    boolean reclaims =
+        DiskSpace.of(freeMargins - 1) != DiskSpace.AMPLE
+            && (now >= nextReclaimTick || machineHasShrunk());
     boolean wanted = bytesUntilDue <= 0 || (outdated && (reclaims || now >= nextRefreshTick));
     boolean due = inDoubt || (wanted && now >= restUntilTick);
     if (due && roomToSave && !filling) {
       save();
     }
+  }
+
+  private boolean machineHasShrunk() {
+    return savedWorkingBytes - machine.workingBytesExcept(Set.of())
+        > marginBytes() / MARGIN_PER_RECLAIM;
   }
 
   /** A peer that copies slower than the log grows would otherwise fill this node's disk. */
@@ -257,6 +268,7 @@ final class Checkpoints {
     Membership membership = replica.committedMembership();
     long startTick = ticks;
     boolean verifies = inDoubt;
+    savedWorkingBytes = machine.workingBytesExcept(Set.of());
     nextReclaimTick = ticks + RECLAIM_EVERY_TICKS;
     nextRefreshTick = ticks + REFRESH_EVERY_TICKS;
     postpone();

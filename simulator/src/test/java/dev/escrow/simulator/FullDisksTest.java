@@ -208,12 +208,12 @@ class FullDisksTest {
     }
     story.pass(3 * FORGOTTEN_MILLIS);
     var fra = story.cluster.site(story.leader("fra").site());
-    // The disks shrink in steps, so that checkpoints free all that they can, the IDs included.
+    // The disks shrink in steps, so that checkpoints free all that they can.
     for (long capacity = 4 * CAPACITY; capacity >= 2 * CAPACITY; capacity -= CAPACITY) {
       for (var node : fra) {
         node.machine().disk().setCapacity(capacity);
       }
-      story.pass(20_000);
+      story.pass(5000);
     }
     var leader = requireNonNull(fra.get(story.leader("fra").node()).running());
     assertThat(leader.node().status().progress().majoritySpace()).isEqualTo(DiskSpace.VERY_LOW);
