@@ -441,12 +441,10 @@ final class Claims {
   void onRecounted(Book book, int from, Recounted payment) {
     Dating dating = site.clocks.arrival(from, payment.age());
     recount(book, from, payment, dating);
-    Charge stewards = ids.paidByLostSteward(payment.id());
-    if (stewards != null && stewards.second() >= dating.lapsedSecond()) {
-      long second = stewards.second();
-      var made = new Made(Math.min(dating.made().earliestSecond(), second), second);
+    RequestIds.Use stewards = ids.paidByLostSteward(payment.id());
+    if (stewards != null && stewards.made().latestSecond() >= dating.lapsedSecond()) {
       var theirs = new Recounted(book.account, payment.id(), stewards.units(), payment.age());
-      recount(book, stewards.site(), theirs, new Dating(made, dating.lapsedSecond()));
+      recount(book, stewards.payer(), theirs, site.clocks.datingOf(stewards.made()));
     }
   }
 

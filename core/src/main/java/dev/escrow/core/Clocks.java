@@ -496,17 +496,36 @@ final class Clocks {
     long latestSecond = shownByMillis(1000 * (sent.latestSecond - age.leastSeconds())) / 1000 + 1;
     latestSecond = Math.clamp(latestSecond, 0, sent.latestSecond);
     long earliestSecond = Math.clamp(sent.earliestSecond - age.mostSeconds(), 0, latestSecond);
-    return new Dating(new Made(earliestSecond, latestSecond), earliestSecond - retentionSeconds);
+    return datingOf(new Made(earliestSecond, latestSecond));
+  }
+
+  Dating datingOf(Made made) {
+    return new Dating(made, made.earliestSecond - retentionSeconds);
+  }
+
+  /** Of a payment in the bulk lane that its site made when its own clock showed that second. */
+  Made madeAtTheirs(int from, long second) {
+    Dated date = peers[from].bulkDate;
+    long seconds = date.millis() / 1000 - second;
+    if (seconds <= 0) {
+      return arrival(from).made;
+    }
+    boolean steady = 1000 * second >= date.steadySinceMillis();
+    return arrival(from, new Age(seconds - 1, steady ? seconds + 1 : Age.UNBOUNDED)).made;
   }
 
   /** The age of a payment that this site made itself. */
   Age ageOf(Charge record) {
-    long seconds = site.nowSecond() - record.second();
+    return ageOf(new Made(record.second(), record.second()));
+  }
+
+  Age ageOf(Made made) {
+    long seconds = site.nowSecond() - made.latestSecond;
     return new Age(
-        Math.max(0, seconds - 1 + (record.second() < outageSecond ? outageSeconds : 0)),
-        1000 * record.second() < nearlySteadySinceMillis
+        Math.max(0, seconds - 1 + (made.latestSecond < outageSecond ? outageSeconds : 0)),
+        1000 * made.earliestSecond < nearlySteadySinceMillis
             ? Age.UNBOUNDED
-            : seconds + stepSeconds() + 1);
+            : site.nowSecond() - made.earliestSecond + stepSeconds() + 1);
   }
 
   /** When a record's payment was made, if the record alone must tell. */

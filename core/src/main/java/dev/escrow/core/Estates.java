@@ -268,7 +268,8 @@ final class Estates {
   }
 
   void onPaid(int steward, Paid payment) {
-    redemptionIds.rememberPaidBySteward(payment.id(), payment.units(), steward);
+    Clocks.Made made = site.clocks.madeAtTheirs(steward, payment.second());
+    redemptionIds.rememberPaidBySteward(payment.id(), payment.units(), steward, made);
   }
 
   void onBequest(Bequest bequest) {

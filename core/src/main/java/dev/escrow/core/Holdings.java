@@ -217,7 +217,7 @@ final class Holdings {
     row.set(UNTALLIED, 1);
     scheduleSweep();
     if (!request.id().minted() && site.topology.stewardOf(request.account()) == site.self) {
-      ownPayments.add(new Paid(request.id().key(), request.units()));
+      ownPayments.add(new Paid(request.id().key(), request.units(), site.nowSecond()));
     }
   }
 

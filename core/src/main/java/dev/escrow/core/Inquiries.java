@@ -214,14 +214,15 @@ final class Inquiries {
    * for the lost steward, which had told them of its own payments.
    */
   void onInquiry(int heir, Inquiry inquiry) {
-    Charge stewards = ids.paidByLostSteward(inquiry.id());
+    RequestIds.Use stewards = ids.paidByLostSteward(inquiry.id());
     if (stewards != null) {
-      var age = new Age(site.clocks.ageOf(stewards).leastSeconds(), Age.UNBOUNDED);
-      reply(heir, inquiry, stewards, age, 0);
+      var age = new Age(site.clocks.ageOf(stewards.made()).leastSeconds(), Age.UNBOUNDED);
+      reply(heir, inquiry, stewards.payer(), stewards.units(), age, 0);
     }
     Charge ours = heir == site.self ? null : ids.paidHere(inquiry.id());
     if (ours != null) {
-      reply(heir, inquiry, ours, site.clocks.ageOf(ours), site.streams.bulkEnd(heir));
+      Age age = site.clocks.ageOf(ours);
+      reply(heir, inquiry, site.self, ours.units(), age, site.streams.bulkEnd(heir));
     }
   }
 
@@ -233,10 +234,10 @@ final class Inquiries {
     }
   }
 
-  private void reply(int heir, Inquiry to, Charge paid, Age age, long bulkEnd) {
+  private void reply(int heir, Inquiry to, int payer, long units, Age age, long bulkEnd) {
     var found =
         new Found(
-            to.account(), to.id(), paid.site(), paid.units(), age, bulkEnd, to.lapsedSecond());
+            to.account(), to.id(), payer, units, age, bulkEnd, to.lapsedSecond());
     site.streams.send(heir, Lane.URGENT, found);
   }
 

@@ -155,19 +155,23 @@ sealed interface Message {
 
   // From a steward to its heir.
 
-  /** The steward itself has paid for a caller's own ID. Its account's totals follow in time. */
-  record Paid(Key id, long units) implements Leisurely {
+  /**
+   * The steward itself has paid for a caller's own ID. Its account's totals follow in time.
+   *
+   * @param second when, on the steward's clock, since this may be sent long afterwards
+   */
+  record Paid(Key id, long units, long second) implements Leisurely {
     /** It keeps only the bits of the ID that a {@link Shelf} tells keys apart by. */
     public Paid {
       id = id.shortened();
     }
 
     void encode(Encoder out) {
-      out.word(id.high()).checksum((int) id.low()).count(units);
+      out.word(id.high()).checksum((int) id.low()).count(units).count(second);
     }
 
     static Paid decode(Decoder in) {
-      return new Paid(new Key(in.word(), in.checksum()), Units.decodePositive(in));
+      return new Paid(new Key(in.word(), in.checksum()), Units.decodePositive(in), in.count());
     }
   }
 

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Clocks}). No caller is answered from those.
  */
 final class RequestIds {
+  /** A site's payment for one use of a caller's own ID. */
+  record Use(int payer, long units, Made made) {}
+
   /** The minted times of the IDs that were charged between two moments, under one wall clock. */
   private static final class Mark {
     long endSecond;
@@ -78,6 +81,9 @@ final class RequestIds {
   private long endedSecond;
 
   private long forgottenSecond;
+
+  /** When a steward's own payment last came so late that it needed a note of its date. */
+  private long stewardsDatedSecond = -1;
 
   RequestIds(Site site, IdKind kind, Shelf shelf) {
     this.site = site;
@@ -315,12 +321,16 @@ final class RequestIds {
   }
 
   private Made made(Key id, Charge first) {
+    return requireNonNullElse(notedDate(id, first), clocks.madeAt(first));
+  }
+
+  private @Nullable Made notedDate(Key id, Charge first) {
     Charge note = charges.get(dateKey(id));
     if (note == null
         || note.units() == NO_DATE
         || note.site() != first.site()
         || note.second() != first.second()) {
-      return clocks.madeAt(first);
+      return null;
     }
     long ages = note.units() - NO_DATE - 1;
     long mostAge = ages >> AGE_BITS;
@@ -474,14 +484,36 @@ final class RequestIds {
   }
 
   /** A steward's own payments are kept apart, since they count here only after its fence. */
-  void rememberPaidBySteward(Key id, long units, int steward) {
-    charges.put(paidByStewardKey(id), new Charge(units, steward, site.nowSecond()));
+  void rememberPaidBySteward(Key id, long units, int steward, Made made) {
+    Key key = paidByStewardKey(id);
+    if (made.latestSecond() < lapsedSecond()) {
+      Charge known = charges.get(key);
+      if (known != null && madeBySteward(key, known).latestSecond() > made.latestSecond()) {
+        return; // A later use has passed this one.
+      }
+    }
+    charges.put(key, new Charge(units, steward, site.nowSecond()));
+    if (site.nowSecond() - made.earliestSecond() > clocks.undatedSeconds()) {
+      stewardsDatedSecond = site.nowSecond();
+    }
+    // A note of this very second would otherwise pass for one about this payment.
+    if (stewardsDatedSecond == site.nowSecond()) {
+      noteDate(key, steward, made);
+    }
   }
 
-  /** However old. The record bears the time at which the steward told of the payment. */
-  @Nullable Charge paidByLostSteward(Key id) {
-    Charge payment = charges.get(paidByStewardKey(id));
-    return payment != null && site.topology.roster().isFenced(payment.site()) ? payment : null;
+  /** The last use of the ID that a lost steward told this site of, however old. */
+  @Nullable Use paidByLostSteward(Key id) {
+    Key key = paidByStewardKey(id);
+    Charge payment = charges.get(key);
+    return payment != null && site.topology.roster().isFenced(payment.site())
+        ? new Use(payment.site(), payment.units(), madeBySteward(key, payment))
+        : null;
+  }
+
+  private Made madeBySteward(Key key, Charge record) {
+    long earliestSecond = Math.max(0, record.second() - clocks.undatedSeconds());
+    return requireNonNullElse(notedDate(key, record), new Made(earliestSecond, record.second()));
   }
 
   /** Notes that an heir has booked a payment for the ID that was made under a lost steward. */
@@ -537,7 +569,7 @@ final class RequestIds {
   }
 
   void save(Encoder out) {
-    out.signed(markedWallMillis).count(endedSecond).count(forgottenSecond);
+    out.signed(markedWallMillis).count(endedSecond).count(forgottenSecond).signed(stewardsDatedSecond);
     openMark.save(out.all(marks, mark -> mark.save(out)));
     forgottenMintedMillis.save(out);
     early.save(out.flag(markIsEarly));
@@ -547,6 +579,7 @@ final class RequestIds {
     markedWallMillis = in.signed();
     endedSecond = in.count();
     forgottenSecond = in.count();
+    stewardsDatedSecond = in.signed();
     marks.addAll(in.all(() -> Mark.load(in)));
     openMark = Mark.load(in);
     forgottenMintedMillis.load(in);
