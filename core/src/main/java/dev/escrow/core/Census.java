@@ -380,18 +380,29 @@ final class Census {
   private boolean recount(@Nullable Unsettled unsettled) {
     Place next = nextToRecount();
     if (next != null && unsettled != null && next.isIn(unsettled)) {
-      int members = site.topology.roster().members();
       Frame frame = unsettled.frame();
       for (long number = next.record; number < frame.end(); number++) {
         byte[] record = frame.records().get((int) (number - frame.first()));
         for (Payment payment : site.streams.paymentsIn(next.fencedSite, next.lane, record)) {
-          ifPaidHere(payment, 0, ours -> site.sendToAll(members, ours));
+          ids.paidHere(payment.id()).forEach(ours -> tellMembers(payment, ours));
         }
       }
       pass = next.pass();
       position = frame.end();
     }
     return nextToRecount() == null;
+  }
+
+  /** The ID may have been used again since, and then its strict report must reach the heir first. */
+  private void tellMembers(Payment payment, RequestIds.Use ours) {
+    int members = site.topology.roster().members();
+    Recounted news = recounted(payment, ours);
+    if (ours.made().latestSecond() >= begunMillis / 1000) {
+      int heir = site.topology.stewardOf(payment.account());
+      site.streams.send(heir, Lane.URGENT, news);
+      members &= ~(1 << heir);
+    }
+    site.sendToAll(members, news);
   }
 
   /**
@@ -406,16 +417,17 @@ final class Census {
       steward.onRecounted(from, payment);
     } else if (from != site.self && reached(site.self, site.topology.roster(), Stage.COUNTED)) {
       long lapsedSecond = site.clocks.arrival(from, payment.age()).lapsedSecond();
-      ifPaidHere(payment, lapsedSecond, ours -> site.streams.send(heir, Lane.URGENT, ours));
+      for (RequestIds.Use ours : ids.paidHere(payment.id())) {
+        if (ours.made().latestSecond() >= lapsedSecond) {
+          site.streams.send(heir, Lane.URGENT, recounted(payment, ours));
+        }
+      }
     }
   }
 
-  private void ifPaidHere(Payment payment, long sinceSecond, Consumer<Recounted> tell) {
-    Charge ours = ids.paidHere(payment.id());
-    if (ours != null && ours.second() >= sinceSecond) {
-      Age age = site.clocks.ageOf(ours);
-      tell.accept(new Recounted(payment.account(), payment.id(), ours.units(), age));
-    }
+  private Recounted recounted(Payment payment, RequestIds.Use ours) {
+    Age age = site.clocks.ageOf(ours.made());
+    return new Recounted(payment.account(), payment.id(), ours.units(), age);
   }
 
   private void count(Key account) {

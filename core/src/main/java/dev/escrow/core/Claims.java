@@ -389,7 +389,8 @@ final class Claims {
     forfeited.computeIfPresent(taken.id(), (_, units) -> units - fromForfeit);
     book.row.add(Book.CEILING, -fromForfeit);
     if (uncovered > fromForfeit) {
-      payments.makeVoid(new Voided(taken.account(), taken.id(), from, uncovered - fromForfeit));
+      var voided = new Voided(taken.account(), taken.id(), from, uncovered - fromForfeit, site.nowSecond());
+      payments.makeVoid(taken.id(), voided);
     }
   }
 
@@ -424,9 +425,9 @@ final class Claims {
     boolean isOfPresentUse =
         made.latestSecond() >= payment.lapsedSecond()
             && ids.useRepeatedBy(id, made).equals(id)
-            && !ids.isInUseSinceBefore(id, payment.lapsedSecond());
+            && !ids.isInUseSinceBefore(id, payment.lapsedSecond(), made);
     if (isOfPresentUse
-        && !payments.isKnown(payment.payer(), id, dating)
+        && !payments.isKnown(payment.payer(), payment, dating)
         && !ids.wasPaidBeforeFence(id)) {
       ids.markPaidBeforeFence(id);
       book.charge(-paidTwice(payment.payer(), payment, dating), 0);
@@ -451,7 +452,7 @@ final class Claims {
   /** A payment that is older than the records here may be one that the steward had made void. */
   private void recount(Book book, int payer, Recounted payment, Dating dating) {
     if (!ids.haveBeenForgotten(dating.made().latestSecond())
-        && !payments.isKnown(payer, payment.id(), dating)) {
+        && !payments.isKnown(payer, payment, dating)) {
       ids.markPaidBeforeFence(payment.id());
       book.row.add(Book.CEILING, paidTwice(payer, payment, dating));
     }

@@ -514,11 +514,16 @@ final class Clocks {
     return arrival(from, new Age(seconds - 1, steady ? seconds + 1 : Age.UNBOUNDED)).made;
   }
 
-  /** The age of a payment that this site made itself. */
-  Age ageOf(Charge record) {
-    return ageOf(new Made(record.second(), record.second()));
+  /** The most that this clock showed when that site's showed that second. */
+  long latestAtTheirs(int from, long second) {
+    Peer peer = peers[from];
+    long runMillis = peer.newestDate.millis() - 1000 * (second + 1);
+    return runMillis <= 0
+        ? site.nowSecond()
+        : Math.clamp(shownByMillis(peer.newestDateMillis - runMillis) / 1000, 0, site.nowSecond());
   }
 
+  /** The age of a payment that is on record here. */
   Age ageOf(Made made) {
     long seconds = site.nowSecond() - made.latestSecond;
     return new Age(

@@ -47,9 +47,11 @@ public final class EntryIds {
   private void add(int from, Message message) {
     if (message instanceof Message.Recounted payment) {
       redemptions.add(RequestIds.payerKey(payment.id(), from));
+      redemptions.add(RequestIds.voidedByStewardKey(payment.id(), from));
       redemptions.add(RequestIds.paidByStewardKey(payment.id()));
     } else if (message instanceof Message.Found payment) {
       redemptions.add(RequestIds.payerKey(payment.id(), payment.payer()));
+      redemptions.add(RequestIds.voidedByStewardKey(payment.id(), payment.payer()));
       redemptions.add(RequestIds.paidBeforeFenceKey(payment.id()));
     }
     if (message instanceof Message.Payment payment) {

@@ -301,9 +301,9 @@ final class Estates {
     estate.set(spentBy(totals.site()), totals.spent());
   }
 
-  void onVoided(Voided payment) {
+  void onVoided(int steward, Voided payment) {
     table.findOrAdd(payment.account()).add(UNSPENT, payment.units());
-    redemptionIds.rememberVoided(payment);
+    redemptionIds.rememberVoidedBySteward(payment, site.clocks.latestAtTheirs(steward, payment.second()));
   }
 
   void onSettled(Settled news) {

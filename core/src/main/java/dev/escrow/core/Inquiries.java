@@ -11,6 +11,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
@@ -219,15 +220,15 @@ final class Inquiries {
       var age = new Age(site.clocks.ageOf(stewards.made()).leastSeconds(), Age.UNBOUNDED);
       reply(heir, inquiry, stewards.payer(), stewards.units(), age, 0);
     }
-    Charge ours = heir == site.self ? null : ids.paidHere(inquiry.id());
-    if (ours != null) {
-      Age age = site.clocks.ageOf(ours);
+    List<RequestIds.Use> uses = heir == site.self ? List.of() : ids.paidHere(inquiry.id());
+    for (RequestIds.Use ours : uses) {
+      Age age = site.clocks.ageOf(ours.made());
       reply(heir, inquiry, site.self, ours.units(), age, site.streams.bulkEnd(heir));
     }
   }
 
   void onProbe(int asker, Probe probe) {
-    if (ids.paidHere(probe.id()) == null && ids.paidByLostSteward(probe.id()) == null) {
+    if (ids.paidHere(probe.id()).isEmpty() && ids.paidByLostSteward(probe.id()) == null) {
       int heir = site.topology.stewardOf(probe.account());
       site.send(heir, new Unpaid(probe.id()));
       site.rushIfFar(heir, site.topology.helpMillis(asker, heir, site.self));

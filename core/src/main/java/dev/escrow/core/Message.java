@@ -178,8 +178,12 @@ sealed interface Message {
   /** That heir has now been sent the whole estate of every account of these first stewards. */
   record Restated(int heir, int firstStewards) implements Leisurely {}
 
-  /** A duplicate: see {@link Payments}. */
-  record Voided(Key account, Key id, int payer, long units) implements About, Leisurely {}
+  /**
+   * A duplicate: see {@link Payments}.
+   *
+   * @param second it had been paid by then, on the steward's clock
+   */
+  record Voided(Key account, Key id, int payer, long units, long second) implements About, Leisurely {}
 
   /**
    * The heir has been told what came of the payments in so many of the holder's records. It passes

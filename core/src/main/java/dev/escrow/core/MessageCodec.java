@@ -210,7 +210,7 @@ final class MessageCodec {
         m.age().encode(out);
       }
       case Restated m -> out.tag(CENSUS).tag(3).count(m.heir()).count(m.firstStewards());
-      case Voided m -> m.id().encode(begin(CENSUS, m).tag(4).count(m.payer()).count(m.units()));
+      case Voided m -> m.id().encode(begin(CENSUS, m).tag(4).count(m.payer()).count(m.units()).count(m.second()));
       case Settled m ->
           out.tag(CENSUS)
               .tag(5)
@@ -459,7 +459,8 @@ final class MessageCodec {
       case 4 -> {
         int payer = in.below(Topology.MAX_SITES);
         long units = Units.decodePositive(in);
-        yield new Voided(named(account), Key.decode(in), payer, units);
+        long second = in.count();
+        yield new Voided(named(account), Key.decode(in), payer, units, second);
       }
       case 5 ->
           new Settled(

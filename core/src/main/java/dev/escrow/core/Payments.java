@@ -26,13 +26,23 @@ final class Payments {
 
   /**
    * Whether a payment that a census has turned up was added before, here or by a lost steward. It
-   * is judged by its date, as {@link #add} would judge it.
+   * is looked for in every use of the ID that it may belong to.
    */
-  boolean isKnown(int payer, Key id, Dating dating) {
-    long lapsedSecond = dating.lapsedSecond();
-    Charge counted = ids.anywhere(ids.useRepeatedBy(id, dating.made()), lapsedSecond);
-    return (counted != null && counted.site() == payer)
-        || ids.voided(id, payer, lapsedSecond) != null;
+  boolean isKnown(int payer, Payment payment, Dating dating) {
+    Key id = payment.id();
+    long lapsedSecond =
+        Math.min(dating.lapsedSecond(), site.clocks.datingOf(dating.made()).lapsedSecond());
+    Key use = ids.useRepeatedBy(id, dating.made());
+    for (Charge counted;
+        (counted = ids.anywhere(use, lapsedSecond)) != null;
+        use = RequestIds.earlierKey(use)) {
+      // Outside a census, the use that a note is about may not have been set aside.
+      long notedSecond = payment instanceof Message.Found ? lapsedSecond : ids.recordedSecond(use);
+      if (counted.site() == payer || ids.voided(use, payer, notedSecond) != null) {
+        return true;
+      }
+    }
+    return ids.wasVoidedBySteward(id, payer, dating.lapsedSecond());
   }
 
   /** Whether the ID has no payment that counts, but for one that this site has just made. */
@@ -60,22 +70,19 @@ final class Payments {
       ids.rememberAnywhere(id, payment, payer, dating);
       return 0;
     }
-    Voided smaller = new Voided(payment.account(), payment.id(), payer, payment.units());
+    long second = dating.made().latestSecond();
+    Voided smaller = new Voided(payment.account(), payment.id(), payer, payment.units(), second);
     if (payment.units() > earlier.units()) {
+      second = ids.madeBetween(id).latestSecond();
+      smaller = new Voided(payment.account(), payment.id(), earlier.site(), earlier.units(), second);
       ids.rememberAnywhere(id, payment, payer, dating);
-      smaller = new Voided(payment.account(), payment.id(), earlier.site(), earlier.units());
     }
-    Charge present = id.equals(payment.id()) ? null : ids.anywhere(payment.id(), 0);
-    if (present != null && present.site() == smaller.payer()) {
-      bequests.add(smaller); // A note here would pass for one about that site's present payment.
-    } else {
-      makeVoid(smaller);
-    }
+    makeVoid(id, smaller);
     return smaller.units();
   }
 
-  void makeVoid(Voided payment) {
-    ids.rememberVoided(payment);
+  void makeVoid(Key use, Voided payment) {
+    ids.rememberVoided(use, payment);
     bequests.add(payment);
   }
 
@@ -84,11 +91,11 @@ final class Payments {
    * tells of that one, however late. To any other payment, old news of a void may be of an earlier
    * use of the ID.
    */
-  private boolean isVoid(Key id, Charge record, Payment arriving, long lapsedSecond) {
-    Charge voided =
-        arriving instanceof Message.Recounted
-            ? ids.voided(id, record.site(), lapsedSecond)
-            : ids.voided(id, record.site());
+  private boolean isVoid(Key use, Charge record, Payment arriving, long lapsedSecond) {
+    if (arriving instanceof Message.Recounted) {
+      return ids.wasVoidedBySteward(arriving.id(), record.site(), lapsedSecond);
+    }
+    Charge voided = ids.voided(use, record.site());
     return voided != null && voided.second() >= record.second();
   }
 }

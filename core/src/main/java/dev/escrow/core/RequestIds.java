@@ -8,6 +8,7 @@ import dev.escrow.core.Clocks.Made;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -163,6 +164,11 @@ final class RequestIds {
             || mark.endSecond < clocks.horizon(kind.longestKeptSeconds(clocks.retentionSeconds())));
   }
 
+  /** Whether other sites may pay for the same own IDs. */
+  private boolean isShared() {
+    return kind == IdKind.REDEMPTION && clocks.others() != 0;
+  }
+
   /** The sites whose payments are compared with these records. */
   private int holders() {
     return kind == IdKind.REDEMPTION && site.topology.isSteward(site.self) ? clocks.others() : 0;
@@ -261,7 +267,7 @@ final class RequestIds {
         early.add(id, units, chargedAt);
       }
     }
-    if (!id.minted() && holders() != 0 && charges.get(id.key()) != null) {
+    if (!id.minted() && isShared() && charges.get(id.key()) != null) {
       beginAnew(id.key(), units, chargedAt, 0);
     } else {
       charges.put(id.key(), new Charge(units, chargedAt, site.nowSecond()));
@@ -270,20 +276,37 @@ final class RequestIds {
 
   /**
    * An ID is being used anew. Its last use is set aside, and that one's predecessor in turn, for as
-   * long as reports of them may be on their way.
+   * long as reports of them may be on their way, or a census may ask for them.
    */
   private void beginAnew(Key id, long units, int payer, int depth) {
     Charge last = anywhere(id, 0);
     if (last != null) {
       Made made = madeBetween(id);
-      if (depth < MAX_EARLIER_USES && made.latestSecond() >= clocks.lapsedForAll()) {
+      long neededSecond = Math.min(clocks.lapsedForAll(), clocks.comparableSince());
+      if (depth < MAX_EARLIER_USES && made.latestSecond() >= neededSecond) {
         beginAnew(earlierKey(id), last.units(), last.site(), depth + 1);
         noteDate(earlierKey(id), last.site(), made);
+        setVoidsAside(id);
       }
     }
     replace(id, units, payer);
     if (charges.get(laterKey(id)) != null) {
       replace(laterKey(id), units, payer); // It may be of this very second.
+    }
+  }
+
+  long recordedSecond(Key use) {
+    return requireNonNull(charges.get(use)).second();
+  }
+
+  private void setVoidsAside(Key use) {
+    long usedSecond = recordedSecond(use);
+    for (int payer = 0; payer < site.topology.size(); payer++) {
+      Charge note = voided(use, payer, usedSecond);
+      if (note != null) {
+        charges.put(payerKey(earlierKey(use), payer), new Charge(note.units(), payer, site.nowSecond()));
+        cancelVoid(use, payer);
+      }
     }
   }
 
@@ -304,12 +327,12 @@ final class RequestIds {
         : id;
   }
 
-  /** Whether the ID's present use began before that second, and has not lapsed. */
-  boolean isInUseSinceBefore(Key id, long lapsedSecond) {
+  /** Whether the ID's present use began before that second, and lasted until it or the payment. */
+  boolean isInUseSinceBefore(Key id, long lapsedSecond, Made payment) {
     Charge first = charges.get(id);
     return first != null
         && made(id, first).latestSecond() < lapsedSecond
-        && madeBy(id, first) >= lapsedSecond;
+        && madeBy(id, first) >= Math.min(lapsedSecond, payment.latestSecond() - retentionSeconds());
   }
 
   /** The note goes with the record of the same site and second. Its units hold two ages. */
@@ -346,12 +369,12 @@ final class RequestIds {
   }
 
   /** The bounds of all the payments of a use that is on record. */
-  private Made madeBetween(Key id) {
+  Made madeBetween(Key id) {
     Charge first = requireNonNull(charges.get(id));
     return new Made(made(id, first).earliestSecond(), madeBy(id, first));
   }
 
-  private static Key earlierKey(Key id) {
+  static Key earlierKey(Key id) {
     return new Key(id.high() + 1, id.low());
   }
 
@@ -392,7 +415,7 @@ final class RequestIds {
     }
     if (first != null && voided(id, chargedAt) != null) {
       // That was a payment of an earlier use, though a backlog may bring both in one second.
-      charges.put(payerKey(id, chargedAt), new Charge(1, site.self, site.nowSecond()));
+      cancelVoid(id, chargedAt);
     }
     if (site.nowSecond() - dating.made().earliestSecond() > clocks.undatedSeconds()) {
       if (payment instanceof Message.Taken) {
@@ -406,7 +429,6 @@ final class RequestIds {
   /** Keeps the ID's records for another period, if a payment that is on its way repeats them. */
   void renew(Key id, long lapsedSecond) {
     if (anywhere(id, lapsedSecond) != null) {
-      long usedSecond = requireNonNull(charges.get(id)).second();
       for (Key use = id; charges.get(use) != null; use = earlierKey(use)) {
         Charge first = requireNonNull(charges.get(use));
         Charge later = laterCharge(use, first);
@@ -414,12 +436,12 @@ final class RequestIds {
         if (later != null) {
           rewrite(laterKey(use), later);
         }
+        // Without the notes, a reply to an inquiry could return the same duplicate again.
+        for (int payer = 0; payer < site.topology.size(); payer++) {
+          rewriteNote(payerKey(use, payer), first.second());
+        }
       }
-      // Without these notes, a reply to an inquiry could return the same duplicate again.
       rewriteNote(paidBeforeFenceKey(id), 0);
-      for (int payer = 0; payer < site.topology.size(); payer++) {
-        rewriteNote(payerKey(id, payer), usedSecond);
-      }
     }
   }
 
@@ -448,16 +470,44 @@ final class RequestIds {
         : payment;
   }
 
-  void rememberVoided(Message.Voided payment) {
+  void rememberVoided(Key use, Message.Voided payment) {
     int payer = payment.payer();
     charges.put(
-        payerKey(payment.id(), payer), new Charge(payment.units(), payer, site.nowSecond()));
+        payerKey(use, payer), new Charge(payment.units(), payer, site.nowSecond()));
   }
 
-  /** This site's own payment for a caller's own ID, however old. */
-  @Nullable Charge paidHere(Key id) {
-    Charge first = charges.get(id);
-    return first != null && first.site() == site.self ? first : null;
+  /** An heir may have no record of that use, so it also keeps a dated note that never moves. */
+  void rememberVoidedBySteward(Message.Voided payment, long latestSecond) {
+    if (latestSecond >= lapsedSecond()) {
+      rememberVoided(payment.id(), payment);
+    }
+    Key key = voidedByStewardKey(payment.id(), payment.payer());
+    rememberTold(key, payment.units(), payment.payer(), new Made(latestSecond, latestSecond));
+  }
+
+  boolean wasVoidedBySteward(Key id, int payer, long lapsedSecond) {
+    Key key = voidedByStewardKey(id, payer);
+    Charge note = charges.get(key);
+    return note != null && madeBySteward(key, note).latestSecond() >= lapsedSecond;
+  }
+
+  /** A note counts only if it names its payer. */
+  private void cancelVoid(Key use, int payer) {
+    charges.put(payerKey(use, payer), new Charge(1, payer ^ 1, site.nowSecond()));
+  }
+
+  /** This site's own payments for a caller's own ID, however old. The newest comes first. */
+  List<Use> paidHere(Key id) {
+    List<Use> uses = new ArrayList<>(0);
+    Key use = id;
+    for (Charge first; (first = charges.get(use)) != null; use = earlierKey(use)) {
+      if (first.site() == site.self) {
+        var made = new Made(first.second(), first.second());
+        uses.add(
+            new Use(site.self, first.units(), requireNonNullElse(notedDate(use, first), made)));
+      }
+    }
+    return uses;
   }
 
   /** Keeps a purchase's own ID from being credited here, for the retention period. */
@@ -485,20 +535,24 @@ final class RequestIds {
 
   /** A steward's own payments are kept apart, since they count here only after its fence. */
   void rememberPaidBySteward(Key id, long units, int steward, Made made) {
-    Key key = paidByStewardKey(id);
+    rememberTold(paidByStewardKey(id), units, steward, made);
+  }
+
+  /** Keeps the latest payment that a steward has told of under that key. */
+  private void rememberTold(Key key, long units, int payer, Made made) {
+    if (site.nowSecond() - made.earliestSecond() > clocks.undatedSeconds()) {
+      stewardsDatedSecond = site.nowSecond();
+    }
     if (made.latestSecond() < lapsedSecond()) {
       Charge known = charges.get(key);
       if (known != null && madeBySteward(key, known).latestSecond() > made.latestSecond()) {
         return; // A later use has passed this one.
       }
     }
-    charges.put(key, new Charge(units, steward, site.nowSecond()));
-    if (site.nowSecond() - made.earliestSecond() > clocks.undatedSeconds()) {
-      stewardsDatedSecond = site.nowSecond();
-    }
+    charges.put(key, new Charge(units, payer, site.nowSecond()));
     // A note of this very second would otherwise pass for one about this payment.
     if (stewardsDatedSecond == site.nowSecond()) {
-      noteDate(key, steward, made);
+      noteDate(key, payer, made);
     }
   }
 
@@ -540,13 +594,17 @@ final class RequestIds {
     return payerKey(id, Topology.MAX_SITES + 2);
   }
 
+  static Key voidedByStewardKey(Key id, int payer) {
+    return payerKey(new Key(id.high() - 1, id.low()), payer);
+  }
+
   private static Key dateKey(Key id) {
     return payerKey(id, Topology.MAX_SITES + 3);
   }
 
   /** The keys that are usually looked up once an ID's first charge has been found. */
   static List<Key> keysFollowing(Key id, Charge first) {
-    return List.of(laterKey(id), payerKey(id, first.site()), dateKey(id));
+    return List.of(laterKey(id), payerKey(id, first.site()), dateKey(id), earlierKey(id));
   }
 
   static Key payerKey(Key id, int payer) {
