@@ -417,13 +417,18 @@ final class Claims {
    * Only the first counts, since the lost steward may have returned any other.
    *
    * <p>For the same reason it is never matched with a use of the ID that had lapsed when the
-   * inquiry was made, or that has since been set aside.
+   * inquiry was made, or that has since been set aside. A site that heard of the fence late may
+   * also tell of a later use, which is left to the census.
    */
   void onFound(Book book, Found payment, Made made) {
     Key id = payment.id();
     var dating = new Dating(made, payment.lapsedSecond());
+    boolean isOfLaterUse =
+        ids.anywhere(id, payment.lapsedSecond()) != null
+            && ids.anywhere(id, site.clocks.datingOf(made).lapsedSecond()) == null;
     boolean isOfPresentUse =
-        made.latestSecond() >= payment.lapsedSecond()
+        !isOfLaterUse
+            && made.latestSecond() >= payment.lapsedSecond()
             && ids.useRepeatedBy(id, made).equals(id)
             && !ids.isInUseSinceBefore(id, payment.lapsedSecond(), made);
     if (isOfPresentUse
