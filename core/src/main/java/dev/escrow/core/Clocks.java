@@ -474,8 +474,8 @@ final class Clocks {
     long stepMillis = 1000 * stepSeconds();
     long runMillis = peer.newestDate.millis() - peer.bulkDate.millis();
     long lostSinceMillis = peer.newestDate.lostMillis() - peer.bulkDate.lostMillis();
-    if (runMillis < 0 || lostSinceMillis < 0) {
-      return site.nowMillis;
+    if (runMillis < 0 || lostSinceMillis < 0 || runMillis + lostSinceMillis == 0) {
+      return site.nowMillis; // No date follows it, and the peer may have been suspended before it.
     }
     long byRunMillis = peer.newestDateMillis - runMillis + stepMillis;
     return Math.min(
