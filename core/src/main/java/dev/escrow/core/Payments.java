@@ -89,11 +89,16 @@ final class Payments {
   /**
    * An heir's record may be of a payment that gave way to one which it never heard of. A recount
    * tells of that one, however late. To any other payment, old news of a void may be of an earlier
-   * use of the ID.
+   * use of the ID, unless it is as late as the heir's own payment.
    */
   private boolean isVoid(Key use, Charge record, Payment arriving, long lapsedSecond) {
     if (arriving instanceof Message.Recounted) {
       return ids.wasVoidedBySteward(arriving.id(), record.site(), lapsedSecond);
+    }
+    if (record.site() == site.self
+        && ids.wasVoidedBySteward(
+            arriving.id(), site.self, ids.madeBetween(use).earliestSecond())) {
+      return true;
     }
     Charge voided = ids.voided(use, record.site());
     return voided != null && voided.second() >= record.second();

@@ -21,9 +21,19 @@ class LateFencesInAnyOrderTest {
 
   @Test
   void everyIdCostsOnce() {
+    playSeeds(/* reusesIds= */ false);
+  }
+
+  /** No site goes off in these games, since that leaves the dates of its payments in doubt. */
+  @Test
+  void soDoesEveryLaterUseOfAnId() {
+    playSeeds(/* reusesIds= */ true);
+  }
+
+  private static void playSeeds(boolean reusesIds) {
     for (int seed = 0; seed < Integer.getInteger("seeds", 300); seed++) {
       try {
-        new Game(new SplittableRandom(seed)).play();
+        new Game(new SplittableRandom(seed), reusesIds).play();
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed, e);
       }
@@ -34,18 +44,24 @@ class LateFencesInAnyOrderTest {
 
   private static final class Game {
     private final SplittableRandom random;
+    private final boolean reusesIds;
     private final Sites sites;
     private final List<Job> jobs = new ArrayList<>();
     private int hour;
     private int lost;
 
-    Game(SplittableRandom random) {
+    Game(SplittableRandom random, boolean reusesIds) {
       this.random = random;
+      this.reusesIds = reusesIds;
       sites = new Sites(4 + random.nextInt(2), 50, new EvenSplit());
     }
 
     void play() {
       sites.settle(STEWARD, new Request.Purchase(ACME, "acme", Sites.own("order"), BOUGHT, 0));
+      if (reusesIds) {
+        sites.elapse(HOUR); // Every site has then heard the others' clocks.
+        settle();
+      }
       steps(random.nextInt(100));
       lost = 1 << STEWARD;
       sites.cutOff(lost);
@@ -76,7 +92,7 @@ class LateFencesInAnyOrderTest {
           case 4 -> interrupt(random.nextInt(sites.count()));
           case 5 -> settle();
           case 6, 7, 8, 9, 10, 11 -> passHours(1 + random.nextInt(12));
-          case 12, 13, 14 -> begin(site);
+          case 12, 13, 14 -> begin(site, Sites.own("job" + jobs.size()));
           case 15, 16, 17, 18, 19, 20, 21, 22 -> retry(site);
           default -> deliver(random.nextInt(sites.count()), random.nextInt(sites.count()));
         }
@@ -84,6 +100,9 @@ class LateFencesInAnyOrderTest {
     }
 
     private void interrupt(int site) {
+      if (reusesIds) {
+        return;
+      }
       int hours = random.nextBoolean() ? 0 : random.nextInt(40);
       hour += hours;
       sites.elapseWithout(site, hours * HOUR + 2_000);
@@ -113,8 +132,7 @@ class LateFencesInAnyOrderTest {
       sites.runUntilSettled();
     }
 
-    private void begin(int site) {
-      RequestId id = Sites.own("job" + jobs.size());
+    private void begin(int site, RequestId id) {
       jobs.add(new Job(new Request.Redeem(ACME, id, 1L + random.nextInt(1_000)), hour));
       assertThat(sites.send(site, jobs.getLast().request).isYes()).isTrue();
     }
@@ -124,8 +142,15 @@ class LateFencesInAnyOrderTest {
         Job job = jobs.get(Math.max(0, jobs.size() - 1 - random.nextInt(4)));
         if (hour - job.firstHour < 24) {
           assertThat(sites.send(site, job.request).isYes()).isTrue();
+        } else if (reusesIds && hasLongEnded(job.request.id())) {
+          begin(site, job.request.id());
         }
       }
+    }
+
+    private boolean hasLongEnded(RequestId id) {
+      return jobs.stream()
+          .noneMatch(job -> job.request.id().equals(id) && hour - job.firstHour <= 24 + 28);
     }
   }
 }
