@@ -96,6 +96,7 @@ final class Payments {
       return ids.wasVoidedBySteward(arriving.id(), record.site(), lapsedSecond);
     }
     if (record.site() == site.self
+        && use.equals(arriving.id())
         && ids.wasVoidedBySteward(
             arriving.id(), site.self, ids.madeBetween(use).earliestSecond())) {
       return true;

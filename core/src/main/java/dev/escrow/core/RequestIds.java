@@ -283,10 +283,13 @@ final class RequestIds {
     if (last != null) {
       Made made = madeBetween(id);
       long neededSecond = Math.min(clocks.lapsedForAll(), clocks.comparableSince());
-      if (depth < MAX_EARLIER_USES && made.latestSecond() >= neededSecond) {
+      boolean isKept = depth < MAX_EARLIER_USES && made.latestSecond() >= neededSecond;
+      if (isKept) {
         beginAnew(earlierKey(id), last.units(), last.site(), depth + 1);
         noteDate(earlierKey(id), last.site(), made);
-        setVoidsAside(id);
+      }
+      if (isKept || depth > 0) {
+        removeVoids(id, isKept);
       }
     }
     replace(id, units, payer);
@@ -299,13 +302,16 @@ final class RequestIds {
     return requireNonNull(charges.get(use)).second();
   }
 
-  private void setVoidsAside(Key use) {
+  /** The notes go with their use, or they would pass for ones about its successor. */
+  private void removeVoids(Key use, boolean setsAside) {
     long usedSecond = recordedSecond(use);
     for (int payer = 0; payer < site.topology.size(); payer++) {
       Charge note = voided(use, payer, usedSecond);
       if (note != null) {
-        charges.put(payerKey(earlierKey(use), payer), new Charge(note.units(), payer, site.nowSecond()));
         cancelVoid(use, payer);
+        if (setsAside) {
+          charges.put(payerKey(earlierKey(use), payer), new Charge(note.units(), payer, site.nowSecond()));
+        }
       }
     }
   }
