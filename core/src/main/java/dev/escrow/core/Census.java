@@ -393,7 +393,9 @@ final class Census {
     return nextToRecount() == null;
   }
 
-  /** The ID may have been used again since, and then its strict report must reach the heir first. */
+  /**
+   * The ID may have been used again since, and then its strict report must reach the heir first.
+   */
   private void tellMembers(Payment payment, RequestIds.Use ours) {
     int members = site.topology.roster().members();
     Recounted news = recounted(payment, ours);

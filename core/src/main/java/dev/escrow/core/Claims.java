@@ -389,7 +389,8 @@ final class Claims {
     forfeited.computeIfPresent(taken.id(), (_, units) -> units - fromForfeit);
     book.row.add(Book.CEILING, -fromForfeit);
     if (uncovered > fromForfeit) {
-      var voided = new Voided(taken.account(), taken.id(), from, uncovered - fromForfeit, site.nowSecond());
+      var voided =
+          new Voided(taken.account(), taken.id(), from, uncovered - fromForfeit, site.nowSecond());
       payments.makeVoid(taken.id(), voided);
     }
   }

@@ -116,6 +116,9 @@ final class Clocks {
     /** A date for the urgent lane to it, which waits until the asks from before it have ended. */
     @Nullable Dated withheld;
 
+    /** Its clock at the last date in its urgent lane, or -1 while it withholds the next. */
+    long urgentDateMillis = -1;
+
     /** The records before this second are known to match nothing more in its bulk lane. */
     long previewedSecond;
 
@@ -332,10 +335,11 @@ final class Clocks {
     if (askMillis == Long.MAX_VALUE) {
       site.streams.send(to, Lane.URGENT, date);
       peer.withheld = null;
-    } else if (peer.withheld == null) {
-      peer.withheld = date;
-    } else if (peer.withheld.millis() <= askMillis) {
-      site.streams.send(to, Lane.URGENT, peer.withheld);
+    } else if (peer.withheld == null || peer.withheld.millis() <= askMillis) {
+      if (peer.withheld != null) {
+        site.streams.send(to, Lane.URGENT, peer.withheld);
+      }
+      site.streams.send(to, Lane.URGENT, new Message.Undated());
       peer.withheld = date;
     }
   }
@@ -403,6 +407,8 @@ final class Clocks {
     Peer peer = peers[from];
     if (arrivingLane == Lane.BULK) {
       boundFromAbove(peer, dated);
+    } else {
+      peer.urgentDateMillis = dated.millis();
     }
     Date date = dateOf(peer, dated);
     peer.dates[arrivingLane.ordinal()] = date;
@@ -411,6 +417,10 @@ final class Clocks {
           date.horizon(retentionSeconds + (PROMPT_STEPS + 1) * stepSeconds());
     }
     noticeLostTime(dated);
+  }
+
+  void onUndated(int from) {
+    peers[from].urgentDateMillis = -1;
   }
 
   private void noticeLostTime(Dated dated) {
@@ -457,7 +467,7 @@ final class Clocks {
     Peer peer = peers[from];
     long earliestSecond = peer.dates[arrivingLane.ordinal()].surelySecond;
     long latestSecond =
-        arrivingLane == Lane.BULK ? latestBulkMillis(peer) / 1000 + 1 : site.nowSecond();
+        (arrivingLane == Lane.BULK ? latestBulkMillis(peer) : latestUrgentMillis(peer)) / 1000 + 1;
     return new Dating(
         new Made(
             Math.min(earliestSecond, site.nowSecond()), Math.min(latestSecond, site.nowSecond())),
@@ -481,6 +491,15 @@ final class Clocks {
     return Math.min(
         runMillis < stepMillis ? site.nowMillis : shownByMillis(byRunMillis),
         Math.max(peer.bulkDateMillis + stepMillis, byRunMillis - lostSinceMillis));
+  }
+
+  /** The same for the urgent lane, by how far the peer's clock has run alone. */
+  private long latestUrgentMillis(Peer peer) {
+    long stepMillis = 1000 * stepSeconds();
+    long runMillis = peer.newestDate.millis() - peer.urgentDateMillis;
+    return peer.urgentDateMillis < 0 || runMillis < stepMillis
+        ? site.nowMillis
+        : shownByMillis(peer.newestDateMillis - runMillis + stepMillis);
   }
 
   /** The most that this clock showed at a moment that was found by counting true time backwards. */
@@ -656,7 +675,7 @@ final class Clocks {
         continue;
       }
       out.count(peer.retentionSeconds).signed(peer.wallLeadMillis).count(peer.readingMillis);
-      out.signed(peer.heardMillis).signed(peer.previewedSecond);
+      out.signed(peer.heardMillis).signed(peer.previewedSecond).signed(peer.urgentDateMillis);
       peer.bulkDate.save(out.count(peer.bulkDateMillis));
       Arrays.stream(peer.dates).forEach(date -> date.encode(out));
       peer.newestDate.save(out.count(peer.newestDateMillis));
@@ -694,6 +713,7 @@ final class Clocks {
       peer.readingMillis = in.count();
       peer.heardMillis = in.signed();
       peer.previewedSecond = in.signed();
+      peer.urgentDateMillis = in.signed();
       peer.bulkDateMillis = in.count();
       peer.bulkDate = Dated.load(in);
       Arrays.setAll(peer.dates, _ -> Date.decode(in));

@@ -303,7 +303,8 @@ final class Estates {
 
   void onVoided(int steward, Voided payment) {
     table.findOrAdd(payment.account()).add(UNSPENT, payment.units());
-    redemptionIds.rememberVoidedBySteward(payment, site.clocks.latestAtTheirs(steward, payment.second()));
+    redemptionIds.rememberVoidedBySteward(
+        payment, site.clocks.latestAtTheirs(steward, payment.second()));
   }
 
   void onSettled(Settled news) {

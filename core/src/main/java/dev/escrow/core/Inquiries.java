@@ -236,9 +236,7 @@ final class Inquiries {
   }
 
   private void reply(int heir, Inquiry to, int payer, long units, Age age, long bulkEnd) {
-    var found =
-        new Found(
-            to.account(), to.id(), payer, units, age, bulkEnd, to.lapsedSecond());
+    var found = new Found(to.account(), to.id(), payer, units, age, bulkEnd, to.lapsedSecond());
     site.streams.send(heir, Lane.URGENT, found);
   }
 

@@ -496,6 +496,7 @@ public final class Ledger {
       }
       case Dated m -> site.clocks.onDated(from, m);
       case Preview m -> redemptionIds.renew(m.id(), site.clocks.lapsedFor(from, m));
+      case Message.Undated _ -> site.clocks.onUndated(from);
       case Previewed m -> site.clocks.onPreviewed(from, m.millis());
       case Listed m -> site.listings.record(from, m.sites());
       case Tally m -> estates.onTally(from, m);

@@ -107,6 +107,9 @@ sealed interface Message {
   /** Every payment that was waiting when this {@link Clock} came has had its {@link Preview}. */
   record Previewed(long millis) implements Leisurely {}
 
+  /** What follows in the urgent lane may be any time after its last date, until the next. */
+  record Undated() implements Leisurely {}
+
   /** All that a holder has ever spent of an account, for the steward to pass on to its heir. */
   record Tally(Key account, long spent) implements About, Leisurely {}
 
@@ -183,7 +186,8 @@ sealed interface Message {
    *
    * @param second it had been paid by then, on the steward's clock
    */
-  record Voided(Key account, Key id, int payer, long units, long second) implements About, Leisurely {}
+  record Voided(Key account, Key id, int payer, long units, long second)
+      implements About, Leisurely {}
 
   /**
    * The heir has been told what came of the payments in so many of the holder's records. It passes

@@ -210,7 +210,9 @@ final class MessageCodec {
         m.age().encode(out);
       }
       case Restated m -> out.tag(CENSUS).tag(3).count(m.heir()).count(m.firstStewards());
-      case Voided m -> m.id().encode(begin(CENSUS, m).tag(4).count(m.payer()).count(m.units()).count(m.second()));
+      case Voided m ->
+          m.id()
+              .encode(begin(CENSUS, m).tag(4).count(m.payer()).count(m.units()).count(m.second()));
       case Settled m ->
           out.tag(CENSUS)
               .tag(5)
@@ -254,6 +256,7 @@ final class MessageCodec {
               .count(m.holder())
               .count(m.purchased())
               .count(m.intended());
+      case Message.Undated _ -> out.tag(RARE).tag(30);
       case Previewed m -> out.tag(RARE).tag(3).count(m.millis());
       case Message.Drain m -> begin(RARE, m).tag(7);
     }
@@ -490,6 +493,7 @@ final class MessageCodec {
       case 1 -> Dated.decode(in);
       case 2 -> new Message.Preview(Key.decode(in), Dated.decode(in));
       case 3 -> new Previewed(in.count());
+      case 30 -> new Message.Undated();
       case 4 -> new Intent(named(account), in.count(), in.flag());
       case 5 -> new Intents(named(account), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Room(in.count(), in.below(Topology.MAX_SITES), in.count(), in.count());

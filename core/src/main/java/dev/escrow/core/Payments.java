@@ -74,7 +74,8 @@ final class Payments {
     Voided smaller = new Voided(payment.account(), payment.id(), payer, payment.units(), second);
     if (payment.units() > earlier.units()) {
       second = ids.madeBetween(id).latestSecond();
-      smaller = new Voided(payment.account(), payment.id(), earlier.site(), earlier.units(), second);
+      smaller =
+          new Voided(payment.account(), payment.id(), earlier.site(), earlier.units(), second);
       ids.rememberAnywhere(id, payment, payer, dating);
     }
     makeVoid(id, smaller);

@@ -310,7 +310,8 @@ final class RequestIds {
       if (note != null) {
         cancelVoid(use, payer);
         if (setsAside) {
-          charges.put(payerKey(earlierKey(use), payer), new Charge(note.units(), payer, site.nowSecond()));
+          charges.put(
+              payerKey(earlierKey(use), payer), new Charge(note.units(), payer, site.nowSecond()));
         }
       }
     }
@@ -478,8 +479,7 @@ final class RequestIds {
 
   void rememberVoided(Key use, Message.Voided payment) {
     int payer = payment.payer();
-    charges.put(
-        payerKey(use, payer), new Charge(payment.units(), payer, site.nowSecond()));
+    charges.put(payerKey(use, payer), new Charge(payment.units(), payer, site.nowSecond()));
   }
 
   /** An heir may have no record of that use, so it also keeps a dated note that never moves. */
@@ -633,7 +633,10 @@ final class RequestIds {
   }
 
   void save(Encoder out) {
-    out.signed(markedWallMillis).count(endedSecond).count(forgottenSecond).signed(stewardsDatedSecond);
+    out.signed(markedWallMillis)
+        .count(endedSecond)
+        .count(forgottenSecond)
+        .signed(stewardsDatedSecond);
     openMark.save(out.all(marks, mark -> mark.save(out)));
     forgottenMintedMillis.save(out);
     early.save(out.flag(markIsEarly));
