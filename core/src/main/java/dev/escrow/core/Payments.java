@@ -96,10 +96,11 @@ final class Payments {
     if (arriving instanceof Message.Recounted) {
       return ids.wasVoidedBySteward(arriving.id(), record.site(), lapsedSecond);
     }
+    if (!use.equals(arriving.id())) {
+      return false; // No inquiry would find the payment to which an earlier use's record gave way.
+    }
     if (record.site() == site.self
-        && use.equals(arriving.id())
-        && ids.wasVoidedBySteward(
-            arriving.id(), site.self, ids.madeBetween(use).earliestSecond())) {
+        && ids.wasVoidedBySteward(use, site.self, ids.madeBetween(use).earliestSecond())) {
       return true;
     }
     Charge voided = ids.voided(use, record.site());
