@@ -21,6 +21,8 @@ While a site's clock is over two hours ahead of the median, and for a period aft
 It costs about 30 bytes for each such ID until that time, and a ledger's checkpoint has changed. A site with full disks gives the spool up, and keeps at most four periods' worth.
 On real processes `check/spot id_from_the_future clocks_days_ahead` still holds, but neither waits for that time.
 
+**An independent attempt to break it** was only a reading, which found no fault. It accepted the changed assertion: at that time the ID is not too old, and a replay is the true answer and charges nothing.
+
 **What remains.** Each has a test that is expected to fail.
 - **No design can cure this one.** Under a period shorter than a caller's clock is slow, its fresh ID is byte for byte one that a right clock minted before the period, which must be `expired`. The same holds if most sites' clocks are fast
   (`RetentionTest.aCallersSlowClockChangesNoYes…`). We tried to refute that by keeping IDs for two hours, and accepting an old one that was never charged. But the contract calls any minted ID `expired` that is too old, charged or not, and `check/spot one_odd_retention` relies on it.

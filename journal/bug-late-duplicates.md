@@ -51,8 +51,8 @@ A recounted or found payment may then be of any age, so it carries its `Age`, an
 **Tests.** `LateDuplicatesTest.aDuplicateIsListedThough…` and `soIsOneWhoseCutLastsForFive` were expected to fail, and pass unchanged. `LateFencesInAnyOrderTest` retries IDs across cuts, outages and a fence, each of days, and holds the books to the unit.
 It showed that a steward must keep the mark for a step after it has caught up, since its heir has yet to hear which duplicates it returned.
 
-**What it cost.** In a cut of over three hours every site's IDs grow, not only the stewards'. A site that reaches the first level of shortage gives them up, and answers 429 until the space is free, which took under ten seconds in `TightDisksTest.aHolderWhoseDisksFill…`.
-The stories that need a backlog without its IDs now let the site give those up first.
+**What it cost.** In a cut of over three hours every site's IDs grow, not only the stewards'. A site that reaches the first level of shortage gives them up, and answers 429 until the space is free, which takes under three seconds in `TightDisksTest.aHolderWhoseDisksFill…`.
+It first took up to ten, until the next checkpoint, and `FullDisksTest.aFenceFreesTheDisks…` then failed: disks that shrank faster were full for good. So a node that is short of space now saves one as soon as its files have shrunk by a quarter of a margin.
 A late fence recounts the whole backlog, of which most used to be skipped. An inquiry is three bytes longer. The rules' version is 7 and the node's formats' is 2.
 
 ## When a clock has lost time
@@ -85,8 +85,30 @@ Giving such notes to the payments of grants too took a full steward below its re
 
 After all of these changes, `check/spot duplicate_across_a_long_cut retries_after_a_stewards_fence` still holds on real processes. No spot has a late fence or a suspension.
 
+## Uses of an ID around a fence
+
+**An independent attempt to break it** played games that reuse IDs across a fence, with the steward's own payments, other units, lookups and a census that advances in steps. It found these faults, and each test failed before its fix.
+
+| What went wrong | The fix | Test in `LateDuplicatesTest` |
+|---|---|---|
+| A steward's own payment bore the time at which its heir or witness heard of it. After a long cut, a new use was returned as its duplicate | `Paid` carries its second | `anIdThatALostStewardToldOfLate…` |
+| A site that heard of a fence late answered an old inquiry with a later use, which was returned | Such a reply is left to the census | `aLateReplyToAnInquiry…` |
+| The urgent lane's payments had no upper bound, so a cut in a census made a later use free | They are counted back from the newest date too, unless the sender says that it withholds one (`Undated`) | `anIdCountsAgainThoughACutInACensus…` |
+| The recount of a new use overtook its report, so its duplicate was both listed and returned | It follows the report in the urgent lane | `aDuplicateOfANewUseInACensus…` |
+| A payer that used an ID again hid the earlier use's duplicate, and a note of a void payment could pass for one about another use | Payers keep the chain of uses too. Notes move with their use, and `Voided` carries its second | `soItIsThoughOneOfItsPayers…`, which was expected to fail |
+| An heir forgot that its own payment was void before a late retry came, and returned the wrong amount | It goes by that note's date | `aLateRetryCostsTheLargestAmount…` |
+| A site that woke, paid and reported before its next date had that payment dated before its suspension, so a retry was paid twice | A payment that no date follows may be as new as its report | `soItIsIfThatSiteReportsBefore…` |
+
+`LateFencesInAnyOrderTest.soDoesEveryLaterUseOfAnId` holds such games to the unit, and failed before. None of this was run on real processes.
+
+**What it cost.** `Paid` and `Voided` are up to five bytes longer. An heir keeps a second record for each of its steward's duplicates, and a note of the date for each of the steward's own IDs that comes over a seventh of the period late.
+
 ## What remains
 
-- If the steward or a payer is off for over a step while a report is held up, the dates are in doubt. A new use can then count as a retry, and with other units the wrong payment can be returned (`LateDuplicatesTest.andIfItsStewardIsOff…`, expected to fail).
-- A holder keeps only its last use of an ID. So if it has used one again before a late fence, a duplicate of the earlier use is not listed (`soItIsThoughOneOfItsPayersHasUsedTheIdAgain`, expected to fail).
+- If the steward or a payer is off for over a step while a report is held up, the dates are in doubt. A new use can then count as a retry, and with other units the wrong payment can be returned, or listed by a census (`LateDuplicatesTest.andIfItsStewardIsOff…`, expected to fail).
+- So they are after a short election at the steward, if its new reading reaches the payer before the backlog has crossed, since no date then bears the election out (`andThoughAStewardsNewLeader…`, expected to fail).
+- A site that pays and is then suspended in a cut looks like one that pays on waking (`anIdCountsAgainThoughItsFirstPayerWasThenSuspended…`, expected to fail).
+  If its wall clock stands still too, both histories leave every site with the same log, so no design can charge the next payment in one and return it in the other. A wall clock that jumps on waking could tell them apart, but is not believed.
+- Neither an open grant nor a late report of its payment is dated, so a new use within a period of that report counts as a retry (`anIdCountsAgainThoughACutHeldUpTheReportOfAGrant…`, expected to fail). Dating those was not tried again.
+- If an heir's own payment gave way to a larger one, and it uses the ID again before a late retry's report comes, only its own amount is returned (`soDoesALargerOne`, expected to fail).
 - A site whose disks are full keeps nothing for a fence (`soItIsThoughItsPayersDisksFilledMeanwhile`, expected to fail). Otherwise every site would turn all new IDs away through a long cut, for a fence that may never come.
