@@ -8,23 +8,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Remembers the writes whose attempts lately ended without a verdict, so that their retries are
  * known whoever makes them. It keeps only a hash of each, and a newer one may take its place. A
- * mistake changes only which call goes first.
+ * fresh call that was taken for a retry would wait behind the backlog, so the hash is a long one.
  */
 final class Unresolved {
   private static final int SLOT_BITS = 18;
   private static final long KEPT_NANOS = SECONDS.toNanos(10);
 
   /** Null while all is well, so that calls then cost nothing here. */
-  private int @Nullable [] hashes;
+  private long @Nullable [] hashes;
 
   private long addedNanos;
 
   void add(Call call, long nowNanos) {
     if (call.writes()) {
       if (hashes == null) {
-        hashes = new int[1 << SLOT_BITS];
+        hashes = new long[1 << SLOT_BITS];
       }
-      int hash = hashOf(call);
+      long hash = hashOf(call);
       hashes[slotOf(hash)] = hash;
       addedNanos = nowNanos;
     }
@@ -34,7 +34,7 @@ final class Unresolved {
     if (hashes == null || !call.writes()) {
       return false;
     }
-    int hash = hashOf(call);
+    long hash = hashOf(call);
     return hashes[slotOf(hash)] == hash;
   }
 
@@ -44,12 +44,20 @@ final class Unresolved {
     }
   }
 
-  /** Multiplying by the golden ratio spreads similar IDs over the high bits (Fibonacci hashing). */
-  private static int hashOf(Call call) {
-    return (call.account().hashCode() * 0x9e3779b9 + call.id().hashCode()) * 0x9e3779b9;
+  private static long hashOf(Call call) {
+    return mix(mix(0, call.account()), call.id());
   }
 
-  private static int slotOf(int hash) {
-    return hash >>> (Integer.SIZE - SLOT_BITS);
+  /** Multiplying by the golden ratio spreads similar IDs over the high bits (Fibonacci hashing). */
+  private static long mix(long seed, String text) {
+    long hash = seed + text.length();
+    for (int i = 0; i < text.length(); i++) {
+      hash = (Long.rotateLeft(hash, 5) ^ text.charAt(i)) * 0x9e3779b97f4a7c15L;
+    }
+    return hash;
+  }
+
+  private static int slotOf(long hash) {
+    return (int) (hash >>> (Long.SIZE - SLOT_BITS));
   }
 }

@@ -4,7 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class UnresolvedTest {
@@ -17,6 +20,15 @@ class UnresolvedTest {
     assertThat(known(0, 50_000)).isGreaterThan(45_000);
     assertThat(known(50_000, 100_000)).isLessThan(50);
     assertThat(unresolved.contains(Call.lookup("acme", "job-49999"))).isFalse();
+  }
+
+  @Test
+  void takesNoFreshCallForARetry() {
+    var random = new SplittableRandom(1);
+    Supplier<Call> next = () -> Call.redeem("acme", Long.toHexString(random.nextLong()), 1);
+    Stream.generate(next).limit(500_000).forEach(call -> unresolved.add(call, 0));
+
+    assertThat(Stream.generate(next).limit(500_000).filter(unresolved::contains)).isEmpty();
   }
 
   @Test
