@@ -7,7 +7,8 @@
 - *A stalling leader has a pulse,* so it kept its place, yet never ran for long enough to meet the other sites. It now hands over after three such stalls in a row (`Leader`).
 - *The first refusal came about 900 ms into a silence,* although a call that comes after a cut's first second may wait 200 ms. The ledger still learns of the cut then, and starts to borrow.
   But the leader holds its refusals until 1,170 ms after the last packet left that crossed straight. If another comes meanwhile, they become `unavailable` (`Ticketing`).
-  A call that is owed that refusal waits for it for up to 186 ms, at a follower too (`Attempts.hold`). After a detour or an election the cut's beginning is only estimated, so they are held for up to 150 ms, and until 1,090 ms after that estimate.
+  A call that is owed that refusal waits for it for up to 172 ms and a tick, at a follower too (`Attempts.hold`).
+  At first we allowed 186 ms, which held calls that were not owed it yet, and `BenchIT` saw one answered after 204 ms (`SlownessIsNoCutTest.aCallThatIsNotYetOwed…`). After a detour or an election the cut's beginning is only estimated, so they are held for up to 150 ms, and until 1,090 ms after that estimate.
 
 **An option that lost.** Declaring the cut itself later is simpler. But borrowing then starts later too, and 12 of 300 seeds had a late answer that is no proven limit, against 10.
 

@@ -24,6 +24,9 @@ final class Attempts {
   /** The promised 200 ms with no slack, for one that could never be answered otherwise. */
   static final long LAST_MOMENT_NANOS = Millis.toNanos(186);
 
+  /** A call that is owed a cut's first refusal waits 170 ms for it at most, and then a tick. */
+  private static final long LONGEST_HOLD_NANOS = Millis.toNanos(172);
+
   /** The promised 500 ms, less a tick and the trips to and from a caller. */
   static final long CONNECTED_PATIENCE_NANOS = Millis.toNanos(460);
 
@@ -190,7 +193,7 @@ final class Attempts {
 
   /** Its answer is ready, and will be given in so long. It waits for that if it can. */
   void hold(Attempt attempt, long forNanos) {
-    if (!attempt.done && loop.nanos() + forNanos - attempt.askedNanos <= LAST_MOMENT_NANOS) {
+    if (!attempt.done && loop.nanos() + forNanos - attempt.askedNanos <= LONGEST_HOLD_NANOS) {
       attempt.patient = true;
       attempt.origin.held(attempt.tag);
       flushSoon(attempt.origin);

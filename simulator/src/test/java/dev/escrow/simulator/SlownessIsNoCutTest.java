@@ -68,6 +68,22 @@ class SlownessIsNoCutTest {
         .forEach(call -> call.gets("cut_off", 180));
   }
 
+  /** A real machine needs the rest of the 200 ms. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 13, 26})
+  void aCallThatIsNotYetOwedTheVerdictIsNotHeldToTheLastMoment(long phaseMillis) {
+    var story = new Story(3, "iad", "fra");
+    story.pass(phaseMillis);
+    story.isolate("iad");
+    story.pass(880);
+
+    var calls =
+        story.everyMilli(
+            120, i -> story.ask(story.follower("fra", i % 2), Call.redeem("a", story.ownId(), 1)));
+
+    assertThat(calls.stream().map(Story.Asked::tookMillis)).allMatch(millis -> millis <= 183);
+  }
+
   @Test
   void aBusySiteThatIsCutOffIsStillCalledCutInTime() {
     var story = new Story(1, "iad", "fra");
