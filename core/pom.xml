@@ -9,11 +9,6 @@
   <artifactId>escrow-core</artifactId>
   <description>The ledger of one site: pure decisions, with no I/O, threads or clocks.</description>
 
-  <properties>
-    <!-- These tests keep virtual time, so they can share a machine: one JVM for every ten cores. -->
-    <forkCount>0.1C</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
@@ -21,4 +16,18 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- These tests keep virtual time, so they can share a machine: one JVM for every ten cores.
+         Maven must then load their classes itself. -->
+    <profile>
+      <id>several-jvms</id>
+      <activation>
+        <jdk>[25,)</jdk>
+      </activation>
+      <properties>
+        <forkCount>0.1C</forkCount>
+      </properties>
+    </profile>
+  </profiles>
 </project>

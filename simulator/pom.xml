@@ -9,11 +9,6 @@
   <artifactId>escrow-simulator</artifactId>
   <description>The shipped nodes and client on simulated machines.</description>
 
-  <properties>
-    <!-- These tests keep virtual time, so they can share a machine: one JVM for every ten cores. -->
-    <forkCount>0.1C</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.escrow</groupId>
@@ -32,4 +27,18 @@
       <artifactId>escrow-world</artifactId>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- These tests keep virtual time, so they can share a machine: one JVM for every ten cores.
+         Maven must then load their classes itself. -->
+    <profile>
+      <id>several-jvms</id>
+      <activation>
+        <jdk>[25,)</jdk>
+      </activation>
+      <properties>
+        <forkCount>0.1C</forkCount>
+      </properties>
+    </profile>
+  </profiles>
 </project>
