@@ -112,3 +112,4 @@ After all of these changes, `check/spot duplicate_across_a_long_cut retries_afte
 - Neither an open grant nor a late report of its payment is dated, so a new use within a period of that report counts as a retry (`anIdCountsAgainThoughACutHeldUpTheReportOfAGrant…`, expected to fail). Dating those was not tried again.
 - If an heir's own payment gave way to a larger one, and it uses the ID again before a late retry's report comes, only its own amount is returned (`soDoesALargerOne`, expected to fail).
 - A site whose disks are full keeps nothing for a fence (`soItIsThoughItsPayersDisksFilledMeanwhile`, expected to fail). Otherwise every site would turn all new IDs away through a long cut, for a fence that may never come.
+- A trial game that added outages, suspensions and full disks to the reuse of IDs made rights, or listed too many, in 13 of 200 seeds. We take that for the first case here, but did not trace it, and the game is not in the project.
