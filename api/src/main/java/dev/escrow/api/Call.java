@@ -53,6 +53,10 @@ public record Call(
    * The same call, from a caller who wants a decision more than a prompt answer, like HTTP's {@code
    * Prefer: wait}. The node keeps trying until the call's timeout, where during a partition it
    * would otherwise answer {@code unavailable} after 150 ms.
+   *
+   * <p>That saves the retries of a call that needs a far site; how many was not measured. It is off
+   * by default because an answer is promised within 200 ms during a partition. Turn it on for
+   * callers that can wait, such as a payment system. See journal/waiting-for-a-decision.md.
    */
   public Call awaitingDecision() {
     return new Call(kind, account, id, units, true, retry);

@@ -24,6 +24,10 @@ final class BalanceCommand implements Callable<Integer> {
   @Parameters(paramLabel = "ACCOUNT")
   String account = "";
 
+  // Saves asking every site, which can take over 450 ms; the gain itself was not measured. It is
+  // off because one site's rights are not the account's balance. Turn it on to see what a site
+  // could spend if it were cut off. See journal/placement.md on where rights wait; no entry is
+  // about this switch alone.
   @Option(names = "--local", description = "Only the site's own rights, with no wide-area call.")
   boolean local;
 

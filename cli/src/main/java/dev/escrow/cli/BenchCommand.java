@@ -62,6 +62,9 @@ final class BenchCommand implements Callable<Integer> {
       description = "Where to make a folder for the nodes' data, which stays if a check fails.")
   Path dir = Path.of(System.getProperty("java.io.tmpdir"));
 
+  // Makes a run pay for TLS as a deployment does: a door served 140,000 pipelined calls a second
+  // with it, and 155,000 without. It is off because nodes on loopback need no protection. Turn it
+  // on for figures that should hold in production. See journal/front-door.md.
   @Option(names = "--tls", description = "Start the nodes with TLS for callers and between them.")
   boolean tls;
 
@@ -98,6 +101,10 @@ final class BenchCommand implements Callable<Integer> {
               + " share of the faults.")
   List<String> hosted = new ArrayList<>();
 
+  // Lets a workload with faults run on separate machines, whose links really break. The gain was
+  // not measured. It is off because it needs a bench --host on each of them. Turn it on for the
+  // load of such a run, as tools/machines/play does. See journal/injecting-faults.md for what one
+  // machine cannot show.
   @Option(names = "--faults-by-hosts", description = "The cluster's machines play the faults.")
   boolean faultsByHosts;
 

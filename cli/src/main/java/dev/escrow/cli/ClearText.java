@@ -7,6 +7,9 @@ import picocli.CommandLine.Option;
 
 /** Keeps a token from leaving this machine without TLS by mistake. */
 final class ClearText {
+  // Lets a command reach a cluster that has no TLS from another machine. The gain was not measured.
+  // It is off because others could read the token. Turn it on only for a test cluster on a closed
+  // network. See journal/bug-secrets-and-slips.md.
   @Option(
       names = "--insecure",
       description = "Send the token without TLS even beyond loopback, where others can read it.")

@@ -33,6 +33,9 @@ final class ClusterOptions {
       description = "The bearer token (default: the demo's, or with --at, $ESCROW_TOKEN).")
   @Nullable String token;
 
+  // Hides the token and the calls, and checks who answers. The gain was not measured. It is off
+  // because a node without TLS could not answer. Turn it on when the nodes' authority is one that
+  // the JVM trusts, and use --ca for the one that init makes. See journal/security.md.
   @Option(names = "--tls", description = "Use TLS, trusting the authorities that the JVM does.")
   boolean tls;
 

@@ -39,6 +39,10 @@ final class CreditCommand implements Callable<Integer> {
   @Parameters(paramLabel = "ACCOUNT")
   List<String> named = new ArrayList<>();
 
+  // Saves naming each account after a fence. The gain was not measured. It is off because a credit
+  // gives units away, and a write-off can include units that the lost site spent. Turn it on once
+  // you have read the losses, and mean to make them all good. See
+  // journal/bug-write-off-of-spent-units.md.
   @Option(
       names = "--all",
       description = "Credit every account that has a loss, unless its book was lost.")

@@ -46,6 +46,9 @@ final class DemoCommand implements Callable<Void> {
       description = "Holds the data and the logs. The same one resumes the same data.")
   Path dir = DEFAULT_DIR;
 
+  // Shows the nodes as they are deployed. The gain was not measured. It is off so that curl and a
+  // browser work without the demo's authority. Turn it on to try a caller's TLS settings. See
+  // journal/security.md.
   @Option(names = "--tls", description = "Use TLS for callers, and mutual TLS between nodes.")
   boolean tls;
 

@@ -63,6 +63,10 @@ final class FenceCommand implements Callable<Integer> {
       description = "How long to wait for the books to settle (default: 60).")
   long waitSeconds = 60;
 
+  // Lets a minority of the sites recover when the rest are destroyed. The gain was not measured. It
+  // is off because two sides of a cut could fence each other, and spend the same units. Turn it on
+  // only when you know that the other sites are gone for good. See journal/losing-a-site.md on
+  // fences; no entry is about this switch alone.
   @Option(
       names = "--as-minority",
       description =

@@ -64,18 +64,28 @@ final class NodeCommand implements Callable<Void> {
               + " tells a restart of the node from one of its machine (default: /dev/shm).")
   Path runtime = Path.of("/dev/shm");
 
+  // Encrypts all traffic, and proves which node each peer is. That gain is not a measured one; it
+  // cost a leader 8.6 microseconds a call against 8.1. It is off because it needs the files that
+  // init makes. Turn it on for any node that listens beyond loopback. See journal/security.md.
   @Option(
       names = "--tls",
       paramLabel = "DIR",
       description = "Holds ca.pem, nodes.pem, NAME.pem and NAME.key, for callers and peers alike.")
   @Nullable Path tls;
 
+  // Keeps each caller to the role and accounts of its token. That gain is not a measured one; a
+  // check costs 5 microseconds, or 1 for a connection's last token. It is off because it needs the
+  // keys that init makes. Turn it on for any node that listens beyond loopback. See
+  // journal/security.md.
   @Option(
       names = "--token-keys",
       paramLabel = "FILE",
       description = "The keys that callers' tokens are checked with. Read again every second.")
   @Nullable Path tokenKeys;
 
+  // Lets a trial span machines without keys, and saves what TLS costs: 0.5 of 8.6 microseconds a
+  // call. It is off because anyone in reach could then spend and forge units. Turn it on only for
+  // test data on a closed network. See journal/security.md.
   @Option(
       names = "--insecure",
       description =

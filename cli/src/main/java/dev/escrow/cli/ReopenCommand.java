@@ -56,6 +56,9 @@ final class ReopenCommand implements Callable<Integer> {
           "A line ACCOUNT ID UNITS for every purchase, acknowledged or not, that may have reached the lost site in the 30 days before the fence, or within retention_s if that is longer.")
   Path file;
 
+  // Shows which payments would be blocked, and changes nothing. The gain was not measured. It is
+  // off because the accounts then stay suspended. Turn it on first, to check the file of payments.
+  // See journal/suspending-purchases.md.
   @Option(names = "--dry-run", description = "Only list the payments that do not match.")
   boolean dryRun;
 

@@ -51,6 +51,10 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Run this many seeds, each without and then with operations.")
   @Nullable Integer seeds;
 
+  // Selects the scenarios that found the faults in journal/operations-in-the-seeds.md. The time
+  // that it saves was not measured; a thousand of them take about 310 CPU seconds. It is off
+  // because --seeds then runs both kinds. Turn it on to replay such a failure with --seed, or after
+  // a change to fences, joins or members.
   @Option(
       names = "--operations",
       description = "Run only the scenarios in which sites are fenced or added, or members change.")
@@ -62,6 +66,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "N", description = "How many of them run at once.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  // Finds late answers that a better design could avoid: in 13 of 170 seeds, in
+  // journal/bug-late-near-faults.md. It is off because that bug is open, so long runs would always
+  // fail. Turn it on when you work on late answers.
   @Option(
       names = "--strict",
       description = "Fail them for any late answer that is no proven limit.")
@@ -70,9 +77,17 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--policy", paramLabel = "P", description = "How rights are placed.")
   String policy = Policies.SHIPPED;
 
+  // Tests the fallback to TCP alone, where it found the stall in journal/bug-half-open-links.md.
+  // The gain was not measured otherwise. It is off because a deployment should pass UDP, and a run
+  // without it tests no datagram. Turn it on after a change to links, or to how a cut is noticed.
+  // See journal/cut-or-hiccup.md.
   @Option(names = "--block-udp", description = "Drop every datagram, as a firewall may.")
   boolean blockUdp;
 
+  // Any kind but instant charges for packets and work, and so shows overloads that real small
+  // machines had. The gain was not measured as a figure. It is off because the default run judges
+  // the protocol alone, and some seeds are late on one core. Turn it on after a change to what a
+  // node does for each call or packet. See journal/charging-for-work.md.
   @Option(
       names = "--machine",
       paramLabel = "KIND",

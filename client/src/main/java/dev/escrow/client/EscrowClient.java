@@ -269,7 +269,13 @@ public final class EscrowClient implements AutoCloseable {
       return this;
     }
 
-    /** Uses TLS, trusting the authorities that the JVM does. */
+    /**
+     * Uses TLS, trusting the authorities that the JVM does.
+     *
+     * <p>TLS hides the token and the calls, and checks who answers; that gain was not measured. It
+     * is off by default because a node without TLS, such as the demo's, could not answer. Turn it
+     * on, here or with {@link #tls(Path)}, for any node beyond loopback. See journal/security.md.
+     */
     public Builder tls() {
       credentials = TlsChannelCredentials.create();
       return this;
