@@ -1,14 +1,28 @@
-# A duplicate from before a steward's fence is written off
+# A duplicate from before a steward's fence was written off
 
-**Open.** Two surviving sites charge the same own ID, and the account's steward is lost before it has returned the second charge.
-The census finds the duplicate, but adds it to the write-off. The account has paid twice until an operator credits that, although the contract returns the extra charge once both sites have reported.
+**How it showed.** Two surviving sites charged the same own ID, and the account's steward was lost before it had returned the second charge.
+The census found the duplicate, but added it to the write-off. So every retry at a second site, in all the hours between a loss and its fence, was paid twice until an operator credited it.
+The random seeds found it, when `LossesBounded` was made to allow only the duplicates that the lost site was party to: 9 of seeds 1 to 180 with operations failed.
 
-**How it showed.** The random seeds' `LossesBounded` allowed any duplicate on a lost steward's accounts to stay unreturned. Allowing only those that the lost site was party to failed 9 of seeds 1 to 180 with operations.
-It now also allows duplicates among payments from before the fence, and no others. Those 180 seeds pass.
+**Cause.** A steward returns a duplicate to its pool at once, and tells its heir afterwards. No log showed which reports had left for it. So the heir could not rule out that it had [returned the duplicate and spent it](losing-a-site.md).
 
-**Cause.** A steward returns a duplicate to its pool at once, and tells its heir afterwards. So the heir cannot rule out that the lost steward [returned it and spent it](losing-a-site.md), and returning it again could overspend.
+**Fix.** While a site's log says that another is cut off, the bulk lane to that one *withholds* its new records, and no leader sends them (`Outbox`).
+If that site is a steward and is fenced, the recount says which charges were withheld. The steward can have returned nothing for those, so each pays for the return of one duplicate of its ID (`Refunds`).
+A charge does not count as withheld if a first heir was told of any of its site's payments and is lost too.
 
-**No fix was tried.** It is not impossible: a steward could keep a returned duplicate out of its pool until its heir has confirmed the news.
-The heir could then return every duplicate that it had not confirmed. While the heir is out of reach, no duplicate would come back.
+**Tests.** `AdmittedLedgerLimitsTest.anIdThatTwoSurvivorsChargeBeforeAFenceIsPaidForOnce` failed before. `WithheldChargesTest` has the cases in which nothing may be returned, and two stories of `FenceTest` that had pinned the write-off now require the return.
+`CensusInAnyOrderTest` also plays games that repeat IDs between a loss and its fence. `BooksInAnyOrderTest` now checks that no right is made, counting those at the lost sites, and `LossesBounded` requires the return where it can tell that a charge was withheld.
 
-**Test.** `AdmittedLedgerLimitsTest.anIdThatTwoSurvivorsChargeBeforeAFenceIsPaidForOnce`, which is expected to fail.
+**Cost.** After a heal, the IDs of the cut leave one commit later. A recounted ID takes one more byte, and a duplicate two more records at the heir. The formats of messages and checkpoints have changed. It was not run on real processes.
+
+**What failed.** The withheld charges were first sent to the heir in a pass of their own, ahead of the recount, so that no pairing was needed. The second pass broke the limits of both `RecountTest`s and of `LostSiteTest`'s slow link.
+
+## What remains
+
+The duplicate is still listed in the write-off, and not returned, in these cases. The first has a test that is expected to fail, `AdmittedLedgerLimitsTest.soIsOneThatBothChargeBeforeTheyHaveNoticedTheLoss`.
+- Both reports were free to leave: they were made before their sites noticed the loss, which takes about a second, or in a cut that healed before the loss. To the survivors that is the same history as one in which the steward read both, returned the duplicate to its pool, and was lost with that pool.
+- The census's dates leave it open whether the two charges were a retention period apart. That was so in 6 of 1,000 games in which sites join and the clocks jump by days.
+- A first heir that had heard of the payments is lost too, or a payer has used the ID in two periods.
+
+Having the steward wait for its heir's confirmation would not end the first case, since the steward can be lost with that confirmation on its way. It would also stop all returns while the heir is cut off.
+Returning each duplicate to its payer, and not to the pool, might end it. That adds a recall to every request that a duplicate must cover, and was not built.

@@ -384,7 +384,12 @@ final class Census {
       for (long number = next.record; number < frame.end(); number++) {
         byte[] record = frame.records().get((int) (number - frame.first()));
         for (Payment payment : site.streams.paymentsIn(next.fencedSite, next.lane, record)) {
-          ids.paidHere(payment.id()).forEach(ours -> tellMembers(payment, ours));
+          List<RequestIds.Use> uses = ids.paidHere(payment.id());
+          boolean withheld =
+              wasWithheld(next, number, payment)
+                  && uses.size() == 1
+                  && predatesFence(uses.getFirst());
+          uses.forEach(ours -> tellMembers(recounted(payment, ours, withheld), ours));
         }
       }
       pass = next.pass();
@@ -394,13 +399,28 @@ final class Census {
   }
 
   /**
+   * A grant may have been shared, so only a charge counts. An heir that is lost too may have been
+   * told of that, and have returned its duplicate.
+   */
+  private boolean wasWithheld(Place place, long record, Payment payment) {
+    int lostHeirs = site.topology.roster().fenced() & ~(1 << place.fencedSite);
+    return payment instanceof Message.Charged
+        && record >= site.streams.outbox(place.fencedSite, place.lane).sendableEnd()
+        && (site.heirsTold & lostHeirs) == 0;
+  }
+
+  private boolean predatesFence(RequestIds.Use ours) {
+    return ours.made().earliestSecond() <= site.fencedMillis / 1000;
+  }
+
+  /**
    * The ID may have been used again since, and then its strict report must reach the heir first.
    */
-  private void tellMembers(Payment payment, RequestIds.Use ours) {
+  private void tellMembers(Recounted news, RequestIds.Use ours) {
     int members = site.topology.roster().members();
-    Recounted news = recounted(payment, ours);
+    int heir = site.topology.stewardOf(news.account());
+    site.heirsTold |= 1 << heir;
     if (ours.made().latestSecond() >= begunMillis / 1000) {
-      int heir = site.topology.stewardOf(payment.account());
       site.streams.send(heir, Lane.URGENT, news);
       members &= ~(1 << heir);
     }
@@ -421,15 +441,16 @@ final class Census {
       long lapsedSecond = site.clocks.arrival(from, payment.age()).lapsedSecond();
       for (RequestIds.Use ours : ids.paidHere(payment.id())) {
         if (ours.made().latestSecond() >= lapsedSecond) {
-          site.streams.send(heir, Lane.URGENT, recounted(payment, ours));
+          site.heirsTold |= 1 << heir;
+          site.streams.send(heir, Lane.URGENT, recounted(payment, ours, /* withheld= */ false));
         }
       }
     }
   }
 
-  private Recounted recounted(Payment payment, RequestIds.Use ours) {
+  private Recounted recounted(Payment payment, RequestIds.Use ours, boolean withheld) {
     Age age = site.clocks.ageOf(ours.made());
-    return new Recounted(payment.account(), payment.id(), ours.units(), age);
+    return new Recounted(payment.account(), payment.id(), ours.units(), age, withheld);
   }
 
   private void count(Key account) {
@@ -453,7 +474,7 @@ final class Census {
 
   void save(Encoder out) {
     out.flag(site.counting).flag(site.counted).flag(site.strict).count(writtenOff);
-    out.count(site.censusRound).count(pass).count(position);
+    out.count(site.censusRound).count(pass).count(position).count(site.heirsTold);
     out.count(begunMillis).count(connectedMillis).count(lostMillis);
     for (Step step : Arrays.copyOf(steps, site.topology.size())) {
       out.flag(step != null);
@@ -471,6 +492,7 @@ final class Census {
     site.censusRound = in.count();
     pass = (int) in.count();
     position = in.count();
+    site.heirsTold = (int) in.count();
     begunMillis = in.count();
     connectedMillis = in.count();
     lostMillis = in.count();

@@ -59,6 +59,7 @@ final class Claims {
   private final RequestIds ids;
   private final Payments payments;
   private final Inquiries inquiries;
+  private final Refunds refunds;
   private final Map<Key, Claim> byId = new LinkedHashMap<>();
   private final Map<Asker, Claim> byAsker = new HashMap<>();
   private final Map<Key, Long> untallied = new HashMap<>();
@@ -73,6 +74,7 @@ final class Claims {
     this.ids = ids;
     this.payments = payments;
     this.inquiries = inquiries;
+    refunds = new Refunds(ids);
   }
 
   boolean isOpen(Key id) {
@@ -442,25 +444,36 @@ final class Claims {
 
   /**
    * Learns of a payment from before a fence. It is in a tally, so only a duplicate is booked. That
-   * makes no rights, since the lost steward may have returned and spent it: the census finds it
-   * missing, and lists it.
+   * makes no rights if the lost steward may have returned and spent it: the census finds it
+   * missing, and lists it. {@link Refunds} says when that cannot be.
    */
   void onRecounted(Book book, int from, Recounted payment) {
     Dating dating = site.clocks.arrival(from, payment.age());
     recount(book, from, payment, dating);
     RequestIds.Use stewards = ids.paidByLostSteward(payment.id());
     if (stewards != null && stewards.made().latestSecond() >= dating.lapsedSecond()) {
-      var theirs = new Recounted(book.account, payment.id(), stewards.units(), payment.age());
+      var theirs =
+          new Recounted(book.account, payment.id(), stewards.units(), payment.age(), false);
       recount(book, stewards.payer(), theirs, site.clocks.datingOf(stewards.made()));
     }
   }
 
   /** A payment that is older than the records here may be one that the steward had made void. */
   private void recount(Book book, int payer, Recounted payment, Dating dating) {
-    if (!ids.haveBeenForgotten(dating.made().latestSecond())
-        && !payments.isKnown(payer, payment, dating)) {
+    if (ids.haveBeenForgotten(dating.made().latestSecond())) {
+      return;
+    }
+    boolean isFirst = ids.anywhere(payment.id(), 0) == null;
+    long voided = 0;
+    if (!payments.isKnown(payer, payment, dating)) {
       ids.markPaidBeforeFence(payment.id());
-      book.row.add(Book.CEILING, paidTwice(payer, payment, dating));
+      voided = paidTwice(payer, payment, dating);
+    }
+    book.row.add(Book.CEILING, voided);
+    if (!isFirst || voided > 0) {
+      book.row.add(Book.POOL, refunds.onRecounted(payer, payment, dating.made(), voided));
+    } else if (payment.withheld()) {
+      ids.markWithheld(payment.id(), payer, payment.units());
     }
   }
 

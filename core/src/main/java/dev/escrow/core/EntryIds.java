@@ -13,6 +13,9 @@ public final class EntryIds {
   private final List<Key> redemptions;
   private final List<Key> purchases = new ArrayList<>();
 
+  /** Those of the redemptions' IDs that a census is recounting. */
+  private final List<Key> recounted = new ArrayList<>();
+
   public EntryIds(List<Frame> frames, List<Request> requests) {
     redemptions = new ArrayList<>(requests.size());
     for (Frame frame : frames) {
@@ -36,16 +39,20 @@ public final class EntryIds {
   }
 
   public static EntryIds of(Unsettled unsettled) {
-    return new EntryIds(List.of(unsettled.frame()), List.of());
+    var ids = new EntryIds(List.of(unsettled.frame()), List.of());
+    ids.recounted.addAll(ids.redemptions); // An heir's own payments reach it in the same entry.
+    return ids;
   }
 
   public void addAll(EntryIds more) {
     redemptions.addAll(more.redemptions);
     purchases.addAll(more.purchases);
+    recounted.addAll(more.recounted);
   }
 
   private void add(int from, Message message) {
     if (message instanceof Message.Recounted payment) {
+      recounted.add(payment.id());
       redemptions.add(RequestIds.payerKey(payment.id(), from));
       redemptions.add(RequestIds.voidedByStewardKey(payment.id(), from));
       redemptions.add(RequestIds.paidByStewardKey(payment.id()));
@@ -83,6 +90,9 @@ public final class EntryIds {
           further.addAll(RequestIds.keysFollowing(id, first));
         }
       }
+      recounted.stream()
+          .filter(found::containsKey)
+          .forEach(id -> further.addAll(RequestIds.keysOfRefund(id)));
     }
     if (kind == IdKind.PURCHASE) {
       purchases.stream()

@@ -222,6 +222,7 @@ final class Inquiries {
     }
     List<RequestIds.Use> uses = heir == site.self ? List.of() : ids.paidHere(inquiry.id());
     for (RequestIds.Use ours : uses) {
+      site.heirsTold |= 1 << heir;
       Age age = site.clocks.ageOf(ours.made());
       reply(heir, inquiry, site.self, ours.units(), age, site.streams.bulkEnd(heir));
     }

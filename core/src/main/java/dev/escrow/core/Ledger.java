@@ -316,6 +316,7 @@ public final class Ledger {
       heldLeases.dropAll();
     }
     site.view = view;
+    site.streams.withholdFrom(view.cut());
     steward.catchUpWith(absent & site.upSites());
     redemptions.viewChanged();
     purchases.reviewSoon();

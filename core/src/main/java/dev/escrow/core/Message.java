@@ -125,8 +125,11 @@ sealed interface Message {
   /**
    * A payment that a lost steward had not {@link Settled}. Every member is told, and one that has
    * paid for the same ID tells the heir so in the same words.
+   *
+   * @param withheld whether it is a charge of which no lost site can have heard: see {@link
+   *     Refunds}
    */
-  record Recounted(Key account, Key id, long units, Age age) implements Payment {}
+  record Recounted(Key account, Key id, long units, Age age, boolean withheld) implements Payment {}
 
   /**
    * The reply to an {@link Inquiry} from a site that knows of a payment.

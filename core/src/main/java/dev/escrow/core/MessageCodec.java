@@ -208,6 +208,7 @@ final class MessageCodec {
       case Recounted m -> {
         m.id().encode(begin(CENSUS, m).tag(2).count(m.units()));
         m.age().encode(out);
+        out.flag(m.withheld());
       }
       case Restated m -> out.tag(CENSUS).tag(3).count(m.heir()).count(m.firstStewards());
       case Voided m ->
@@ -456,7 +457,7 @@ final class MessageCodec {
       case 1 -> new Holding(named(account), in.count(), in.count(), in.count());
       case 2 -> {
         long units = Units.decodePositive(in);
-        yield new Recounted(named(account), Key.decode(in), units, Age.decode(in));
+        yield new Recounted(named(account), Key.decode(in), units, Age.decode(in), in.flag());
       }
       case 3 -> new Restated(in.below(Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES));
       case 4 -> {

@@ -12,8 +12,13 @@ import java.util.List;
  * The records of one stream that the other site has not yet confirmed. Each is kept with the
  * checksum of the whole stream up to it, by which both ends tell that they mean the same history.
  * Payments are kept for longer, until they are {@linkplain Message.Settled settled}.
+ *
+ * <p>A bulk lane <em>withholds</em> the records that join it while its site is cut off. If that is
+ * a steward and is then fenced, the log shows that it never had them, whatever the leaders did.
  */
 public final class Outbox {
+  private static final long NONE = Long.MAX_VALUE;
+
   private final int self;
   private final Lane lane;
   private final Shelf.Spool spool;
@@ -31,6 +36,9 @@ public final class Outbox {
 
   /** The records from this one on hold no date. */
   private long datesEnd;
+
+  /** The records from this one on have never been free to leave. */
+  private long withheld = NONE;
 
   Outbox(int self, Lane lane, Shelf.Spool spool) {
     this.self = self;
@@ -51,6 +59,19 @@ public final class Outbox {
     return spool.end();
   }
 
+  /** The end of the records that may be sent. */
+  public long sendableEnd() {
+    return Math.min(withheld, end());
+  }
+
+  void withhold() {
+    withheld = sendableEnd();
+  }
+
+  void release() {
+    withheld = NONE;
+  }
+
   /** Of the whole stream. */
   public int checksum() {
     return checksum;
@@ -58,6 +79,15 @@ public final class Outbox {
 
   /** This record, which must be here, and as many of the next as fit in so many bytes. */
   public Frame frame(long first, int maxBytes) {
+    return frame(first, end(), maxBytes);
+  }
+
+  /** The same among the records that may be sent. */
+  public Frame frameToSend(long first, int maxBytes) {
+    return frame(first, sendableEnd(), maxBytes);
+  }
+
+  private Frame frame(long first, long end, int maxBytes) {
     List<byte[]> records = new ArrayList<>();
     int lastChecksum = 0;
     long bytes = 0;
@@ -69,7 +99,7 @@ public final class Outbox {
         records.add(Arrays.copyOf(kept, length));
         lastChecksum = checksumIn(kept);
       }
-    } while (bytes < maxBytes && first + records.size() < end());
+    } while (bytes < maxBytes && first + records.size() < end);
     return new Frame(
         self, lane, first, records, lastChecksum, first < datesEnd ? newestDate : null);
   }
@@ -126,7 +156,7 @@ public final class Outbox {
 
   void save(Encoder out) {
     out.checksum(checksum).count(confirmed).count(settled).count(paymentsEnd).count(newsEnd);
-    out.count(datesEnd);
+    out.count(datesEnd).signed(withheld == NONE ? -1 : withheld);
     if (datesEnd > 0) {
       newestDate.encode(out);
     }
@@ -139,6 +169,8 @@ public final class Outbox {
     paymentsEnd = in.count();
     newsEnd = in.count();
     datesEnd = in.count();
+    withheld = in.signed();
+    withheld = withheld < 0 ? NONE : withheld;
     if (datesEnd > 0) {
       newestDate = Dated.decode(in);
     }

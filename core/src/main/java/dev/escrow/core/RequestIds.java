@@ -293,6 +293,11 @@ final class RequestIds {
       }
     }
     replace(id, units, payer);
+    if (wasPaidBeforeFence(id)) {
+      // No refund may pair the payments of two uses.
+      markWithheld(id, site.self, 0);
+      setUnreturned(id, 0);
+    }
     if (charges.get(laterKey(id)) != null) {
       replace(laterKey(id), units, payer); // It may be of this very second.
     }
@@ -332,6 +337,16 @@ final class RequestIds {
             && made(id, first).earliestSecond() > payment.latestSecond() + retentionSeconds()
         ? useRepeatedBy(earlierKey(id), payment)
         : id;
+  }
+
+  /** Whether a payment of that time is surely within a period of all of the ID's present use. */
+  boolean isSurelyOfPresentUse(Key id, Made payment) {
+    if (charges.get(id) == null) {
+      return false;
+    }
+    Made use = madeBetween(id);
+    return payment.latestSecond() - use.earliestSecond() <= retentionSeconds()
+        && use.latestSecond() - payment.earliestSecond() <= retentionSeconds();
   }
 
   /** Whether the ID's present use began before that second, and lasted until it or the payment. */
@@ -446,6 +461,7 @@ final class RequestIds {
         // Without the notes, a reply to an inquiry could return the same duplicate again.
         for (int payer = 0; payer < site.topology.size(); payer++) {
           rewriteNote(payerKey(use, payer), first.second());
+          rewriteNote(refundKey(use, payer), 0);
         }
       }
       rewriteNote(paidBeforeFenceKey(id), 0);
@@ -578,7 +594,48 @@ final class RequestIds {
 
   /** Notes that an heir has booked a payment for the ID that was made under a lost steward. */
   void markPaidBeforeFence(Key id) {
-    charges.put(paidBeforeFenceKey(id), new Charge(1, site.self, site.nowSecond()));
+    Charge withheld = withheld(id);
+    if (withheld == null) {
+      markWithheld(id, site.self, 0);
+    } else {
+      markWithheld(id, withheld.site(), withheld.units());
+    }
+  }
+
+  /** The same for a withheld charge, which the note names: see {@link Refunds}. */
+  void markWithheld(Key id, int payer, long units) {
+    charges.put(paidBeforeFenceKey(id), new Charge(1 + units, payer, site.nowSecond()));
+  }
+
+  @Nullable Charge withheld(Key id) {
+    return noteOnPresentUse(id, paidBeforeFenceKey(id));
+  }
+
+  /** Notes the largest void payment for the ID that a census has found and not returned. */
+  void setUnreturned(Key id, long units) {
+    charges.put(unreturnedKey(id), new Charge(1 + units, site.self, site.nowSecond()));
+  }
+
+  long unreturned(Key id) {
+    Charge note = noteOnPresentUse(id, unreturnedKey(id));
+    return note == null ? 0 : note.units();
+  }
+
+  /** No record has zero units, so these notes are kept with one more. */
+  private @Nullable Charge noteOnPresentUse(Key id, Key key) {
+    Charge first = charges.get(id);
+    Charge note = first == null ? null : charges.get(key);
+    return note == null || first == null || note.units() == 1 || note.second() < first.second()
+        ? null
+        : new Charge(note.units() - 1, note.site(), note.second());
+  }
+
+  void markPaidForRefund(Key id, int payer) {
+    charges.put(refundKey(id, payer), new Charge(1, payer, site.nowSecond()));
+  }
+
+  boolean hasPaidForRefund(Key id, int payer) {
+    return charges.get(refundKey(id, payer)) != null;
   }
 
   /** This does not lapse, since a reply that a cut has delayed still finds the ID's records. */
@@ -604,8 +661,21 @@ final class RequestIds {
     return payerKey(new Key(id.high() - 1, id.low()), payer);
   }
 
+  private static Key unreturnedKey(Key id) {
+    return payerKey(id, Topology.MAX_SITES + 4);
+  }
+
+  private static Key refundKey(Key id, int payer) {
+    return payerKey(new Key(id.high(), id.low() + 1), payer);
+  }
+
   private static Key dateKey(Key id) {
     return payerKey(id, Topology.MAX_SITES + 3);
+  }
+
+  /** The keys that {@link Refunds} looks up for an ID that is on record. */
+  static List<Key> keysOfRefund(Key id) {
+    return List.of(paidBeforeFenceKey(id), unreturnedKey(id));
   }
 
   /** The keys that are usually looked up once an ID's first charge has been found. */

@@ -39,6 +39,9 @@ final class Site {
   /** When this site last heard of a fence. */
   long fencedMillis;
 
+  /** The heirs that an inquiry or a census has told of any payment of this site's, a bit each. */
+  int heirsTold;
+
   Site(
       Topology topology,
       int self,

@@ -54,6 +54,17 @@ public final class Streams {
     roster = changed;
   }
 
+  /** Withholds the bulk lanes to these sites, and releases those to the other members. */
+  void withholdFrom(int cutOff) {
+    for (int other = 0; other < roster.size(); other++) {
+      if ((cutOff >> other & 1) != 0) {
+        outbox(other, Lane.BULK).withhold();
+      } else if (roster.has(other)) {
+        outbox(other, Lane.BULK).release();
+      }
+    }
+  }
+
   List<Message.Payment> paymentsIn(int to, Lane lane, byte[] record) {
     return codecs[index(to, lane)].paymentsIn(record);
   }

@@ -134,6 +134,9 @@ class BooksInAnyOrderTest {
       long cost = total(paid -> most(paid, _ -> true));
 
       assertThat(purchased).as("purchased").isEqualTo(bought);
+      assertThat(sites.heldEverywhere(ACME) + cost)
+          .as("what any site holds, even a lost one, and what was spent")
+          .isLessThanOrEqualTo(bought);
       assertThat(charged)
           .as("what is neither held nor written off, given " + payments.values())
           .isBetween(cost - total(this::mayBeWrittenOff), cost + total(this::mayBePaidTwice));

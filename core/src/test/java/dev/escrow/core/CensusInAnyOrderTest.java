@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,11 +23,12 @@ class CensusInAnyOrderTest {
   private static final Key ACME = Sites.key(NAME);
   private static final int MAX_SITES = 5;
 
-  @Test
-  void joinsFencesAndCutsLeaveTheBooksExact() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinsFencesAndCutsLeaveTheBooksExact(boolean repeatsBeforeAFence) {
     for (int seed = 0; seed < Integer.getInteger("seeds", 1_000); seed++) {
       try {
-        new Game(new SplittableRandom(seed)).play();
+        new Game(new SplittableRandom(seed), repeatsBeforeAFence).play();
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed, e);
       }
@@ -39,7 +39,7 @@ class CensusInAnyOrderTest {
   @ParameterizedTest
   @ValueSource(ints = {1538, 2689, 4895})
   void aLateRecountReturnsNoDuplicateASecondTime(int seed) {
-    new Game(new SplittableRandom(seed)).play();
+    new Game(new SplittableRandom(seed), false).play();
   }
 
   private record Redemption(Request.Redeem request, Sites.Pending pending) {}
@@ -48,13 +48,15 @@ class CensusInAnyOrderTest {
     private final SplittableRandom random;
     private final Sites sites;
     private final List<Redemption> redemptions = new ArrayList<>();
+    private final boolean repeatsBeforeAFence;
     private boolean calm;
     private int lost;
     private int newestId;
     private long bought;
     private long heldByLostSites;
 
-    Game(SplittableRandom random) {
+    Game(SplittableRandom random, boolean repeatsBeforeAFence) {
+      this.repeatsBeforeAFence = repeatsBeforeAFence;
       this.random = random;
       Placement lendingInReach =
           new EvenSplit() {
@@ -133,8 +135,9 @@ class CensusInAnyOrderTest {
       }
     }
 
+    /** After a jump of days, a census may be unable to tell a duplicate from a new use. */
     private void passTime() {
-      if (random.nextInt(3) == 0) {
+      if (random.nextInt(3) == 0 && !repeatsBeforeAFence) {
         sites.elapse(2_000 * Topology.DEFAULT_RETENTION_SECONDS);
         newestId++;
       } else {
@@ -149,9 +152,9 @@ class CensusInAnyOrderTest {
       bought += units;
     }
 
-    /** A duplicate that is reported to a lost steward is written off, so those IDs are unique. */
     private void redeem(int site) {
-      boolean unique = sites.ledger(site).topology().roster().fenced() != lost;
+      boolean unique =
+          !repeatsBeforeAFence && sites.ledger(site).topology().roster().fenced() != lost;
       newestId += random.nextInt(3) == 0 ? 1 : 0;
       RequestId id = Sites.own(unique ? "unique" + redemptions.size() : "job" + newestId);
       var request = new Request.Redeem(ACME, id, 1 + newestId % 6);

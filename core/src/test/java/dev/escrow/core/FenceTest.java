@@ -114,14 +114,14 @@ class FenceTest {
   }
 
   @Test
-  void aDuplicateThatTheLostStewardNeverHeardOfIsInTheLoss() {
+  void aDuplicateThatTheLostStewardNeverHeardOfIsReturned() {
     sites.isolate(STEWARD);
     sites.send(HEIR, redeem("twice", 10));
     sites.send(WEST, redeem("twice", 10));
     fence(STEWARD, WEST);
 
-    assertThat(lossesAt(HEIR)).containsExactly(new Loss("acme", 50 + 10, 0));
-    assertExactlyLeft(30, WEST);
+    assertThat(lossesAt(HEIR)).containsExactly(new Loss("acme", 50, 0));
+    assertExactlyLeft(40, WEST);
   }
 
   @Test
@@ -132,7 +132,8 @@ class FenceTest {
     sites.send(HEIR, redeem("twice", 10));
     fence(STEWARD, WEST);
 
-    assertThat(lossesAt(HEIR)).containsExactly(new Loss("acme", 50 + 10, 0));
+    assertThat(lossesAt(HEIR)).containsExactly(new Loss("acme", 50, 0));
+    assertExactlyLeft(40, WEST);
   }
 
   @Test

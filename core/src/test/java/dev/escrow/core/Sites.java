@@ -245,10 +245,10 @@ final class Sites {
   boolean deliver(int from, int to, Lane lane, int maxBytes) {
     Outbox outbox = ledger(from).streams().outbox(to, lane);
     long first = ledger(to).streams().cursor(from, lane);
-    if (first < outbox.start() || first == outbox.end() || !views.get(from).up(to)) {
+    if (first < outbox.start() || first >= outbox.sendableEnd() || !views.get(from).up(to)) {
       return false;
     }
-    Frame frame = outbox.frame(first, maxBytes);
+    Frame frame = outbox.frameToSend(first, maxBytes);
     if (first > outbox.start()) {
       // The sender has had no receipt for the last record, so it may send that again.
       List<byte[]> records = new ArrayList<>(outbox.frame(first - 1, 0).records());
@@ -262,7 +262,7 @@ final class Sites {
   void deliverOneRecord(int from, int to, Lane lane) {
     Outbox outbox = ledger(from).streams().outbox(to, lane);
     long first = ledger(to).streams().cursor(from, lane);
-    if (first < outbox.end()) {
+    if (first < outbox.sendableEnd()) {
       apply(to, 0, List.of(), List.of(outbox.frame(first, 0)), List.of());
     }
   }

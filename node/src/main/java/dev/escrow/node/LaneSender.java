@@ -48,7 +48,7 @@ final class LaneSender {
   }
 
   boolean isDrained() {
-    return Math.max(next, outbox.start()) >= outbox.end();
+    return Math.max(next, outbox.start()) >= outbox.sendableEnd();
   }
 
   boolean hasMore() {
@@ -70,8 +70,8 @@ final class LaneSender {
     if (!hasMore()) {
       return 0;
     }
-    Frame frame = outbox.frame(Math.max(next, outbox.start()), limit);
-    return frame.end() == outbox.end() && inFlightBytes <= FEW_BYTES
+    Frame frame = outbox.frameToSend(Math.max(next, outbox.start()), limit);
+    return frame.end() == outbox.sendableEnd() && inFlightBytes <= FEW_BYTES
         ? frame.wireBytes()
         : limit + 1;
   }
@@ -79,7 +79,7 @@ final class LaneSender {
   /** A record is never split, so a frame of one may be larger than it was asked to be. */
   Frame nextFrame(Channel channel, int maxBytes, long nowNanos) {
     next = Math.max(next, outbox.start());
-    Frame frame = outbox.frame(next, Math.min(maxBytes, window.frameBytes()));
+    Frame frame = outbox.frameToSend(next, Math.min(maxBytes, window.frameBytes()));
     next = frame.end();
     int bytes = frame.bytes();
     inFlightBytes += bytes;

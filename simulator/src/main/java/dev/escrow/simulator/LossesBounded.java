@@ -43,8 +43,13 @@ final class LossesBounded implements Histories.Reader {
   /** A sale whose news a cut may be holding back from that site, which reads it in these lanes. */
   private record Untold(Sale sale, int site, List<Lane> lanes) {}
 
-  /** One site's charge for an ID. */
-  private record Payment(int site, long units, boolean minted, boolean afterFence) {}
+  /**
+   * One site's charge for an ID.
+   *
+   * @param cutSince if it was paid from local rights while the lost site was cut off, outside a
+   *     census, the chapter in which its site last saw that one. Otherwise it is negative
+   */
+  private record Payment(int site, long units, boolean minted, boolean afterFence, long cutSince) {}
 
   private static final class Account {
     final Map<Key, Sale> sales = new HashMap<>();
@@ -61,6 +66,11 @@ final class LossesBounded implements Histories.Reader {
   private final List<Untold> untold = new ArrayList<>();
   private final List<Sale> untoldToHeir = new ArrayList<>();
 
+  /** By site, the last chapter in which the lost one was neither cut off nor fenced. */
+  private final long[] lastSeen = new long[Topology.MAX_SITES];
+
+  private long chapters;
+
   LossesBounded(Histories histories, Topology founding, int lost) {
     this.histories = histories;
     this.founding = founding;
@@ -71,6 +81,10 @@ final class LossesBounded implements Histories.Reader {
   @Override
   public void read(Chapter chapter) {
     inFlight.read(chapter);
+    chapters++;
+    if (!isAfterFence(chapter) && chapter.ledger().view().of(lost) != Reach.CUT) {
+      lastSeen[chapter.site()] = chapters;
+    }
     for (Request request : chapter.requests()) {
       if (request instanceof Request.Purchase purchase) noteSale(purchase, chapter);
     }
@@ -145,7 +159,15 @@ final class LossesBounded implements Histories.Reader {
     if (earlier.stream().anyMatch(other -> minted || other.site == chapter.site())) {
       throw new BrokenInvariantException("site " + chapter.site() + " charged an ID again");
     }
-    earlier.add(new Payment(chapter.site(), redeem.units(), minted, isAfterFence(chapter)));
+    long seen = lastSeen[chapter.site()];
+    boolean inCut =
+        seen < chapters
+            && !chapter.ledger().isCounting()
+            && chapter.entry().frames().isEmpty()
+            && chapter.requests().contains(redeem);
+    earlier.add(
+        new Payment(
+            chapter.site(), redeem.units(), minted, isAfterFence(chapter), inCut ? seen : -1));
   }
 
   /** No scenario has so many accounts that their totals need more than one entry. */
@@ -221,9 +243,12 @@ final class LossesBounded implements Histories.Reader {
         .sum();
   }
 
-  /** A lost steward may have returned a duplicate from before its fence, and spent those units. */
+  /** A lost steward may have returned a duplicate that it was sent, and spent those units. */
   private long mayStayUnreturned(List<Payment> payments, boolean inherited) {
     if (payments.stream().anyMatch(payment -> payment.site == lost)) return excess(payments);
+    if (payments.size() == 2 && payments.stream().anyMatch(p -> p.cutSince == lastSeen[p.site])) {
+      return 0;
+    }
     return excess(payments.stream().filter(payment -> inherited && !payment.afterFence).toList());
   }
 

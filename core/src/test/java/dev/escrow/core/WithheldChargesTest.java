@@ -1,0 +1,126 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An heir returns a duplicate that the lost steward cannot have returned, and no other. */
+class WithheldChargesTest {
+  private static final int STEWARD = 0;
+  private static final int HEIR = 1;
+  private static final int WEST = 2;
+  private static final int EAST = 3;
+  private static final int SOUTH = 4;
+  private static final long BOUGHT = 600;
+  private static final Key ACME = Sites.key("acme");
+
+  private final Sites sites = new Sites(5, 50, new EvenSplit());
+  private int lost;
+
+  @BeforeEach
+  void buy() {
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), BOUGHT, STEWARD));
+  }
+
+  private void charge(int site, long units) {
+    assertThat(sites.send(site, new Request.Redeem(ACME, own("job"), units)).isYes()).isTrue();
+  }
+
+  private void lose(int site) {
+    lost |= 1 << site;
+    sites.cutOff(lost);
+  }
+
+  private void beginToFence(int site) {
+    assertThat(sites.send(EAST, new Request.Fence(site, true)).isYes()).isTrue();
+  }
+
+  /** What no site holds, and so could not be spent even if the lost ones were still running. */
+  private long cost() {
+    sites.runUntilSettled();
+    return BOUGHT - sites.heldEverywhere(ACME);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "1, 2", "2, 1", "2, 3"})
+  void aRetryDuringTheLossCostsTheLargerAmount(int firstPayer, int secondPayer) {
+    charge(firstPayer, 3);
+    sites.runUntilSettled();
+    sites.elapse(5_000);
+    sites.runUntilSettled();
+    lose(STEWARD);
+    charge(secondPayer, 5);
+    sites.reload(secondPayer);
+    beginToFence(STEWARD);
+
+    assertThat(cost()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2, 3", "2, 1, 3", "2, 3, 1", "2, 3, 4"})
+  void whatTheStewardReturnedUnheardIsNotReturnedAgain(int first, int second, int third) {
+    for (int payer : List.of(first, second)) {
+      charge(payer, 5);
+      sites.deliver(payer, STEWARD, Lane.BULK);
+    }
+    lose(STEWARD);
+    charge(third, 5);
+    beginToFence(STEWARD);
+
+    assertThat(cost()).isEqualTo(5);
+  }
+
+  @Test
+  void norIsWhatItReturnedAfterACutHadHealed() {
+    sites.isolate(STEWARD);
+    charge(WEST, 5);
+    charge(EAST, 5);
+    sites.heal();
+    List.of(WEST, EAST).forEach(payer -> sites.deliver(payer, STEWARD, Lane.BULK));
+    lose(STEWARD);
+    beginToFence(STEWARD);
+
+    assertThat(cost()).isEqualTo(5);
+  }
+
+  @Test
+  void aDuplicateReturnsThoughTheHeirIsLostToo() {
+    lose(STEWARD);
+    lose(HEIR);
+    charge(EAST, 5);
+    charge(SOUTH, 5);
+    beginToFence(STEWARD);
+    beginToFence(HEIR);
+
+    assertThat(cost()).isEqualTo(5);
+  }
+
+  /** That heir finds the withheld charges by an inquiry, or is told of them in its census. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+  void whatAnHeirReturnedBeforeItWasLostIsNotReturnedAgain(int trips) {
+    lose(STEWARD);
+    charge(WEST, 5);
+    charge(EAST, 5);
+    sites.send(SOUTH, new Request.Fence(STEWARD, false));
+    charge(SOUTH, 5);
+    for (int link = 0; link < trips * 25; link++) {
+      int from = link / 5 % 5;
+      int to = link % 5;
+      for (Lane lane : Lane.ALL) {
+        sites.deliver(from, to, lane);
+      }
+    }
+    lose(HEIR);
+    beginToFence(STEWARD);
+    beginToFence(HEIR);
+
+    assertThat(cost()).isGreaterThanOrEqualTo(5);
+  }
+}
