@@ -45,7 +45,7 @@ A site also keeps the latest copies themselves, until the seller says that every
 
 **Cost.** About 55 bytes to every site for each purchase, of which a cut holds back own IDs singly and minted ones as one total for each account. Every site keeps a row and a name for every account, and the own IDs of all purchases.
 For 2 million accounts at one site of twelve, those rows measured 164 MB of heap with one seller for each account, and 240 MB with eleven sellers of 10¹² units each. The names took 68 MB of disk.
-The losses that are listed for a lost book now include all that the lost sites spent, so `credit --all` leaves those accounts out. The formats of messages and checkpoints have changed.
+The losses that are listed for a lost book include [what the lost sites last spent](bug-write-off-of-spent-units.md#a-steward-and-its-heir), so `credit --all` leaves those accounts out. The formats of messages and checkpoints have changed.
 
 **What failed.** With a message for each sale, a flood of purchases took more work than `HostileTenantTest` allows. An entry's sales to one account now share one.
 And a witness that was sent a copy as well fell behind 20,000 minted purchases a second on one core (`SettlingAfterACutTest`). It now takes the total from the request to attest, and passes it on to the members that are cut off.

@@ -21,7 +21,7 @@ from the retry of one that was credited and spent. A yes may credit it twice, wh
 | Skip the suspension if the steward was connected until it died | The survivors cannot tell a site that died from one that was cut off and died later |
 | Let a steward that is alone credit no own-ID purchase | It would end the third fault, and the first for own IDs. But the deciding site would then leave its own callers undecided in every cut, which the contract forbids, to guard against a loss that may never come |
 
-**Two losses** can likewise take a holder's IDs with its steward, or a steward's spending with its heir. That is [not impossible to cure](#what-two-losses-take-needlessly). A purchase [goes to every site](bug-purchases-of-a-lost-site.md#two-losses), so it is lost only with all that it has reached.
+**Two losses** can likewise take a holder's IDs with its steward, or a steward's IDs with its heir. That is [not impossible to cure](#what-two-losses-take-needlessly). A purchase [goes to every site](bug-purchases-of-a-lost-site.md#two-losses), so it is lost only with all that it has reached.
 The first argument holds for any group of sites: one that is cut off from the rest must say yes, and can leave no copy outside.
 `aPurchaseOutlivesItsSellerAndItsWitness` has two sites that are cut off from all others from before the purchase until their end, and is expected to fail.
 
@@ -40,4 +40,4 @@ That is [cured](racers.md#when-the-steward-is-lost): the loser's site now carrie
 |---|---|
 | A seller and its witness are destroyed after the yes, and before a copy has reached a third site. The copies take the bulk lane, so after a cut that can be minutes | The yes could wait for every site in reach. The contract allows `unavailable` as a cut begins, but a forwarded purchase would then take two far round trips |
 | A holder is lost with its steward, and the own IDs that it charged are new again | The steward could pass every ID on to its heir, which doubles what stewards store. Three losses would still take them |
-| A steward is lost with its heir, and so are its own IDs and the record of what both had spent | Every site could be told of those, as it is of purchases |
+| A steward is lost with its heir, and so are its own IDs | Every site could be told of those, as it is of purchases |

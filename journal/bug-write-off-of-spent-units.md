@@ -22,3 +22,18 @@ and the steward another to its heir. Neither was measured at full scale. The for
 **What remains** is [what only the lost sites knew](bug-what-only-a-lost-site-knew.md).
 
 **Rerun.** On real processes, `check/spot steward_lost_in_a_joins_census` holds. It depends on timing, and was run once.
+
+## A steward and its heir
+
+**How it showed.** An independent tester lost a steward together with its heir. Only those two knew what they had spent, so all of it was written off, however old, and a credit would have given it away.
+
+**Fix.** Ten minutes after a steward has heard of new spending, it sweeps its accounts and sends their totals to every other site that is up (`Estates`, `Sweep`). A site that is cut off gets only the latest, in a later sweep.
+The totals now include the duplicates that a steward has made void, or the write-off would be too small by those. After a second loss, each member passes on what it knows of the lost sites, so one survivor that has heard is enough.
+
+**Tests.** `SurvivorsKnowledgeTest.whatTheyHadSpentIsNotWrittenOff` and the test after it fail without the sweep.
+
+**Cost.** For each account that has been spent from in ten minutes, its steward sends each site a message of about 20 bytes, and 6 to 10 more for each site that has used the account.
+Every site's row for an account grows by a column for each site that has spent of it. Neither was measured at full scale, and the fix was not run on real processes. The formats of messages and checkpoints have changed.
+
+**What remains.** The spending of the last two sweeps is still written off, as that of the last one is after a single loss. A local yes waits for no other site, so no design can make that nothing.
+If both sites are lost within seconds of a sweep, a duplicate of those seconds can be listed although it was returned.

@@ -89,7 +89,7 @@ final class CreditCommand implements Callable<Integer> {
       losses.keySet().retainAll(named);
     }
     if (all && !survey.lostBooks().isEmpty()) {
-      // Such a loss includes all that the lost sites ever spent of the account.
+      // Such a loss includes all spending since the steward last told a survivor of the account.
       UnaryOperator<String> firstStewards = operator.firstStewards();
       losses
           .keySet()

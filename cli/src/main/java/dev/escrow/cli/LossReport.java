@@ -27,7 +27,7 @@ record LossReport(Collection<Loss> losses, Set<String> lostBooks) {
       text.append("The books of ")
           .append(String.join(" and ", lostBooks))
           .append(" are gone, so their accounts' losses are UNKNOWN.")
-          .append(" What is listed for them includes all that the lost sites ever spent.")
+          .append(" What is listed for them includes any spending that no survivor heard of.")
           .append(" To find those accounts, see ./escrow credit --unknown-among.\n");
     }
     return text

@@ -54,7 +54,7 @@ class CreditCommandTest {
     assertThat(credited).containsExactlyInAnyOrder(ofIad, ofFra);
   }
 
-  /** Its write-off includes all that the lost sites ever spent. */
+  /** Its write-off includes any spending that no survivor heard of. */
   @Test
   void butLeavesOutAnAccountWhoseBookWasLost() {
     lostBooks = "[\"fra\"]";

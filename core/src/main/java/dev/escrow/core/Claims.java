@@ -17,7 +17,6 @@ import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Message.Taken;
-import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Message.Yield;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -391,9 +390,7 @@ final class Claims {
     forfeited.computeIfPresent(taken.id(), (_, units) -> units - fromForfeit);
     book.row.add(Book.CEILING, -fromForfeit);
     if (uncovered > fromForfeit) {
-      var voided =
-          new Voided(taken.account(), taken.id(), from, uncovered - fromForfeit, site.nowSecond());
-      payments.makeVoid(taken.id(), voided);
+      payments.makeVoid(taken.id(), taken, from, uncovered - fromForfeit, site.nowSecond());
     }
   }
 

@@ -22,14 +22,15 @@ import java.util.List;
  * What a steward leaves with its heir, so that its books can be rebuilt if it is lost.
  *
  * <p>An account's estate is two sums, purchased and unspent, and the totals that each site is known
- * to have sold and spent, which the sums include. A site's totals only grow and it never gives them
- * up, so news of them may come twice, late or never: a higher total adds its difference to the
- * sums, and a lower one nothing. Once every surviving holder has stated its own, the sums are the
- * book's purchases and its ceiling. Where a figure is in doubt, unspent errs upwards, in the
- * customer's favour. It never makes a right.
+ * to have sold, spent and made void, which the sums include. A site's totals only grow and it never
+ * gives them up, so news of them may come twice, late or never: a higher total adds its difference
+ * to the sums, and a lower one nothing. Once every surviving holder has stated its own, the sums
+ * are the book's purchases and its ceiling. Where a figure is in doubt, unspent errs upwards, in
+ * the customer's favour. It never makes a right.
  *
  * <p>A steward keeps the totals of its own accounts too. Their sums are only what is not in the
- * book. Every other site keeps what each has sold, in case it outlives both steward and heir.
+ * book. Every other site keeps the totals too, in case it outlives both steward and heir. It hears
+ * of sales at once, and of the rest from the steward's {@link Sweep}.
  */
 final class Estates {
   private static final int PURCHASED = 0;
@@ -45,8 +46,11 @@ final class Estates {
   /** The payments that a census has turned up. */
   private static final int RECOUNTED = 5;
 
-  /** From here on, two columns for each site. */
-  private static final int TOTALS = 6;
+  /** At the steward, the sites that have not been sent the latest totals, a bit each. */
+  private static final int UNTOLD = 6;
+
+  /** From here on, three columns for each site. */
+  private static final int TOTALS = 7;
 
   final Table table = new Table();
 
@@ -65,6 +69,7 @@ final class Estates {
   private final RequestIds redemptionIds;
   private final RequestIds purchaseIds;
   private final Names names;
+  private final Sweep sweep;
 
   /** The first stewards whose accounts' estates are whole here, though others were their heirs. */
   private int restated;
@@ -86,14 +91,19 @@ final class Estates {
     this.ownPayments = ownPayments;
     this.deferrals = deferrals;
     this.copies = copies;
+    sweep = new Sweep(site, table);
   }
 
   private static int soldBy(int site) {
-    return TOTALS + 2 * site;
+    return TOTALS + 3 * site;
   }
 
   private static int spentBy(int site) {
     return soldBy(site) + 1;
+  }
+
+  private static int voidedBy(int site) {
+    return soldBy(site) + 2;
   }
 
   /** Takes in news of a site's totals, and returns how much more it has spent than was known. */
@@ -101,7 +111,7 @@ final class Estates {
     long sold = raise(estate, soldBy(totals.site()), totals.sold());
     long spent = raise(estate, spentBy(totals.site()), totals.spent());
     estate.add(PURCHASED, sold);
-    estate.add(UNSPENT, sold - spent);
+    estate.add(UNSPENT, sold - spent + raise(estate, voidedBy(totals.site()), totals.voided()));
     return spent;
   }
 
@@ -116,8 +126,13 @@ final class Estates {
   private List<Totals> totalsIn(Row estate) {
     List<Totals> all = new ArrayList<>();
     for (int holder = 0; holder < site.topology.size(); holder++) {
-      var totals = new Totals(holder, estate.get(soldBy(holder)), estate.get(spentBy(holder)));
-      if (totals.sold() > 0 || totals.spent() > 0) {
+      var totals =
+          new Totals(
+              holder,
+              estate.get(soldBy(holder)),
+              estate.get(spentBy(holder)),
+              estate.get(voidedBy(holder)));
+      if (totals.sold() > 0 || totals.spent() > 0 || totals.voided() > 0) {
         all.add(totals);
       }
     }
@@ -195,13 +210,74 @@ final class Estates {
 
   /** The book hears of this spending by reports and charges, so the sums stay as they are. */
   void onTally(int from, Tally tally) {
-    raise(table.findOrAdd(tally.account()), spentBy(from), tally.spent());
+    Row estate = table.findOrAdd(tally.account());
+    raise(estate, spentBy(from), tally.spent());
+    tellLater(estate);
     Bequest news = Bequest.ofTotals(tally.account(), new Totals(from, 0, tally.spent()), "");
     if (from == site.self) {
       ownPayments.add(news);
     } else {
       bequests.add(news);
     }
+  }
+
+  /** Counts a void payment, and returns all that this site has made void of the account. */
+  long addVoided(Key account, long units) {
+    Row estate = table.findOrAdd(account);
+    estate.add(voidedBy(site.self), units);
+    tellLater(estate);
+    return estate.get(voidedBy(site.self));
+  }
+
+  /** The members that hear of the totals only from a sweep. */
+  private int bystanders() {
+    int heir = site.topology.heirOf(site.self);
+    return heir == Topology.NOBODY
+        ? 0
+        : site.topology.roster().members() & ~(1 << site.self | 1 << heir);
+  }
+
+  private void tellLater(Row estate) {
+    int sites = bystanders();
+    if (sites != 0) {
+      estate.set(UNTOLD, sites);
+      sweep.schedule();
+    }
+  }
+
+  /** Otherwise a fence of both steward and heir would write off all that they had ever spent. */
+  void sweep() {
+    sweep.advance(this::tellBystanders);
+  }
+
+  /**
+   * A site that is not up waits for a later sweep, so that a cut leaves no backlog. Void payments
+   * wait until the heir has been sent them, since until then a census would find them again.
+   */
+  private void tellBystanders(Key account) {
+    Row estate = table.findOrBlank(account);
+    int untold = (int) estate.get(UNTOLD);
+    if (untold == 0) {
+      return;
+    }
+    untold &= bystanders();
+    boolean withVoids = estate.get(voidedBy(site.self)) == 0 || bequests.isEmpty();
+    List<Totals> totals =
+        totalsIn(estate).stream()
+            .map(each -> withVoids ? each : new Totals(each.site(), each.sold(), each.spent()))
+            .toList();
+    var news = new Bequest(account, false, 0, 0, totals, "");
+    for (int rest = untold & site.upSites(); rest != 0; rest &= rest - 1) {
+      site.streams.send(Integer.numberOfTrailingZeros(rest), Lane.BULK, news);
+    }
+    estate.set(UNTOLD, withVoids ? untold & ~site.upSites() : untold);
+    if (estate.get(UNTOLD) != 0) {
+      sweep.schedule();
+    }
+  }
+
+  long maxIdleMillis() {
+    return sweep.maxIdleMillis();
   }
 
   void onCredit(Key account, long units) {
@@ -211,6 +287,9 @@ final class Estates {
   void restate(Key account, long purchased, long unspent) {
     List<Totals> totals = totalsIn(table.findOrBlank(account));
     bequests.add(new Bequest(account, true, purchased, unspent, totals, ""));
+    if (!totals.isEmpty()) {
+      tellLater(table.findOrAdd(account)); // A new site has heard nothing yet.
+    }
   }
 
   // As an heir, or as any site that may become one.
@@ -248,7 +327,7 @@ final class Estates {
 
   /**
    * A witness passes a sale on to the steward and its heir. If the account has gone on to a third
-   * site, that one must be told what the lost sites are known to have sold.
+   * site, that one must be told what the lost sites are known to have sold and spent.
    */
   void tellOfLostSales(Names.Name name) {
     Topology topology = site.topology;
@@ -258,13 +337,12 @@ final class Estates {
         || (firstStewards >> topology.firstStewardOf(name.account()) & 1) != 0) {
       return;
     }
-    List<Totals> sold =
+    List<Totals> ofLostSites =
         totalsIn(table.findOrBlank(name.account())).stream()
-            .filter(totals -> topology.roster().isFenced(totals.site()) && totals.sold() > 0)
-            .map(totals -> new Totals(totals.site(), totals.sold(), 0))
+            .filter(totals -> topology.roster().isFenced(totals.site()))
             .toList();
     site.streams.send(
-        steward, Lane.BULK, new Bequest(name.account(), false, 0, 0, sold, name.text()));
+        steward, Lane.BULK, new Bequest(name.account(), false, 0, 0, ofLostSites, name.text()));
   }
 
   void onPaid(int steward, Paid payment) {
@@ -299,10 +377,11 @@ final class Estates {
   private static void setTotals(Row estate, Totals totals) {
     estate.set(soldBy(totals.site()), totals.sold());
     estate.set(spentBy(totals.site()), totals.spent());
+    estate.set(voidedBy(totals.site()), totals.voided());
   }
 
   void onVoided(int steward, Voided payment) {
-    table.findOrAdd(payment.account()).add(UNSPENT, payment.units());
+    raise(table.findOrAdd(payment.account()), new Totals(steward, 0, 0, payment.total()));
     redemptionIds.rememberVoidedBySteward(
         payment, site.clocks.latestAtTheirs(steward, payment.second()));
   }
@@ -388,6 +467,7 @@ final class Estates {
     bequests.save(out.count(restated));
     ownPayments.save(out);
     copies.save(out);
+    sweep.save(out);
   }
 
   void load(Decoder in) {
@@ -395,5 +475,6 @@ final class Estates {
     bequests.load(in);
     ownPayments.load(in);
     copies.load(in);
+    sweep.load(in);
   }
 }

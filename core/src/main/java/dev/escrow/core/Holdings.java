@@ -64,12 +64,6 @@ final class Holdings {
   /** Whether anything has been spent since the last Tally. */
   private static final int UNTALLIED = 9;
 
-  /** How long spending that is not worth a report may wait before a sweep begins to hand it in. */
-  private static final long SWEEP_MILLIS = 10 * 60 * 1000;
-
-  /** The rows that a sweep visits in one tick. */
-  private static final int SWEEP_BATCH = 1_000;
-
   /** Whether the account may be near the most that it can buy: see {@link Headroom}. */
   private static final int LARGE = 10;
 
@@ -94,15 +88,7 @@ final class Holdings {
   /** What is still owed on each pledge that the steward has not released, oldest first. */
   private final Map<Key, List<Long>> pledges = new LinkedHashMap<>();
 
-  /** Whether anything has been spent that the present sweep may have missed. */
-  private boolean sweepIsNeeded;
-
-  private long sweepDueMillis;
-
-  /** How many rows the present sweep has yet to visit. */
-  private int unswept;
-
-  private long sweptMillis;
+  private final Sweep sweep;
 
   Holdings(
       Site site, Placement placement, Claims claims, OwnPayments ownPayments, Deferrals deferrals) {
@@ -111,6 +97,7 @@ final class Holdings {
     this.claims = claims;
     this.site = site;
     this.placement = placement;
+    sweep = new Sweep(site, table);
   }
 
   long held(Key account) {
@@ -215,16 +202,9 @@ final class Holdings {
   private void addSpent(Row row, Request.Redeem request) {
     row.add(SPENT, request.units());
     row.set(UNTALLIED, 1);
-    scheduleSweep();
+    sweep.schedule();
     if (!request.id().minted() && site.topology.stewardOf(request.account()) == site.self) {
       ownPayments.add(new Paid(request.id().key(), request.units(), site.nowSecond()));
-    }
-  }
-
-  private void scheduleSweep() {
-    if (!sweepIsNeeded) {
-      sweepIsNeeded = true;
-      sweepDueMillis = site.nowMillis + SWEEP_MILLIS;
     }
   }
 
@@ -233,35 +213,22 @@ final class Holdings {
    * sooner or later, however little it is, and goes on to the heir.
    */
   void sweep() {
-    if (unswept == 0 && sweepIsNeeded && site.nowMillis >= sweepDueMillis) {
-      sweepIsNeeded = false;
-      unswept = table.size();
-    }
-    if (unswept == 0
-        || site.nowMillis - sweptMillis < Ledger.TICK_MILLIS
-        || site.congestion.queued()) {
+    sweep.advance(this::handInIfUntallied);
+  }
+
+  private void handInIfUntallied(Key account) {
+    if (table.findOrBlank(account).get(UNTALLIED) == 0) {
       return;
     }
-    sweptMillis = site.nowMillis;
-    for (int end = Math.max(0, unswept - SWEEP_BATCH); unswept > end; ) {
-      Key account = table.key(--unswept);
-      if (table.findOrBlank(account).get(UNTALLIED) == 0) {
-        continue;
-      }
-      if (site.stewardReach(account) == Reach.UP) {
-        handIn(account);
-      } else {
-        scheduleSweep(); // In a long cut, each sweep would add to the urgent lane's backlog.
-      }
+    if (site.stewardReach(account) == Reach.UP) {
+      handIn(account);
+    } else {
+      sweep.schedule(); // In a long cut, each sweep would add to the urgent lane's backlog.
     }
   }
 
-  /** How long the ledger may go without an entry, for all that the sweeps need. */
   long maxIdleMillis() {
-    if (unswept > 0) {
-      return Ledger.TICK_MILLIS;
-    }
-    return sweepIsNeeded ? SWEEP_MILLIS : Long.MAX_VALUE;
+    return sweep.maxIdleMillis();
   }
 
   /**
@@ -541,15 +508,12 @@ final class Holdings {
   }
 
   void save(Encoder out) {
-    out.flag(sweepIsNeeded).count(sweepDueMillis).count(unswept).count(sweptMillis);
+    sweep.save(out);
     out.all(pledges.entrySet(), e -> e.getKey().encode(out.all(e.getValue(), out::count)));
   }
 
   void load(Decoder in) {
-    sweepIsNeeded = in.flag();
-    sweepDueMillis = in.count();
-    unswept = (int) in.count();
-    sweptMillis = in.count();
+    sweep.load(in);
     in.repeat(
         () -> {
           List<Long> owed = in.all(in::count);

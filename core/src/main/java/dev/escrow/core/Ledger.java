@@ -122,16 +122,15 @@ public final class Ledger {
     purchaseIds = new RequestIds(site, IdKind.PURCHASE, shelf);
     Bequests bequests = new Bequests(site, shelf.spool(Streams.SPOOLS + 1));
     inquiries = new Inquiries(site, redemptionIds);
-    claims =
-        new Claims(site, redemptionIds, new Payments(site, redemptionIds, bequests), inquiries);
     var ownPayments = new OwnPayments(site, shelf.spool(Streams.SPOOLS + 2));
     deferrals = new Deferrals(site, shelf, Streams.SPOOLS + 3);
-    holdings = new Holdings(site, placement, claims, ownPayments, deferrals);
     Names names = new Names(shelf.spool(Streams.SPOOLS));
     var copies = new Copies(site, deferrals, shelf, Streams.SPOOLS + 3 + Topology.MAX_SITES);
     estates =
         new Estates(
             site, redemptionIds, purchaseIds, names, bequests, ownPayments, deferrals, copies);
+    claims = new Claims(site, redemptionIds, new Payments(site, redemptionIds, estates), inquiries);
+    holdings = new Holdings(site, placement, claims, ownPayments, deferrals);
     steward = new Steward(site, books, placement, claims, estates);
     asks = new Asks(site, holdings);
     suspensions = new Suspensions(site, purchaseIds);
@@ -226,6 +225,7 @@ public final class Ledger {
       redemptions.giveUpOnCopies();
     }
     holdings.sweep();
+    estates.sweep();
     steward.beginEntry();
     asks.beginEntry();
     entry.confirmations().forEach(redemptions::onConfirmation);
@@ -592,7 +592,9 @@ public final class Ledger {
     }
     return wantsTicks()
         ? TICK_MILLIS
-        : Math.min(1000 * site.clocks.stepSeconds(), holdings.maxIdleMillis());
+        : Math.min(
+            1000 * site.clocks.stepSeconds(),
+            Math.min(holdings.maxIdleMillis(), estates.maxIdleMillis()));
   }
 
   boolean wantsTicks() {

@@ -188,8 +188,9 @@ sealed interface Message {
    * A duplicate: see {@link Payments}.
    *
    * @param second it had been paid by then, on the steward's clock
+   * @param total all that the steward has now made void of the account
    */
-  record Voided(Key account, Key id, int payer, long units, long second)
+  record Voided(Key account, Key id, int payer, long units, long second, long total)
       implements About, Leisurely {}
 
   /**
@@ -207,8 +208,15 @@ sealed interface Message {
   record Bequest(
       Key account, boolean afresh, long purchased, long unspent, List<Totals> totals, String name)
       implements About, Leisurely {
-    /** All that one site has ever sold to the account and spent of it, or less. */
-    record Totals(int site, long sold, long spent) {}
+    /**
+     * All that one site has ever sold to the account, spent of it, and made {@linkplain Payments
+     * void} as its steward, or less.
+     */
+    record Totals(int site, long sold, long spent, long voided) {
+      Totals(int site, long sold, long spent) {
+        this(site, sold, spent, 0);
+      }
+    }
 
     static Bequest ofName(Key account, String name) {
       return new Bequest(account, false, 0, 0, List.of(), name);
@@ -220,7 +228,9 @@ sealed interface Message {
 
     void encode(Encoder out) {
       out.flag(afresh).count(purchased).signed(purchased - unspent).text(name);
-      out.all(totals, each -> out.count(each.site).count(each.sold).count(each.spent));
+      out.all(
+          totals,
+          each -> out.count(each.site).count(each.sold).count(each.spent).count(each.voided));
     }
 
     static Bequest decode(Key account, Decoder in) {
@@ -229,7 +239,8 @@ sealed interface Message {
       long unspent = purchased - in.signed();
       String name = in.text();
       List<Totals> totals =
-          in.all(() -> new Totals(in.below(Topology.MAX_SITES), in.count(), in.count()));
+          in.all(
+              () -> new Totals(in.below(Topology.MAX_SITES), in.count(), in.count(), in.count()));
       return new Bequest(account, afresh, purchased, unspent, totals, name);
     }
   }

@@ -213,7 +213,13 @@ final class MessageCodec {
       case Restated m -> out.tag(CENSUS).tag(3).count(m.heir()).count(m.firstStewards());
       case Voided m ->
           m.id()
-              .encode(begin(CENSUS, m).tag(4).count(m.payer()).count(m.units()).count(m.second()));
+              .encode(
+                  begin(CENSUS, m)
+                      .tag(4)
+                      .count(m.payer())
+                      .count(m.units())
+                      .count(m.second())
+                      .count(m.total()));
       case Settled m ->
           out.tag(CENSUS)
               .tag(5)
@@ -464,7 +470,8 @@ final class MessageCodec {
         int payer = in.below(Topology.MAX_SITES);
         long units = Units.decodePositive(in);
         long second = in.count();
-        yield new Voided(named(account), Key.decode(in), payer, units, second);
+        long total = in.count();
+        yield new Voided(named(account), Key.decode(in), payer, units, second, total);
       }
       case 5 ->
           new Settled(

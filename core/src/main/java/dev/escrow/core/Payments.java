@@ -16,12 +16,12 @@ import dev.escrow.core.Message.Voided;
 final class Payments {
   private final Site site;
   private final RequestIds ids;
-  private final Bequests bequests;
+  private final Estates estates;
 
-  Payments(Site site, RequestIds ids, Bequests bequests) {
+  Payments(Site site, RequestIds ids, Estates estates) {
     this.site = site;
     this.ids = ids;
-    this.bequests = bequests;
+    this.estates = estates;
   }
 
   /**
@@ -59,7 +59,7 @@ final class Payments {
     if (payer == site.self) {
       return 0; // It pays only for an ID of which it has no record, and has just made the first.
     }
-    bequests.heardFrom(payer);
+    estates.bequests.heardFrom(payer);
     Key id = ids.useRepeatedBy(payment.id(), dating.made());
     site.clocks.recording(
         payer, payment instanceof Message.Charged || payment instanceof Message.Taken);
@@ -70,21 +70,22 @@ final class Payments {
       ids.rememberAnywhere(id, payment, payer, dating);
       return 0;
     }
-    long second = dating.made().latestSecond();
-    Voided smaller = new Voided(payment.account(), payment.id(), payer, payment.units(), second);
-    if (payment.units() > earlier.units()) {
-      second = ids.madeBetween(id).latestSecond();
-      smaller =
-          new Voided(payment.account(), payment.id(), earlier.site(), earlier.units(), second);
-      ids.rememberAnywhere(id, payment, payer, dating);
+    if (payment.units() <= earlier.units()) {
+      makeVoid(id, payment, payer, payment.units(), dating.made().latestSecond());
+      return payment.units();
     }
-    makeVoid(id, smaller);
-    return smaller.units();
+    long second = ids.madeBetween(id).latestSecond();
+    ids.rememberAnywhere(id, payment, payer, dating);
+    makeVoid(id, payment, earlier.site(), earlier.units(), second);
+    return earlier.units();
   }
 
-  void makeVoid(Key use, Voided payment) {
+  /** Makes void what that payer had paid by that second, for the same ID as the other payment. */
+  void makeVoid(Key use, Payment other, int payer, long units, long second) {
+    long total = estates.addVoided(other.account(), units);
+    var payment = new Voided(other.account(), other.id(), payer, units, second, total);
     ids.rememberVoided(use, payment);
-    bequests.add(payment);
+    estates.bequests.add(payment);
   }
 
   /**

@@ -127,7 +127,7 @@ final class Bugs {
               "duplicate-untold",
               "A steward does not tell its heir of a duplicate that it has returned",
               "core/Payments",
-              "bequests.add(payment);",
+              "estates.bequests.add(payment);",
               "",
               "after the fence"),
           new Bug(

@@ -1,0 +1,75 @@
+package dev.escrow.core;
+
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.function.Consumer;
+
+/** A paced visit to every row of a table, some minutes after any of them has had news to tell. */
+final class Sweep {
+  /** How long news may wait before a sweep begins. */
+  private static final long DELAY_MILLIS = 10 * 60 * 1000;
+
+  /** The rows that it visits in one tick. */
+  private static final int BATCH = 1_000;
+
+  private final Site site;
+  private final Table table;
+
+  /** Whether there is news that the present sweep may have missed. */
+  private boolean isNeeded;
+
+  private long dueMillis;
+
+  /** How many rows the present sweep has yet to visit. */
+  private int unswept;
+
+  private long sweptMillis;
+
+  Sweep(Site site, Table table) {
+    this.site = site;
+    this.table = table;
+  }
+
+  void schedule() {
+    if (!isNeeded) {
+      isNeeded = true;
+      dueMillis = site.nowMillis + DELAY_MILLIS;
+    }
+  }
+
+  /** Visits this entry's share of the rows. */
+  void advance(Consumer<Key> visit) {
+    if (unswept == 0 && isNeeded && site.nowMillis >= dueMillis) {
+      isNeeded = false;
+      unswept = table.size();
+    }
+    if (unswept == 0
+        || site.nowMillis - sweptMillis < Ledger.TICK_MILLIS
+        || site.congestion.queued()) {
+      return;
+    }
+    sweptMillis = site.nowMillis;
+    for (int end = Math.max(0, unswept - BATCH); unswept > end; ) {
+      visit.accept(table.key(--unswept));
+    }
+  }
+
+  /** How long the ledger may go without an entry, for all that the sweeps need. */
+  long maxIdleMillis() {
+    if (unswept > 0) {
+      return Ledger.TICK_MILLIS;
+    }
+    return isNeeded ? DELAY_MILLIS : Long.MAX_VALUE;
+  }
+
+  void save(Encoder out) {
+    out.flag(isNeeded).count(dueMillis).count(unswept).count(sweptMillis);
+  }
+
+  void load(Decoder in) {
+    isNeeded = in.flag();
+    dueMillis = in.count();
+    unswept = (int) in.count();
+    sweptMillis = in.count();
+  }
+}
