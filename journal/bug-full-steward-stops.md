@@ -1,11 +1,15 @@
 # A steward that other sites had filled did not recover by itself
 
-This is **open**. An independent check came upon it while it tested [balances at a full steward](bug-incomplete-while-connected.md#what-is-left), and it shows in the same way at `9478c5a7`.
+**How it showed.** In the simulator, another site charged 5,000 own IDs a second for 16 s, and the steward's disks held 2 MiB. A quarter of an hour later, with a retention period of a minute, the steward still answered every call with `overloaded`.
+An independent check came upon it while it tested [balances at a full steward](bug-incomplete-while-connected.md#what-is-left).
 
-**How it shows.** In the simulator, another site charges 5,000 own IDs a second for 16 s, and the steward's disks hold 2 MiB. A quarter of an hour later, with a retention period of a minute, the steward still answers every call with `overloaded`.
-After a load of 12 to 14 s it recovers. With space added, its balance was complete and exact within 10 s.
+**The cause.** The steward had stopped taking IDs at the second level of shortage, as it should, and 680 KiB of them had gathered in its leader's inbox. Then a checkpoint freed enough to lift the majority to the first level.
+The leader judges the disks only at each tick, and nothing limited what it took between two. So the whole backlog entered the log at once, which was more than a margin, and took two of three nodes below their reserve.
+There a node takes no entries and saves no checkpoint. So the ledger's clock stood, and no ID expired.
 
-**What is known of the cause.** Most of its disks reach the last level of shortage, and its log commits nothing more. So the ledger's clock stands, and no ID expires.
-We have not traced why the earlier levels did not stop the growth. Their margin is under 0.5 MiB here and 192 MiB on real disks, so real ones may not be affected; that was not tried. No fix was attempted.
+**The fix** is flow control (`Inbox.openWindows`). At each tick a lane gets a window of an eighth of a margin, less what has been taken from it and not yet applied.
+So the leader sees the level fall before a backlog can use up the next one. The urgent lane has a window too, since its backlog is let in likewise at the third level.
 
-**The test** is `FullDisksTest.itRecoversThoughTheOtherSiteGoesOnForLonger`, which is expected to fail.
+**Tests.** `FullDisksTest.itRecoversThoughTheOtherSiteGoesOnForLonger` and `itRecoversFromTheBacklogOfACutToo` fail without the fix. It was not run on real processes.
+
+**What it cost.** Nothing on a disk of 832 MiB or more, where a window is at least 24 MiB for each 25 ms. A smaller disk has smaller margins, and takes a backlog more slowly. No format changed.

@@ -200,6 +200,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long marginBytes() {
+    return syncer.marginBytes();
+  }
+
+  @Override
   public List<byte[]> summaries() {
     return requireNonNull(leadership).summaries(machine.summary());
   }

@@ -30,6 +30,9 @@ public interface ReplicatedLog {
    */
   DiskSpace majoritySpace();
 
+  /** The distance between two levels of {@link DiskSpace} on this node's disk. */
+  long marginBytes();
+
   /**
    * For each member, the latest {@link StateMachine#summary} heard in this term, or no bytes if
    * there is none. Only a node that {@link #leads} may ask, and it has heard from a majority.

@@ -113,6 +113,10 @@ final class Syncer {
     return belowReserve || writeFailed;
   }
 
+  long marginBytes() {
+    return marginBytes;
+  }
+
   /** How many of the margins of {@link DiskSpace} are free beyond the reserve. */
   long freeMargins() {
     return writeFailed ? 0 : spareBytes / marginBytes;

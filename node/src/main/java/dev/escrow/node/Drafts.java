@@ -48,6 +48,12 @@ final class Drafts {
   /** The IDs of the bulk lane stay on the disks, so a leader lets only about 4 MiB trickle in. */
   private static final int MAX_BULK_TRICKLES = 1_000;
 
+  /**
+   * A lane's window is this share of a margin. A frame takes room in the log and as much in the
+   * state, so the windows of both lanes together use up half of a level at most.
+   */
+  private static final int WINDOWS_PER_MARGIN = 8;
+
   /** The contents of the next entry, with what the store holds for their IDs. */
   record Draft(
       List<Attempt> attempts,
@@ -141,6 +147,7 @@ final class Drafts {
 
   /** Follows the applying of a draft's entry, which may let a census go on. */
   void applied(Draft draft) {
+    inbox.applied(draft.frames);
     if (draft.unsettled != null) {
       recount.applied();
       recountableBytes -= space == DiskSpace.EXHAUSTED ? draft.unsettled.frame().wireBytes() : 0;
@@ -183,15 +190,16 @@ final class Drafts {
 
   /**
    * Takes in less as the disks fill. Frames that are not taken stay in their senders' outboxes, so
-   * nothing is lost.
+   * nothing is lost. A backlog could fill the disks before the next call, so it comes by windows.
    *
    * <p>The last of the space is kept for what frees space. A census needs both lanes, and its end
    * drops a fenced site's outboxes. A steward needs the urgent lane in order to forget IDs. Even
    * the last level must hear of a fence and of the others' dates, and serve a census, but only as
    * fast as checkpoints surely trim the log.
    */
-  void watchSpace(DiskSpace majoritySpace) {
+  void watchSpace(DiskSpace majoritySpace, long marginBytes) {
     space = majoritySpace;
+    inbox.openWindows(Math.max(1, marginBytes / WINDOWS_PER_MARGIN));
     boolean counting = ledger.isCounting();
     boolean freesSpace =
         space == DiskSpace.CRITICAL

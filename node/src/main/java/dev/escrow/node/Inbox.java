@@ -37,6 +37,12 @@ final class Inbox {
   /** How much of each lane may be taken although it is paused. */
   private final int[] trickleBytes = new int[Lane.ALL.size()];
 
+  /** How much of each lane has been taken, and not yet applied. */
+  private final long[] unappliedBytes = new long[Lane.ALL.size()];
+
+  /** How much more of each lane may be taken before the disks' space is judged again. */
+  private final long[] windowBytes = new long[Lane.ALL.size()];
+
   /** So many of the urgent lane's first frames are known to hold no marker. */
   private int unmarkedFrames;
 
@@ -47,6 +53,7 @@ final class Inbox {
     queuedEnds = new long[sites][Lane.ALL.size()];
     queuedChecksums = new int[sites][Lane.ALL.size()];
     receipts = new Receipt[sites * Lane.ALL.size()];
+    openWindows(Long.MAX_VALUE);
   }
 
   Packet.Position position(int site, Lane lane) {
@@ -98,6 +105,15 @@ final class Inbox {
     }
   }
 
+  /** Until the next call, each lane gets about so many bytes past those that have been applied. */
+  void openWindows(long bytes) {
+    Arrays.setAll(windowBytes, lane -> bytes - unappliedBytes[lane]);
+  }
+
+  void applied(List<Frame> frames) {
+    frames.forEach(frame -> unappliedBytes[frame.lane().ordinal()] -= frame.bytes());
+  }
+
   /** Lets about one piece of the lane through its pause, and tells whether any waits. */
   boolean trickle(Lane lane) {
     trickleBytes[lane.ordinal()] = PIECE_BYTES;
@@ -115,7 +131,8 @@ final class Inbox {
 
   private int takeable(Lane lane) {
     boolean trickles = trickleBytes[lane.ordinal()] > 0;
-    return paused.contains(lane) && !trickles ? 0 : lanes.get(lane.ordinal()).size();
+    boolean shut = (paused.contains(lane) && !trickles) || windowBytes[lane.ordinal()] <= 0;
+    return shut ? 0 : lanes.get(lane.ordinal()).size();
   }
 
   /** Whether something here should have an entry of its own, and not wait for the next. */
@@ -139,7 +156,7 @@ final class Inbox {
     for (Frame frame : lanes.get(Lane.BULK.ordinal())) {
       bytes += frame.bytes();
       if (!many || bytes >= PIECE_BYTES) {
-        return !paused.contains(Lane.BULK);
+        return !paused.contains(Lane.BULK) && takeable(Lane.BULK) > 0;
       }
     }
     return false;
@@ -173,9 +190,12 @@ final class Inbox {
     int leftBytes = bytes;
     while (takeable(lane) > 0 && leftBytes > 0) {
       frames.add(lanes.get(lane.ordinal()).remove());
-      leftBytes -= frames.getLast().bytes();
+      int taken = frames.getLast().bytes();
       int at = lane.ordinal();
-      trickleBytes[at] = Math.max(0, trickleBytes[at] - frames.getLast().bytes());
+      leftBytes -= taken;
+      trickleBytes[at] = Math.max(0, trickleBytes[at] - taken);
+      windowBytes[at] -= taken;
+      unappliedBytes[at] += taken;
     }
     return frames;
   }

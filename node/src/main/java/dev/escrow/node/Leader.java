@@ -291,7 +291,7 @@ final class Leader {
     if (view().cut() != 0) {
       drafts.expectBacklog();
     }
-    drafts.watchSpace(log.majoritySpace());
+    drafts.watchSpace(log.majoritySpace(), log.marginBytes());
     replicas.tick(now);
     handOverIfLookupIsSlow(now);
     stale.tick(now);

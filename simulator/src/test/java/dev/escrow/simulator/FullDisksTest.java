@@ -164,9 +164,6 @@ class FullDisksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its followers' disks fill so far that its log, and with it its clock, stops",
-      withExceptions = AssertionError.class)
   void itRecoversThoughTheOtherSiteGoesOnForLonger() {
     Story story = storyWithSmallDisks("iad");
     story.buy("fra", story.mintedId("fra"), 10_000_000).answer();
@@ -176,6 +173,26 @@ class FullDisksTest {
     story.pass(3 * FORGOTTEN_MILLIS);
 
     assertThat(story.redeem("iad", story.ownId(), 1).answer()).isNotEqualTo("overloaded");
+  }
+
+  /** The backlog is several times what the disks hold, so it is taken over several periods. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void itRecoversFromTheBacklogOfACutToo(int nodes) {
+    Story story = storyOf(nodes, "iad", "fra");
+    story.cluster.site(0).forEach(node -> node.machine().disk().setCapacity(2 * CAPACITY));
+    story.buy("fra", story.mintedId("fra"), 10_000_000).gets("yes", 500);
+    assertThat(spendAtFra(story)).containsOnly("yes");
+    Wires.Fault cut = story.isolate("fra");
+    story.pass(2000);
+    for (int second = 1; second < 24; second++) {
+      assertThat(spendAtFra(story)).containsOnly("yes");
+    }
+    cut.heal();
+    story.pass(6 * FORGOTTEN_MILLIS);
+
+    story.redeem("iad", story.ownId(), 10_000_000 - 24 * 5000).gets("yes", 500);
+    story.redeem("iad", story.ownId(), 1).gets("insufficient", 500);
   }
 
   @Test
@@ -198,7 +215,7 @@ class FullDisksTest {
 
   @Test
   void aFenceFreesTheDisksThatTheLostSitesOutboxHasFilled() {
-    Story story = storyOf("iad", "ord", "fra");
+    Story story = storyOf(3, "iad", "ord", "fra");
     story.buy("fra", story.mintedId("fra"), 10_000_000).gets("yes", 500);
     story.pass(3000);
     var _ = story.isolate("iad");
@@ -226,7 +243,7 @@ class FullDisksTest {
   }
 
   private static Story storyWithSmallDisks(String site) {
-    Story story = storyOf("iad", "fra");
+    Story story = storyOf(3, "iad", "fra");
     story
         .cluster
         .site(story.leader(site).site())
@@ -234,11 +251,11 @@ class FullDisksTest {
     return story;
   }
 
-  private static Story storyOf(String... sites) {
+  private static Story storyOf(int nodes, String... sites) {
     // A backlog comes in entries of 128 KiB, so the margins must be larger than LoneSite's.
     var log = new RaftLog.Settings(128 << 10, 16 << 10, 256 << 10, 1 << 20);
     var settings = new Node.Settings(Node.Settings.DEFAULT.placement(), log, SMALL_STORE);
-    return new Story(_ -> {}, settings, RETENTION_SECONDS, 3, sites);
+    return new Story(_ -> {}, settings, RETENTION_SECONDS, nodes, sites);
   }
 
   private static List<String> spendAtFra(Story story) {
