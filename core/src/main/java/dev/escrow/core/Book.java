@@ -12,13 +12,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Book {
   static final int PURCHASED = 0;
-  static final int CEILING = 1;
+  private static final int CEILING = 1;
   static final int POOL = 2;
   static final int BUYER = 3;
   static final int SETTLES_MILLIS = 4;
   static final int INTRODUCED_AT = 5;
   private static final int RECALLING = 6;
-  private static final int OUT = 7;
+
+  /** A running sum, which may wrap round, of every rise of the ceiling. */
+  private static final int RISEN = 7;
+
+  private static final int OUT = 8;
 
   final Key account;
   final Table.Row row;
@@ -136,6 +140,17 @@ public final class Book {
     return row.get(CEILING);
   }
 
+  long risen() {
+    return row.get(RISEN);
+  }
+
+  void moveCeiling(long change) {
+    row.add(CEILING, change);
+    if (change > 0) {
+      row.set(RISEN, risen() + change);
+    }
+  }
+
   /** All of the account's rights, in the pool and at every site. */
   public long rights() {
     return within(~0);
@@ -164,7 +179,7 @@ public final class Book {
   /** Takes in part of the figures of a lost steward's book. */
   void inherit(long purchased, long unspent) {
     row.add(PURCHASED, purchased);
-    row.add(CEILING, unspent);
+    moveCeiling(unspent);
   }
 
   /**
@@ -180,14 +195,14 @@ public final class Book {
       }
     }
     long lost = ceiling() - within(roster.members()) - giftsInFlight;
-    row.add(CEILING, -lost);
+    moveCeiling(-lost);
     return lost;
   }
 
   /** Books a change in what one ID costs, towards which a site has {@code paid} of its own. */
   void charge(long extraCost, long paid) {
     check(row.get(POOL) + paid >= extraCost, "the steward pays only what it has");
-    row.add(CEILING, -extraCost);
+    moveCeiling(-extraCost);
     row.add(POOL, paid - extraCost);
   }
 }

@@ -6,7 +6,6 @@ import dev.escrow.core.Answer.No;
 import dev.escrow.core.Claim.Asker;
 import dev.escrow.core.Clocks.Dating;
 import dev.escrow.core.Clocks.Made;
-import dev.escrow.core.Line.Standstill;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Found;
@@ -348,7 +347,7 @@ final class Claims {
 
   /** Undoes a grant but for its rights, which the census writes off unless a sharer takes them. */
   void forfeit(Book book, Claim claim) {
-    book.row.add(Book.CEILING, claim.beyondPayments());
+    book.moveCeiling(claim.beyondPayments());
     forfeited.merge(claim.id, claim.beyondPayments(), Math::addExact);
     close(claim);
   }
@@ -388,7 +387,7 @@ final class Claims {
     long uncovered = taken.units() - paidTwice(from, taken, site.clocks.arrival(from));
     long fromForfeit = Math.min(uncovered, forfeited.getOrDefault(taken.id(), 0L));
     forfeited.computeIfPresent(taken.id(), (_, units) -> units - fromForfeit);
-    book.row.add(Book.CEILING, -fromForfeit);
+    book.moveCeiling(-fromForfeit);
     if (uncovered > fromForfeit) {
       payments.makeVoid(taken.id(), taken, from, uncovered - fromForfeit, site.nowSecond());
     }
@@ -466,7 +465,7 @@ final class Claims {
       ids.markPaidBeforeFence(payment.id());
       voided = paidTwice(payer, payment, dating);
     }
-    book.row.add(Book.CEILING, voided);
+    book.moveCeiling(voided);
     if (!isFirst || voided > 0) {
       book.row.add(Book.POOL, refunds.onRecounted(payer, payment, dating.made(), voided));
     } else if (payment.withheld()) {
@@ -517,8 +516,9 @@ final class Claims {
         entry -> {
           entry.getKey().encode(out);
           out.word(entry.getValue().inDoubt).count(entry.getValue().nextDrainMillis);
-          Standstill still = entry.getValue().standstill;
-          out.signed(still.ceiling()).signed(still.pool()).count(still.sinceMillis());
+          entry.getValue().latest.save(out);
+          entry.getValue().awaited.save(out);
+          entry.getValue().audits.save(out);
           out.word(entry.getValue().leastUnits);
           Arrays.stream(entry.getValue().recalled).forEach(out::count);
           out.all(entry.getValue().claims(), claim -> claim.id.encode(out));
@@ -544,7 +544,9 @@ final class Claims {
           lines.put(Key.decode(in), line);
           line.inDoubt = in.word();
           line.nextDrainMillis = in.count();
-          line.standstill = new Standstill(in.signed(), in.signed(), in.count());
+          line.latest = Snapshot.load(in);
+          line.awaited = Snapshot.load(in);
+          line.audits.load(in);
           line.leastUnits = in.word();
           Arrays.setAll(line.recalled, _ -> in.count());
           in.repeat(() -> enqueue(requireNonNull(byId.get(Key.decode(in)))));

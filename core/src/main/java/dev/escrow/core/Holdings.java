@@ -254,6 +254,11 @@ final class Holdings {
         : site.streams.bulkEnd(steward);
   }
 
+  void onAudit(int from, Message.Audit audit) {
+    Key account = audit.account();
+    site.send(from, new Message.Audited(account, audit.millis(), bulkEndFor(account, from)));
+  }
+
   /** Brings the steward's books up to date with everything that this site has done. */
   void report(Key account) {
     int steward = site.topology.stewardOf(account);

@@ -462,6 +462,8 @@ public final class Ledger {
         reads.onSold(from, m.account(), m.units());
       }
       case Pong _ -> steward.onPong(from);
+      case Message.Audit m -> holdings.onAudit(from, m);
+      case Message.Audited m -> steward.onAudited(from, m);
       case Lend m -> holdings.onLend(m);
       case Recall m -> holdings.onRecall(from, m);
       case Race m -> race(m.account());

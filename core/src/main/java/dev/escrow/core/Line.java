@@ -34,16 +34,13 @@ final class Line {
    */
   long inDoubt;
 
-  /** The book's figures, and since when they have stood there with no purchase booked. */
-  record Standstill(long ceiling, long pool, long sinceMillis) {
-    static final Standstill NONE = new Standstill(0, -1, 0);
+  /** The book as of its last change. */
+  Snapshot latest = Snapshot.NONE;
 
-    boolean lastsIn(Book book) {
-      return ceiling == book.ceiling() && pool == book.row.get(Book.POOL);
-    }
-  }
+  /** This one is kept until every site has been heard since, however often the book changes. */
+  Snapshot awaited = Snapshot.NONE;
 
-  Standstill standstill = Standstill.NONE;
+  final Audits audits = new Audits();
 
   /** No claim here asks for less. */
   long leastUnits = Long.MAX_VALUE;
@@ -76,8 +73,8 @@ final class Line {
   }
 
   void watch(Book book) {
-    if (!standstill.lastsIn(book)) {
-      standstill = new Standstill(book.ceiling(), book.row.get(Book.POOL), book.nowMillis());
+    if (!latest.lastsIn(book)) {
+      latest = Snapshot.of(book);
     }
   }
 

@@ -98,6 +98,9 @@ sealed interface Message {
 
   record Pong() implements Message {}
 
+  /** The reply to {@link Audit}: the account's IDs so far end at this cursor of the bulk lane. */
+  record Audited(Key account, long millis, long bulkEnd) implements About {}
+
   /** The reply to that seller's {@link Intent}: what the holder's waiting purchases may add. */
   record Intents(Key account, int seller, long ticket, long units) implements About {}
 
@@ -377,6 +380,9 @@ sealed interface Message {
 
   /** Its {@link Pong} shows that all that the holder did while out of reach has arrived. */
   record Ping() implements Message {}
+
+  /** The steward must know of all that the holder has charged by now: see {@link Audits}. */
+  record Audit(Key account, long millis) implements About {}
 
   // From one holder to another.
 

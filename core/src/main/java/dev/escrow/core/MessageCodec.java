@@ -266,6 +266,8 @@ final class MessageCodec {
       case Message.Undated _ -> out.tag(RARE).tag(30);
       case Previewed m -> out.tag(RARE).tag(3).count(m.millis());
       case Message.Drain m -> begin(RARE, m).tag(7);
+      case Message.Audit m -> begin(RARE, m).tag(24).count(m.millis());
+      case Message.Audited m -> begin(RARE, m).tag(25).count(m.millis()).count(m.bulkEnd());
     }
   }
 
@@ -506,6 +508,8 @@ final class MessageCodec {
       case 5 -> new Intents(named(account), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Room(in.count(), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 7 -> new Message.Drain(named(account));
+      case 24 -> new Message.Audit(named(account), in.count());
+      case 25 -> new Message.Audited(named(account), in.count(), in.count());
       case 20 -> new Sold(named(account), Units.decodePositive(in), in.count());
       case 40 -> new Stale(in.count(), in.count());
       case 41 -> new Yield(in.count());

@@ -3,6 +3,7 @@ package dev.escrow.core;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Claim.Asker;
 import dev.escrow.core.Message.Ask;
+import dev.escrow.core.Message.Audited;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Charged;
@@ -141,13 +142,9 @@ final class Steward {
   }
 
   private Book enter(Key account, long units, int buyer) {
-    Line line = claims.lines.get(account);
-    if (line != null) {
-      line.standstill = Line.Standstill.NONE;
-    }
     Book book = open(account);
     book.row.add(Book.PURCHASED, units);
-    book.row.add(Book.CEILING, units);
+    book.moveCeiling(units);
     book.row.set(Book.BUYER, buyer);
     book.sighted(buyer);
     if (book.settlesMillis() <= site.nowMillis) {
@@ -176,7 +173,7 @@ final class Steward {
     Book book = open(report.account());
     changed.add(report.account());
     book.addOut(from, report.change());
-    book.row.add(Book.CEILING, -report.spentUnnamed());
+    book.moveCeiling(-report.spentUnnamed());
     if (report.requests() > 0) {
       placement.demanded(book, from, report.requests(), Math.max(0, -report.change()));
     }
@@ -313,6 +310,14 @@ final class Steward {
     }
   }
 
+  void onAudited(int from, Audited reply) {
+    Line line = claims.lines.get(reply.account());
+    if (line != null) {
+      line.audits.onAudited(from, reply);
+      changed.add(reply.account());
+    }
+  }
+
   boolean wantsTicks() {
     return !claims.lines.isEmpty() || !settling.isEmpty() || !offered.isEmpty();
   }
@@ -369,6 +374,9 @@ final class Steward {
     }
     if (line != null) {
       line.watch(book); // Or later news could undo a grant or a loan unnoticed.
+      if (line.awaited.equals(Snapshot.NONE) || catchUps.cover(line.awaited.millis())) {
+        line.awaited = line.latest;
+      }
     }
   }
 
@@ -398,12 +406,9 @@ final class Steward {
           notCut -= claim.units;
           continue;
         }
-        // Only once all that remains is in the pool can no site have an unreported charge.
         boolean mayBeReused = claim.mayExceedAnEarlierCharge();
-        if ((catchUps.areComplete() || bookWasCompleteFor(claim, book, line))
-            && !site.mayMissANewSitesRights()
-            && (!mayBeReused || book.ceiling() <= book.pool())) {
-          claims.refuseTheBeaten(claim, line, book.ceiling());
+        if (!site.mayMissANewSitesRights()) {
+          refuseIfBeaten(claim, book, line);
           if (claim.closed) {
             continue;
           }
@@ -501,14 +506,31 @@ final class Steward {
   }
 
   /**
-   * Whether the book, as it is now, lacked no acknowledged purchase at some moment since the claim
-   * was last asked for. Busy sites fall briefly silent in turn, so that there may be no moment at
-   * which all are up and have answered their pings. It is enough that each has done so since.
+   * Refuses the claim if the balance was surely too small at some moment since it was last asked
+   * for. Busy sites fall briefly silent in turn, so that there may be no moment at which all are up
+   * and have answered their pings. It is enough that each has done so since a snapshot.
+   *
+   * <p>No site can have an unreported charge once all that remains is in the pool. But in a book
+   * that is still changing, an unheard purchase may make it seem so. That takes an audit.
    */
-  private boolean bookWasCompleteFor(Claim claim, Book book, Line line) {
-    return catchUps.cover(Math.max(claim.askedMillis, line.standstill.sinceMillis()))
-        && line.standstill.lastsIn(book)
-        && !site.partitioned();
+  private void refuseIfBeaten(Claim claim, Book book, Line line) {
+    boolean mayBeReused = claim.mayExceedAnEarlierCharge();
+    boolean drained = book.ceiling() <= book.pool();
+    if (catchUps.areComplete()) {
+      if (!mayBeReused || drained) {
+        claims.refuseTheBeaten(claim, line, book.ceiling());
+      }
+    } else if (!site.partitioned() && catchUps.cover(claim.askedMillis)) {
+      Snapshot then = catchUps.cover(line.latest.millis()) ? line.latest : line.awaited;
+      long ceiling = then.ceilingWithoutFalls(book);
+      if (catchUps.cover(then.millis())
+          && (!mayBeReused
+              || (drained && then.lastsIn(book))
+              || (claim.isBeyond(ceiling)
+                  && line.audits.cover(claim.askedMillis, book.account, site)))) {
+        claims.refuseTheBeaten(claim, line, ceiling);
+      }
+    }
   }
 
   private void recall(Book book, Line line, long shortfall) {

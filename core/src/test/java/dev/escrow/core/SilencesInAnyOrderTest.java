@@ -12,7 +12,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Sites fall silent in turn, and sell, lend and spend without the steward meanwhile. A request is
@@ -24,12 +25,13 @@ class SilencesInAnyOrderTest {
   private static final int SITES = 4;
   private static final Key ACME = Sites.key("acme");
 
-  @Test
-  void noRefusalIsWrong() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noRefusalIsWrong(boolean unitsVary) {
     int refusedInASilence = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       try {
-        refusedInASilence += new Game(seed).play();
+        refusedInASilence += new Game(seed, unitsVary).play();
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed, e);
       }
@@ -65,6 +67,10 @@ class SilencesInAnyOrderTest {
     private final Whimsy whimsy;
     private final Sites sites;
     private final int mostUnits;
+
+    /** Whether an ID may be sent again with other units. */
+    private final boolean unitsVary;
+
     private final List<Integer> members = new ArrayList<>(List.of(0, 1, 2, 3));
     private final List<Call> calls = new ArrayList<>();
     private int steward;
@@ -72,7 +78,8 @@ class SilencesInAnyOrderTest {
     private int step;
     private int refusedInASilence;
 
-    Game(int seed) {
+    Game(int seed, boolean unitsVary) {
+      this.unitsVary = unitsVary;
       random = new SplittableRandom(seed);
       whimsy = new Whimsy(random.split());
       List<Placement> placements = List.of(whimsy, new EvenSplit(), new Layered());
@@ -125,7 +132,7 @@ class SilencesInAnyOrderTest {
         String job = "job" + (step / 40 + random.nextInt(4));
         boolean minted = random.nextInt(3) == 0;
         String name = minted ? job + " minted for " + site : job;
-        long units = 1L + Math.floorMod(name.hashCode() * 7, mostUnits);
+        long units = 1L + Math.floorMod(name.hashCode() * 7 + (unitsVary ? step : 0), mostUnits);
         RequestId id = minted ? sites.minted(name, site) : Sites.own(name);
         var request = new Request.Redeem(ACME, id, units);
         calls.add(new Call(name, false, units, step, sites.send(site, request)));
@@ -186,7 +193,7 @@ class SilencesInAnyOrderTest {
       yeses()
           .filter(call -> !call.buys && !call.id.equals(id))
           .filter(call -> calls.stream().anyMatch(o -> o.id.equals(call.id) && o.sent <= moment))
-          .forEach(call -> changes.put(call.id, -call.units));
+          .forEach(call -> changes.merge(call.id, -call.units, Math::min));
       return changes.values().stream().mapToLong(units -> units).sum();
     }
   }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Sites.Pending;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Busy sites fall briefly silent, each before the last has answered the steward's ping. A request
@@ -71,9 +73,6 @@ class SilencesInTurnTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A ceiling that keeps falling may do so by the spending of an unheard purchase",
-      withExceptions = AssertionError.class)
   void soIsOneForAnAccountThatIsBeingSpent() {
     buy(1_000);
     var jobs = IntStream.range(0, TURNS).iterator();
@@ -82,6 +81,46 @@ class SilencesInTurnTest {
 
     assertThat(answerAmidSilences(sites.minted("job", ASKER), 2_000, spend))
         .isEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  void andThoughItsIdIsTheCallersOwn() {
+    buy(1_000);
+    var jobs = IntStream.range(0, TURNS).iterator();
+    Runnable spend =
+        () -> sites.send(ASKER, new Request.Redeem(ACME, Sites.own("job" + jobs.next()), 1));
+
+    assertThat(answerAmidSilences(Sites.own("job"), 2_000, spend)).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soIsOneForAnAccountThatIsBeingToppedUp(boolean minted) {
+    RequestId id = minted ? sites.minted("job", ASKER) : Sites.own("job");
+    var orders = IntStream.range(0, TURNS).mapToObj(n -> sites.minted("order" + n, WEST)).iterator();
+    Runnable topUp =
+        () -> sites.send(WEST, new Request.Purchase(ACME, "acme", orders.next(), 1, WEST));
+
+    assertThat(answerAmidSilences(id, 2_000, topUp)).isEqualTo(No.INSUFFICIENT);
+  }
+
+  /** The smaller charge stays in its bulk lane, while top-ups keep the book from standing still. */
+  @Test
+  void anIdThatWasChargedForLessIsNotCalledInsufficient() {
+    sites.settle(EAST, new Request.Purchase(ACME, "acme", sites.minted("first", EAST), 1, EAST));
+    assertThat(sites.send(EAST, new Request.Redeem(ACME, Sites.own("job"), 1)).isYes()).isTrue();
+    fallsSilent(WEST);
+    Pending call = sites.send(ASKER, new Request.Redeem(ACME, Sites.own("job"), 2_000));
+    for (int turn = 0; turn < TURNS; turn++) {
+      fallsSilent(turn % 2 == 0 ? EAST : WEST);
+      sites.send(WEST, new Request.Purchase(ACME, "acme", sites.minted("n" + turn, WEST), 1, WEST));
+      sites.runUntilQuiet(List.of(Lane.URGENT));
+      sites.elapse(Ledger.TICK_MILLIS);
+    }
+    assertThat(call.answer).isNull();
+
+    sites.runUntilQuiet();
+    assertThat(call.answer).isEqualTo(No.ID_REUSED);
   }
 
   @Test
