@@ -85,6 +85,5 @@ If the book's time is left out, `SilencesInTurnTest.aCeilingThatFellForAnUnheard
 | A call that had waited for the budget stayed in memory until its deadline, however far off | It is kept for 10 s at most after its end | `RetryBudgetTest.aDecidedCallIsNotKeptUntilItsDeadline` |
 | Starved nodes raised alarms about UDP and the MTU, which mostly cleared within some seconds | The first must last for 5 s, and the second for 10 s. A longer starvation may still raise them | `BlockedConnectionTest.datagramsThatAreDroppedForSomeSecondsRaiseNoAlarm` |
 
-**What is left.**
-- The budget still delays calls that a healthy site would answer. A new client's 10,000 calls that meet an election of a second, and whose verdicts take 200 ms, need 5.5 s in all.
-  Once over about a third of a client's calls can only fail, they use up the spare tokens too (`RetryBudgetTest.norWhenMostCallsFail`, expected to fail).
+**What is left.** The budget still delays calls that a healthy site would answer. A new client's 10,000 calls that meet an election of a second, and whose verdicts take 200 ms, need 5.5 s in all.
+Calls that can only fail used up the spare tokens too, once they were over a third of all. [That is fixed](bug-retries-used-up.md).

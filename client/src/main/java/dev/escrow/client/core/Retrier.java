@@ -110,6 +110,7 @@ public final class Retrier {
     private long backoffNanos = FIRST_BACKOFF_NANOS;
     private boolean mayHaveCounted;
     private boolean turnedAway;
+    private boolean toldUnavailable;
     private int retries;
     private boolean watching;
     private String detail = "";
@@ -140,6 +141,7 @@ public final class Retrier {
         detail = problem.detail();
         rest(nextBackoffNanos());
       } else {
+        toldUnavailable = true;
         outwait(problem.detail());
       }
     }
@@ -197,7 +199,9 @@ public final class Retrier {
 
     private void wake() {
       long leftNanos = deadlineNanos - timers.nanos();
-      if (closed || leftNanos <= 0 || budget.spend()) {
+      boolean free = toldUnavailable && budget.isFree(retries, call.account());
+      toldUnavailable = false;
+      if (closed || leftNanos <= 0 || free || budget.spend()) {
         retryOrEnd();
         return;
       }

@@ -19,6 +19,8 @@ import java.util.TreeMap;
  * <p>A site that is well can still fail many calls, if they need one that is cut off. Their retries
  * would starve those that can succeed. So a verdict at a first attempt earns a <em>spare</em>
  * token, which pays only for a call's early retries, and not for those of a hot account.
+ * Those calls may be most of all, so an early retry is free if a site that has just given a verdict
+ * has asked for it. One that is short of capacity says {@code overloaded} instead, or nothing.
  */
 final class RetryBudget {
   private static final double TOKENS_PER_CALL = 0.1;
@@ -35,6 +37,9 @@ final class RetryBudget {
 
   /** Spare tokens show that the site is well now, so they fade sooner. */
   private static final double SPARE_SECONDS = 0.25;
+
+  /** A site counts as well for this long after a verdict. */
+  private static final long WELL_NANOS = SECONDS.toNanos(1);
 
   private static final double IDLE_TOKENS = TOKENS_PER_SECOND * SAVED_SECONDS;
   private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
@@ -57,11 +62,13 @@ final class RetryBudget {
   private double tokens = IDLE_TOKENS;
   private double spareTokens;
   private long agedNanos;
+  private long wellUntilNanos;
   private boolean tickScheduled;
 
   RetryBudget(Timers timers) {
     this.timers = timers;
     agedNanos = timers.nanos();
+    wellUntilNanos = agedNanos;
   }
 
   void callBegan() {
@@ -71,6 +78,14 @@ final class RetryBudget {
   void decidedAfter(int retries) {
     earn(Math.min(retries, MOST_USEFUL_RETRIES) * TOKENS_PER_USEFUL_RETRY);
     spareTokens += retries == 0 ? 1 : 0;
+    wellUntilNanos = timers.nanos() + WELL_NANOS;
+  }
+
+  /** Whether a call that was told {@code unavailable} may be retried without a token. */
+  boolean isFree(int retries, String account) {
+    return retries < MOST_USEFUL_RETRIES
+        && timers.nanos() - wellUntilNanos < 0
+        && waitingByAccount.getOrDefault(account, 0) < FEW_RETRIES;
   }
 
   /** Pays for a retry that need not wait, and tells whether it could. */

@@ -16,9 +16,9 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site that decides nothing gets few retries, and still no call is given up before its time. */
 class RetryBudgetTest {
@@ -97,11 +97,23 @@ class RetryBudgetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The library cannot tell which retries are in vain",
-      withExceptions = AssertionError.class)
   void norWhenMostCallsFail() {
     assertThat(attemptsOfFarCalls(4)).containsOnly(3);
+  }
+
+  /** It decides a fifth of the calls. The others get two free retries, or none if turned away. */
+  @ParameterizedTest
+  @CsvSource({"OVERLOADED, 7000", "UNAVAILABLE, 15000"})
+  void aSiteThatFailsMostCallsGetsBoundedRetries(Code code, int mostAttempts) {
+    site.decide = call -> call.account().startsWith("near") ? YES : new Reply.Problem(code, "");
+    for (int milli = 0; milli < 8_000; milli++) {
+      if (milli == 7_000) {
+        site.admitted.clear();
+      }
+      IntStream.range(0, CALLS_PER_MILLI).forEach(i -> call((i == 0 ? "near" : "far") + calls));
+      site.runMillis(1);
+    }
+    assertThat(site.admitted.size()).isBetween(5_000, mostAttempts);
   }
 
   /** As in a partition: some calls need a site that is cut off, and a few need two retries. */
