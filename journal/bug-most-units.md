@@ -15,12 +15,12 @@ The answers go by way of the steward, behind their senders' own sales, so they b
 Ours first went by its own sales alone, and passed the limit. It now sells only its share, and answers `unavailable` beyond that, or for an account that is known to be large.
 `MostUnitsTest.purchasesOnBothSidesOfACut…` fails without that, and `aHugePurchaseIsDecidedInACut` is expected to fail.
 
-**An independent attempt to break it** found that a site which was added later sold its share to a full account, since nobody had told it that the account was large. The census now does (`MostUnitsTest.norDoesItAtASiteThatWasAddedLater`).
-
-**While a site joins,** the census has yet to tell it. So a member that knows of any large account names one in its first message to the new site.
-That site holds each purchase until it has heard from the steward. If any account was named, it then asks before every sale until the census has ended. Such a question does not make the account large.
-`norDoesItAtASiteThatIsStillJoining` and the game `soDoThoseAmidCutsAndJoins` fail without that. It costs those purchases three hops, or in a partition their answer, and `Intent` has one more byte.
+**An independent attempt to break it** found that a site which was added later sold its share to a full account, since nobody had told it that the account was large (`MostUnitsTest.norDoesItAtASiteThatWasAddedLater`).
+So a member's first messages to a new site name every large account that it knows, a thousand to an entry (`Large`). That site holds each purchase until it has heard from the account's steward, and has had the last of its list.
+`norDoesItAtASiteThatIsStillJoining`, `norWhileThatSiteIsStillBeingToldOfManyLargeAccounts` and the game `soDoThoseAmidCutsAndJoins` fail without that.
 At first the purchases that had been held were then told `overloaded`, since the new site's lanes were still long (`./escrow simulate --operations --block-udp --seed 24`, and 100). They now wait for that too.
 
-**A second independent attempt** could not refute the argument for an account that may be near the limit. It does not cover the other accounts at a joining site, since the members could name every large account and not just one.
-That case is open (`andInACutDuringTheJoinThoughAnotherAccountIsLarge`, expected to fail).
+**A second independent attempt** could not refute the argument for an account that may be near the limit. But it found a stall that the argument does not cover.
+A member then named only one large account, and left the rest to the census. Until that ended, the new site asked before every sale, so in a partition every account's minted purchases there were `unavailable`.
+Naming them all at once cures that, and the census no longer has a part in it. `andInACutDuringTheJoinThoughAnotherAccountIsLarge` fails without it.
+It cost one kind of message, and a table of the large accounts in place of a column of each holding.

@@ -142,7 +142,7 @@ final class Census {
             new Pass(
                 () -> followsASecondLoss() ? names.size() : 0,
                 position -> estates.tellOfLostSales(names.get(position))));
-    counting = List.of(over(holdings.table, this::count), over(estates.table, this::inheritIfDue));
+    counting = List.of(over(holdings.table, holdings::handIn), over(estates.table, this::inheritIfDue));
     closing = List.of(over(steward.books, losses::close), overNames(this::nameToHeir));
   }
 
@@ -451,13 +451,6 @@ final class Census {
   private Recounted recounted(Payment payment, RequestIds.Use ours, boolean withheld) {
     Age age = site.clocks.ageOf(ours.made());
     return new Recounted(payment.account(), payment.id(), ours.units(), age, withheld);
-  }
-
-  private void count(Key account) {
-    holdings.handIn(account);
-    if (holdings.isLarge(account) && site.topology.stewardOf(account) == site.self) {
-      forEachOther(other -> site.send(other, Message.Intent.ofLarge(account)));
-    }
   }
 
   private void inheritIfDue(Key account) {

@@ -3,6 +3,7 @@ package dev.escrow.core;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Message.Intent;
 import dev.escrow.core.Message.Intents;
+import dev.escrow.core.Message.Large;
 import dev.escrow.core.Message.Room;
 import dev.escrow.core.Request.Purchase;
 import dev.escrow.core.bytes.Decoder;
@@ -10,7 +11,6 @@ import dev.escrow.core.bytes.Encoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an account's purchases at all sites together within {@link Units#MAX}.
@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * account's purchases do. The answers go by way of the steward, behind their senders' sales, so
  * they bring the whole total. In a partition they cannot come, so such a purchase stays undecided.
  *
- * <p>A new site learns from its first census which accounts are that large. Until then it sells
- * nothing before the account's steward has spoken to it, and if any member has named such an
- * account, it asks before every sale.
+ * <p>A member's first messages to a new site name the accounts that are that large. The new site
+ * sells nothing before the account's steward has spoken to it, and has named them all.
  */
 final class Headroom {
   private static final long FREE_SHARE = Units.MAX / (2 * Topology.MAX_SITES);
   private static final int SHARED_WAITING = 256;
   private static final int MAX_WAITING = 1_024;
+  private static final int NAMES_PER_ENTRY = 1_000;
 
   private static final class Waiting {
     final Purchase request;
@@ -48,6 +48,9 @@ final class Headroom {
     }
   }
 
+  /** The accounts that may be near the most that they can buy. Its rows have no columns. */
+  final Table large = new Table();
+
   private final Site site;
   private final RequestIds ids;
   private final Holdings holdings;
@@ -56,8 +59,12 @@ final class Headroom {
   private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
   private final Quota quota = new Quota(SHARED_WAITING);
 
-  /** Some account that is large, if any is. */
-  private @Nullable Key anyLarge;
+  // The new sites that are being told of the large accounts, and of how many so far.
+  private int listeners;
+  private int named;
+
+  /** The sites that have more large accounts to name to this one. */
+  private int tellers;
 
   Headroom(Site site, RequestIds ids, Holdings holdings, Steward steward, Purchases purchases) {
     this.site = site;
@@ -70,8 +77,7 @@ final class Headroom {
   void purchase(long ticket, Purchase request, boolean disksFull) {
     Key account = request.account();
     long soFar = request.id().minted() ? holdings.mintedTotal(account) : steward.purchased(account);
-    boolean large = holdings.isLarge(account) || soFar + request.units() > FREE_SHARE;
-    boolean mustAsk = large || (isNew() && anyLarge != null);
+    boolean mustAsk = large.find(account) != null || soFar + request.units() > FREE_SHARE;
     if ((!mustAsk && !awaitsStewardsWord(account))
         || soFar + request.units() > Units.MAX
         || ids.settled(request.id(), request.units()) != null) {
@@ -84,17 +90,15 @@ final class Headroom {
     } else {
       int asked = mustAsk ? site.topology.roster().members() : 0;
       hold(ticket, new Waiting(request, disksFull, asked));
-      site.sendToAll(asked, new Intent(account, ticket, large));
+      site.sendToAll(asked, new Intent(account, ticket));
     }
-  }
-
-  private boolean isNew() {
-    return site.self >= site.topology.founders() && !site.counted;
   }
 
   private boolean awaitsStewardsWord(Key account) {
     int keeper = site.topology.stewardOf(account);
-    return isNew() && keeper != site.self && site.mayBeUnknownTo(keeper);
+    boolean isNew = site.self >= site.topology.founders() && !site.counted;
+    return (tellers >> keeper & 1) != 0
+        || (isNew && keeper != site.self && site.mayBeUnknownTo(keeper));
   }
 
   /**
@@ -102,6 +106,7 @@ final class Headroom {
    * are long by then, and a purchase that has waited is not turned away for that.
    */
   void flush() {
+    nameSomeAccounts();
     if (waiting.isEmpty()) {
       return;
     }
@@ -124,10 +129,30 @@ final class Headroom {
   void onJoined(int sites) {
     if (sites != 0) {
       giveUpAsking();
-      if (anyLarge != null) {
-        site.sendToAll(sites, Intent.ofLarge(anyLarge));
-      }
+      listeners |= sites;
+      named = 0;
+      nameSomeAccounts();
     }
+  }
+
+  private void nameSomeAccounts() {
+    if (listeners == 0) {
+      return;
+    }
+    int end = Math.min(large.size(), named + NAMES_PER_ENTRY);
+    for (; named < end; named++) {
+      site.sendToAll(listeners, new Large(large.key(named), named == large.size() - 1));
+    }
+    listeners = named < large.size() ? listeners : 0;
+  }
+
+  boolean wantsTicks() {
+    return listeners != 0;
+  }
+
+  void onLarge(int from, Large news) {
+    var _ = large.findOrAdd(news.account());
+    tellers = news.last() ? tellers & ~(1 << from) : tellers | 1 << from;
   }
 
   private void hold(long ticket, Waiting purchase) {
@@ -142,10 +167,7 @@ final class Headroom {
 
   void onIntent(int seller, Intent intent) {
     Key account = intent.account();
-    if (intent.large()) {
-      holdings.markLarge(account);
-      anyLarge = account;
-    }
+    var _ = large.findOrAdd(account);
     holdings.tellOfSales(account);
     long units = 0;
     for (var other : waiting.entrySet()) {
@@ -205,10 +227,7 @@ final class Headroom {
   }
 
   void save(Encoder out) {
-    out.flag(anyLarge != null);
-    if (anyLarge != null) {
-      anyLarge.encode(out);
-    }
+    out.count(listeners).count(named).count(tellers);
     out.all(
         waiting.entrySet(),
         entry -> {
@@ -220,7 +239,9 @@ final class Headroom {
   }
 
   void load(Decoder in) {
-    anyLarge = in.flag() ? Key.decode(in) : null;
+    listeners = (int) in.count();
+    named = (int) in.count();
+    tellers = (int) in.count();
     in.repeat(
         () -> {
           long ticket = in.count();

@@ -64,17 +64,14 @@ final class Holdings {
   /** Whether anything has been spent since the last Tally. */
   private static final int UNTALLIED = 9;
 
-  /** Whether the account may be near the most that it can buy: see {@link Headroom}. */
-  private static final int LARGE = 10;
-
   /** The cursor of the bulk lane to the steward once that has had the account's last Charged. */
-  private static final int CHARGED_END = 11;
+  private static final int CHARGED_END = 10;
 
   /** Whether the account is among the {@link Deferrals} for its steward. */
-  private static final int DEFERRED = 12;
+  private static final int DEFERRED = 11;
 
   /** The next Sold. It goes ahead of any other news of the account in the urgent lane. */
-  private static final int SOLD_UNTOLD = 13;
+  private static final int SOLD_UNTOLD = 12;
 
   final Table table = new Table();
   final Gifts gifts = new Gifts();
@@ -117,14 +114,6 @@ final class Holdings {
 
   long mintedTotal(Key account) {
     return table.findOrBlank(account).get(MINTED_TOTAL);
-  }
-
-  boolean isLarge(Key account) {
-    return table.findOrBlank(account).get(LARGE) != 0;
-  }
-
-  void markLarge(Key account) {
-    open(account).set(LARGE, 1);
   }
 
   void introduce(Key account) {

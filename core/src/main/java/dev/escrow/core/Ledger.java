@@ -491,6 +491,7 @@ public final class Ledger {
       case Ping _ -> deferrals.onPing(from);
       case Trace _ -> {}
       case Intent m -> headroom.onIntent(from, m);
+      case Message.Large m -> headroom.onLarge(from, m);
       case Intents m -> headroom.onIntents(from, m);
       case Room m -> headroom.onRoom(m);
       case Clock m -> {
@@ -603,6 +604,7 @@ public final class Ledger {
     return (steward.wantsTicks()
             || reads.wantsTicks()
             || previews.wantsTicks()
+            || headroom.wantsTicks()
             || redemptionIds.isRestoring()
             || purchaseIds.isRestoring()
             || redemptions.wantsTicks()
@@ -708,6 +710,7 @@ public final class Ledger {
         estates.attested,
         inquiries.rounds,
         deferrals.sales,
+        headroom.large,
         losses.table);
   }
 

@@ -386,17 +386,11 @@ sealed interface Message {
 
   // From one holder to another.
 
-  /**
-   * The sender means to sell to an account that may be nearly full: see {@link Headroom}.
-   *
-   * @param large whether its later purchases must all ask, and not only those at a new site
-   */
-  record Intent(Key account, long ticket, boolean large) implements About {
-    /** Only tells a new site of the account. No purchase has this ticket. */
-    static Intent ofLarge(Key account) {
-      return new Intent(account, 0, true);
-    }
-  }
+  /** The sender means to sell to an account that may be nearly full: see {@link Headroom}. */
+  record Intent(Key account, long ticket) implements About {}
+
+  /** Tells a new site of such an account, and whether it is the last that the sender knows. */
+  record Large(Key account, boolean last) implements About {}
 
   /** Says nothing, but is remembered: see {@link Site#leaveTrace}. */
   record Trace() implements Leisurely {}

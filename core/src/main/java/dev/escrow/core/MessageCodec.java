@@ -254,7 +254,8 @@ final class MessageCodec {
         m.id().encode(out.tag(RARE).tag(2));
         m.date().encode(out);
       }
-      case Intent m -> begin(RARE, m).tag(4).count(m.ticket()).flag(m.large());
+      case Intent m -> begin(RARE, m).tag(4).count(m.ticket());
+      case Message.Large m -> begin(RARE, m).tag(26).flag(m.last());
       case Intents m -> begin(RARE, m).tag(5).count(m.seller()).count(m.ticket()).count(m.units());
       case Room m ->
           out.tag(RARE)
@@ -504,7 +505,8 @@ final class MessageCodec {
       case 2 -> new Message.Preview(Key.decode(in), Dated.decode(in));
       case 3 -> new Previewed(in.count());
       case 30 -> new Message.Undated();
-      case 4 -> new Intent(named(account), in.count(), in.flag());
+      case 4 -> new Intent(named(account), in.count());
+      case 26 -> new Message.Large(named(account), in.flag());
       case 5 -> new Intents(named(account), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Room(in.count(), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 7 -> new Message.Drain(named(account));

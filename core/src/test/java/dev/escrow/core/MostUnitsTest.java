@@ -57,6 +57,24 @@ class MostUnitsTest {
   }
 
   @Test
+  void norWhileThatSiteIsStillBeingToldOfManyLargeAccounts() {
+    var sites = new Sites(3, 50, new EvenSplit());
+    for (int account = 0; account < 3_500; account++) {
+      String name = "big" + account;
+      sites.settle(STEWARD, new Request.Purchase(Sites.key(name), name, own(name), Units.MAX, 0));
+    }
+    sites.settle(STEWARD, order(sites, "first", STEWARD, Units.MAX));
+    int newcomer = sites.join();
+    Pending order = sites.send(newcomer, order(sites, "one", newcomer, 1));
+    sites.runUntilQuiet();
+    sites.reload(STEWARD);
+    sites.reload(newcomer);
+    sites.runUntilSettled();
+
+    assertThat(order.answer).isEqualTo(No.ACCOUNT_FULL);
+  }
+
+  @Test
   void purchasesThatRaceStayWithinTheMostAndAreRefusedOnlyBeyondIt() {
     for (int seed = 0; seed < 2_000; seed++) {
       var random = new SplittableRandom(seed);
@@ -141,9 +159,6 @@ class MostUnitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a joining site is told that some account is large, but not which ones are",
-      withExceptions = AssertionError.class)
   void andInACutDuringTheJoinThoughAnotherAccountIsLarge() {
     var sites = new Sites(3, 50, new EvenSplit());
     sites.settle(STEWARD, new Request.Purchase(Sites.key("big"), "big", own("all"), Units.MAX, 0));
