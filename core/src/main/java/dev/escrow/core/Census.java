@@ -142,7 +142,8 @@ final class Census {
             new Pass(
                 () -> followsASecondLoss() ? names.size() : 0,
                 position -> estates.tellOfLostSales(names.get(position))));
-    counting = List.of(over(holdings.table, holdings::handIn), over(estates.table, this::inheritIfDue));
+    counting =
+        List.of(over(holdings.table, holdings::handIn), over(estates.table, this::inheritIfDue));
     closing = List.of(over(steward.books, losses::close), overNames(this::nameToHeir));
   }
 

@@ -97,7 +97,8 @@ class SilencesInTurnTest {
   @ValueSource(booleans = {true, false})
   void soIsOneForAnAccountThatIsBeingToppedUp(boolean minted) {
     RequestId id = minted ? sites.minted("job", ASKER) : Sites.own("job");
-    var orders = IntStream.range(0, TURNS).mapToObj(n -> sites.minted("order" + n, WEST)).iterator();
+    var orders =
+        IntStream.range(0, TURNS).mapToObj(n -> sites.minted("order" + n, WEST)).iterator();
     Runnable topUp =
         () -> sites.send(WEST, new Request.Purchase(ACME, "acme", orders.next(), 1, WEST));
 

@@ -18,9 +18,9 @@ import java.util.TreeMap;
  *
  * <p>A site that is well can still fail many calls, if they need one that is cut off. Their retries
  * would starve those that can succeed. So a verdict at a first attempt earns a <em>spare</em>
- * token, which pays only for a call's early retries, and not for those of a hot account.
- * Those calls may be most of all, so an early retry is free if a site that has just given a verdict
- * has asked for it. One that is short of capacity says {@code overloaded} instead, or nothing.
+ * token, which pays only for a call's early retries, and not for those of a hot account. Those
+ * calls may be most of all, so an early retry is free if a site that has just given a verdict has
+ * asked for it. One that is short of capacity says {@code overloaded} instead, or nothing.
  */
 final class RetryBudget {
   private static final double TOKENS_PER_CALL = 0.1;
