@@ -15,4 +15,8 @@ So it is while the steward's full disks keep other sites' IDs out, which can las
 
 ## What is left
 At a steward with full disks the figures that a balance states are true, but it has no totals for as long as the IDs stay out, and promise 3 allows 10 s. `unavailable` would last just as long, and say less.
-`FullDisksTest.itsAccountsHaveTheirTotalsTenSecondsAfterTheLoad` shows it, and is expected to fail. A cure would compare the IDs at a site that has room, and was not tried.
+`FullDisksTest.itsAccountsHaveTheirTotalsTenSecondsAfterTheLoad` shows it, and is expected to fail. It ends when the steward's older IDs expire.
+A cure must compare the IDs without storing them, which [a design for long backlogs](bug-settling-after-a-cut.md#a-design-that-would-cure-it) would do. It is not built. Two smaller ones were considered and not tried:
+
+- The steward could count the waiting payments by their sums. But a duplicate among them would then be counted twice in a balance that says `complete`, which is a wrong answer.
+- It could rely on `Previews`, which show it each waiting ID. Those compare a backlog only with the steward's store, so they would miss a duplicate between two sites' backlogs.

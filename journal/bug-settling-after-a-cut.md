@@ -24,7 +24,26 @@ A cut of 100 s (6 million) settled in 8.7 s. A busy host does worse: the cut of 
 | Have the sites in reach compare their IDs during the cut | Argued, and not built. An ID may repeat one from before the cut, which only its payer and the steward know. So every site would look up all of the steward's IDs, 60,000 a second for the hot account. And it does nothing for a holder that is cut off alone |
 
 **How far it can be cured.** To tell whether two sites' sets of IDs intersect takes communication in proportion to their size (set disjointness: Kalyanasundaram and Schnitger, 1992). So no design settles every cut in 10 s.
-But 60 million IDs are within a fast link's reach, so this case is not impossible. It needs the comparison spread over many machines, for instance by choosing the site that compares an ID by the ID's hash and not by its account. That is another design.
+But 60 million IDs are within a fast link's reach, so this case is not impossible. It needs the comparison spread over many machines.
+
+### A design that would cure it
+
+This is worked out, but neither built nor measured. It rests on one observation: a settled account needs only to know *which* waiting payments are duplicates. Storing the others can take as long as it likes.
+
+1. **Fix the backlog.** When a lane's backlog is long, its holder tells the steward where it ends, and the sum of each account's payments up to there. The steward logs that, with its own position in its log.
+2. **Screen it outside the log.** Each of the steward's nodes has the whole store of IDs, so the holder streams each waiting ID to one of them, chosen by the ID's hash.
+   That node looks the ID up in its store, and in a table in memory of the IDs that it has been streamed, which finds the duplicates between two backlogs. It then adds the ID to that table, with its payer and its place in the lane.
+3. **Log only the matches.** The payers send the matching payments ahead in the urgent lane, with their dates, and `Payments` judges them as it does now. The steward notes their places, and skips them when the bulk lane brings them again.
+4. **Book the rest by their sums.** Once every node has reported on its share, one entry lowers each ceiling by its account's sum, less what step 3 has booked. Reads, refusals and audits no longer wait for that part of the lane. Its IDs are stored as they come, and move no units.
+5. **Keep screening until the lane has caught up.** The leader looks up every new own ID in the tables too, and the entry carries what it found, as it does for the store. A match goes to step 3.
+   If a node fails, its share is streamed again, since the holders keep the backlog until it is stored. The accounts wait meanwhile, as they do now.
+
+**Its size.** Looking IDs up is 37% of a thread that takes 0.9 million a second, so one node could screen about 2.4 million. Twenty would screen the contract's 60 million in under 2 s, with 3 million in each table.
+The limit is then the network: at 16 bytes an ID, 60 million in 9 s need about 0.9 Gbit/s. The hot account's 432 million of a two-hour cut need 6 Gbit/s, and a longer cut needs more under any design.
+The same steps cure [the balances of a steward whose disks are full](bug-incomplete-while-connected.md#what-is-left), for as long as its nodes' memory holds the tables.
+
+**Why it is not built.** It gives a payment a third state, booked but not stored, and each of these must learn of it: the dates by which IDs lapse, the heir's copies, and a census's recount.
+A slip in any of them would return a duplicate twice, and so make rights. The present fault costs only time, and ends by itself.
 
 ## Behind the cut's purchases
 **How it shows.** A steward is cut off while other sites take millions of minted purchases: 4 million on real processes, which is 550 a second for two hours. After the heal even an idle account of that steward cannot be drained for 12 s or more.
