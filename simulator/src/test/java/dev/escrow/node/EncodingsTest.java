@@ -43,7 +43,7 @@ class EncodingsTest {
     "core.Entry, core.Entry, decode, Rules.VERSION, 8eb81cb0",
     "core.Request, core.Request, decode, Rules.VERSION, e68efbc5",
     "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
-    "core.Message, core.MessageCodec, skim, Rules.VERSION, c206f1c7",
+    "core.Message, core.MessageCodec, skim, Rules.VERSION, 2313253f",
     "store.Findings, store.Findings, decode, Rules.VERSION, 85b9ea7e",
     "log.Message, log.Wire, decode, Wire.VERSION, b3f2d254",
     "log.Content, log.Content, read, Wire.VERSION, 4c285d52",
