@@ -103,13 +103,44 @@ After all of these changes, `check/spot duplicate_across_a_long_cut retries_afte
 
 **What it cost.** `Paid` and `Voided` are up to five bytes longer. An heir keeps a second record for each of its steward's duplicates, and a note of the date for each of the steward's own IDs that comes over a seventh of the period late.
 
+## Lost time, by construction
+
+**How it showed.** A trial game that added outages, suspensions and full disks to the reuse of IDs made rights, or listed too many, in 13 of 200 seeds. `ReusedIdsInAnyOrderTest` rebuilds it, with an account for each ID.
+It failed in over a quarter of its games even if only one site ever went off. New uses were free, which makes rights, and some retries were paid for twice.
+
+**The causes** were three.
+- Dates lay on the steward's own clock, which has no room for the time that it was off. So every outage left them in doubt, and doubt meant a retry. A payer's outage before its payment did the same.
+- A payment whose date was in doubt was matched with the ID's newest use, whatever its amount. The wrong amount was then returned, and its true twin counted beside it. The notes of void payments did not say which of a site's payments they meant either.
+- An open grant had no date at all. It covered any payment of its ID, and any late report answered an ask.
+
+**The fix.**
+- *Dates lie on a `Timeline`,* which is the ledger's clock with its gaps put back in. A gap is as long as any clock suggests, so that true time can be counted across it. It ages no ID until another ledger's clock has borne it out.
+  A payer's outages are placed around its dates if they add up to the time that its clock has lost. This replaced four special cases: the short election, the date that bore it out, the one outage that aged IDs, and the forward bound.
+- *A payment is named by its payer, its amount and its date.* It is first looked for among all the uses that its date allows, by its amount (`RequestIds.useCounting`). So two equal payments both count only if they are surely of different uses.
+  `Voided` names its payment by the second on the payer's own clock too, which no lost time can blur, and says which payment counts instead. An heir puts that one on record.
+- *A claim has the date of its ask.* A report of an earlier use passes it by, and a later use sets an open grant aside. If that grant's payment proves to be a retry after all, it is returned then.
+  A grant's payment gets a note of its date if it is surely late, which only a cut's few are. So a full steward stores no more than before.
+
+The game also showed that a larger payment was forgotten together with the smaller one before it, up to a period early, and that a site's second use could overwrite its first. Both are cured.
+
+**Tests.** `ReusedIdsInAnyOrderTest` failed before in each kind of game that loses time. Four tests of `LateDuplicatesTest` were expected to fail and now pass: `andIfItsStewardIsOff…`, `andThoughAStewardsNewLeader…`,
+`anIdCountsAgainThoughACutHeldUpTheReportOfAGrant…` and `soDoesALargerOne`. The tests beside them are new. None of this was run on real processes.
+
+**An attempt that failed.** Comparing amounts in the notes that go with a use was not enough. If two of a site's payments fell into one use, each overwrote the other's note, and every repeat of the recount listed one again.
+
+**What it cost.** A date is up to five bytes longer, a recounted payment five and a `Voided` about eight. A checkpoint holds up to 32 gaps. An heir keeps two more records for each duplicate that a census finds, and for each of its own void payments.
+
+## What cannot be cured
+
+A site charges an ID in a cut, and is suspended. Take two histories. In the first it pays, sleeps for 30 hours, and wakes with its wall clock right. In the second it sleeps first, wakes with its wall clock as it left it, pays, and then has that clock set right.
+Every site sees the same events at the same readings of all its clocks. Another site then charges the ID. That is a new use in the first history, and a retry in the second, where the contract says that a wrong clock never drops an ID early.
+So no design can be right in both, and ours takes it for a retry (`anIdCountsAgainThoughItsFirstPayerWasThenSuspended…`, expected to fail). The two uses then cost the larger amount, as they would within one period.
+
+The same holds for two outages around a payment, if the wall clock may be wrong by days. There we believe the wall clock, but only if it accounts for the lost time to within two steps. It misleads us only if it jumps during an election by just the time that was lost elsewhere.
+
 ## What remains
 
-- If the steward or a payer is off for over a step while a report is held up, the dates are in doubt. A new use can then count as a retry, and with other units the wrong payment can be returned, or listed by a census (`LateDuplicatesTest.andIfItsStewardIsOff…`, expected to fail).
-- So they are after a short election at the steward, if its new reading reaches the payer before the backlog has crossed, since no date then bears the election out (`andThoughAStewardsNewLeader…`, expected to fail).
-- A site that pays and is then suspended in a cut looks like one that pays on waking (`anIdCountsAgainThoughItsFirstPayerWasThenSuspended…`, expected to fail).
-  If its wall clock stands still too, both histories leave every site with the same log, so no design can charge the next payment in one and return it in the other. A wall clock that jumps on waking could tell them apart, but is not believed.
-- Neither an open grant nor a late report of its payment is dated, so a new use within a period of that report counts as a retry (`anIdCountsAgainThoughACutHeldUpTheReportOfAGrant…`, expected to fail). Dating those was not tried again.
-- If an heir's own payment gave way to a larger one, and it uses the ID again before a late retry's report comes, only its own amount is returned (`soDoesALargerOne`, expected to fail).
+- If a steward and a payer are both off in one cut, the steward's gap is borne out only by a third site. A backlog that comes before that site's date is judged in doubt, so a new use can count as a retry.
+- If both are *suspended* in one cut, neither knows of any gap until a third site speaks, and a retry that is judged before then can be paid for twice (`aRetryIsPaidForOnceThoughItsSiteAndItsSteward…`, expected to fail).
+- A census takes two equal payments by one site for the same, if their dates overlap, and then misses a duplicate (`soItIsThoughThatPayerWasSuspended…`, expected to fail). The heir's records would need the second on the payer's clock, as `Voided` has it.
 - A site whose disks are full keeps nothing for a fence (`soItIsThoughItsPayersDisksFilledMeanwhile`, expected to fail). Otherwise every site would turn all new IDs away through a long cut, for a fence that may never come.
-- A trial game that added outages, suspensions and full disks to the reuse of IDs made rights, or listed too many, in 13 of 200 seeds. We take that for the first case here, but did not trace it, and the game is not in the project.

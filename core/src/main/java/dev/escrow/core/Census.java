@@ -411,7 +411,7 @@ final class Census {
   }
 
   private boolean predatesFence(RequestIds.Use ours) {
-    return ours.made().earliestSecond() <= site.fencedMillis / 1000;
+    return ours.payersSecond() <= site.fencedMillis / 1000;
   }
 
   /**
@@ -421,7 +421,7 @@ final class Census {
     int members = site.topology.roster().members();
     int heir = site.topology.stewardOf(news.account());
     site.heirsTold |= 1 << heir;
-    if (ours.made().latestSecond() >= begunMillis / 1000) {
+    if (ours.made().latestSecond() >= site.timeline.earliest(begunMillis / 1000)) {
       site.streams.send(heir, Lane.URGENT, news);
       members &= ~(1 << heir);
     }
@@ -450,7 +450,7 @@ final class Census {
   }
 
   private Recounted recounted(Payment payment, RequestIds.Use ours, boolean withheld) {
-    Age age = site.clocks.ageOf(ours.made());
+    Age age = site.clocks.ageOf(ours);
     return new Recounted(payment.account(), payment.id(), ours.units(), age, withheld);
   }
 

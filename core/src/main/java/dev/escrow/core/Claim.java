@@ -29,6 +29,9 @@ final class Claim {
   /** When the latest of its askers or rivals came. */
   long askedMillis;
 
+  /** A payment before this moment belongs to an earlier use of its ID. */
+  long lapsedSecond;
+
   /** Orders the claims of a {@link Line} that are due at the same time. */
   long arrival;
 
@@ -97,6 +100,10 @@ final class Claim {
     }
   }
 
+  boolean isGrantedTo(int site, long askedUnits) {
+    return granted && units == askedUnits && (askerSites >> site & 1) != 0;
+  }
+
   boolean waiting() {
     return !granted && !closed;
   }
@@ -136,6 +143,7 @@ final class Claim {
         .count(units)
         .signed(dueMillis)
         .count(askedMillis)
+        .signed(lapsedSecond)
         .flag(granted)
         .count(paid)
         .count(boughtTooLate)
@@ -159,6 +167,7 @@ final class Claim {
   static Claim load(Decoder in) {
     Claim claim = new Claim(Key.decode(in), Key.decode(in), in.flag(), in.count(), in.signed());
     claim.askedMillis = in.count();
+    claim.lapsedSecond = in.signed();
     claim.granted = in.flag();
     claim.paid = in.count();
     claim.boughtTooLate = in.count();

@@ -19,11 +19,13 @@ import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Yield;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,10 @@ final class Claims {
   private final Inquiries inquiries;
   private final Refunds refunds;
   private final Map<Key, Claim> byId = new LinkedHashMap<>();
+
+  /** By ID, the open grants that a cut has kept unconfirmed until their IDs were used again. */
+  private final Map<Key, List<Claim>> outdated = new LinkedHashMap<>();
+
   private final Map<Asker, Claim> byAsker = new HashMap<>();
   private final Map<Key, Long> untallied = new HashMap<>();
   private final LooseGrants loose = new LooseGrants();
@@ -76,7 +82,7 @@ final class Claims {
   }
 
   boolean isOpen(Key id) {
-    return !byId.isEmpty() && byId.containsKey(id);
+    return (!byId.isEmpty() && byId.containsKey(id)) || outdated.containsKey(id);
   }
 
   @Nullable Claim of(Asker asker) {
@@ -102,7 +108,37 @@ final class Claims {
   }
 
   List<Claim> all() {
-    return List.copyOf(byId.values());
+    return Stream.concat(outdated.values().stream().flatMap(List::stream), byId.values().stream())
+        .toList();
+  }
+
+  /** The ID's claim, unless it is a grant that was last asked for before that moment. */
+  private @Nullable Claim claimSince(Key id, long lapsedSecond) {
+    Claim claim = byId.isEmpty() ? null : byId.get(id);
+    if (claim == null
+        || !claim.granted
+        || claim.minted
+        || site.timeline.latest(claim.askedMillis / 1000 + 1) >= lapsedSecond) {
+      return claim;
+    }
+    byId.remove(id);
+    setAside(claim);
+    return null;
+  }
+
+  private void setAside(Claim claim) {
+    outdated.computeIfAbsent(claim.id, _ -> new ArrayList<>(1)).add(claim);
+  }
+
+  /** The open grant from which the site has made this payment, unless another has confirmed it. */
+  private @Nullable Claim grantOf(int payer, Taken taken) {
+    for (Claim claim : outdated.getOrDefault(taken.id(), List.of())) {
+      if (claim.isGrantedTo(payer, taken.units())) {
+        return claim;
+      }
+    }
+    Claim claim = byId.get(taken.id());
+    return claim != null && claim.isGrantedTo(payer, taken.units()) ? claim : null;
   }
 
   void onAsk(int from, Ask ask) {
@@ -113,7 +149,7 @@ final class Claims {
       replay(asker, ask.units(), charge.units(), charge.site());
       return;
     }
-    Claim claim = byId.get(ask.id());
+    Claim claim = claimSince(ask.id(), lapsedSecond);
     long dueMillis = site.nowMillis - site.topology.rttMillis(from, site.self);
     if (claim == null) {
       if (!waiting.hasRoomFor(ask.account())) {
@@ -121,6 +157,7 @@ final class Claims {
         return;
       }
       claim = new Claim(ask.account(), ask.id(), ask.minted(), ask.units(), dueMillis);
+      claim.lapsedSecond = lapsedSecond;
       byId.put(claim.id, claim);
       enqueue(claim).newAskers |= 1 << from;
       if (!claim.minted && mayPredateAFence(claim.account, lapsedSecond)) {
@@ -129,6 +166,7 @@ final class Claims {
       awaitInquiries(claim, inquiries.lastRoundFor(claim.account));
     }
     claim.askedMillis = site.nowMillis;
+    claim.lapsedSecond = Math.min(claim.lapsedSecond, lapsedSecond);
     if (claim.units == ask.units()) {
       claim.addAsker(asker);
       bringForward(claim, dueMillis);
@@ -384,19 +422,26 @@ final class Claims {
    */
   void onTaken(Book book, int from, Taken taken) {
     inquireAbout(from, taken);
+    Claim grant = grantOf(from, taken);
     long uncovered = taken.units() - paidTwice(from, taken, site.clocks.arrival(from));
+    if (grant != null && grant.beyondPayments() > 0) {
+      // It repeats a payment that seemed too far from the ask to be of the same use.
+      book.charge(-grant.beyondPayments(), 0);
+      cover(grant, grant.beyondPayments());
+    }
     long fromForfeit = Math.min(uncovered, forfeited.getOrDefault(taken.id(), 0L));
     forfeited.computeIfPresent(taken.id(), (_, units) -> units - fromForfeit);
     book.moveCeiling(-fromForfeit);
     if (uncovered > fromForfeit) {
-      payments.makeVoid(taken.id(), taken, from, uncovered - fromForfeit, site.nowSecond());
+      payments.makeVoid(from, taken, uncovered - fromForfeit);
     }
   }
 
   /** Whether a request of that date may repeat a payment that only a lost steward had heard of. */
   private boolean mayPredateAFence(Key account, long lapsedSecond) {
     return site.inheritedLately(account)
-        || (site.topology.isInherited(account) && lapsedSecond < site.fencedMillis / 1000);
+        || (site.topology.isInherited(account)
+            && site.timeline.secondAt(lapsedSecond) < site.fencedMillis / 1000);
   }
 
   private void inquireAbout(int payer, Payment payment) {
@@ -431,7 +476,7 @@ final class Claims {
             && ids.useRepeatedBy(id, made).equals(id)
             && !ids.isInUseSinceBefore(id, payment.lapsedSecond(), made);
     if (isOfPresentUse
-        && !payments.isKnown(payment.payer(), payment, dating)
+        && !payments.isKnown(payment.payer(), payment, payment.age(), dating)
         && !ids.wasPaidBeforeFence(id)) {
       ids.markPaidBeforeFence(id);
       book.charge(-paidTwice(payment.payer(), payment, dating), 0);
@@ -449,7 +494,8 @@ final class Claims {
     RequestIds.Use stewards = ids.paidByLostSteward(payment.id());
     if (stewards != null && stewards.made().latestSecond() >= dating.lapsedSecond()) {
       var theirs =
-          new Recounted(book.account, payment.id(), stewards.units(), payment.age(), false);
+          new Recounted(
+              book.account, payment.id(), stewards.units(), new Age(0, Age.UNBOUNDED), false);
       recount(book, stewards.payer(), theirs, site.clocks.datingOf(stewards.made()));
     }
   }
@@ -461,7 +507,7 @@ final class Claims {
     }
     boolean isFirst = ids.anywhere(payment.id(), 0) == null;
     long voided = 0;
-    if (!payments.isKnown(payer, payment, dating)) {
+    if (!payments.isKnown(payer, payment, payment.age(), dating)) {
       ids.markPaidBeforeFence(payment.id());
       voided = paidTwice(payer, payment, dating);
     }
@@ -476,19 +522,28 @@ final class Claims {
   /** How much of a payment had been paid already. Those who wait for its ID are answered. */
   private long paidTwice(int payer, Payment payment, Dating dating) {
     long voided = payments.add(payer, payment, dating);
-    Claim claim = byId.isEmpty() ? null : byId.get(payment.id());
+    Claim claim = payment instanceof Taken taken ? grantOf(payer, taken) : null;
     if (claim == null) {
-      return voided;
+      claim = claimSince(payment.id(), dating.lapsedSecond());
+      if (claim == null || dating.made().latestSecond() < claim.lapsedSecond) {
+        return voided;
+      }
     }
     if (claim.granted) {
       long covered = Math.clamp(payment.units() - voided, 0, claim.beyondPayments());
-      claim.paid += covered;
-      addUntallied(claim, -covered);
+      cover(claim, covered);
       return voided + covered;
     }
-    claim.askers.forEach(asker -> replay(asker, claim.units, payment.units(), payer));
+    for (Asker asker : claim.askers) {
+      replay(asker, claim.units, payment.units(), payer);
+    }
     close(claim);
     return voided;
+  }
+
+  private void cover(Claim grant, long units) {
+    grant.paid += units;
+    addUntallied(grant, -units);
   }
 
   void close(Claim claim) {
@@ -498,7 +553,10 @@ final class Claims {
     claim.closed = true;
     addUntallied(claim, -claim.beyondPayments());
     loose.remove(claim);
-    byId.remove(claim.id);
+    if (!byId.remove(claim.id, claim)) {
+      outdated.computeIfPresent(
+          claim.id, (_, old) -> old.remove(claim) && old.isEmpty() ? null : old);
+    }
     claim.askers.forEach(byAsker::remove);
     claim.rivals.forEach(
         (rival, units) -> {
@@ -510,7 +568,8 @@ final class Claims {
 
   void save(Encoder out) {
     out.all(forfeited.entrySet(), entry -> entry.getKey().encode(out.count(entry.getValue())));
-    out.all(byId.values(), claim -> claim.save(out));
+    out.all(all(), claim -> claim.save(out));
+    out.count(all().size() - byId.size());
     out.all(
         lines.entrySet(),
         entry -> {
@@ -531,8 +590,11 @@ final class Claims {
           long units = in.count();
           forfeited.put(Key.decode(in), units);
         });
-    for (Claim claim : in.all(() -> Claim.load(in))) {
-      byId.put(claim.id, claim);
+    List<Claim> all = in.all(() -> Claim.load(in));
+    int outdatedCount = in.below(all.size() + 1);
+    all.subList(0, outdatedCount).forEach(this::setAside);
+    all.subList(outdatedCount, all.size()).forEach(claim -> byId.put(claim.id, claim));
+    for (Claim claim : all) {
       claim.askers.forEach(asker -> byAsker.put(asker, claim));
       claim.rivals.keySet().forEach(rival -> byAsker.put(rival, claim));
       loose.add(claim);

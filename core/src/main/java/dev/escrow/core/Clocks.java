@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>If a steward is fenced, the payers' own records must find its duplicates. So every site keeps
  * its IDs while any member's lanes are held up, and through a census.
  *
- * <p>A ledger's clock stands still while its site is off. The others' dates then show how old its
- * IDs have grown meanwhile.
+ * <p>A ledger's clock stands still while its site is off or suspended. So readings, dates and
+ * bounds are all moments of the {@link Timeline}, whose gaps the others' dates find and bear out.
  */
 final class Clocks {
   static final int STEPS_PER_RETENTION = 64;
@@ -37,39 +37,13 @@ final class Clocks {
   /** The error of a wall clock that must change no answer. */
   static final long WALL_ERROR_MILLIS = 60 * 60 * 1000;
 
-  /** No monotonic clock runs slow by more than one part in so many. */
-  private static final int SLOWEST_CLOCK = 1_000;
-
-  /** Readings go out this often too, since an outage ages only the IDs from before the last. */
+  /** Readings go out this often too, since a suspension ages only the IDs from before the last. */
   private static final long READING_MILLIS = 60_000;
 
   /** A lane whose date is older than so many steps is held up. */
   private static final int PROMPT_STEPS = 4;
 
-  /**
-   * A moment on this ledger's clock, or later.
-   *
-   * @param surelySecond the clock may have lost time from here on, so the moment says nothing of
-   *     the age of later records
-   */
-  private record Date(long second, long surelySecond) {
-    static final Date NONE = new Date(0, 0);
-
-    /** The records before the result were then more than so many seconds old. */
-    long horizon(long ageSeconds) {
-      return Math.min(surelySecond, second - ageSeconds);
-    }
-
-    void encode(Encoder out) {
-      out.count(second).count(surelySecond);
-    }
-
-    static Date decode(Decoder in) {
-      return new Date(in.count(), in.count());
-    }
-  }
-
-  /** The least and the most that this ledger's clock can have shown when a payment was made. */
+  /** The first and the last moment at which a payment can have been made. */
   record Made(long earliestSecond, long latestSecond) {
     void encode(Encoder out) {
       out.count(earliestSecond).count(latestSecond);
@@ -99,35 +73,28 @@ final class Clocks {
 
     long heardMillis = -1;
 
-    /** The date of what comes next in each of its lanes. */
-    final Date[] dates = {Date.NONE, Date.NONE};
+    /** The time that this site had lost by then. */
+    long heardLostMillis;
 
-    /** Nothing more in that lane will ask or tell of a record here before this second. */
+    /** The date of what comes next in each of its lanes. */
+    final Dated[] dates = {Dated.NEVER, Dated.NEVER};
+
+    /** Nothing more in that lane will ask or tell of a record here before this moment. */
     final long[] vouchedSeconds = new long[Lane.ALL.size()];
 
     /** The newest of its dates that any frame has shown, and when that came. */
     Dated newestDate = Dated.NEVER;
 
-    long newestDateMillis;
-
-    /** A newest date that came on time, though this site's leader had changed since its reading. */
-    Dated borneOut = Dated.NEVER;
+    long newestDateSecond;
 
     /** A date for the urgent lane to it, which waits until the asks from before it have ended. */
     @Nullable Dated withheld;
 
-    /** Its clock at the last date in its urgent lane, or -1 while it withholds the next. */
-    long urgentDateMillis = -1;
+    /** Whether it withholds the next date of its urgent lane. */
+    boolean withholds = true;
 
-    /** The records before this second are known to match nothing more in its bulk lane. */
+    /** The records before this moment are known to match nothing more in its bulk lane. */
     long previewedSecond;
-
-    /**
-     * The last date in its bulk lane, and when it was written if its clock lost no time unawares.
-     */
-    Dated bulkDate = Dated.NEVER;
-
-    long bulkDateMillis;
 
     /** Those of its payments that were recorded by this second may have been reported late. */
     long lateUntilSecond = -1;
@@ -137,6 +104,7 @@ final class Clocks {
   }
 
   private final Site site;
+  private final Timeline timeline;
   private final IntToLongFunction overdueAskMillis;
   private final Peer[] peers = new Peer[Topology.MAX_SITES];
   private long retentionSeconds;
@@ -147,11 +115,6 @@ final class Clocks {
   /** The clock has lost no time since this reading. */
   private long steadySinceMillis;
 
-  /** Since this one it has lost only so much, which is at most a step. */
-  private long nearlySteadySinceMillis;
-
-  private long slippedMillis;
-
   private long lostMillis;
   private long wallMillis;
 
@@ -161,11 +124,6 @@ final class Clocks {
 
   /** It is a step after a lane was last held up, so that a steward has time to tell its heir. */
   private long behindUntilMillis;
-
-  /** The records before this second are older than this ledger's clock says, by so much. */
-  private long outageSecond;
-
-  private long outageSeconds;
 
   // These follow from each entry.
   private long agreedWallMillis;
@@ -180,6 +138,7 @@ final class Clocks {
    */
   Clocks(Site site, IntToLongFunction overdueAskMillis) {
     this.site = site;
+    timeline = site.timeline;
     this.overdueAskMillis = overdueAskMillis;
     Arrays.setAll(peers, _ -> new Peer());
     retentionSeconds = site.topology.retentionSeconds();
@@ -223,17 +182,12 @@ final class Clocks {
   void mayHaveLostTime(long resumedWallMillis) {
     long gapMillis = resumedWallMillis - wallMillis;
     lostMillis += Math.max(0, gapMillis);
-    slippedMillis += Math.abs(gapMillis);
     steadySinceMillis = Math.max(steadySinceMillis, site.nowMillis) + 1;
-    if (slippedMillis > 1000 * stepSeconds()) {
-      hasLostMuchTime();
+    long gapSeconds = Math.min(Math.ceilDiv(Math.abs(gapMillis), 1000), Age.UNBOUNDED);
+    if (gapSeconds > 0) {
+      timeline.interrupt(gapSeconds, gapSeconds > stepSeconds());
     }
     lostTime = true;
-  }
-
-  private void hasLostMuchTime() {
-    nearlySteadySinceMillis = steadySinceMillis;
-    slippedMillis = 0;
   }
 
   /** Whether the ledger's clock has lost no time since it showed this. */
@@ -316,7 +270,7 @@ final class Clocks {
 
   private void sendClock(int to, boolean wantsPreview) {
     long own = site.topology.retentionSeconds();
-    site.send(to, new Clock(site.nowMillis, steadySinceMillis, wallMillis, own, wantsPreview));
+    site.send(to, new Clock(timeline.nowMillis(), wallMillis, own, wantsPreview));
   }
 
   private void date(int to) {
@@ -326,6 +280,7 @@ final class Clocks {
         new Dated(
             peer.readingMillis,
             elapsedMillis,
+            peer.heardMillis < 0 ? 0 : (lostMillis - peer.heardLostMillis) / 1000,
             site.nowMillis,
             steadySinceMillis,
             lostMillis,
@@ -346,11 +301,11 @@ final class Clocks {
 
   /** Full disks hold up a site's lanes for long, and must not fill those of all the others. */
   private boolean aLaneIsHeldUp() {
-    long promptSecond =
-        Math.max(site.nowSecond() - PROMPT_STEPS * stepSeconds(), nearlySteadySinceMillis / 1000);
+    long promptSecond = timeline.now() - PROMPT_STEPS * stepSeconds();
     for (int rest = disksFull ? 0 : others(); rest != 0; rest &= rest - 1) {
-      for (Date date : peers[Integer.numberOfTrailingZeros(rest)].dates) {
-        if (date.surelySecond < promptSecond) {
+      Peer peer = peers[Integer.numberOfTrailingZeros(rest)];
+      for (Dated date : peer.dates) {
+        if (earliestAfter(peer, date) < promptSecond) {
           return true;
         }
       }
@@ -360,28 +315,46 @@ final class Clocks {
 
   void beginFrame(Frame frame) {
     arrivingLane = frame.lane();
-    if (peers[frame.from()].heardMillis < 0) {
-      peers[frame.from()].heardMillis = site.nowMillis;
-      peers[frame.from()].bulkDateMillis = site.nowMillis;
+    Peer peer = peers[frame.from()];
+    if (peer.heardMillis < 0) {
+      peer.heardMillis = site.nowMillis;
+      peer.heardLostMillis = lostMillis;
     }
     Dated newest = frame.newestDate();
     if (newest != null) {
-      onNewest(peers[frame.from()], newest);
+      // A site that lost time unawares thus learns of it before it judges a backlog.
+      compareClocks(newest, newest);
+      compareClocks(peer.dates[arrivingLane.ordinal()], newest);
+      if (follows(newest, peer.newestDate)) {
+        peer.newestDate = newest;
+        peer.newestDateSecond = site.nowSecond();
+      }
     }
   }
 
-  /** A site that lost time unawares thus learns of it before it judges a backlog's older dates. */
-  private void onNewest(Peer peer, Dated dated) {
-    noticeLostTime(dated);
-    if (dated.millis() > peer.newestDate.millis()
-        || dated.lostMillis() > peer.newestDate.lostMillis()) {
-      peer.newestDate = dated;
-      peer.newestDateMillis = site.nowMillis;
+  private static boolean follows(Dated later, Dated date) {
+    return later.millis() > date.millis() || later.lostMillis() > date.lostMillis();
+  }
+
+  /** Holds this site's time since a date's reading against the peer's, up to its newest date. */
+  private void compareClocks(Dated date, Dated newest) {
+    if (date.equals(Dated.NEVER) || follows(date, newest)) {
+      return;
     }
-    if (dated.readingMillis() < steadySinceMillis
-        && dated.second() >= site.nowSecond() - 2 * stepSeconds()) {
-      peer.borneOut = dated;
+    long reading = date.readingMillis() / 1000;
+    long sure = date.second() + (newest.millis() - date.millis()) / 1000;
+    long likely = sure + date.offSeconds() + (newest.lostMillis() - date.lostMillis()) / 1000;
+    if (sure > timeline.now() + stepSeconds()) {
+      // The clock runs slow, or stood still while the whole site was suspended.
+      timeline.stretch(reading, sure - timeline.now(), /* surely= */ true);
+      steadySinceMillis = Math.max(steadySinceMillis, site.nowMillis + 1);
+      forEachOther(this::date);
     }
+    if (likely > timeline.now() + stepSeconds()) {
+      // It may have, while the peer was off.
+      timeline.stretch(reading, likely - timeline.now(), /* surely= */ false);
+    }
+    timeline.bearOut(reading, sure - reading);
   }
 
   void onClock(int from, Clock clock) {
@@ -390,68 +363,39 @@ final class Clocks {
       sendClock(from, false); // It may be as mistaken about this site's figure.
     }
     peer.retentionSeconds = clock.retentionSeconds();
-    // If the peer has lost no time since its last reading, that shows whether this was held up.
-    long ageMillis = site.nowMillis - peer.heardMillis - (clock.millis() - peer.readingMillis);
-    boolean heldUp =
-        clock.steadySinceMillis() <= peer.readingMillis && ageMillis > 1000 * stepSeconds();
+    // The peer's newest date, and else its last reading, shows whether this one was held up.
+    long runMillis = peer.newestDate.millis() - peer.dates[Lane.URGENT.ordinal()].millis();
+    long readingMillis =
+        clock.millis() + (peer.withholds ? 0 : Math.max(0, runMillis - 1000 * stepSeconds()));
+    long ageMillis = site.nowMillis - peer.heardMillis - (readingMillis - peer.readingMillis);
+    boolean heldUp = ageMillis > 1000 * stepSeconds();
     if (!heldUp) {
       // Otherwise dates go on from the last, which is safe even if the peer has lost time unawares.
-      peer.readingMillis = clock.millis();
+      peer.readingMillis = readingMillis;
       peer.heardMillis = site.nowMillis;
+      peer.heardLostMillis = lostMillis;
     }
-    peer.wallLeadMillis = clock.wallMillis() - site.nowMillis + (heldUp ? ageMillis : 0);
+    peer.wallLeadMillis =
+        clock.wallMillis()
+            - site.nowMillis
+            + readingMillis
+            - clock.millis()
+            + (heldUp ? ageMillis : 0);
     date(from);
   }
 
   void onDated(int from, Dated dated) {
     Peer peer = peers[from];
-    if (arrivingLane == Lane.BULK) {
-      boundFromAbove(peer, dated);
-    } else {
-      peer.urgentDateMillis = dated.millis();
-    }
-    Date date = dateOf(peer, dated);
-    peer.dates[arrivingLane.ordinal()] = date;
+    peer.dates[arrivingLane.ordinal()] = dated;
+    peer.withholds &= arrivingLane != Lane.URGENT;
     if (!dated.behind()) {
       peer.vouchedSeconds[arrivingLane.ordinal()] =
-          date.horizon(retentionSeconds + (PROMPT_STEPS + 1) * stepSeconds());
+          horizonAt(peer, dated, retentionSeconds + (PROMPT_STEPS + 1) * stepSeconds());
     }
-    noticeLostTime(dated);
   }
 
   void onUndated(int from) {
-    peers[from].urgentDateMillis = -1;
-  }
-
-  private void noticeLostTime(Dated dated) {
-    long readingSecond = dated.readingMillis() / 1000;
-    long lostSeconds = dated.second() - site.nowSecond();
-    if (lostSeconds > stepSeconds()
-        && (readingSecond > outageSecond || lostSeconds > outageSeconds)) {
-      outageSecond = readingSecond;
-      outageSeconds = lostSeconds;
-    }
-    if (lostSeconds > stepSeconds() && dated.readingMillis() >= nearlySteadySinceMillis) {
-      // The clock runs slow, or stood still while the whole site was suspended.
-      steadySinceMillis = Math.max(steadySinceMillis, site.nowMillis + 1);
-      hasLostMuchTime();
-      forEachOther(this::date);
-    }
-  }
-
-  /**
-   * While the peer's clock loses no time, a date that came promptly bounds all later ones. The
-   * bound never falls behind the date itself, as it would in the end if that clock ran slow.
-   */
-  private void boundFromAbove(Peer peer, Dated dated) {
-    long passedMillis = dated.millis() - peer.bulkDate.millis();
-    long latestMillis =
-        Math.max(
-            peer.bulkDateMillis + passedMillis + passedMillis / SLOWEST_CLOCK,
-            dated.readingMillis() + dated.elapsedMillis());
-    boolean steady = dated.steadySinceMillis() == peer.bulkDate.steadySinceMillis();
-    peer.bulkDateMillis = steady ? Math.min(latestMillis, site.nowMillis) : site.nowMillis;
-    peer.bulkDate = dated;
+    peers[from].withholds = true;
   }
 
   /** Notes that a payment by that site is being recorded, which may be long after it was made. */
@@ -465,101 +409,128 @@ final class Clocks {
   /** Of the payment that is being received, as far as its lane's date tells. */
   Dating arrival(int from) {
     Peer peer = peers[from];
-    long earliestSecond = peer.dates[arrivingLane.ordinal()].surelySecond;
-    long latestSecond =
-        (arrivingLane == Lane.BULK ? latestBulkMillis(peer) : latestUrgentMillis(peer)) / 1000 + 1;
+    Dated date = peer.dates[arrivingLane.ordinal()];
+    boolean unbounded = arrivingLane == Lane.URGENT && peer.withholds;
+    long latestSecond = unbounded ? timeline.now() : latestAfter(peer, date);
     return new Dating(
-        new Made(
-            Math.min(earliestSecond, site.nowSecond()), Math.min(latestSecond, site.nowSecond())),
+        new Made(Math.min(earliestAfter(peer, date), latestSecond), latestSecond),
         lapsedForArrival(from));
   }
 
+  /** The moment of a date, counted back from the peer's newest by how far its clock has run. */
+  private long countedBack(Peer peer, long millis) {
+    return timeline.latest(peer.newestDateSecond) - (peer.newestDate.millis() - millis) / 1000;
+  }
+
   /**
-   * What follows the bulk lane's date is at least as old as the peer's clock has run since, which
-   * its newest date shows. It is older by the time that the clock knows it has lost meanwhile, if
-   * the earlier dates agree. They alone would not do, since a site that is suspended loses time
-   * unawares.
+   * Whether the peer's outages before and after a date account for all the time that its clock has
+   * lost since the reading. If not, it was suspended or its wall clock is wrong, and the time may
+   * have been lost on either side of the date.
    */
-  private long latestBulkMillis(Peer peer) {
-    long stepMillis = 1000 * stepSeconds();
-    long runMillis = peer.newestDate.millis() - peer.bulkDate.millis();
-    long lostSinceMillis = peer.newestDate.lostMillis() - peer.bulkDate.lostMillis();
-    if (runMillis < 0 || lostSinceMillis < 0 || runMillis + lostSinceMillis == 0) {
-      return site.nowMillis; // No date follows it, and the peer may have been suspended before it.
+  private boolean isPlaced(Peer peer, Dated date) {
+    long lostSinceSeconds = (peer.newestDate.lostMillis() - date.lostMillis()) / 1000;
+    long unexplained =
+        countedBack(peer, date.millis()) - lostSinceSeconds - date.offSeconds() - date.second();
+    return !follows(date, peer.newestDate)
+        && unexplained >= -stepSeconds()
+        && unexplained <= 2 * stepSeconds();
+  }
+
+  /** The first moment at which what follows the date can have happened. */
+  private long earliestAfter(Peer peer, Dated date) {
+    boolean wasOff = date.offSeconds() > stepSeconds() && isPlaced(peer, date);
+    return date.second() + (wasOff ? date.offSeconds() - stepSeconds() : 0);
+  }
+
+  /** The last, if the peer's next date follows within a step of its clock. */
+  private long latestAfter(Peer peer, Dated date) {
+    if (!follows(peer.newestDate, date)) {
+      return timeline.now(); // No date follows it, and the peer may have been suspended before it.
     }
-    long byRunMillis = peer.newestDateMillis - runMillis + stepMillis;
-    return Math.min(
-        runMillis < stepMillis ? site.nowMillis : shownByMillis(byRunMillis),
-        Math.max(peer.bulkDateMillis + stepMillis, byRunMillis - lostSinceMillis));
+    long second = countedBack(peer, date.millis());
+    if (isPlaced(peer, date)) {
+      second -= Math.max(0, peer.newestDate.lostMillis() - date.lostMillis()) / 1000;
+    }
+    return Math.clamp(second + stepSeconds() + 1, 0, timeline.now());
   }
 
-  /** The same for the urgent lane, by how far the peer's clock has run alone. */
-  private long latestUrgentMillis(Peer peer) {
-    long stepMillis = 1000 * stepSeconds();
-    long runMillis = peer.newestDate.millis() - peer.urgentDateMillis;
-    return peer.urgentDateMillis < 0 || runMillis < stepMillis
-        ? site.nowMillis
-        : shownByMillis(peer.newestDateMillis - runMillis + stepMillis);
-  }
-
-  /** The most that this clock showed at a moment that was found by counting true time backwards. */
-  private long shownByMillis(long millis) {
-    long slippedByMillis = Math.max(nearlySteadySinceMillis, millis + 1000 * stepSeconds());
-    return Math.max(millis, Math.min(steadySinceMillis, slippedByMillis));
+  /** What precedes the result was more than so many seconds old at the peer's date. */
+  private long horizonAt(Peer peer, Dated date, long ageSeconds) {
+    long reading = date.readingMillis() / 1000;
+    long seconds = earliestAfter(peer, date) - reading;
+    long surely = date.second() - reading - ageSeconds;
+    return Math.max(
+        surely >= 0 ? reading + surely : timeline.before(reading, -surely),
+        timeline.before(reading + seconds, ageSeconds));
   }
 
   /** Of a payment that the message which is being received says is so old. */
   Dating arrival(int from, Age age) {
-    Made sent =
-        from == site.self ? new Made(site.nowSecond(), site.nowSecond()) : arrival(from).made;
-    long latestSecond = shownByMillis(1000 * (sent.latestSecond - age.leastSeconds())) / 1000 + 1;
-    latestSecond = Math.clamp(latestSecond, 0, sent.latestSecond);
-    long earliestSecond = Math.clamp(sent.earliestSecond - age.mostSeconds(), 0, latestSecond);
-    return datingOf(new Made(earliestSecond, latestSecond));
+    Made sent = from == site.self ? new Made(timeline.now(), timeline.now()) : arrival(from).made;
+    long latestSecond =
+        Math.clamp(sent.latestSecond - age.leastSeconds() + 1, 0, sent.latestSecond);
+    long earliestSecond = timeline.before(sent.earliestSecond, age.mostSeconds());
+    return datingOf(new Made(Math.clamp(earliestSecond, 0, latestSecond), latestSecond));
   }
 
   Dating datingOf(Made made) {
-    return new Dating(made, made.earliestSecond - retentionSeconds);
+    return new Dating(made, timeline.before(made.earliestSecond, retentionSeconds));
   }
 
   /** Of a payment in the bulk lane that its site made when its own clock showed that second. */
   Made madeAtTheirs(int from, long second) {
-    Dated date = peers[from].bulkDate;
-    long seconds = date.millis() / 1000 - second;
-    if (seconds <= 0) {
+    Dated date = peers[from].dates[Lane.BULK.ordinal()];
+    long seconds = Math.max(0, date.millis() / 1000 - second);
+    boolean steady = 1000 * second >= date.steadySinceMillis();
+    if (seconds == 0 && steady) {
       return arrival(from).made;
     }
-    boolean steady = 1000 * second >= date.steadySinceMillis();
-    return arrival(from, new Age(seconds - 1, steady ? seconds + 1 : Age.UNBOUNDED)).made;
+    var age = new Age(Math.max(0, seconds - 1), steady ? seconds + 1 : Age.UNBOUNDED);
+    return arrival(from, age).made;
   }
 
-  /** The most that this clock showed when that site's showed that second. */
+  /** The last moment at which that site's clock can have shown a second that it now tells of. */
   long latestAtTheirs(int from, long second) {
     Peer peer = peers[from];
-    long runMillis = peer.newestDate.millis() - 1000 * (second + 1);
-    return runMillis <= 0
-        ? site.nowSecond()
-        : Math.clamp(shownByMillis(peer.newestDateMillis - runMillis) / 1000, 0, site.nowSecond());
+    long millis = 1000 * (second + 1);
+    long sentSecond = arrival(from).made.latestSecond;
+    return peer.newestDate.millis() <= millis
+        ? sentSecond
+        : Math.clamp(countedBack(peer, millis), 0, sentSecond);
   }
 
   /** The age of a payment that is on record here. */
-  Age ageOf(Made made) {
-    long seconds = site.nowSecond() - made.latestSecond;
+  Age ageOf(RequestIds.Use use) {
+    Made made = use.made();
     return new Age(
-        Math.max(0, seconds - 1 + (made.latestSecond < outageSecond ? outageSeconds : 0)),
-        1000 * made.earliestSecond < nearlySteadySinceMillis
-            ? Age.UNBOUNDED
-            : site.nowSecond() - made.earliestSecond + stepSeconds() + 1);
+        Math.max(0, timeline.leastAge(made.latestSecond) - 1),
+        timeline.now() - made.earliestSecond + stepSeconds() + 1,
+        use.payersSecond());
+  }
+
+  /** The most that a site's own clock showed at any payment of which it has told so far. */
+  long theirSecond(int payer, boolean arriving) {
+    if (payer == site.self) {
+      return site.nowSecond();
+    }
+    Peer peer = peers[payer];
+    boolean inBulk = arriving && arrivingLane == Lane.BULK;
+    if (!site.topology.roster().has(payer) || (peer.withholds && !inBulk)) {
+      return Age.UNBOUNDED;
+    }
+    Dated date = arriving ? peer.dates[arrivingLane.ordinal()] : peer.newestDate;
+    return date.millis() / 1000 + 2 * stepSeconds();
   }
 
   /** When a record's payment was made, if the record alone must tell. */
   Made madeAt(Charge record) {
+    long latestSecond = timeline.latest(record.second());
     if (record.second() <= peers[record.site()].undatedUntilSecond) {
-      return new Made(0, record.second());
+      return new Made(0, latestSecond);
     }
     boolean prompt = record.second() > peers[record.site()].lateUntilSecond;
     long lateSeconds = prompt ? 2 * stepSeconds() : undatedSeconds();
-    return new Made(Math.max(0, record.second() - lateSeconds), record.second());
+    return new Made(Math.max(0, timeline.earliest(record.second()) - lateSeconds), latestSecond);
   }
 
   void leaveUndated(int payer) {
@@ -571,41 +542,27 @@ final class Clocks {
     return retentionSeconds / 8 + 2 * stepSeconds();
   }
 
-  /** After a change of leader here, a later date must bear out that little time was lost. */
-  private Date dateOf(Peer peer, Dated dated) {
-    long second = dated.second();
-    long readingSecond = dated.readingMillis() / 1000;
-    if (second > site.nowSecond() + stepSeconds()) {
-      return new Date(second, readingSecond);
-    }
-    if (dated.readingMillis() >= steadySinceMillis) {
-      return new Date(second, Math.min(second, site.nowSecond()));
-    }
-    boolean borneOut =
-        dated.readingMillis() >= nearlySteadySinceMillis
-            && dated.readingMillis() == peer.borneOut.readingMillis()
-            && second <= peer.borneOut.second();
-    return borneOut && second - stepSeconds() > readingSecond
-        ? new Date(second - stepSeconds(), second - stepSeconds())
-        : new Date(second, readingSecond);
-  }
-
   /** All that waited in the site's bulk lane has been compared with the records of that moment. */
   void onPreviewed(int from, long millis) {
-    peers[from].previewedSecond = millis / 1000 - retentionSeconds;
+    peers[from].previewedSecond = timeline.before(millis / 1000, retentionSeconds);
   }
 
-  /** The records before the result are now more than so many seconds old. */
+  /** The records before the resulting second are now more than so many seconds old. */
   long horizon(long ageSeconds) {
-    long second = site.nowSecond() - ageSeconds;
-    return Math.max(second, Math.min(outageSecond, second + outageSeconds));
+    return Math.max(
+        site.nowMillis / 1000 - ageSeconds, timeline.secondAt(momentBefore(ageSeconds)));
   }
 
-  /** The records before the result had lapsed when the site sent what comes next in that lane. */
+  /** What precedes the resulting moment is now more than so many seconds old. */
+  long momentBefore(long ageSeconds) {
+    return timeline.before(timeline.nowMillis() / 1000, ageSeconds);
+  }
+
+  /** What precedes the result had lapsed when the site sent what comes next in that lane. */
   long lapsedFor(int from, Lane lane) {
     return from == site.self
-        ? horizon(retentionSeconds)
-        : peers[from].dates[lane.ordinal()].horizon(retentionSeconds);
+        ? momentBefore(retentionSeconds)
+        : horizonAt(peers[from], peers[from].dates[lane.ordinal()], retentionSeconds);
   }
 
   /** The same for the message that is being received. */
@@ -616,12 +573,12 @@ final class Clocks {
   /** The same for a payment that waits further back in the bulk lane. */
   long lapsedFor(int from, Preview payment) {
     return Math.max(
-        lapsedFor(from, Lane.BULK), dateOf(peers[from], payment.date()).horizon(retentionSeconds));
+        lapsedFor(from, Lane.BULK), horizonAt(peers[from], payment.date(), retentionSeconds));
   }
 
   /** The same for all that has yet to come from any site. A census may bring any payment. */
   long lapsedForAll() {
-    long second = site.counting ? 0 : horizon(retentionSeconds);
+    long second = site.counting ? 0 : momentBefore(retentionSeconds);
     for (int rest = others(); rest != 0; rest &= rest - 1) {
       for (Lane lane : Lane.ALL) {
         second = Math.min(second, lapsedFor(Integer.numberOfTrailingZeros(rest), lane));
@@ -665,8 +622,7 @@ final class Clocks {
 
   void save(Encoder out) {
     out.count(retentionSeconds).count(toldRetentionSeconds).count(stepMillis).count(toldMillis);
-    out.count(steadySinceMillis).count(outageSecond).count(outageSeconds);
-    out.count(nearlySteadySinceMillis).count(slippedMillis).count(lostMillis).signed(wallMillis);
+    timeline.save(out.count(steadySinceMillis).count(lostMillis).signed(wallMillis));
     out.count(behindUntilMillis).signed(trustedLeadMillis).signed(trustedMillis);
     for (int other = 0; other < site.topology.size(); other++) {
       Peer peer = peers[other];
@@ -675,11 +631,10 @@ final class Clocks {
         continue;
       }
       out.count(peer.retentionSeconds).signed(peer.wallLeadMillis).count(peer.readingMillis);
-      out.signed(peer.heardMillis).signed(peer.previewedSecond).signed(peer.urgentDateMillis);
-      peer.bulkDate.save(out.count(peer.bulkDateMillis));
-      Arrays.stream(peer.dates).forEach(date -> date.encode(out));
-      peer.newestDate.save(out.count(peer.newestDateMillis));
-      peer.borneOut.save(out.signed(peer.undatedUntilSecond));
+      out.signed(peer.heardMillis).count(peer.heardLostMillis).signed(peer.previewedSecond);
+      Arrays.stream(peer.dates).forEach(date -> date.save(out));
+      peer.newestDate.save(out.flag(peer.withholds).count(peer.newestDateSecond));
+      out.signed(peer.undatedUntilSecond);
       Arrays.stream(peer.vouchedSeconds).forEach(out::signed);
     }
     out.all(
@@ -693,12 +648,9 @@ final class Clocks {
     stepMillis = in.count();
     toldMillis = in.count();
     steadySinceMillis = in.count();
-    outageSecond = in.count();
-    outageSeconds = in.count();
-    nearlySteadySinceMillis = in.count();
-    slippedMillis = in.count();
     lostMillis = in.count();
     wallMillis = in.signed();
+    timeline.load(in);
     behindUntilMillis = in.count();
     trustedLeadMillis = in.signed();
     trustedMillis = in.signed();
@@ -712,15 +664,13 @@ final class Clocks {
       peer.wallLeadMillis = in.signed();
       peer.readingMillis = in.count();
       peer.heardMillis = in.signed();
+      peer.heardLostMillis = in.count();
       peer.previewedSecond = in.signed();
-      peer.urgentDateMillis = in.signed();
-      peer.bulkDateMillis = in.count();
-      peer.bulkDate = Dated.load(in);
-      Arrays.setAll(peer.dates, _ -> Date.decode(in));
-      peer.newestDateMillis = in.count();
+      Arrays.setAll(peer.dates, _ -> Dated.load(in));
+      peer.withholds = in.flag();
+      peer.newestDateSecond = in.count();
       peer.newestDate = Dated.load(in);
       peer.undatedUntilSecond = in.signed();
-      peer.borneOut = Dated.load(in);
       Arrays.setAll(peer.vouchedSeconds, _ -> in.signed());
     }
     in.repeat(() -> peers[in.below(Topology.MAX_SITES)].withheld = Dated.decode(in));

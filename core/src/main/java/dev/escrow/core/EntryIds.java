@@ -54,17 +54,21 @@ public final class EntryIds {
     if (message instanceof Message.Recounted payment) {
       recounted.add(payment.id());
       redemptions.add(RequestIds.payerKey(payment.id(), from));
-      redemptions.add(RequestIds.voidedByStewardKey(payment.id(), from));
+      redemptions.add(RequestIds.voidedByStewardKey(payment.id(), from, payment.units()));
+      redemptions.add(RequestIds.voidedInCensusKey(payment.id(), from, payment.units()));
       redemptions.add(RequestIds.paidByStewardKey(payment.id()));
     } else if (message instanceof Message.Found payment) {
       redemptions.add(RequestIds.payerKey(payment.id(), payment.payer()));
-      redemptions.add(RequestIds.voidedByStewardKey(payment.id(), payment.payer()));
+      redemptions.add(
+          RequestIds.voidedByStewardKey(payment.id(), payment.payer(), payment.units()));
       redemptions.add(RequestIds.paidBeforeFenceKey(payment.id()));
     }
     if (message instanceof Message.Payment payment) {
       redemptions.add(payment.id());
     } else if (message instanceof Message.Ask ask && !ask.minted()) {
       redemptions.add(ask.id());
+    } else if (message instanceof Message.Voided payment) {
+      redemptions.add(payment.id());
     } else if (message instanceof Message.Preview preview) {
       redemptions.add(preview.id());
     } else if (message instanceof Message.Inquiry inquiry) {

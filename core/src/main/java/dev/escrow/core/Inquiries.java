@@ -217,13 +217,13 @@ final class Inquiries {
   void onInquiry(int heir, Inquiry inquiry) {
     RequestIds.Use stewards = ids.paidByLostSteward(inquiry.id());
     if (stewards != null) {
-      var age = new Age(site.clocks.ageOf(stewards.made()).leastSeconds(), Age.UNBOUNDED);
+      var age = new Age(site.clocks.ageOf(stewards).leastSeconds(), Age.UNBOUNDED);
       reply(heir, inquiry, stewards.payer(), stewards.units(), age, 0);
     }
     List<RequestIds.Use> uses = heir == site.self ? List.of() : ids.paidHere(inquiry.id());
     for (RequestIds.Use ours : uses) {
       site.heirsTold |= 1 << heir;
-      Age age = site.clocks.ageOf(ours.made());
+      Age age = site.clocks.ageOf(ours);
       reply(heir, inquiry, site.self, ours.units(), age, site.streams.bulkEnd(heir));
     }
   }

@@ -191,10 +191,40 @@ sealed interface Message {
    * A duplicate: see {@link Payments}.
    *
    * @param second it had been paid by then, on the steward's clock
+   * @param payersSecond and by then on its payer's
+   * @param countedPayer who made the payment that it gave way to, or else its own payer
    * @param total all that the steward has now made void of the account
    */
-  record Voided(Key account, Key id, int payer, long units, long second, long total)
-      implements About, Leisurely {}
+  record Voided(
+      Key account,
+      Key id,
+      int payer,
+      long units,
+      long second,
+      long payersSecond,
+      int countedPayer,
+      long countedUnits,
+      long total)
+      implements About, Leisurely {
+    void encode(Encoder out) {
+      id.encode(out);
+      out.count(payer).count(units).signed(second).count(payersSecond);
+      out.count(countedPayer).count(countedUnits).count(total);
+    }
+
+    static Voided decode(Key account, Decoder in) {
+      return new Voided(
+          account,
+          Key.decode(in),
+          in.below(Topology.MAX_SITES),
+          Units.decodePositive(in),
+          in.signed(),
+          in.count(),
+          in.below(Topology.MAX_SITES),
+          Units.decodePositive(in),
+          in.count());
+    }
+  }
 
   /**
    * The heir has been told what came of the payments in so many of the holder's records. It passes
@@ -371,7 +401,7 @@ sealed interface Message {
   /**
    * A lost steward's heir asks who has paid for an own ID: see {@link Inquiries}.
    *
-   * @param lapsedSecond on the heir's clock. Its records from then on have no payment for the ID
+   * @param lapsedSecond on the heir's timeline. Its records from then on have no payment for the ID
    */
   record Inquiry(Key account, Key id, long lapsedSecond) implements About, Leisurely {}
 
@@ -396,24 +426,19 @@ sealed interface Message {
   record Trace() implements Leisurely {}
 
   /**
-   * The time on the sender's ledger and on its wall, and its own figure: see {@link Clocks}.
+   * The time on the sender's timeline and on its wall, and its own figure: see {@link Clocks}.
    *
-   * @param steadySinceMillis the ledger's clock has lost no time since then
    * @param wantsPreview whether its disks are too full for the receiver's bulk lane: see {@link
    *     Previews}
    */
-  record Clock(
-      long millis,
-      long steadySinceMillis,
-      long wallMillis,
-      long retentionSeconds,
-      boolean wantsPreview)
+  record Clock(long millis, long wallMillis, long retentionSeconds, boolean wantsPreview)
       implements Leisurely {}
 
   /**
    * What follows in this lane happened at least so long after the receiver's clock had that
    * reading, and less than a step after the sender's showed {@code millis}.
    *
+   * @param offSeconds the sender has also been off for so long since the reading, by its wall clock
    * @param steadySinceMillis the sender's clock has lost no time since then
    * @param lostMillis all the time that it is known to have lost, going by the wall clock
    * @param behind whether some of the sender's own incoming lanes are held up. It may then yet ask
@@ -422,28 +447,30 @@ sealed interface Message {
   record Dated(
       long readingMillis,
       long elapsedMillis,
+      long offSeconds,
       long millis,
       long steadySinceMillis,
       long lostMillis,
       boolean behind)
       implements Leisurely {
-    static final Dated NEVER = new Dated(0, 0, 0, 0, 0, false);
+    static final Dated NEVER = new Dated(0, 0, 0, 0, 0, 0, false);
 
     /** When encoded, for as long as the clocks show less than a century. */
-    static final int MAX_BYTES = 31;
+    static final int MAX_BYTES = 36;
 
-    /** On the receiver's clock, had that lost no time since the reading. */
+    /** The moment of the receiver's timeline, or an earlier one. */
     long second() {
       return (readingMillis + elapsedMillis) / 1000;
     }
 
     void encode(Encoder out) {
-      out.count(readingMillis).count(elapsedMillis).count(millis).count(steadySinceMillis);
-      out.count(lostMillis).flag(behind);
+      out.count(readingMillis).count(elapsedMillis).count(offSeconds).count(millis);
+      out.count(steadySinceMillis).count(lostMillis).flag(behind);
     }
 
     static Dated decode(Decoder in) {
-      return new Dated(in.count(), in.count(), in.count(), in.count(), in.count(), in.flag());
+      return new Dated(
+          in.count(), in.count(), in.count(), in.count(), in.count(), in.count(), in.flag());
     }
 
     /** For a checkpoint, which has room for many dates that never came. */

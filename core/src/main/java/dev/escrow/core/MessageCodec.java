@@ -211,15 +211,7 @@ final class MessageCodec {
         out.flag(m.withheld());
       }
       case Restated m -> out.tag(CENSUS).tag(3).count(m.heir()).count(m.firstStewards());
-      case Voided m ->
-          m.id()
-              .encode(
-                  begin(CENSUS, m)
-                      .tag(4)
-                      .count(m.payer())
-                      .count(m.units())
-                      .count(m.second())
-                      .count(m.total()));
+      case Voided m -> m.encode(begin(CENSUS, m).tag(4));
       case Settled m ->
           out.tag(CENSUS)
               .tag(5)
@@ -245,7 +237,6 @@ final class MessageCodec {
           out.tag(RARE)
               .tag(0)
               .count(m.millis())
-              .count(m.steadySinceMillis())
               .signed(m.wallMillis())
               .count(m.retentionSeconds())
               .flag(m.wantsPreview());
@@ -469,13 +460,7 @@ final class MessageCodec {
         yield new Recounted(named(account), Key.decode(in), units, Age.decode(in), in.flag());
       }
       case 3 -> new Restated(in.below(Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES));
-      case 4 -> {
-        int payer = in.below(Topology.MAX_SITES);
-        long units = Units.decodePositive(in);
-        long second = in.count();
-        long total = in.count();
-        yield new Voided(named(account), Key.decode(in), payer, units, second, total);
-      }
+      case 4 -> Voided.decode(named(account), in);
       case 5 ->
           new Settled(
               in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
@@ -500,7 +485,7 @@ final class MessageCodec {
 
   private static Message decodeRare(@Nullable Key account, Decoder in) {
     return switch (in.tag()) {
-      case 0 -> new Clock(in.count(), in.count(), in.signed(), in.count(), in.flag());
+      case 0 -> new Clock(in.count(), in.signed(), in.count(), in.flag());
       case 1 -> Dated.decode(in);
       case 2 -> new Message.Preview(Key.decode(in), Dated.decode(in));
       case 3 -> new Previewed(in.count());

@@ -1,6 +1,7 @@
 package dev.escrow.core;
 
 import dev.escrow.core.Clocks.Dating;
+import dev.escrow.core.Clocks.Made;
 import dev.escrow.core.Message.Payment;
 import dev.escrow.core.Message.Voided;
 
@@ -28,21 +29,31 @@ final class Payments {
    * Whether a payment that a census has turned up was added before, here or by a lost steward. It
    * is looked for in every use of the ID that it may belong to.
    */
-  boolean isKnown(int payer, Payment payment, Dating dating) {
-    Key id = payment.id();
+  boolean isKnown(int payer, Payment payment, Age age, Dating dating) {
+    Charge present = ids.anywhere(payment.id(), dating.lapsedSecond());
+    if (payment instanceof Message.Found && present != null && present.site() == payer) {
+      return true; // Any other payment by that site is of another use, and is left to the census.
+    }
     long lapsedSecond =
         Math.min(dating.lapsedSecond(), site.clocks.datingOf(dating.made()).lapsedSecond());
-    Key use = ids.useRepeatedBy(id, dating.made());
-    for (Charge counted;
-        (counted = ids.anywhere(use, lapsedSecond)) != null;
+    for (Key use = ids.useRepeatedBy(payment.id(), dating.made());
+        ids.anywhere(use, lapsedSecond) != null;
         use = RequestIds.earlierKey(use)) {
       // Outside a census, the use that a note is about may not have been set aside.
-      long notedSecond = payment instanceof Message.Found ? lapsedSecond : ids.recordedSecond(use);
-      if (counted.site() == payer || ids.voided(use, payer, notedSecond) != null) {
+      long notedSecond =
+          payment instanceof Message.Found
+              ? site.timeline.secondAt(lapsedSecond)
+              : ids.recordedSecond(use);
+      Charge note = ids.voidedSince(use, payer, notedSecond);
+      if (note != null && note.units() == payment.units()) {
         return true;
       }
     }
-    return ids.wasVoidedBySteward(id, payer, dating.lapsedSecond());
+    var widest = new Dating(dating.made(), lapsedSecond);
+    return ids.useCounting(payment, 1 << payer, widest) != null
+        || (payment instanceof Message.Recounted && ids.wasVoidedInCensus(payment, payer, widest))
+        || ids.wasVoidedBySteward(
+            payment.id(), payer, payment.units(), dating.lapsedSecond(), age.payersSecond());
   }
 
   /** Whether the ID has no payment that counts, but for one that this site has just made. */
@@ -60,7 +71,7 @@ final class Payments {
       return 0; // It pays only for an ID of which it has no record, and has just made the first.
     }
     estates.bequests.heardFrom(payer);
-    Key id = ids.useRepeatedBy(payment.id(), dating.made());
+    Key id = useOf(payer, payment, dating);
     site.clocks.recording(
         payer, payment instanceof Message.Charged || payment instanceof Message.Taken);
     long lapsedSecond = dating.lapsedSecond();
@@ -70,21 +81,62 @@ final class Payments {
       ids.rememberAnywhere(id, payment, payer, dating);
       return 0;
     }
+    var arriving = new Charge(payment.units(), payer, site.nowSecond());
     if (payment.units() <= earlier.units()) {
-      makeVoid(id, payment, payer, payment.units(), dating.made().latestSecond());
+      makeVoid(id, payment, arriving, dating.made(), earlier);
       return payment.units();
     }
-    long second = ids.madeBetween(id).latestSecond();
+    Made made = ids.madeBetween(id);
     ids.rememberAnywhere(id, payment, payer, dating);
-    makeVoid(id, payment, earlier.site(), earlier.units(), second);
+    makeVoid(id, payment, earlier, made, arriving);
     return earlier.units();
   }
 
-  /** Makes void what that payer had paid by that second, for the same ID as the other payment. */
-  void makeVoid(Key use, Payment other, int payer, long units, long second) {
-    long total = estates.addVoided(other.account(), units);
-    var payment = new Voided(other.account(), other.id(), payer, units, second, total);
+  /** A site tells a census of its uses in any order, but never pays twice for one. */
+  private Key useOf(int payer, Payment payment, Dating dating) {
+    Key use = ids.useCounting(payment, ~(1 << payer), dating);
+    if (use != null) {
+      return use;
+    }
+    use = ids.useRepeatedBy(payment.id(), dating.made());
+    while (payment instanceof Message.Recounted && isLaterPayment(use, payer, dating.made())) {
+      use = ids.useRepeatedBy(RequestIds.earlierKey(use), dating.made());
+    }
+    return use;
+  }
+
+  private boolean isLaterPayment(Key use, int payer, Made than) {
+    Charge counted = ids.anywhere(use, 0);
+    return counted != null
+        && counted.site() == payer
+        && ids.madeBetween(use).latestSecond() > than.latestSecond();
+  }
+
+  /** Some units of a payment from a grant are void, though no record says which payment counts. */
+  void makeVoid(int payer, Message.Taken payment, long units) {
+    var part = new Charge(units, payer, site.nowSecond());
+    makeVoid(payment.id(), payment, part, site.clocks.arrival(payer).made(), part);
+  }
+
+  private void makeVoid(Key use, Payment arriving, Charge smaller, Made made, Charge counted) {
+    boolean isArriving =
+        smaller.units() == arriving.units() && !(arriving instanceof Message.Found);
+    var payment =
+        new Voided(
+            arriving.account(),
+            arriving.id(),
+            smaller.site(),
+            smaller.units(),
+            // The heir counts back along this site's clock, so lost time makes the second earlier.
+            site.nowSecond() - site.timeline.leastAge(made.latestSecond()),
+            site.clocks.theirSecond(smaller.site(), isArriving),
+            counted.site(),
+            counted.units(),
+            estates.addVoided(arriving.account(), smaller.units()));
     ids.rememberVoided(use, payment);
+    if (site.counting && site.topology.isInherited(payment.account())) {
+      ids.rememberVoidedInCensus(payment, made);
+    }
     estates.bequests.add(payment);
   }
 
@@ -95,16 +147,21 @@ final class Payments {
    */
   private boolean isVoid(Key use, Charge record, Payment arriving, long lapsedSecond) {
     if (arriving instanceof Message.Recounted) {
-      return ids.wasVoidedBySteward(arriving.id(), record.site(), lapsedSecond);
+      return wasVoidedBySteward(arriving.id(), use, record, lapsedSecond);
     }
     if (!use.equals(arriving.id())) {
       return false; // No inquiry would find the payment to which an earlier use's record gave way.
     }
     if (record.site() == site.self
-        && ids.wasVoidedBySteward(use, site.self, ids.madeBetween(use).earliestSecond())) {
+        && wasVoidedBySteward(use, use, record, ids.madeBetween(use).earliestSecond())) {
       return true;
     }
     Charge voided = ids.voided(use, record.site());
     return voided != null && voided.second() >= record.second();
+  }
+
+  private boolean wasVoidedBySteward(Key id, Key use, Charge record, long lapsedSecond) {
+    long payersSecond = ids.payersSecond(use, record);
+    return ids.wasVoidedBySteward(id, record.site(), record.units(), lapsedSecond, payersSecond);
   }
 }

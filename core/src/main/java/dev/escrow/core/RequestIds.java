@@ -25,8 +25,12 @@ import org.jspecify.annotations.Nullable;
  * Clocks}). No caller is answered from those.
  */
 final class RequestIds {
-  /** A site's payment for one use of a caller's own ID. */
-  record Use(int payer, long units, Made made) {}
+  /**
+   * A site's payment for one use of a caller's own ID.
+   *
+   * @param payersSecond the payer's own clock then showed at least this
+   */
+  record Use(int payer, long units, Made made, long payersSecond) {}
 
   /** The minted times of the IDs that were charged between two moments, under one wall clock. */
   private static final class Mark {
@@ -66,6 +70,7 @@ final class RequestIds {
 
   private final Site site;
   private final Clocks clocks;
+  private final Timeline timeline;
   private final IdKind kind;
   private final Shelf.Charges charges;
 
@@ -90,6 +95,7 @@ final class RequestIds {
     this.site = site;
     this.kind = kind;
     clocks = site.clocks;
+    timeline = site.timeline;
     charges = shelf.charges(kind);
     early = new EarlyIds(shelf.spool(3 * Streams.SPOOLS + kind.ordinal()), forgottenMintedMillis);
   }
@@ -115,7 +121,7 @@ final class RequestIds {
     long needlessSecond = releasedSecond();
     for (int rest = endedSecond > forgottenSecond ? holders() : 0; rest != 0; rest &= rest - 1) {
       int holder = Integer.numberOfTrailingZeros(rest);
-      needlessSecond = Math.min(needlessSecond, clocks.owedSince(holder));
+      needlessSecond = Math.min(needlessSecond, timeline.secondAt(clocks.owedSince(holder)));
     }
     if (needlessSecond > forgottenSecond) {
       forgottenSecond = needlessSecond;
@@ -179,7 +185,7 @@ final class RequestIds {
     int sites = 0;
     for (int rest = endedSecond > forgottenSecond ? holders() : 0; rest != 0; rest &= rest - 1) {
       int holder = Integer.numberOfTrailingZeros(rest);
-      sites |= clocks.owedSince(holder) < endedSecond ? 1 << holder : 0;
+      sites |= timeline.secondAt(clocks.owedSince(holder)) < endedSecond ? 1 << holder : 0;
     }
     return sites;
   }
@@ -187,7 +193,8 @@ final class RequestIds {
   /** The records before the result have ended, and are no longer kept for a census or an heir. */
   private long releasedSecond() {
     return kind == IdKind.REDEMPTION && endedSecond > forgottenSecond
-        ? Math.max(forgottenSecond, Math.min(endedSecond, clocks.comparableSince()))
+        ? Math.max(
+            forgottenSecond, Math.min(endedSecond, timeline.secondAt(clocks.comparableSince())))
         : endedSecond;
   }
 
@@ -196,8 +203,8 @@ final class RequestIds {
     return second < releasedSecond();
   }
 
-  boolean haveBeenForgotten(long second) {
-    return second < forgottenSecond;
+  boolean haveBeenForgotten(long moment) {
+    return timeline.secondAt(moment) < forgottenSecond;
   }
 
   /** The record that answers a caller who sends the ID to this site. */
@@ -209,13 +216,14 @@ final class RequestIds {
     boolean ended =
         id.minted()
             ? charge.second() < clocks.horizon(keptSeconds()) && expired(id)
-            : charge.second() < ownIdHorizon()
-                || (holders() != 0 && madeBy(id.key(), charge) < ownIdHorizon());
+            : charge.second() < clocks.horizon(ownIdSeconds())
+                || (holders() != 0
+                    && madeBy(id.key(), charge) < clocks.momentBefore(ownIdSeconds()));
     return ended || charge.second() < endedSecond ? null : charge;
   }
 
-  private long ownIdHorizon() {
-    return clocks.horizon(kind.ownIdSeconds(clocks.retentionSeconds()));
+  private long ownIdSeconds() {
+    return kind.ownIdSeconds(clocks.retentionSeconds());
   }
 
   /** The answer that the ID alone decides, or null if it is new. */
@@ -311,7 +319,7 @@ final class RequestIds {
   private void removeVoids(Key use, boolean setsAside) {
     long usedSecond = recordedSecond(use);
     for (int payer = 0; payer < site.topology.size(); payer++) {
-      Charge note = voided(use, payer, usedSecond);
+      Charge note = voidedSince(use, payer, usedSecond);
       if (note != null) {
         cancelVoid(use, payer);
         if (setsAside) {
@@ -333,8 +341,7 @@ final class RequestIds {
   /** The key of the use of this ID to which a payment of that time belongs. */
   Key useRepeatedBy(Key id, Made payment) {
     Charge first = charges.get(id);
-    return first != null
-            && made(id, first).earliestSecond() > payment.latestSecond() + retentionSeconds()
+    return first != null && clocks.datingOf(made(id, first)).lapsedSecond() > payment.latestSecond()
         ? useRepeatedBy(earlierKey(id), payment)
         : id;
   }
@@ -349,18 +356,38 @@ final class RequestIds {
         && use.latestSecond() - payment.earliestSecond() <= retentionSeconds();
   }
 
+  /**
+   * The use for which one of these sites' payments counts, if it has this one's amount and a date
+   * that fits. Dates that are in doubt may fit several uses, and only the amount tells those apart.
+   */
+  @Nullable Key useCounting(Message.Payment payment, int payers, Dating dating) {
+    Key use = payment.id();
+    for (Charge first; (first = charges.get(use)) != null; use = earlierKey(use)) {
+      Charge later = laterCharge(use, first);
+      Charge counted = requireNonNullElse(later, first);
+      if (counted.units() == payment.units()
+          && (payers >> counted.site() & 1) != 0
+          && mayBeOfOneUse(made(later == null ? use : laterKey(use), counted), dating)) {
+        return use;
+      }
+    }
+    return null;
+  }
+
   /** Whether the ID's present use began before that second, and lasted until it or the payment. */
   boolean isInUseSinceBefore(Key id, long lapsedSecond, Made payment) {
     Charge first = charges.get(id);
     return first != null
         && made(id, first).latestSecond() < lapsedSecond
-        && madeBy(id, first) >= Math.min(lapsedSecond, payment.latestSecond() - retentionSeconds());
+        && madeBy(id, first)
+            >= Math.min(lapsedSecond, timeline.before(payment.latestSecond(), retentionSeconds()));
   }
 
   /** The note goes with the record of the same site and second. Its units hold two ages. */
   private void noteDate(Key id, int payer, Made made) {
-    long mostAge = Math.min(MAX_AGE, site.nowSecond() - made.earliestSecond());
-    long leastAge = Math.min(mostAge, site.nowSecond() - made.latestSecond());
+    long mostAge =
+        Math.clamp(timeline.earliest(site.nowSecond()) - made.earliestSecond(), 0, MAX_AGE);
+    long leastAge = Math.clamp(timeline.now() - made.latestSecond(), 0, MAX_AGE);
     long units = NO_DATE + 1 + (mostAge << AGE_BITS | leastAge);
     charges.put(dateKey(id), new Charge(units, payer, site.nowSecond()));
   }
@@ -380,7 +407,8 @@ final class RequestIds {
     long ages = note.units() - NO_DATE - 1;
     long mostAge = ages >> AGE_BITS;
     return new Made(
-        mostAge == MAX_AGE ? 0 : note.second() - mostAge, note.second() - (ages & MAX_AGE));
+        mostAge == MAX_AGE ? 0 : Math.max(0, timeline.earliest(note.second()) - mostAge),
+        timeline.latest(note.second()) - (ages & MAX_AGE));
   }
 
   /** The latest second at which any payment of the ID's present use can have been made. */
@@ -393,7 +421,11 @@ final class RequestIds {
   /** The bounds of all the payments of a use that is on record. */
   Made madeBetween(Key id) {
     Charge first = requireNonNull(charges.get(id));
-    return new Made(made(id, first).earliestSecond(), madeBy(id, first));
+    Charge later = laterCharge(id, first);
+    long second = made(id, first).earliestSecond();
+    return new Made(
+        later == null ? second : Math.min(second, made(laterKey(id), later).earliestSecond()),
+        madeBy(id, first));
   }
 
   static Key earlierKey(Key id) {
@@ -427,11 +459,14 @@ final class RequestIds {
     Key key = id;
     if (first == null) {
       charges.put(id, new Charge(units, chargedAt, site.nowSecond()));
-    } else if (first.second() < lapsedSecond
+    } else if (timeline.latest(first.second()) < lapsedSecond
         || madeBy(id, first) < lapsedSecond
-        || (first.site() == chargedAt && laterCharge(id, first) == null)) {
+        || requireNonNullElse(laterCharge(id, first), first).site() == chargedAt) {
       beginAnew(id, units, chargedAt, 0);
     } else {
+      if (first.second() < site.nowSecond() - clocks.stepSeconds()) {
+        renew(id, lapsedSecond); // The later record is found only through the first.
+      }
       key = laterKey(id);
       replace(key, units, chargedAt);
     }
@@ -439,9 +474,11 @@ final class RequestIds {
       // That was a payment of an earlier use, though a backlog may bring both in one second.
       cancelVoid(id, chargedAt);
     }
-    if (site.nowSecond() - dating.made().earliestSecond() > clocks.undatedSeconds()) {
-      if (payment instanceof Message.Taken) {
-        clocks.leaveUndated(chargedAt); // A full steward takes these too, and has no room for more.
+    if (timeline.now() - dating.made().earliestSecond() > clocks.undatedSeconds()) {
+      if (payment instanceof Message.Taken
+          && timeline.now() - dating.made().latestSecond() <= clocks.undatedSeconds()) {
+        // A full steward takes these too, and has room to date only those that a cut has caught.
+        clocks.leaveUndated(chargedAt);
       } else {
         noteDate(key, chargedAt, dating.made());
       }
@@ -482,15 +519,13 @@ final class RequestIds {
 
   /** The site's payment for the ID, if that is known to be {@linkplain Payments void}. */
   @Nullable Charge voided(Key id, int payer) {
-    return voided(id, payer, lapsedSecond());
+    return voidedSince(id, payer, clocks.horizon(retentionSeconds()));
   }
 
-  /** The same at a moment when the records before that second had lapsed. */
-  @Nullable Charge voided(Key id, int payer, long lapsedSecond) {
+  /** The same, going by the notes from that second on. */
+  @Nullable Charge voidedSince(Key id, int payer, long second) {
     Charge payment = charges.get(payerKey(id, payer));
-    return payment == null || payment.site() != payer || payment.second() < lapsedSecond
-        ? null
-        : payment;
+    return payment == null || payment.site() != payer || payment.second() < second ? null : payment;
   }
 
   void rememberVoided(Key use, Message.Voided payment) {
@@ -503,14 +538,59 @@ final class RequestIds {
     if (latestSecond >= lapsedSecond()) {
       rememberVoided(payment.id(), payment);
     }
-    Key key = voidedByStewardKey(payment.id(), payment.payer());
-    rememberTold(key, payment.units(), payment.payer(), new Made(latestSecond, latestSecond));
+    Key key = voidedByStewardKey(payment.id(), payment.payer(), payment.units());
+    rememberTold(
+        key, payment.payersSecond() + 1, payment.payer(), new Made(latestSecond, latestSecond));
+    replaceVoided(payment, latestSecond);
   }
 
-  boolean wasVoidedBySteward(Key id, int payer, long lapsedSecond) {
-    Key key = voidedByStewardKey(id, payer);
+  /** If the heir has the void payment on record, retries are compared with the one that counts. */
+  private void replaceVoided(Message.Voided payment, long latestSecond) {
+    Key use = payment.id();
+    for (Charge counted; (counted = anywhere(use, 0)) != null; use = earlierKey(use)) {
+      Made made = madeBetween(use);
+      if (counted.site() == payment.payer()
+          && counted.units() == payment.units()
+          && made.earliestSecond() <= latestSecond
+          && payersSecond(use, counted) <= payment.payersSecond()) {
+        replace(laterKey(use), payment.countedUnits(), payment.countedPayer());
+        noteDate(laterKey(use), payment.countedPayer(), made);
+        return;
+      }
+    }
+  }
+
+  /**
+   * The note of a later use stands for the earlier ones too, which the steward had seen first. Its
+   * key has the amount, and its units hold the second on the payer's clock.
+   */
+  boolean wasVoidedBySteward(Key id, int payer, long units, long lapsedSecond, long payersSecond) {
+    Key key = voidedByStewardKey(id, payer, units);
     Charge note = charges.get(key);
-    return note != null && madeBySteward(key, note).latestSecond() >= lapsedSecond;
+    return note != null
+        && note.units() > payersSecond
+        && madeBySteward(key, note).latestSecond() >= lapsedSecond;
+  }
+
+  /**
+   * A census may tell of a payment again. If its date is in doubt, the note of its use may by then
+   * be about another payment by that site, so this one goes by the amount instead.
+   */
+  void rememberVoidedInCensus(Message.Voided payment, Made made) {
+    Key key = voidedInCensusKey(payment.id(), payment.payer(), payment.units());
+    charges.put(key, new Charge(payment.units(), payment.payer(), site.nowSecond()));
+    noteDate(key, payment.payer(), made);
+  }
+
+  boolean wasVoidedInCensus(Message.Payment payment, int payer, Dating dating) {
+    Key key = voidedInCensusKey(payment.id(), payer, payment.units());
+    Charge note = charges.get(key);
+    return note != null && mayBeOfOneUse(made(key, note), dating);
+  }
+
+  private boolean mayBeOfOneUse(Made recorded, Dating payment) {
+    return recorded.latestSecond() >= payment.lapsedSecond()
+        && clocks.datingOf(recorded).lapsedSecond() <= payment.made().latestSecond();
   }
 
   /** A note counts only if it names its payer. */
@@ -524,12 +604,33 @@ final class RequestIds {
     Key use = id;
     for (Charge first; (first = charges.get(use)) != null; use = earlierKey(use)) {
       if (first.site() == site.self) {
-        var made = new Made(first.second(), first.second());
-        uses.add(
-            new Use(site.self, first.units(), requireNonNullElse(notedDate(use, first), made)));
+        uses.add(ownUse(use, first));
       }
     }
     return uses;
+  }
+
+  private Use ownUse(Key use, Charge record) {
+    long second = record.second();
+    Made noted = notedDate(use, record);
+    return noted == null
+        ? new Use(
+            site.self,
+            record.units(),
+            new Made(timeline.earliest(second), timeline.latest(second)),
+            second)
+        : new Use(
+            site.self,
+            record.units(),
+            noted,
+            Math.max(0, timeline.secondAt(noted.earliestSecond())));
+  }
+
+  /** The least that a counted payment's own site's clock showed, as far as is known here. */
+  long payersSecond(Key use, Charge counted) {
+    return counted.site() == site.self
+        ? ownUse(use, requireNonNull(charges.get(use))).payersSecond()
+        : 0;
   }
 
   /** Keeps a purchase's own ID from being credited here, for the retention period. */
@@ -562,7 +663,7 @@ final class RequestIds {
 
   /** Keeps the latest payment that a steward has told of under that key. */
   private void rememberTold(Key key, long units, int payer, Made made) {
-    if (site.nowSecond() - made.earliestSecond() > clocks.undatedSeconds()) {
+    if (timeline.now() - made.earliestSecond() > clocks.undatedSeconds()) {
       stewardsDatedSecond = site.nowSecond();
     }
     if (made.latestSecond() < lapsedSecond()) {
@@ -583,13 +684,14 @@ final class RequestIds {
     Key key = paidByStewardKey(id);
     Charge payment = charges.get(key);
     return payment != null && site.topology.roster().isFenced(payment.site())
-        ? new Use(payment.site(), payment.units(), madeBySteward(key, payment))
+        ? new Use(payment.site(), payment.units(), madeBySteward(key, payment), 0)
         : null;
   }
 
   private Made madeBySteward(Key key, Charge record) {
-    long earliestSecond = Math.max(0, record.second() - clocks.undatedSeconds());
-    return requireNonNullElse(notedDate(key, record), new Made(earliestSecond, record.second()));
+    long earliestSecond = Math.max(0, timeline.earliest(record.second()) - clocks.undatedSeconds());
+    return requireNonNullElse(
+        notedDate(key, record), new Made(earliestSecond, timeline.latest(record.second())));
   }
 
   /** Notes that an heir has booked a payment for the ID that was made under a lost steward. */
@@ -657,8 +759,12 @@ final class RequestIds {
     return payerKey(id, Topology.MAX_SITES + 2);
   }
 
-  static Key voidedByStewardKey(Key id, int payer) {
-    return payerKey(new Key(id.high() - 1, id.low()), payer);
+  static Key voidedByStewardKey(Key id, int payer, long units) {
+    return payerKey(new Key(id.high() - units, id.low()), payer);
+  }
+
+  static Key voidedInCensusKey(Key id, int payer, long units) {
+    return voidedByStewardKey(laterKey(id), payer, units);
   }
 
   private static Key unreturnedKey(Key id) {
@@ -695,7 +801,7 @@ final class RequestIds {
   }
 
   private long lapsedSecond() {
-    return clocks.horizon(retentionSeconds());
+    return clocks.momentBefore(retentionSeconds());
   }
 
   private static Key laterKey(Key id) {

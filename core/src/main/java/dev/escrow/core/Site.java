@@ -12,6 +12,7 @@ final class Site {
   final Congestion congestion;
   final Backpressure backpressure;
   final Listings listings;
+  final Timeline timeline = new Timeline(this);
   final Clocks clocks;
   final RunningDigest digest;
 
@@ -61,7 +62,7 @@ final class Site {
   }
 
   long nowSecond() {
-    return nowMillis / 1000;
+    return timeline.second();
   }
 
   /**

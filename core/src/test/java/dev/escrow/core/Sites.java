@@ -30,6 +30,9 @@ final class Sites {
   long wallMillis = EPOCH_MILLIS;
   boolean disksFull;
 
+  /** The sites whose disks are full even if the others' are not, a bit each. */
+  int fullSites;
+
   private final Placement placement;
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<Shelf> shelves = new ArrayList<>();
@@ -352,6 +355,7 @@ final class Sites {
       List<Frame> frames,
       List<Request> requests,
       List<Confirmation> confirmations) {
+    boolean full = disksFull || (fullSites >> site & 1) != 0;
     Entry entry =
         new Entry(
             elapsedMillis,
@@ -363,10 +367,10 @@ final class Sites {
             receipts,
             frames,
             requests,
-            disksFull,
+            full,
             null,
             Map.of(),
-            ledger(site).nextUnsettled(disksFull),
+            ledger(site).nextUnsettled(full),
             confirmations);
     ledger(site).apply(Entry.decode(new Decoder(entry.encode(new Encoder()).take())));
   }

@@ -40,14 +40,14 @@ class EncodingsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "core.Entry, core.Entry, decode, Rules.VERSION, 8eb81cb0",
+    "core.Entry, core.Entry, decode, Rules.VERSION, fb7d27e0",
     "core.Request, core.Request, decode, Rules.VERSION, e68efbc5",
     "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
-    "core.Message, core.MessageCodec, skim, Rules.VERSION, 2313253f",
+    "core.Message, core.MessageCodec, skim, Rules.VERSION, 726c9267",
     "store.Findings, store.Findings, decode, Rules.VERSION, 85b9ea7e",
     "log.Message, log.Wire, decode, Wire.VERSION, b3f2d254",
     "log.Content, log.Content, read, Wire.VERSION, 4c285d52",
-    "node.Packet, node.Packet, decode, Formats.VERSION, 7f895e76",
+    "node.Packet, node.Packet, decode, Formats.VERSION, 64667543",
     "node.Packet$Envelope, node.Packet$Envelope, decode, Formats.VERSION, 85e9913f",
     "node.Beacon, node.Beacon, decode, Formats.VERSION, a91df40e",
     "node.Forwarded, node.Forwarded, decode, Formats.VERSION, ee128cd",
