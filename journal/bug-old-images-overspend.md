@@ -50,8 +50,8 @@ A simulated loss of power clears the mark, and a simulated operator then gives t
 ## Cost
 
 - A site most of whose machines restart waits for a round trip to the nearest site. On real processes that passes within the 3 s for which it listens anyway.
-- If no other site that has a leader is in reach by TCP, it waits until one is, or for the command. That is so in a cut, in a cluster of one site, and when every site loses power at once, where one command starts them all.
-- While any unfenced site cannot be reached directly, a site can replace or add only so many nodes: one of three, for instance. The rest of the edit waits, with an alarm.
+- If no other site that has a leader is in reach, it waits until one is, or for the command. That is so in a cut, in a cluster of one site, and when every site loses power at once, where one command starts them all.
+- While any unfenced site cannot be reached, a site can replace or add only so many nodes: one of three, for instance. The rest of the edit waits, with an alarm.
 - A site can at most double its founders without retiring one of them. From 20 to 60 it retires one, where the first fix asked for two, and growth no longer waits for members that are down.
 - An edit adds one entry to every site's log, and so does each batch of questions. The log's entries, checkpoints and messages change, so both of their versions rise.
 
@@ -66,8 +66,19 @@ It showed the last two cases under "What remains", did not refute the argument f
 
 On real processes, a cluster of one site then started by itself after its marks had been deleted, its processes killed, and its data folders given to another user.
 
-Three waits do not follow from that argument, and stay open with tests in `VouchingTest` that are expected to fail: the questions travel neither by datagram, nor through a third site, nor through another node of the asker's site.
-Sending them through other nodes after 600 ms cured the last in a trial. But the slowest call of `RecoveryTest.afterAnOutageWhoseCallersHaveSavedUpTheirRetries` then took 203 ms against its limit of 200, for a reason that was not traced, so that is not built in.
+It also found three waits that do not follow from that argument, which [detours](#detours) have since cured.
+
+## Detours
+
+A connected site could wait for ever after a loss of power, and so could a large edit. The questions travelled only by TCP, from the asking node straight to the other site.
+The ledger's links also use datagrams, a site's other nodes and a third site, but they need a leader at both ends, which a waiting site lacks.
+
+A question that is unanswered after 600 ms now also takes one random route to each site, every 150 ms (`Detours`). The route may include another node of the asker's site and one or two of a third site,
+and crosses between sites by TCP and by UDP at once. One answer in four returns by a route of its own, for one-way cuts. An HMAC between the two ends keeps a third site from speaking in another's name.
+
+`VouchingTest.aSiteThatLostPowerStartsThoughOnlyOneOfItsOwnNodesReachesOtherSites`, `.aSiteThatLostPowerStartsThoughOnlyDatagramsReachOtherSites` and `.aSiteGrowsThoughItReachesAnotherOnlyThroughAThird` failed before.
+The cost is two more channels between nodes, and two small messages a hop for each site that is asked. The search is blind, so it takes longer where few routes work:
+by calculation, an edit waits about a minute if just one follower of 60 has a route to the other 11 sites.
 
 ## Rerun
 

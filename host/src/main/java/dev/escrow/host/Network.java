@@ -62,15 +62,22 @@ public interface Network {
     /** See {@link Network#pulseWhileBusy}. */
     PULSE,
     /** What sites tell and ask each other of their changes of members. */
-    VOUCHING;
+    VOUCHING,
+    /** The same, on its way through other nodes. */
+    DETOUR,
+    /** A copy of that, in case connections between the sites fail. */
+    DETOUR_DATAGRAM;
 
     /** Such a message is never resent, so one that is lost holds up no other. */
     public boolean isDatagram() {
-      return this == BEACON || this == EXPRESS || this == PULSE;
+      return this == BEACON || this == EXPRESS || this == PULSE || this == DETOUR_DATAGRAM;
     }
 
     public boolean crossesSites() {
-      return this == SITES || this == BEACON || this == EXPRESS || this == VOUCHING;
+      return switch (this) {
+        case SITES, BEACON, EXPRESS, VOUCHING, DETOUR, DETOUR_DATAGRAM -> true;
+        case LOG, CATCH_UP, CALLS, PULSE -> false;
+      };
     }
   }
 

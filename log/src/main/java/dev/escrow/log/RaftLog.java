@@ -172,7 +172,9 @@ public final class RaftLog implements ReplicatedLog {
   public void start() {
     heardNanos = host.loop().nanos();
     peers.listen(this::receive);
-    host.network().listen(Channel.VOUCHING, this::receiveNote);
+    for (Channel channel : List.of(Channel.VOUCHING, Channel.DETOUR, Channel.DETOUR_DATAGRAM)) {
+      host.network().listen(channel, (from, message) -> receiveNote(from, channel, message));
+    }
     peers.onPulse(elections::feltPulse);
     host.loop().schedule(host.loop().random().nextLong(TICK_NANOS), this::tick);
     load(admission::begin);
@@ -496,9 +498,9 @@ public final class RaftLog implements ReplicatedLog {
     settle();
   }
 
-  private void receiveNote(NodeId from, byte[] message) {
+  private void receiveNote(NodeId from, Channel channel, byte[] message) {
     if (!loading) {
-      vouching.receive(from, message, leader());
+      vouching.receive(from, channel, message, leader());
     }
   }
 

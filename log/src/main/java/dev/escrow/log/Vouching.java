@@ -26,10 +26,15 @@ import org.slf4j.LoggerFactory;
  * log that reaches it. Both use one exchange, in which the other site logs the position that it is
  * told, and answers with the furthest that it knows once that entry is committed. So no answer
  * comes from a deposed leader, nor from a site that is itself waiting and may be old images too.
+ *
+ * <p>A question that stays unanswered is also sent by {@link Detours}.
  */
 final class Vouching {
   private static final Logger LOG = LoggerFactory.getLogger(Vouching.class);
   private static final int REPEAT_EVERY_TICKS = 6;
+
+  /** A question is asked so many times before it takes detours too. */
+  private static final int DIRECT_ASKS = 4;
 
   /** What the other sites have said of a roll call's best log. */
   enum Verdict {
@@ -60,6 +65,7 @@ final class Vouching {
   private final Host host;
   private final Replica replica;
   private final OtherSites others;
+  private final Detours detours;
 
   /** How far each other site has said that it knows this site's log to have come. */
   private final Map<Integer, Position> toldBySite = new TreeMap<>();
@@ -71,6 +77,7 @@ final class Vouching {
   private boolean answered;
   private long ticks;
   private long nextAskTick;
+  private long asks;
 
   private final Map<NodeId, Question> waiting = new LinkedHashMap<>();
   private final List<Question> beingLogged = new ArrayList<>();
@@ -80,6 +87,7 @@ final class Vouching {
     this.host = host;
     this.replica = replica;
     this.others = others;
+    detours = new Detours(host, replica, others);
   }
 
   /**
@@ -94,6 +102,7 @@ final class Vouching {
       number = host.loop().random().nextLong();
       answered = false;
       nextAskTick = ticks;
+      asks = 0;
     }
     if (!toldBySite.values().stream().allMatch(attendance.best().last()::reaches)) {
       return Verdict.OUTDATED;
@@ -111,6 +120,7 @@ final class Vouching {
             .filter(site -> !toldBySite.getOrDefault(site, Position.ORIGIN).reaches(committed))
             .toList();
     ask(unaware, committed);
+    asks = unaware.isEmpty() ? 0 : asks;
     return unaware;
   }
 
@@ -119,20 +129,25 @@ final class Vouching {
       nextAskTick = ticks + REPEAT_EVERY_TICKS;
       Note note = new Note(false, host.self(), number, position);
       sites.forEach(site -> others.someNodesOf(site).forEach(node -> send(node, note)));
+      if (++asks > DIRECT_ASKS) {
+        sites.forEach(site -> detours.ask(site, note.encode()));
+      }
     }
   }
 
-  void receive(NodeId from, byte[] message, int leader) {
+  void receive(NodeId from, Channel channel, byte[] message, int leader) {
+    boolean fromOwnSite = from.site() == host.self().site();
+    if (others.refuses(from) || !(fromOwnSite || others.sites().contains(from.site()))) {
+      return;
+    }
     try {
-      Note note = Note.decode(new Decoder(message));
-      boolean fromOwnSite = from.site() == host.self().site();
-      if (others.refuses(from) || !(fromOwnSite || others.sites().contains(from.site()))) {
-        return;
-      }
-      if (fromOwnSite) {
-        receiveFromOwnSite(from, note, leader);
+      if (channel != Channel.VOUCHING) {
+        detours.receive(
+            from, message, (author, note) -> receive(author, Channel.VOUCHING, note, leader));
+      } else if (fromOwnSite) {
+        receiveFromOwnSite(from, Note.decode(new Decoder(message)), leader);
       } else {
-        receiveFromAfar(from, note, leader);
+        receiveFromAfar(from, Note.decode(new Decoder(message)), leader);
       }
     } catch (MalformedException e) {
       LOG.warn("{} dropped a message from {}: {}", host.self(), from, e.getMessage());
@@ -199,5 +214,8 @@ final class Vouching {
 
   private void send(NodeId to, Note note) {
     host.network().send(to, Channel.VOUCHING, note.encode());
+    if (note.isAnswer()) {
+      detours.answer(to, note.encode());
+    }
   }
 }

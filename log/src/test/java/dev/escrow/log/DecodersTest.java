@@ -114,6 +114,16 @@ class DecodersTest {
   }
 
   @Test
+  void soDoesALetterOnADetour() {
+    var route = List.of(new NodeId(11, 63), new NodeId(3, 0), new NodeId(0, 2));
+    var letter = new Detours.Letter(route, List.copyOf(route.reversed()), new byte[] {4, 5});
+    assertThat(Detours.Letter.decode(new Decoder(letter.encode())))
+        .usingRecursiveComparison()
+        .isEqualTo(letter);
+    fuzz(letter.encode(), bytes -> Detours.Letter.decode(new Decoder(bytes)));
+  }
+
+  @Test
   void mutantsOfWhatIsOnDiskAreHarmless() {
     Encoder out = new Encoder();
     FRAME.write(out);

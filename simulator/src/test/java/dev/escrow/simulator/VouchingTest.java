@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site whose machines have restarted starts on another site's word, and old images get none. */
@@ -51,9 +53,6 @@ class VouchingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A node asks other sites only by its own route",
-      withExceptions = AssertionError.class)
   void aSiteThatLostPowerStartsThoughOnlyOneOfItsOwnNodesReachesOtherSites() {
     cutAllBut(2);
     restartMachines(FRA);
@@ -64,11 +63,8 @@ class VouchingTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Sites ask and answer only by TCP", withExceptions = AssertionError.class)
   void aSiteThatLostPowerStartsThoughOnlyDatagramsReachOtherSites() {
-    rig.world
-        .wires()
-        .filter((from, to, channel, _) -> from.site() != to.site() && !channel.isDatagram());
+    blockConnections();
     restartMachines(FRA);
 
     rig.pass(10_000);
@@ -180,9 +176,6 @@ class VouchingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No third site passes on the news of an edit",
-      withExceptions = AssertionError.class)
   void aSiteGrowsThoughItReachesAnotherOnlyThroughAThird() {
     cut(FRA, SJC);
     cut(SJC, FRA);
@@ -191,6 +184,53 @@ class VouchingTest {
     rig.pass(10_000);
 
     assertThat(members()).containsExactlyElementsOf(SEVEN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 1"})
+  void andThoughOnlyOneDirectionNeedsTheThird(int from, int to) {
+    cut(from, to);
+
+    growToSeven();
+    rig.pass(10_000);
+
+    assertThat(members()).containsExactlyElementsOf(SEVEN);
+  }
+
+  @Test
+  void andThoughOnlyDatagramsCrossFromOneOfItsFollowers() {
+    cutAllBut(rig.leader(FRA) == 1 ? 2 : 1);
+    blockConnections();
+
+    growToSeven();
+    rig.pass(15_000);
+
+    assertThat(members()).containsExactlyElementsOf(SEVEN);
+  }
+
+  /** The third site's nodes spoil each letter's HMAC, which is at its end. */
+  @Test
+  void aThirdSiteCannotAnswerInAnothersName() {
+    cut(FRA, SJC);
+    cut(SJC, FRA);
+    List<NodeId> forgedFor = new ArrayList<>();
+    rig.world
+        .wires()
+        .filter(
+            (from, to, channel, message) -> {
+              if (channel == Channel.DETOUR && from.site() == IAD && to.site() == FRA) {
+                message[message.length - 1] = 0;
+                message[message.length - 2] = 0;
+                forgedFor.add(to);
+              }
+              return channel == Channel.DETOUR_DATAGRAM;
+            });
+
+    growToSeven();
+    rig.pass(10_000);
+
+    assertThat(forgedFor).isNotEmpty();
+    assertThat(members()).containsAll(FOUNDERS);
   }
 
   /** The site cannot wait for it to hear of the edit, and the images know of no fence. */
@@ -287,6 +327,12 @@ class VouchingTest {
 
   private static boolean isInland(NodeId node, NodeId peer, int exit) {
     return node.site() == FRA && node.number() != exit && peer.site() != FRA;
+  }
+
+  private void blockConnections() {
+    rig.world
+        .wires()
+        .filter((from, to, channel, _) -> from.site() != to.site() && !channel.isDatagram());
   }
 
   private void growToSeven() {
