@@ -35,8 +35,6 @@ So a design that founds the new site also founds the second. It can tell them ap
 
 An image that includes a machine's memory brings its mark back too. So does a `--runtime` folder that lies on a disk.
 
-A fenced site is told of no changes, and images from before the fence do not know of it. If it was left running it vouches for them, and they spend again. Waiting for it would stop large edits for ever, so it must be switched off, as the guide says.
-
 The operator's word proves only that the newest file has the images' list. If an unfinished edit goes back to that list, the site still has other members, and the images start all the same. The guide says to confirm a list that retires no possible member.
 Logging the length of the file's list with each goal, and asking every node beyond it, would cure this unless the edits only took nodes back. That is not built.
 
@@ -44,13 +42,13 @@ Logging the length of the file's list with each goal, and asking every node beyo
 
 `OldImagesTest` covers the marks and the command, and `VouchingTest` the other sites' word. `MembersStorm` ends by starting a restored minority beside all retired machines. `OldImagesIT` gives the command on real processes.
 `VouchingTest.aSiteThatLosesPowerInACutServesWithinThirtySeconds` and `OldImagesTest.aSiteThatLostPowerStartsWithNobodysWord` show the wait, and `OldImagesTest.norDoTheFoundersStartItFromImagesThatHoldNoData` the empty images. These three are expected to fail,
-and so are `VouchingTest.oldImagesDoNotStartOnTheWordOfAFencedSite` and `OldImagesTest.norDoesAnOperatorsWordStartThemDuringAnEditThatGoesBackToTheirList`.
+and so is `OldImagesTest.norDoesAnOperatorsWordStartThemDuringAnEditThatGoesBackToTheirList`.
 A simulated loss of power clears the mark, and a simulated operator then gives the command where no other site can vouch.
 
 ## Cost
 
 - A site most of whose machines restart waits for a round trip to the nearest site. On real processes that passes within the 3 s for which it listens anyway.
-- If no other site that has a leader is in reach, it waits until one is, or for the command. That is so in a cut, in a cluster of one site, and when every site loses power at once, where one command starts them all.
+- If no other site that has a leader and [a lease](#fenced-sites) is in reach, it waits until one is, or for the command. That is so in a cut, in a cluster of one site, and when every site loses power at once, where one command starts them all.
 - While any unfenced site cannot be reached, a site can replace or add only so many nodes: one of three, for instance. The rest of the edit waits, with an alarm.
 - A site can at most double its founders without retiring one of them. From 20 to 60 it retires one, where the first fix asked for two, and growth no longer waits for members that are down.
 - An edit adds one entry to every site's log, and so does each batch of questions. The log's entries, checkpoints and messages change, so both of their versions rise.
@@ -67,6 +65,25 @@ It showed the last two cases under "What remains", did not refute the argument f
 On real processes, a cluster of one site then started by itself after its marks had been deleted, its processes killed, and its data folders given to another user.
 
 It also found three waits that do not follow from that argument, which [detours](#detours) have since cured.
+
+## Fenced sites
+
+An independent tester found that a fenced site which was left running vouched for old images. It is told of no changes, and neither it nor images from before the fence know of the fence.
+
+A fence takes a majority of the sites. So a site now vouches only under a **lease**: a majority of the sites, itself included, must have echoed a packet that its leader sent in the last 3 s.
+A site that changes its members does without a fenced one only 4 s after it has learned of the fence. A leader whose wall clock jumps ahead drops the lease, since its machine may have been suspended.
+A site that an operator has just started has the lease too, so that one command still starts all sites. Without a lease a site still logs changes, and still tells old images that they are outdated.
+
+`VouchingTest.oldImagesDoNotStartOnTheWordOfAFencedSite`, `.norOnThatOfOneThatWasFencedAMomentAgo` and `.norOnThatOfOneThatWasSuspendedMeanwhile` fail without that.
+
+**The cost** is availability. A site that has been off for over 3 s does not count towards that majority, so it starts by itself only if a majority of the sites serve and reach each other.
+Of three sites, both others must. Of two, only the one that is first in the file can vouch. Otherwise it takes the operator's command. No design can spare that: the sites of a minority see the same
+whether the asker lost power as they were cut off, or lived on, fenced them, grew and went back to images. A large edit also waits for up to 4 s after a fence, and after a restart of the leader in a cluster that has a fenced site.
+
+**What cannot be cured.** `--as-minority` is an operator's word that most sites are gone. If they run on, they see just what they see when the minority has lost power, and so do its old images.
+A design that refuses these images refuses every site that loses power, however well connected (`VouchingTest.norOnThatOfAMajorityThatAMinorityHasFenced`).
+
+The lease trusts that a machine is not suspended with both of its clocks, and that the news of a fence reaches a site of that majority within a second or so. It also fails if an operator confirms the nodes of a fenced site.
 
 ## Detours
 

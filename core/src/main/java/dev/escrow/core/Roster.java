@@ -24,7 +24,7 @@ public record Roster(int size, int fenced) {
   }
 
   /** Two sides of a cut never both are. Of two halves, it is the one with the oldest member. */
-  boolean isMajority(int sites) {
+  public boolean isMajority(int sites) {
     int margin = 2 * Integer.bitCount(sites) - Integer.bitCount(members());
     return margin > 0 || (margin == 0 && (sites & Integer.lowestOneBit(members())) != 0);
   }

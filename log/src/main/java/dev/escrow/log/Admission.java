@@ -222,6 +222,9 @@ final class Admission {
 
   private void prove() {
     proven = true;
+    if (confirmed.size() > 0) {
+      vouching.noteConfirmed();
+    }
     confirmed = Members.NONE;
     mark.set();
   }

@@ -8,6 +8,15 @@ public interface OtherSites {
   /** The other sites that are not fenced, by the entries that this node has applied. */
   List<Integer> sites();
 
+  /** The other sites that are fenced, by the same entries. */
+  List<Integer> fenced();
+
+  /**
+   * Whether this node leads, and a majority of the sites have heard from it within that time. If
+   * so, no other majority had fenced its site before then.
+   */
+  boolean reachedMostWithin(long nanos);
+
   /** A few of a site's nodes, which in time include each. Any of them passes a message on. */
   List<NodeId> someNodesOf(int site);
 

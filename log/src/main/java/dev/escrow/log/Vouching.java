@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,10 @@ import org.slf4j.LoggerFactory;
  * told, and answers with the furthest that it knows once that entry is committed. So no answer
  * comes from a deposed leader, nor from a site that is itself waiting and may be old images too.
  *
+ * <p>A fenced site is told of no changes, and may not know that it is fenced. So a site vouches
+ * only under a lease, which it has from a majority of the sites or from an operator. A site that
+ * changes its members does without a fenced one only when that lease has run out.
+ *
  * <p>A question that stays unanswered is also sent by {@link Detours}.
  */
 final class Vouching {
@@ -36,6 +41,11 @@ final class Vouching {
   /** A question is asked so many times before it takes detours too. */
   private static final int DIRECT_ASKS = 4;
 
+  private static final long LEASE_NANOS = 3_000_000_000L;
+
+  /** The rest is for clocks that drift, and for the news of the fence to reach the other sites. */
+  private static final long OUTWAIT_LEASE_NANOS = LEASE_NANOS + 1_000_000_000L;
+
   /** What the other sites have said of a roll call's best log. */
   enum Verdict {
     NONE,
@@ -43,17 +53,29 @@ final class Vouching {
     OUTDATED
   }
 
+  enum Kind {
+    QUESTION,
+    /** The site knows of nothing beyond that position, and would have been told. */
+    WORD,
+    /** The site knows of that position, but may have been fenced, and so have missed later ones. */
+    DOUBT
+  }
+
   /** A question or its answer, which goes back by the way that the question came. */
-  record Note(boolean isAnswer, NodeId asker, long number, Position position) {
+  record Note(Kind kind, NodeId asker, long number, Position position) {
+    boolean isAnswer() {
+      return kind != Kind.QUESTION;
+    }
+
     byte[] encode() {
-      Encoder out = new Encoder().flag(isAnswer).count(asker.site()).count(asker.number());
+      Encoder out = new Encoder().tag(kind.ordinal()).count(asker.site()).count(asker.number());
       position.write(out.word(number));
       return out.take();
     }
 
     static Note decode(Decoder in) {
       return new Note(
-          in.flag(),
+          in.oneOf(Kind.values()),
           new NodeId(in.below(Topology.MAX_SITES), in.below(Long.SIZE)),
           in.word(),
           Position.read(in));
@@ -73,6 +95,12 @@ final class Vouching {
   /** The runs that were known to be alive before the present question was first asked. */
   private final Map<Integer, Long> askedFor = new HashMap<>();
 
+  /** When this process first knew of each fence. */
+  private final Map<Integer, Long> fencedNanos = new HashMap<>();
+
+  /** When this node last started on an operator's word. */
+  private long confirmedNanos;
+
   private long number;
   private boolean answered;
   private long ticks;
@@ -88,6 +116,12 @@ final class Vouching {
     this.replica = replica;
     this.others = others;
     detours = new Detours(host, replica, others);
+    confirmedNanos = host.loop().nanos() - LEASE_NANOS;
+  }
+
+  /** An operator confirms no fenced site, so this one may vouch for others that have lost power. */
+  void noteConfirmed() {
+    confirmedNanos = host.loop().nanos();
   }
 
   /**
@@ -113,7 +147,10 @@ final class Vouching {
     return answered ? Verdict.CURRENT : Verdict.NONE;
   }
 
-  /** Tells the other sites of a committed position, and returns those that may not have it yet. */
+  /**
+   * Tells the other sites of a committed position, and returns those that may still vouch for a log
+   * that lacks it.
+   */
   List<Integer> announce(Position committed) {
     List<Integer> unaware =
         others.sites().stream()
@@ -121,13 +158,19 @@ final class Vouching {
             .toList();
     ask(unaware, committed);
     asks = unaware.isEmpty() ? 0 : asks;
-    return unaware;
+    return Stream.concat(unaware.stream(), others.fenced().stream().filter(this::mayHoldLease))
+        .toList();
+  }
+
+  private boolean mayHoldLease(int fenced) {
+    long now = host.loop().nanos();
+    return now - fencedNanos.getOrDefault(fenced, now) < OUTWAIT_LEASE_NANOS;
   }
 
   private void ask(List<Integer> sites, Position position) {
     if (ticks >= nextAskTick) {
       nextAskTick = ticks + REPEAT_EVERY_TICKS;
-      Note note = new Note(false, host.self(), number, position);
+      Note note = new Note(Kind.QUESTION, host.self(), number, position);
       sites.forEach(site -> others.someNodesOf(site).forEach(node -> send(node, note)));
       if (++asks > DIRECT_ASKS) {
         sites.forEach(site -> detours.ask(site, note.encode()));
@@ -160,7 +203,7 @@ final class Vouching {
     }
     if (note.isAnswer()) {
       toldBySite.merge(from.site(), note.position(), Position::furthest);
-      answered |= note.number() == number;
+      answered |= note.kind() == Kind.WORD && note.number() == number;
     } else if (leader == host.self().number()) {
       waiting.put(from, new Question(note, from));
     } else if (leader != ReplicatedLog.NOBODY) {
@@ -182,6 +225,7 @@ final class Vouching {
   /** A leader logs the questions that have come, in one batch at a time. */
   void tick(@Nullable Leadership leadership) {
     ticks++;
+    others.fenced().forEach(site -> fencedNanos.putIfAbsent(site, host.loop().nanos()));
     if (leadership == null || leadership.term() != loggedAt.term()) {
       beingLogged.clear();
     } else if (replica.committed().reaches(loggedAt)) {
@@ -209,7 +253,13 @@ final class Vouching {
     Note note = question.note();
     Position known =
         replica.committedMembership().heard().getOrDefault(note.asker().site(), Position.ORIGIN);
-    send(question.courier(), new Note(true, note.asker(), note.number(), known));
+    Kind kind = holdsLease() ? Kind.WORD : Kind.DOUBT;
+    send(question.courier(), new Note(kind, note.asker(), note.number(), known));
+  }
+
+  private boolean holdsLease() {
+    return host.loop().nanos() - confirmedNanos < LEASE_NANOS
+        || others.reachedMostWithin(LEASE_NANOS);
   }
 
   private void send(NodeId to, Note note) {

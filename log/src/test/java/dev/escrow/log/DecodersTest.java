@@ -108,7 +108,7 @@ class DecodersTest {
 
   @Test
   void soDoesANoteBetweenSites() {
-    var note = new Vouching.Note(true, new NodeId(11, 63), -8, HERE);
+    var note = new Vouching.Note(Vouching.Kind.DOUBT, new NodeId(11, 63), -8, HERE);
     assertThat(Vouching.Note.decode(new Decoder(note.encode()))).isEqualTo(note);
     fuzz(note.encode(), bytes -> Vouching.Note.decode(new Decoder(bytes)));
   }

@@ -11,6 +11,16 @@ final class NoOtherSites implements OtherSites {
   }
 
   @Override
+  public List<Integer> fenced() {
+    return List.of();
+  }
+
+  @Override
+  public boolean reachedMostWithin(long nanos) {
+    return true;
+  }
+
+  @Override
   public List<NodeId> someNodesOf(int site) {
     return List.of();
   }

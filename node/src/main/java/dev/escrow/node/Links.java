@@ -37,6 +37,9 @@ final class Links {
   private static final long UDP_ALARM_NANOS = Millis.toNanos(5_000);
   private static final long MTU_ALARM_NANOS = Millis.toNanos(10_000);
 
+  /** The wall clock gains this much at once only if it is set, or the machine was suspended. */
+  private static final long CLOCK_JUMP_NANOS = Millis.toNanos(1_000);
+
   private final Host host;
   private final int self;
   private final Topology topology;
@@ -54,6 +57,10 @@ final class Links {
 
   private Packet.Hearing announced = Packet.Hearing.NONE;
   private long addedDelayNanos;
+  private long wallClockLeadNanos;
+
+  /** The monotonic clock may have stood still before this, so it cannot date earlier packets. */
+  private long steadySinceNanos;
 
   Links(
       Host host,
@@ -78,6 +85,8 @@ final class Links {
     topology = cluster.topology();
     reign = new Reign(term);
     long now = host.loop().nanos();
+    wallClockLeadNanos = Millis.toNanos(host.loop().wallMillis()) - now;
+    steadySinceNanos = now;
     datagramsPassedNanos = new long[topology.size()];
     Arrays.fill(datagramsPassedNanos, now);
     longDatagramsPassedNanos = datagramsPassedNanos.clone();
@@ -117,6 +126,21 @@ final class Links {
     return addedDelayNanos;
   }
 
+  /** The other sites that are known to have got a packet that is at most so old. */
+  int sitesReachedWithin(long nanos) {
+    long now = host.loop().nanos();
+    watchClocks(now);
+    return reachability.reachedAfter(Reachability.later(now - nanos, steadySinceNanos));
+  }
+
+  private void watchClocks(long nowNanos) {
+    long leadNanos = Millis.toNanos(host.loop().wallMillis()) - nowNanos;
+    if (leadNanos - wallClockLeadNanos >= CLOCK_JUMP_NANOS) {
+      steadySinceNanos = nowNanos;
+    }
+    wallClockLeadNanos = leadNanos;
+  }
+
   void close() {
     links.forEach(link -> link.close(host.loop().nanos()));
   }
@@ -151,6 +175,7 @@ final class Links {
 
   /** A leader that is not {@code backed} by a majority sends no beacons. */
   void tick(long nowNanos, boolean backed, long doubtNanos) {
+    watchClocks(nowNanos);
     reign.setBacked(backed, doubtNanos);
     reachability.update(nowNanos);
     addedDelayNanos = lookout.addedDelayNanos(nowNanos);

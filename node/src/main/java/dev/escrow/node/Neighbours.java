@@ -31,6 +31,24 @@ final class Neighbours implements OtherSites {
         .toList();
   }
 
+  @Override
+  public List<Integer> fenced() {
+    Roster roster = node.ledger().topology().roster();
+    return IntStream.range(0, roster.size())
+        .filter(site -> site != ownSite && roster.isFenced(site))
+        .boxed()
+        .toList();
+  }
+
+  @Override
+  public boolean reachedMostWithin(long nanos) {
+    Roster roster = node.ledger().topology().roster();
+    Leader leader = node.leader();
+    return leader != null
+        && roster.isMajority(
+            (leader.links().sitesReachedWithin(nanos) | 1 << ownSite) & roster.members());
+  }
+
   /** The gateways, to which connections are open, and one other in turn in case those are down. */
   @Override
   public List<NodeId> someNodesOf(int site) {

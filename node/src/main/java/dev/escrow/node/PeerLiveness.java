@@ -95,6 +95,9 @@ final class PeerLiveness {
   /** When the latest packet was sent that it is known to have got. */
   private long echoedNanos;
 
+  /** The same, by what this leader has seen itself. No pause of this node moves it. */
+  private long reachedNanos;
+
   /** When packets last left, each way, that crossed straight. No pause of this node moves them. */
   private long workedOutNanos;
 
@@ -126,7 +129,7 @@ final class PeerLiveness {
     this.site = site;
     this.rttNanos = rttNanos;
     brokeNanos = heardNanos = heardDirectNanos = echoedNanos = nowNanos - LONG_AGO_NANOS;
-    workedOutNanos = workedInNanos = echoedNanos;
+    workedOutNanos = workedInNanos = reachedNanos = echoedNanos;
     if (site != self && inherited.up(site)) {
       // It is taken to stay up, and by the same route, until it has had time to find this leader.
       boolean direct = !lookout.hearsOnlyByDetour(site);
@@ -166,6 +169,10 @@ final class PeerLiveness {
     return nowNanos - echoedNanos;
   }
 
+  boolean wasReachedAfter(long nanos) {
+    return reachedNanos - nanos > 0;
+  }
+
   /** When the last packet to come straight from it left. */
   long directSentNanos() {
     return heardDirectNanos - rttNanos / 2;
@@ -181,7 +188,7 @@ final class PeerLiveness {
     }
     says = hearing;
     if (has(says.anyhow(), self) && echo.orElse(echoedNanos) - echoedNanos > 0) {
-      echoedNanos = echo.getAsLong();
+      reachedNanos = echoedNanos = echo.getAsLong();
       if (direct) {
         lookout.sawRoundTrip(site, nowNanos - echoedNanos, nowNanos);
         workedOutNanos = echoedNanos;

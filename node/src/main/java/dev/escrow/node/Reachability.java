@@ -108,6 +108,11 @@ final class Reachability {
     return sites;
   }
 
+  /** The sites that have echoed a packet that was sent after that time. */
+  int reachedAfter(long nanos) {
+    return sitesWhere(peer -> peer.wasReachedAfter(nanos));
+  }
+
   void wasBrokenAt(long nanos) {
     brokeNanos = later(brokeNanos, nanos);
   }

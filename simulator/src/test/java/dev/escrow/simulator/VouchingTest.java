@@ -235,9 +235,6 @@ class VouchingTest {
 
   /** The site cannot wait for it to hear of the edit, and the images know of no fence. */
   @Test
-  @ExpectedToFail(
-      value = "A fenced site that was left running vouches for old images",
-      withExceptions = AssertionError.class)
   void oldImagesDoNotStartOnTheWordOfAFencedSite() {
     List<MemoryDisk.Snapshot> images = rig.images(FRA);
     Wires.Fault cut = cut(SJC);
@@ -254,6 +251,76 @@ class VouchingTest {
     cut.heal();
 
     assertThat(rig.world.runUntil(() -> serves(FRA), Duration.ofSeconds(3))).isFalse();
+  }
+
+  /**
+   * The fence comes as soon as the cut is declared, and the images as soon as the site has grown.
+   */
+  @Test
+  void norOnThatOfOneThatWasFencedAMomentAgo() {
+    List<MemoryDisk.Snapshot> images = rig.images(FRA);
+    Wires.Fault cut = cut(SJC);
+    rig.pass(1500);
+    fenceAndGrow(IAD, false, "sjc");
+
+    cut(IAD);
+    goBackTo(images);
+    cut.heal();
+
+    assertThat(rig.world.runUntil(() -> serves(FRA), Duration.ofSeconds(3))).isFalse();
+  }
+
+  /** By its monotonic clocks, it was in touch with every site a moment ago. */
+  @Test
+  void norOnThatOfOneThatWasSuspendedMeanwhile() {
+    List<MemoryDisk.Snapshot> images = rig.images(FRA);
+    long suspendedNanos = rig.world.nanos();
+    Wires.Fault cut = cut(SJC);
+    rig.site(SJC).forEach(Machine::pause);
+    rig.pass(12_000);
+    fenceAndGrow(IAD, false, "sjc");
+
+    cut(IAD);
+    goBackTo(images);
+    cut.heal();
+    rig.site(SJC).forEach(machine -> machine.resumeUnaware(rig.world.nanos() - suspendedNanos));
+
+    assertThat(rig.world.runUntil(() -> serves(FRA), Duration.ofSeconds(3))).isFalse();
+  }
+
+  /** They see just what they would if the site had lost power as the cut began. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "Most of the sites vouch for old images, if a minority has fenced them and they run on",
+      withExceptions = AssertionError.class)
+  void norOnThatOfAMajorityThatAMinorityHasFenced() {
+    List<MemoryDisk.Snapshot> images = rig.images(FRA);
+    Wires.Fault cut = cut(FRA);
+    rig.pass(3000);
+    fenceAndGrow(FRA, true, "iad", "sjc");
+
+    goBackTo(images);
+    cut.heal();
+
+    assertThat(rig.world.runUntil(() -> hasLed(FRA), Duration.ofSeconds(3))).isFalse();
+  }
+
+  /** It cannot tell that from having been fenced by the two others. */
+  @Test
+  void aSiteThatHasLongReachedNoOtherVouchesOnceItDoesAgain() {
+    Wires.Fault cut = cut(SJC);
+    rig.site(FRA).forEach(Machine::losePower);
+    rig.pass(5000);
+    rig.site(FRA).forEach(Machine::start);
+    rig.pass(3000);
+    assertThat(rig.node(FRA, 0).status().obstacle()).contains(new Obstacle.Unconfirmed());
+
+    cut(SJC, FRA);
+    cut.heal();
+    rig.pass(2000);
+
+    assertThat(serves(FRA)).isTrue();
   }
 
   @Test
@@ -340,6 +407,22 @@ class VouchingTest {
     IntStream.range(3, 8).forEach(node -> rig.machine(FRA, node).start());
   }
 
+  private void fenceAndGrow(int site, boolean asMinority, String... lost) {
+    for (String name : lost) {
+      int leader = rig.leader(site);
+      rig.machine(site, leader)
+          .execute(() -> rig.node(site, leader).orders().fence(name, asMinority, _ -> {}));
+      rig.pass(100);
+    }
+    growToSeven();
+    for (int step = 0;
+        !rig.node(FRA, 1).status().progress().voters().equals(Set.copyOf(SEVEN));
+        step++) {
+      if (step == 100) throw new IllegalStateException("it has not grown");
+      rig.pass(100);
+    }
+  }
+
   /** Only the founders start again, with the file that they had. */
   private void goBackTo(List<MemoryDisk.Snapshot> images) {
     rig.site(FRA).forEach(Machine::losePower);
@@ -363,6 +446,10 @@ class VouchingTest {
 
   private boolean serves(int site) {
     return FOUNDERS.stream().anyMatch(node -> rig.node(site, node).serving());
+  }
+
+  private boolean hasLed(int site) {
+    return FOUNDERS.stream().anyMatch(node -> rig.node(site, node).leads());
   }
 
   private Set<Integer> members() {
