@@ -35,14 +35,10 @@ So a design that founds the new site also founds the second. It can tell them ap
 
 An image that includes a machine's memory brings its mark back too. So does a `--runtime` folder that lies on a disk.
 
-The operator's word proves only that the newest file has the images' list. If an unfinished edit goes back to that list, the site still has other members, and the images start all the same. The guide says to confirm a list that retires no possible member.
-Logging the length of the file's list with each goal, and asking every node beyond it, would cure this unless the edits only took nodes back. That is not built.
-
 ## Tests
 
 `OldImagesTest` covers the marks and the command, and `VouchingTest` the other sites' word. `MembersStorm` ends by starting a restored minority beside all retired machines. `OldImagesIT` gives the command on real processes.
-`VouchingTest.aSiteThatLosesPowerInACutServesWithinThirtySeconds` and `OldImagesTest.aSiteThatLostPowerStartsWithNobodysWord` show the wait, and `OldImagesTest.norDoTheFoundersStartItFromImagesThatHoldNoData` the empty images. These three are expected to fail,
-and so is `OldImagesTest.norDoesAnOperatorsWordStartThemDuringAnEditThatGoesBackToTheirList`.
+`VouchingTest.aSiteThatLosesPowerInACutServesWithinThirtySeconds` and `OldImagesTest.aSiteThatLostPowerStartsWithNobodysWord` show the wait, and `OldImagesTest.norDoTheFoundersStartItFromImagesThatHoldNoData` the empty images. These three are expected to fail.
 A simulated loss of power clears the mark, and a simulated operator then gives the command where no other site can vouch.
 
 ## Cost
@@ -84,6 +80,19 @@ whether the asker lost power as they were cut off, or lived on, fenced them, gre
 A design that refuses these images refuses every site that loses power, however well connected (`VouchingTest.norOnThatOfAMajorityThatAMinorityHasFenced`).
 
 The lease trusts that a machine is not suspended with both of its clocks, and that the news of a fence reaches a site of that majority within a second or so. It also fails if an operator confirms the nodes of a fenced site.
+
+## An edit that goes back
+
+An independent tester found that the operator's word proved only that the newest file had the images' members. If an unfinished edit went back to those, the site still had others, and the images started.
+
+The log now records with each goal how many nodes the file lists, retired ones included. The operator's word counts only once every node beyond the best log's figure has answered the roll call, or has been declared lost.
+The command also sends the retired nodes' names, so a node whose file is an old one with the same members refuses it.
+`OldImagesTest.norDoesAnOperatorsWordStartThemDuringAnEditThatGoesBackToTheirList` failed before. Its harness had told every log that 64 nodes were listed, and now tells it the true number.
+
+The cost is one more number in goals, checkpoints and answers to a roll call, and an entry when a node is listed and retired at once. If that happens during an outage that needs the command, the node must be started or declared lost.
+
+**What is left.** If the edits since the images only took retired nodes back, the newest file is the very one that the images had. So are the command and all that the nodes hear, if the true members are off
+(`OldImagesTest.norIfTheEditsSinceHaveOnlyTakenRetiredNodesBack`). Waiting for every retired node would cure it, but a site is promised to start without those. The other cure is that a retired name never returns, which is not built.
 
 ## Detours
 

@@ -1,7 +1,5 @@
 package dev.escrow.cli;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.escrow.server.config.ClusterFile;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -44,7 +42,7 @@ final class ConfirmNodesCommand implements Callable<Integer> {
             .findFirst()
             .orElseThrow(
                 () -> new IllegalArgumentException("the cluster file has no site " + site));
-    String names = listed.members().stream().map(listed.nodeNames()::get).collect(joining(","));
+    String names = String.join(",", listed.markedNodeNames());
     operator.findNodes();
     if (operator.callEach(site, "PUT", "/v1/sites/" + site + "/nodes/" + names).isEmpty()) {
       throw new Operator.Undecided("no node of " + site + " answers");

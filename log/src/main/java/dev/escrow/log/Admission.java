@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,6 +93,7 @@ final class Admission {
   private final Mark mark;
   private final Vouching vouching;
   private Members wanted = Members.NONE;
+  private int listed;
   private Restriction restriction = Restriction.NONE;
   private long run;
   private boolean proven;
@@ -107,6 +109,12 @@ final class Admission {
 
   /** The nodes that an operator has said that the site is meant to have, until this is proven. */
   private Members confirmed = Members.NONE;
+
+  /**
+   * Nodes that the confirmed file retires, though a roll call's best log had never heard of them.
+   * They may still be the site's members, so the operator's word counts only with their answers.
+   */
+  private Members strangers = Members.NONE;
 
   /** What the latest roll call that was otherwise enough had heard from other sites. */
   private Vouching.Verdict verdict = Vouching.Verdict.CURRENT;
@@ -155,6 +163,7 @@ final class Admission {
     caughtUp = false;
     floor = null;
     lost = Members.NONE;
+    strangers = Members.NONE;
     verdict = Vouching.Verdict.CURRENT;
     newTerm = NO_TERM;
     begunTick = ticks;
@@ -205,8 +214,9 @@ final class Admission {
   }
 
   /** An old disk may name only some of today's members, so the roll includes these too. */
-  void want(Members members) {
+  void want(Members members, int listedCount) {
     wanted = members;
+    listed = listedCount;
   }
 
   long run() {
@@ -310,6 +320,9 @@ final class Admission {
     if (objection != null) {
       return new ReplicatedLog.Obstacle.Objection(objection);
     }
+    if (awaitsWord() && unheardStrangers(recent).size() > 0) {
+      return new ReplicatedLog.Obstacle.Silence(unheardStrangers(recent).nodes());
+    }
     if (awaitsWord()) {
       return verdict == Vouching.Verdict.OUTDATED
           ? new ReplicatedLog.Obstacle.Outdated()
@@ -375,7 +388,7 @@ final class Admission {
   }
 
   private void ask(Members roll) {
-    peers.sendAll(roll.nodes(), new RollCall(round, newTerm, run, replica.runs()));
+    peers.sendAll(roll.and(strangers).nodes(), new RollCall(round, newTerm, run, replica.runs()));
   }
 
   private void endRoundIfAllAnswered() {
@@ -486,8 +499,24 @@ final class Admission {
     boolean needsNone =
         attendance.best().blank()
             || attendance.marksShowNoLaterMembers()
-            || (confirmed.size() > 0 && confirmed.equals(wanted));
+            || takesOperatorsWord(attendance);
     verdict = needsNone ? Vouching.Verdict.CURRENT : vouching.verdictOn(attendance);
+  }
+
+  private boolean takesOperatorsWord(Attendance attendance) {
+    if (confirmed.size() == 0 || !confirmed.equals(wanted)) {
+      return false;
+    }
+    Members later =
+        Members.of(IntStream.range(attendance.best().listed(), listed).boxed().toList());
+    strangers = strangers.and(later.where(node -> !wanted.contains(node)));
+    return unheardStrangers(attendance).size() == 0;
+  }
+
+  private Members unheardStrangers(Attendance attendance) {
+    int known = attendance.best().listed();
+    return strangers.where(
+        node -> node >= known && !attendance.answers().containsKey(node) && !lost.contains(node));
   }
 
   private void nextRound() {
@@ -504,8 +533,14 @@ final class Admission {
     return attendance(answers);
   }
 
+  /** Silent strangers are not on the roll, since another site's word would do without them. */
   private Attendance attendance(Map<Integer, Present> given) {
-    return new Attendance(given, wanted, founders, lost);
+    return new Attendance(given, wanted.and(strangers.where(this::heardLately)), founders, lost);
+  }
+
+  private boolean heardLately(int node) {
+    Heard heard = latest.get(node);
+    return heard != null && ticks - heard.tick() < SILENT_TICKS;
   }
 
   private Map<Integer, Present> recentAnswers() {
@@ -529,6 +564,7 @@ final class Admission {
         replica.committedMembers(),
         replica.membership().goal(),
         replica.committedMembership().goal(),
+        replica.membership().listed(),
         proven() ? Members.NONE : lost,
         proven(),
         listener.hasLeader(),

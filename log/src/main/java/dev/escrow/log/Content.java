@@ -20,8 +20,8 @@ sealed interface Content {
   /** The members from here on, who differ from those before by one node. */
   record Change(Members members) implements Content {}
 
-  /** The nodes that the members are to become. See {@link Membership}. */
-  record Goal(Members members) implements Content {}
+  /** The nodes that the members are to become, of so many listed. See {@link Membership}. */
+  record Goal(Members members, int listed) implements Content {}
 
   /** Every other site has logged that this one has its present goal. See {@link Vouching}. */
   record Announced() implements Content {}
@@ -35,7 +35,7 @@ sealed interface Content {
       case Opening opening -> opening.members().write(out.tag(1));
       case Rejoin rejoin -> rejoin.runs().write(out.tag(2));
       case Change change -> change.members().write(out.tag(3));
-      case Goal goal -> goal.members().write(out.tag(4));
+      case Goal goal -> goal.members().write(out.tag(4).count(goal.listed()));
       case Announced _ -> out.tag(5);
       case Heard heard -> Position.writeBySite(heard.positions(), out.tag(6));
     }
@@ -47,7 +47,10 @@ sealed interface Content {
       case 1 -> new Opening(Members.read(in));
       case 2 -> new Rejoin(Runs.read(in));
       case 3 -> new Change(Members.read(in));
-      case 4 -> new Goal(Members.read(in));
+      case 4 -> {
+        int listed = Members.readNode(in);
+        yield new Goal(Members.read(in), listed);
+      }
       case 5 -> new Announced();
       case 6 -> new Heard(Position.readBySite(in));
       default -> throw new MalformedException("unknown kind of entry");

@@ -449,8 +449,11 @@ final class Leadership {
     Membership membership = replica.membership();
     Members members = membership.members();
     Members goal = mayAimAtWanted() ? wanted : membership.goal();
-    if (!goal.equals(membership.goal()) || membership.leaving().size() > 0) {
-      proposeChange(new Content.Goal(goal));
+    int listed = Math.max(membership.listed(), goal.equals(wanted) ? listedCount : 0);
+    if (!goal.equals(membership.goal())
+        || listed > membership.listed()
+        || membership.leaving().size() > 0) {
+      proposeChange(new Content.Goal(goal, listed));
       return;
     }
     unaware =

@@ -19,6 +19,8 @@ import java.util.stream.Stream;
  * @param members who votes
  * @param goal the nodes that the members are moving to, one change at a time. A roll call awaits
  *     these too, so the lists on the way cannot start by themselves
+ * @param listed how many nodes the goal's cluster file lists, retired ones included. Any later node
+ *     may have been a member since
  * @param leaving the node that the latest change removed, until another such entry follows. Only
  *     that entry's commit shows that a majority's disks record the removal as committed
  * @param rolls those that some other site may still vouch for, less any that needs more than
@@ -29,6 +31,7 @@ record Membership(
     Members founders,
     Members members,
     Members goal,
+    int listed,
     Members leaving,
     List<Roll> rolls,
     Map<Integer, Position> heard) {
@@ -51,7 +54,8 @@ record Membership(
   }
 
   static Membership foundedBy(Members founders) {
-    return new Membership(founders, founders, founders, Members.NONE, List.of(), Map.of());
+    int listed = founders.nodes().stream().mapToInt(node -> node + 1).max().orElse(0);
+    return new Membership(founders, founders, founders, listed, Members.NONE, List.of(), Map.of());
   }
 
   /** The same object, unless the entry concerns the members of some site. */
@@ -59,21 +63,28 @@ record Membership(
     return switch (content) {
       case Content.Change(Members next) ->
           new Membership(
-              founders, next, goal, members.where(node -> !next.contains(node)), rolls, heard);
-      case Content.Goal(Members next) ->
+              founders,
+              next,
+              goal,
+              listed,
+              members.where(node -> !next.contains(node)),
+              rolls,
+              heard);
+      case Content.Goal(Members next, int nextListed) ->
           new Membership(
               founders,
               members,
               next,
+              nextListed,
               Members.NONE,
               next.equals(goal) ? rolls : rollsAnd(Roll.of(members, goal)),
               heard);
       case Content.Announced() ->
-          new Membership(founders, members, goal, leaving, List.of(), heard);
+          new Membership(founders, members, goal, listed, leaving, List.of(), heard);
       case Content.Heard(Map<Integer, Position> news) -> {
         Map<Integer, Position> all = new TreeMap<>(heard);
         news.forEach((site, position) -> all.merge(site, position, Position::furthest));
-        yield new Membership(founders, members, goal, leaving, rolls, all);
+        yield new Membership(founders, members, goal, listed, leaving, rolls, all);
       }
       case Content.Data _, Content.Opening _, Content.Rejoin _ -> this;
     };
@@ -118,7 +129,7 @@ record Membership(
     founders.write(out);
     members.write(out);
     goal.write(out);
-    leaving.write(out);
+    leaving.write(out.count(listed));
     out.all(rolls, roll -> roll.nodes().write(out.count(roll.spared())));
     Position.writeBySite(heard, out);
   }
@@ -128,6 +139,7 @@ record Membership(
         Members.read(in),
         Members.read(in),
         Members.read(in),
+        Members.readNode(in),
         Members.read(in),
         in.all(() -> readRoll(in)),
         Position.readBySite(in));

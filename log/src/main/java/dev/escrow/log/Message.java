@@ -112,6 +112,7 @@ sealed interface Message {
    * @param committedMembers the same, less any change that it does not know to be committed
    * @param goal the nodes that the members are to become, by this node's log
    * @param committedGoal the latest goal that it knows to be committed
+   * @param listed see {@link Membership#listed}
    * @param lost the nodes that an operator has declared lost, while this node is not proven
    * @param proven whether it is known to hold all that it ever promised
    * @param hasLeader whether it leads, or has lately heard a leader
@@ -133,6 +134,7 @@ sealed interface Message {
       Members committedMembers,
       Members goal,
       Members committedGoal,
+      int listed,
       Members lost,
       boolean proven,
       boolean hasLeader,

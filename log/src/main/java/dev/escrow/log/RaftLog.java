@@ -280,7 +280,7 @@ public final class RaftLog implements ReplicatedLog {
   public void wantMembers(Set<Integer> members, int listed) {
     listedCount = listed;
     wanted = Members.of(members);
-    admission.want(wanted);
+    admission.want(wanted, listed);
   }
 
   @Override

@@ -57,7 +57,7 @@ final class Wire {
         m.committedMembers().write(out);
         m.goal().write(out);
         m.committedGoal().write(out);
-        m.lost().write(out);
+        m.lost().write(out.count(m.listed()));
         out.flag(m.proven())
             .flag(m.hasLeader())
             .flag(m.stalled())
@@ -164,6 +164,7 @@ final class Wire {
               Members.read(in),
               Members.read(in),
               Members.read(in),
+              Members.readNode(in),
               Members.read(in),
               in.flag(),
               in.flag(),

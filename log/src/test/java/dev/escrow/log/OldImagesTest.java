@@ -3,6 +3,7 @@ package dev.escrow.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.log.ReplicatedLog.Obstacle.Outgrown;
+import dev.escrow.log.ReplicatedLog.Obstacle.Silence;
 import dev.escrow.log.ReplicatedLog.Obstacle.Unconfirmed;
 import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.NodeFailedException;
@@ -295,9 +296,6 @@ class OldImagesTest {
 
   /** The newest list is the images' own again, but the site of seven has not yet seen it. */
   @Test
-  @ExpectedToFail(
-      value = "An operator's word starts old images whose list an unfinished edit goes back to",
-      withExceptions = AssertionError.class)
   void norDoesAnOperatorsWordStartThemDuringAnEditThatGoesBackToTheirList() {
     Site site = Site.running(16, 3);
     List<MemoryDisk.Snapshot> images = takeImages(site, 3);
@@ -310,6 +308,58 @@ class OldImagesTest {
     site.start(site.founders);
 
     assertThat(comesToVote(site, site.founders)).isFalse();
+  }
+
+  @Test
+  void theyNameTheNodesThatTheyLackAndJoinTheRealSiteOnceThoseAreUp() {
+    Site site = Site.running(16, 3);
+    List<MemoryDisk.Snapshot> images = takeImages(site, 3);
+    site.start(Site.range(3, 8));
+    moveTo(site, Site.range(1, 8));
+    site.losePower(Site.range(0, 8));
+    site.want(site.founders);
+    site.founders.forEach(node -> site.disk(node).restore(images.get(node)));
+    site.start(site.founders);
+    site.assertStalled();
+    assertThat(site.log(0).obstacle()).contains(new Silence(List.of(3, 4, 5, 6, 7)));
+
+    site.start(Site.range(3, 8));
+
+    site.awaitRecovery();
+  }
+
+  @Test
+  void aNodeThatWasListedAndRetiredDuringTheOutageCanBeDeclaredLost() {
+    Site site = Site.running(17, 3);
+    site.losePower(site.founders);
+    site.want(Site.range(0, 4));
+    site.want(site.founders);
+    site.start(site.founders);
+    site.assertStalled();
+
+    assertThat(site.declareLost(3)).isEmpty();
+
+    site.awaitRecovery();
+  }
+
+  /** The newest file is the very one that the images had, so nothing tells of the time between. */
+  @Test
+  @ExpectedToFail(
+      value = "An operator's word starts old images if the edits since have only taken nodes back",
+      withExceptions = AssertionError.class)
+  void norIfTheEditsSinceHaveOnlyTakenRetiredNodesBack() {
+    Site site = Site.running(18, 7);
+    Set<Integer> restored = Site.range(4, 7);
+    moveTo(site, restored);
+    List<MemoryDisk.Snapshot> images = takeImages(site, 7);
+    moveTo(site, site.founders);
+    site.losePower(site.founders);
+
+    site.want(restored);
+    restored.forEach(node -> site.disk(node).restore(images.get(node)));
+    site.start(restored);
+
+    assertThat(comesToVote(site, restored)).isFalse();
   }
 
   /** Its first machine stays up. */

@@ -29,9 +29,6 @@ final class Site {
   /** Added to a node's number, this gives its twin: a second machine that runs as that node. */
   static final int TWIN = 64;
 
-  /** Every node is listed from the start, so that no list counts as stale. */
-  private static final int LISTED = 64;
-
   final World world;
   final History history = new History();
 
@@ -52,12 +49,16 @@ final class Site {
   private final Map<Integer, Tally> tallies = new TreeMap<>();
   private Set<Integer> wanted;
 
+  /** Every node that was ever wanted stays listed, so that no list counts as stale. */
+  private int listed;
+
   /** A site whose machines are all switched off. */
   Site(long seed, int size) {
     world = new World(seed);
     world.wires().setDelays((from, to) -> 200_000);
     founders = range(0, size);
     wanted = founders;
+    listed = size;
     offerLoad();
   }
 
@@ -103,7 +104,8 @@ final class Site {
 
   void want(Set<Integer> members) {
     wanted = members;
-    tallies.values().forEach(tally -> tally.log.wantMembers(members, LISTED));
+    members.forEach(node -> listed = Math.max(listed, node + 1));
+    tallies.values().forEach(tally -> tally.log.wantMembers(members, listed));
   }
 
   /** What keeps the leader from moving to the wanted members, if that is their number. */
@@ -237,7 +239,7 @@ final class Site {
         new Host(new NodeId(0, node % TWIN), machine.loop(), disk, machine.bootMemory(), network);
     Tally tally = new Tally(host, founders, settings, history, stateBytes, bulk);
     tallies.put(node, tally);
-    tally.log.wantMembers(wanted, LISTED);
+    tally.log.wantMembers(wanted, listed);
     confirmTo(node);
     tally.log.start();
   }

@@ -90,6 +90,15 @@ class AccessTest {
     assertThat(server.node.ordered).containsExactly("find a/b", "block a/b", "reopen fra");
   }
 
+  /** The node's file may be an old image's, with the same members as the newest. */
+  @Test
+  void aNodeIsNotConfirmedByAFileThatRetiresNodesWhichItsOwnLacks() {
+    http.token = server.token(Role.ADMIN);
+
+    assertThat(http.put("/v1/sites/iad/nodes/iad-0,~iad-7", "").status()).isEqualTo(400);
+    assertThat(server.node.ordered).isEmpty();
+  }
+
   private List<Integer> reopening(String token) {
     http.token = token;
     return List.of(

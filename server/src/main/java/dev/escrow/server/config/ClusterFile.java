@@ -70,6 +70,13 @@ public record ClusterFile(
       return nodes.stream().map(Member::name).toList();
     }
 
+    /** The same, with a tilde before the name of each node that is retired. */
+    public List<String> markedNodeNames() {
+      return nodeNames().stream()
+          .map(node -> retired != null && retired.contains(node) ? "~" + node : node)
+          .toList();
+    }
+
     /** The numbers of the nodes that are not retired. */
     public List<Integer> members() {
       return IntStream.range(0, nodes.size())

@@ -5,15 +5,16 @@ import static java.util.stream.Collectors.toSet;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.node.Orders;
+import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.door.View;
 import dev.escrow.server.http.Router.Errand;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,15 +74,27 @@ final class Errands {
     };
   }
 
-  /** The names are those of the site's nodes that are not retired, with commas between. */
+  /**
+   * The names are those of all the site's nodes, with commas between. A retired one has a tilde.
+   */
   static Errand confirmNodes(String site, String names, View view) {
+    ClusterFile.Site own = view.ownSite();
+    List<String> given = List.of(names.split(",", -1));
     Set<Integer> members =
-        Stream.of(names.split(",", -1)).map(view.ownSite().nodeNames()::indexOf).collect(toSet());
+        given.stream()
+            .filter(name -> !name.startsWith("~"))
+            .map(own.nodeNames()::indexOf)
+            .collect(toSet());
+    boolean sameRetired = retiredAmong(given).equals(retiredAmong(own.markedNodeNames()));
     return (orders, respond) -> {
-      Optional<String> refusal =
-          site.equals(view.site())
-              ? orders.confirmMembers(members)
-              : Optional.of("it is a node of " + view.site());
+      Optional<String> refusal;
+      if (!site.equals(view.site())) {
+        refusal = Optional.of("it is a node of " + view.site());
+      } else if (!sameRetired) {
+        refusal = Optional.of("its cluster file lists other nodes");
+      } else {
+        refusal = orders.confirmMembers(members);
+      }
       if (refusal.isPresent()) {
         String detail = view.name() + " will not take these as its site's nodes: " + refusal.get();
         respond.accept(() -> Responses.problem(new Reply.Problem(Code.INVALID, detail)));
@@ -90,6 +103,10 @@ final class Errands {
         respond.accept(() -> Responses.confirmed(site));
       }
     };
+  }
+
+  private static Set<String> retiredAmong(List<String> markedNames) {
+    return markedNames.stream().filter(name -> name.startsWith("~")).collect(toSet());
   }
 
   private static Supplier<FullHttpResponse> logged(
