@@ -236,7 +236,7 @@ paths:
   /v1/sites/{site}/nodes/{names}:
     put:
       operationId: confirmNodes
-      summary: Let the node that is called start its site, although no other site has vouched for it.
+      summary: Let the node that is called found its site, or start it although no other site has vouched for it.
       description: >-
         Takes the role `admin`, for all accounts. It needs no leader, so send it to every node of
         the site that is up. It holds until the called node may vote. The call is refused unless the

@@ -26,19 +26,12 @@ Overspending is worse, so the site waits. A design that trusted clocks could sho
 
 ## What remains
 
-A site with no entries needs nobody's word, since no site of a new cluster could give it. So all of a site's founders, with their first cluster file and **empty** data folders, found it again if they reach no newer node and no other site.
-That site holds no rights. But it can credit a retried purchase a second time, take purchases that are then lost, and as a steward call balances too small.
-A site therefore still refuses a list of which its founders are a minority, so this takes a retired machine. The cure would be one operator's command at the founding of every cluster, which is not built.
-
-No cure leaves the first start as it is. An image that was taken before the first start has the same bits as the new machine, whatever a node writes later, and in a cut it hears the same silence as a site that is started before the others.
-So a design that founds the new site also founds the second. It can tell them apart only by something that it waits for: an operator, or another site, which a cluster of one site lacks and which may be empty images too. A date in the file would do only while clocks are right.
-
 An image that includes a machine's memory brings its mark back too. So does a `--runtime` folder that lies on a disk.
 
 ## Tests
 
 `OldImagesTest` covers the marks and the command, and `VouchingTest` the other sites' word. `MembersStorm` ends by starting a restored minority beside all retired machines. `OldImagesIT` gives the command on real processes.
-`VouchingTest.aSiteThatLosesPowerInACutServesWithinThirtySeconds` and `OldImagesTest.aSiteThatLostPowerStartsWithNobodysWord` show the wait, and `OldImagesTest.norDoTheFoundersStartItFromImagesThatHoldNoData` the empty images. These three are expected to fail.
+`VouchingTest.aSiteThatLosesPowerInACutServesWithinThirtySeconds` and `OldImagesTest.aSiteThatLostPowerStartsWithNobodysWord` show the wait, and are expected to fail.
 A simulated loss of power clears the mark, and a simulated operator then gives the command where no other site can vouch.
 
 ## Cost
@@ -51,7 +44,7 @@ A simulated loss of power clears the mark, and a simulated operator then gives t
 
 ## An independent attempt to break it
 
-It showed the last two cases under "What remains", did not refute the argument for the wait, and found three faults that are now fixed. Each has a test that fails without its fix.
+It showed the cases of [fenced sites](#fenced-sites) and of [an edit that goes back](#an-edit-that-goes-back), did not refute the argument for the wait, and found three faults that are now fixed. Each has a test that fails without its fix.
 
 - **A replaced machine that had stayed up could keep its mark,** and so start old images beside a retired one. That happened if its own attempts to start were numbered above its replacement's, or if the restored disks had forgotten the replacement.
   A mark now holds the site's runs, and those that were begun on its machine (`OldImagesTest.norDoesAReplacedMachine…`).
@@ -61,6 +54,19 @@ It showed the last two cases under "What remains", did not refute the argument f
 On real processes, a cluster of one site then started by itself after its marks had been deleted, its processes killed, and its data folders given to another user.
 
 It also found three waits that do not follow from that argument, which [detours](#detours) have since cured.
+
+## Empty images
+
+A site with no entries needed nobody's word. So all of a site's founders, with their first cluster file and **empty** data folders, founded it again if they reached no newer node and no other site.
+That site held no rights. But it could credit a retried purchase a second time, take purchases that were then lost, and as a steward call balances too small. A review found this.
+
+No cure leaves the first start as it was. An image that was taken before the first start has the same bits as the new machine, whatever a node writes later, and in a cut it hears the same silence as a site that is started before the others.
+So a design can tell them apart only by something that it waits for: an operator, or another site, which a cluster of one site lacks and which may be empty images too. A date in the file would do only while clocks are right.
+
+A site with no entries now waits for `escrow confirm-nodes`, which no image holds. A script that makes a cluster afresh, as the demo does, can pass `--found` to its nodes instead.
+`OldImagesTest.norDoTheFoundersStartItFromImagesThatHoldNoData` and `VouchingTest.noOtherSitesWordFoundsASiteAgain` failed before, and `FoundingIT` gives the command on real processes.
+
+The cost is one command for each new site. An image whose start-up scripts pass `--found` still founds a second site. A site therefore still refuses a list of which its founders are a minority, so that this also takes a retired machine.
 
 ## Fenced sites
 

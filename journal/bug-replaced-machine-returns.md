@@ -13,7 +13,7 @@ Votes, acknowledgements and answers carry what their sender knows, and a run tha
 - A peer stays connected to both machines, since the newer connection used to cut the other off.
 - A checkpoint's number includes its source's run, so that no copy mixes two machines' files.
 
-A node that runs on two machines counts among the minority of disks that may be bad. A site of one node cannot be protected by any design: its two machines need hear nobody.
+A node that runs on two machines counts among the minority of disks that may be bad. [A site of one node](#a-site-of-one-node) has no such minority.
 
 **A first attempt failed** in even sites, as `TwinStorm` showed in 7 of 500 seeds. Each half of a split site of 6 admitted a twin of one of the other half's nodes, and so had 4.
 A roll call that just half of the site vouches for may now do without a quarter of it at most (`Attendance.meetsEveryRollCall`).
@@ -39,3 +39,12 @@ A process that a peer has not yet heard, and whose clock is behind, is believed 
 The datagrams' version rises to 8. A datagram that a dead process sent last, and that never arrived, can now be delivered once though its successor has been heard.
 
 **An independent attempt to break it** read the numbering of datagrams by process, for restarts of either end and for clocks that step, and found no replay that the old numbering had refused but the one admitted here. It ran nothing.
+
+## A site of one node
+
+A review found that its replacement on an empty disk founded a second site, beside the first machine. That is cured, since [only an operator founds a site](bug-old-images-overspend.md#empty-images).
+`OldImagesTest.theReplacementOfASitesOnlyNodeDoesNotFoundASecondSite` failed before.
+
+A replacement with a copy of the data cannot be kept from serving beside the first machine, by any design. Let the first be cut off as the copy starts. It sees just what it sees in any cut, so it must spend its rights.
+The copy, the other sites and the operator see just what they would if the machine had lost power and its disk had been moved, so the copy must start, at the latest on the operator's word. Both then spend the same rights.
+A lease would only stop the first, against the promise that a cut-off site serves. `OldImagesTest.norDoesACopyOfItServeBesideIt` shows it, and is expected to fail.

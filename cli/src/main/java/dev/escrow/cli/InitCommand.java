@@ -125,6 +125,10 @@ final class InitCommand implements Callable<Void> {
         Start each node like this:
           ./escrow node --config %1$s/cluster.json --name %2$s --data DATA \\
               --tls %1$s/tls --token-keys %1$s/token-keys.json
+
+        When all of a new site's nodes are up, found it, once:
+          ESCROW_TOKEN=$(cat %1$s/tokens/admin) ./escrow confirm-nodes SITE \\
+              --config %1$s/cluster.json --ca %1$s/tls/ca.pem
         """,
         dir, file.sites().getFirst().nodes().getFirst().name());
     return null;

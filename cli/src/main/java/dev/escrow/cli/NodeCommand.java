@@ -4,6 +4,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.escrow.core.Digest;
 import dev.escrow.core.IdKind;
 import dev.escrow.core.Rules;
+import dev.escrow.host.Host;
 import dev.escrow.node.Node;
 import dev.escrow.server.NodeBackend;
 import dev.escrow.server.Server;
@@ -94,6 +95,14 @@ final class NodeCommand implements Callable<Void> {
   boolean insecure;
 
   @Option(
+      names = "--found",
+      description =
+          "Found this node's site if none of its nodes has any data, which otherwise takes escrow"
+              + " confirm-nodes. It is for a first start. Never put it in a machine's start-up"
+              + " scripts, where an image would found a second site.")
+  boolean found;
+
+  @Option(
       names = "--id-rate",
       paramLabel = "N",
       description =
@@ -119,7 +128,7 @@ final class NodeCommand implements Callable<Void> {
     var server =
         new Server(
             new Settings(file, file.find(name), data, runtime, tls, tokenKeys, insecure),
-            host -> new NodeBackend(new Node(file.cluster(), host, Node.Settings.DEFAULT)),
+            host -> newBackend(file, host),
             NodeCommand::halt);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server)));
     HeapPrefault.start();
@@ -133,6 +142,14 @@ final class NodeCommand implements Callable<Void> {
       Thread.sleep(Duration.ofSeconds(1));
       editions.next().ifPresent(server::reconfigure);
     }
+  }
+
+  private NodeBackend newBackend(ClusterFile file, Host host) {
+    var node = new Node(file.cluster(), host, Node.Settings.DEFAULT);
+    if (found) {
+      node.allowFounding();
+    }
+    return new NodeBackend(node);
   }
 
   private void reportCapacity(ClusterFile file) {

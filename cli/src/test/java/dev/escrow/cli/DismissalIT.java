@@ -184,6 +184,7 @@ class DismissalIT {
     ProcessBuilder command =
         Run.escrowCommand(
             "node",
+            "--found",
             "--config=cluster.json",
             "--name=" + node,
             "--data=data",

@@ -21,6 +21,9 @@ import java.util.stream.Stream;
 
 /** Real nodes named lab-0, lab-1 and so on. Each has a folder with its own cluster file. */
 final class Lab implements AutoCloseable {
+  /** Whether nodes that start may found their site. */
+  boolean founding = true;
+
   private final Path folder;
   private final List<ClusterFile.Member> nodes = new ArrayList<>();
   private final Map<Integer, Process> processes = new HashMap<>();
@@ -66,6 +69,7 @@ final class Lab implements AutoCloseable {
       ProcessBuilder command =
           Run.escrowCommand(
               "node",
+              "--found=" + founding,
               "--config=" + file(node),
               "--name=" + nodes.get(node).name(),
               "--data=" + home(node).resolve("data"),

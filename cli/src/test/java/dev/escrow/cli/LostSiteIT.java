@@ -206,6 +206,7 @@ class LostSiteIT {
     ProcessBuilder command =
         Run.escrowCommand(
             "node",
+            "--found",
             "--config=cluster.json",
             "--name=" + site + "-0",
             "--data=" + site,

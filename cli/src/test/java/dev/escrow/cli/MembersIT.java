@@ -93,6 +93,7 @@ class MembersIT {
       ProcessBuilder command =
           Run.escrowCommand(
               "node",
+              "--found",
               "--config=" + file,
               "--name=" + node.name(),
               "--data=" + folder.resolve(node.name()));

@@ -160,6 +160,7 @@ class NodeIT {
   private ProcessBuilder node(String clusterFile, String name) throws IOException {
     return Run.escrowCommand(
         "node",
+        "--found",
         "--config=" + Files.writeString(folder.resolve("cluster.json"), clusterFile),
         "--name=" + name,
         "--data=" + folder.resolve("data"),

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** From {@code init} to a secured node and its graceful stop, as an operator would go. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class SecuredNodeIT {
-  private static final String NODE = "node --config cluster.json --name iad-0 --data data";
+  private static final String NODE = "node --found --config cluster.json --name iad-0 --data data";
   private static final String SECURED = NODE + " --tls tls --token-keys token-keys.json";
 
   private final Path dir;

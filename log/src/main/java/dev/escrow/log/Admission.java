@@ -48,7 +48,8 @@ import org.slf4j.LoggerFactory;
  * <p>A roll call asks only the nodes that its logs and its cluster file name, and those may all be
  * old images or retired machines. So it also needs a sign that the site has had no later members:
  * enough {@linkplain Mark marks}, {@linkplain Vouching another site's word}, or an operator's word
- * that the cluster file is current. Only a site that has no entries yet needs none.
+ * that the cluster file is current. A site that has no entries may be empty images, so only an
+ * operator's word founds it.
  *
  * <p>This is safe while fewer than half of the disks are old, empty, damaged or declared lost at
  * one time, where a node that runs on two machines counts as an old disk. It is checked in {@code
@@ -96,6 +97,7 @@ final class Admission {
   private int listed;
   private Restriction restriction = Restriction.NONE;
   private long run;
+  private boolean mayFound;
   private boolean proven;
   private boolean caughtUp;
   private boolean damaged;
@@ -304,6 +306,10 @@ final class Admission {
     return Optional.empty();
   }
 
+  void allowFounding() {
+    mayFound = true;
+  }
+
   /** Whether the latest roll call would have succeeded if another site had answered. */
   boolean isHeldUpByOtherSites() {
     return !proven && restriction == Restriction.NONE && verdict == Vouching.Verdict.NONE;
@@ -311,7 +317,11 @@ final class Admission {
 
   /** Whether the roll call lacks only a sign that the site has had no later members. */
   boolean awaitsWord() {
-    return !proven && verdict != Vouching.Verdict.CURRENT && attendance(recentAnswers()).suffices();
+    if (proven || verdict == Vouching.Verdict.CURRENT) {
+      return false;
+    }
+    Attendance recent = attendance(recentAnswers());
+    return recent.best().blank() ? recent.complete() : recent.suffices();
   }
 
   /** Why the roll call has not succeeded, for operators. */
@@ -319,6 +329,9 @@ final class Admission {
     Attendance recent = attendance(recentAnswers());
     if (objection != null) {
       return new ReplicatedLog.Obstacle.Objection(objection);
+    }
+    if (awaitsWord() && recent.best().blank()) {
+      return new ReplicatedLog.Obstacle.Unfounded();
     }
     if (awaitsWord() && unheardStrangers(recent).size() > 0) {
       return new ReplicatedLog.Obstacle.Silence(unheardStrangers(recent).nodes());
@@ -496,11 +509,17 @@ final class Admission {
   }
 
   private void seekWord(Attendance attendance) {
-    boolean needsNone =
-        attendance.best().blank()
-            || attendance.marksShowNoLaterMembers()
-            || takesOperatorsWord(attendance);
-    verdict = needsNone ? Vouching.Verdict.CURRENT : vouching.verdictOn(attendance);
+    if (attendance.best().blank()) {
+      // No other site can tell that this one has never served, since it may have in a cut.
+      verdict =
+          mayFound || takesOperatorsWord(attendance)
+              ? Vouching.Verdict.CURRENT
+              : Vouching.Verdict.NONE;
+    } else if (attendance.marksShowNoLaterMembers() || takesOperatorsWord(attendance)) {
+      verdict = Vouching.Verdict.CURRENT;
+    } else {
+      verdict = vouching.verdictOn(attendance);
+    }
   }
 
   private boolean takesOperatorsWord(Attendance attendance) {

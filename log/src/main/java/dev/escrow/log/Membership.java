@@ -105,7 +105,7 @@ record Membership(
 
   /**
    * Whether the founders would be a minority of the wanted nodes. With their first cluster file and
-   * empty disks they would found the site again, which needs nobody's word.
+   * empty disks they would found the site again, if their start-up scripts allow that.
    */
   boolean isOutgrownBy(Members wanted) {
     return wanted.nodes().containsAll(founders.nodes())

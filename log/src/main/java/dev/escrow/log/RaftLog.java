@@ -296,6 +296,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void allowFounding() {
+    admission.allowFounding();
+  }
+
+  @Override
   public void restrict(Restriction next) {
     boolean suspends = next == Restriction.SUSPENDED && admission.restriction() != next;
     admission.restrict(next);

@@ -99,6 +99,9 @@ public interface ReplicatedLog {
    */
   Optional<String> confirmMembers(Set<Integer> members);
 
+  /** Takes an operator's word that the site is new, if none of its nodes has any entry. */
+  void allowFounding();
+
   /** Limits the ways in which this node may gain the right to vote. At first there is no limit. */
   void restrict(Restriction restriction);
 
@@ -137,12 +140,16 @@ public interface ReplicatedLog {
      */
     record Unconfirmed() implements Obstacle {}
 
+    /** No node has any entry. The site may be new, or its machines may be empty images. */
+    record Unfounded() implements Obstacle {}
+
     /** Another site knows of a change of members that is in none of the answering nodes' logs. */
     record Outdated() implements Obstacle {}
 
     /**
-     * With empty disks and their first list of nodes, the founders could found the site again, and
-     * they would be a minority of the wanted members. So one of them must be retired.
+     * With empty disks, their first list of nodes and leave to do so, the founders could found the
+     * site again, and they would be a minority of the wanted members. So one of them must be
+     * retired.
      */
     record Outgrown(List<Integer> founders) implements Obstacle {}
 

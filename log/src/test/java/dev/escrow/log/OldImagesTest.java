@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.log.ReplicatedLog.Obstacle.Outgrown;
 import dev.escrow.log.ReplicatedLog.Obstacle.Silence;
 import dev.escrow.log.ReplicatedLog.Obstacle.Unconfirmed;
+import dev.escrow.log.ReplicatedLog.Obstacle.Unfounded;
 import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.NodeFailedException;
 import java.util.List;
@@ -270,9 +271,6 @@ class OldImagesTest {
 
   /** They see just what they saw when the site was new. */
   @Test
-  @ExpectedToFail(
-      value = "All the founders, on empty disks and with their first list, found the site again",
-      withExceptions = AssertionError.class)
   void norDoTheFoundersStartItFromImagesThatHoldNoData() {
     Site site = new Site(13, 3);
     List<MemoryDisk.Snapshot> images = takeImages(site, 3);
@@ -281,6 +279,32 @@ class OldImagesTest {
     moveTo(site, Site.range(1, 8));
 
     assertThat(startsFrom(site, images, site.founders, site.founders)).isFalse();
+  }
+
+  /** The first machine is only out of reach, and goes on as the site. */
+  @Test
+  void theReplacementOfASitesOnlyNodeDoesNotFoundASecondSite() {
+    Site site = Site.running(19, 1);
+    site.attended = false;
+
+    site.machine(Site.TWIN).start();
+
+    assertThat(comesToVote(site, Set.of(Site.TWIN))).isFalse();
+    assertThat(site.log(Site.TWIN).obstacle()).contains(new Unfounded());
+  }
+
+  /** One sees just what it would in a cut, and the other what it would after a loss of power. */
+  @Test
+  @ExpectedToFail(
+      value = "A copy of a site's only node starts on an operator's word, though the first runs on",
+      withExceptions = AssertionError.class)
+  void norDoesACopyOfItServeBesideIt() {
+    Site site = Site.running(20, 1);
+
+    site.disk(Site.TWIN).restore(site.disk(0).snapshot());
+    site.machine(Site.TWIN).start();
+
+    assertThat(comesToVote(site, Set.of(Site.TWIN)) && site.ready(0)).isFalse();
   }
 
   /** They see just what the site would see if it had lost power when the images were taken. */

@@ -161,6 +161,11 @@ public final class Node {
     tick();
   }
 
+  /** See {@link ReplicatedLog#allowFounding}. Call it before the start, or on the loop. */
+  public void allowFounding() {
+    log.allowFounding();
+  }
+
   /** Has the task run soon after each change of the site's leader. */
   public void onNewLeader(Runnable task) {
     onNewLeader = task;

@@ -227,6 +227,10 @@ public final class Server {
           "this site's machines have restarted and may be old images, so it waits until another site vouches for it;"
               + " if none can, run this with the newest cluster file, never with a node's own copy: escrow confirm-nodes "
               + file.sites().get(settings.self().site()).name();
+      case Obstacle.Unfounded() ->
+          "none of this site's nodes has any data, so it waits to be founded; if it has ever served, start the nodes that have its data instead;"
+              + " if it is new, run this with the newest cluster file, never with a node's own copy: escrow confirm-nodes "
+              + file.sites().get(settings.self().site()).name();
       case Obstacle.Outdated() ->
           "this node does not serve, because another site knows of a change of its site's nodes that its data lacks;"
               + " keep its data folder, give it the newest cluster file, and start the nodes that the file lists";

@@ -70,6 +70,7 @@ public final class Rehearsal implements Caller {
 
   private void boot(Cluster cluster, Host host) {
     var node = new Node(cluster, host, Node.Settings.DEFAULT);
+    node.allowFounding();
     actors.add(new Actor(node, host.loop()));
     host.loop().execute(node::start);
   }

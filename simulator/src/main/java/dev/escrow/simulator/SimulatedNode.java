@@ -163,6 +163,7 @@ final class SimulatedNode {
     var work =
         new Work(machine.processor(), () -> requireNonNull(running).node().leads(), observer);
     var node = new Node(cluster, host, settings, work);
+    node.allowFounding();
     node.onNewLeader(
         () -> {
           if (node.leads()) onLead.accept(termLed());

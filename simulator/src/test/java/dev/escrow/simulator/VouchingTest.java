@@ -148,6 +148,17 @@ class VouchingTest {
     assertThat(rig.ask(FRA, 1, Call.redeem("acme", "job-2", 1))).isEqualTo("unavailable");
   }
 
+  @Test
+  void noOtherSitesWordFoundsASiteAgain() {
+    rig.founding = false;
+    rig.site(FRA).forEach(Machine::losePower);
+    rig.site(FRA).forEach(machine -> machine.disk().wipe());
+    rig.site(FRA).forEach(Machine::start);
+
+    assertThat(rig.world.runUntil(() -> hasLed(FRA), Duration.ofSeconds(3))).isFalse();
+    assertThat(rig.node(FRA, 0).status().obstacle()).contains(new Obstacle.Unfounded());
+  }
+
   /** The site that is cut off would go on vouching for the founders. */
   @Test
   void aSiteDoesNotLeaveItsFoundersBehindUntilEveryOtherSiteHasHeard() {

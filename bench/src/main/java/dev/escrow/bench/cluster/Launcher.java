@@ -75,6 +75,7 @@ final class Launcher {
         .addAll(
             List.of(
                 "node",
+                "--found",
                 "--config=" + config,
                 "--name=" + name,
                 "--data=" + data,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.escrow.api.Call;
 import dev.escrow.client.EscrowClient;
+import dev.escrow.host.Host;
 import dev.escrow.host.NodeId;
 import dev.escrow.log.RaftLog;
 import dev.escrow.node.Node;
@@ -105,10 +106,13 @@ public final class Training {
   private void start(NodeId id) {
     Path data = folder.resolve(LAYOUT.name(id));
     var settings = new Settings(file, id, data, folder, folder, keys(), false);
-    servers.put(
-        id,
-        new Server(
-            settings, host -> new NodeBackend(new Node(file.cluster(), host, CRAMPED)), onFailure));
+    servers.put(id, new Server(settings, this::newBackend, onFailure));
+  }
+
+  private NodeBackend newBackend(Host host) {
+    var node = new Node(file.cluster(), host, CRAMPED);
+    node.allowFounding();
+    return new NodeBackend(node);
   }
 
   private void repeat(int times, IntConsumer step) {
