@@ -270,9 +270,13 @@ class VouchingTest {
   @Test
   void norOnThatOfOneThatWasFencedAMomentAgo() {
     List<MemoryDisk.Snapshot> images = rig.images(FRA);
-    Wires.Fault cut = cut(SJC);
+    // A mere cut would deliver the news of the edit when it heals.
+    Wires.Fault cut =
+        rig.world.wires().filter((from, to, _, _) -> (from.site() == SJC) != (to.site() == SJC));
+    growToSeven();
     rig.pass(1500);
-    fenceAndGrow(IAD, false, "sjc");
+    fence(FRA, false, "sjc");
+    awaitSeven();
 
     cut(IAD);
     goBackTo(images);
@@ -289,7 +293,9 @@ class VouchingTest {
     Wires.Fault cut = cut(SJC);
     rig.site(SJC).forEach(Machine::pause);
     rig.pass(12_000);
-    fenceAndGrow(IAD, false, "sjc");
+    fence(IAD, false, "sjc");
+    growToSeven();
+    awaitSeven();
 
     cut(IAD);
     goBackTo(images);
@@ -309,7 +315,9 @@ class VouchingTest {
     List<MemoryDisk.Snapshot> images = rig.images(FRA);
     Wires.Fault cut = cut(FRA);
     rig.pass(3000);
-    fenceAndGrow(FRA, true, "iad", "sjc");
+    fence(FRA, true, "iad", "sjc");
+    growToSeven();
+    awaitSeven();
 
     goBackTo(images);
     cut.heal();
@@ -418,14 +426,16 @@ class VouchingTest {
     IntStream.range(3, 8).forEach(node -> rig.machine(FRA, node).start());
   }
 
-  private void fenceAndGrow(int site, boolean asMinority, String... lost) {
+  private void fence(int site, boolean asMinority, String... lost) {
     for (String name : lost) {
       int leader = rig.leader(site);
       rig.machine(site, leader)
           .execute(() -> rig.node(site, leader).orders().fence(name, asMinority, _ -> {}));
       rig.pass(100);
     }
-    growToSeven();
+  }
+
+  private void awaitSeven() {
     for (int step = 0;
         !rig.node(FRA, 1).status().progress().voters().equals(Set.copyOf(SEVEN));
         step++) {
