@@ -64,3 +64,25 @@ And a witness that was sent a copy as well fell behind 20,000 minted purchases a
 `LossesBounded` had been changed with the copies, rightly in part: it took a minted sale in a cut to be in the stream at once, which [is no longer so](bug-settling-after-a-cut.md). But it had also come to excuse the first fault,
 and asked the ledger itself whether a deferred sale was due. It now requires that sale from the first entry in which its receiver is not cut off, a holder's first sale to an account at once, and a lone steward's acknowledged sales in the urgent lane.
 It remains later than before for one kind of sale: a steward's that was never acknowledged is required only once its copy has arrived.
+
+## A second witness
+
+**How it showed.** An independent tester destroyed a seller and its witness just after a yes, and before the copies had reached the other sites, which were connected. The purchase was forgotten.
+
+**Fix.** The yes now waits until two other sites have the sale, so it outlives any two (`Purchases`). A holder asks its witness while it waits for the steward.
+For a forwarded purchase the second witness replies to the forwarding site, which keeps the yes until then (`Streams.witnessed`). That is three hops, where waiting at the seller would be four.
+A site with full disks is up and takes nothing, so one that has not replied within a round trip and 200 ms is passed over until it does (`Witnesses`).
+
+**Tests.** `SurvivorsKnowledgeTest.aPurchaseOutlivesTwoConnectedSitesThatAreLostJustAfterItsYes` failed before, and the three tests after it are new.
+Two stories had taken one reply for enough, and now bring a second. Two needed a site that has rights and no news of their purchase, and now use one that is not a witness.
+`FoundBySeedsTest.aStalledConnectionDoesNotTurnAwayCallersWhoDoNotNeedIt` used a purchase as the call that does not need the stalled link. It now uses a forwarded redemption, with the same 300 ms, and gives the purchase the contract's 500.
+The simulator's `HostileTenantTest` allows a purchase its path's time without a flood, and 15 ms for each hop. That path was 243 ms among iad, sin and gru, and is now 354.
+
+**Cost.** A purchase at its steward takes the round trip to the second nearest site, and not the nearest. With three sites that is the farthest. A minted one at a holder takes the longer of the trips to the steward and to its nearest other site.
+A forwarded one takes a hop and a commit more. The purchases that first meet a site which takes nothing wait up to 450 ms longer.
+Each purchase costs one more `Attest`, its reply, and up to two copies that are passed on. The formats of messages and checkpoints have changed. It was not run on real processes.
+
+**What failed.** With two witnesses for every purchase, a flood of purchases took more work than `HostileTenantTest` allows. So one is enough while 128 purchases are already waiting at the seller.
+And a far second witness made purchases in a partition miss their limits in six cases of `WaitingInAPartitionTest`. So there it is waited for only if two sites are within 75 ms of the seller.
+
+**What remains.** Three losses can still take a purchase (`soDoesOneWhoseThreeSitesAreAllLost`, expected to fail). So can two, in such a burst or partition, or while every third site is silent or overdue.

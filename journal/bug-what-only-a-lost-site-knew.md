@@ -38,6 +38,6 @@ That is [cured](racers.md#when-the-steward-is-lost): the loser's site now carrie
 
 | Case | What would cure it, and has not been built |
 |---|---|
-| A seller and its witness are destroyed after the yes, and before a copy has reached a third site. The copies take the bulk lane, so after a cut that can be minutes | The yes could wait for every site in reach. The contract allows `unavailable` as a cut begins, but a forwarded purchase would then take two far round trips |
+| A seller and [both of its witnesses](bug-purchases-of-a-lost-site.md#a-second-witness) are destroyed after the yes, and before a copy has reached a fourth site. The copies take the bulk lane, so after a cut that can be minutes | The yes could wait for every site in reach. Each purchase would then take the longest round trip, and every change of leader anywhere would hold up all sales |
 | A holder is lost with its steward, and the own IDs that it charged are new again | The steward could pass every ID on to its heir, which doubles what stewards store. Three losses would still take them |
 | A steward is lost with its heir, and so are its own IDs | Every site could be told of those, as it is of purchases |

@@ -63,7 +63,7 @@ final class Copies {
   /** A witness takes the total of a minted sale from its {@link Message.Attest}. */
   void onAttested(Sale sale, int witness) {
     if (sale.minted() && unsent.containsKey(sale.account())) {
-      witnesses.put(sale.id(), 1 << witness);
+      witnesses.merge(sale.id(), 1 << witness, (earlier, next) -> earlier | next);
     }
   }
 

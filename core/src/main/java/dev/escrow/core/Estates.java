@@ -166,7 +166,7 @@ final class Estates {
    */
   void onSoldAlone(Sale sale) {
     if (site.topology.stewardOf(sale.account()) == site.self) {
-      bequests.add(new Message.Attest(sale));
+      bequests.add(new Message.Attest(sale, 0));
     }
   }
 
@@ -176,7 +176,8 @@ final class Estates {
    * The sale waits at this site for as long as the steward or its heir is cut off. A minted one
    * stands in for this site's {@link Copy}, and so it waits for every member that is cut off.
    */
-  void onAttest(Sale sale) {
+  void onAttest(Message.Attest request) {
+    Sale sale = request.sale();
     int steward = site.topology.stewardOf(sale.account());
     int sites = 1 << site.self | 1 << steward | 1 << site.topology.heirOf(steward);
     if (sale.minted()) {
@@ -185,8 +186,15 @@ final class Estates {
     for (int rest = sites & ~(1 << sale.seller()); rest != 0; rest &= rest - 1) {
       deferrals.passOn(Integer.numberOfTrailingZeros(rest), sale);
     }
-    site.send(sale.seller(), new Message.Heard(sale.id()));
-    site.streams.rush(sale.seller(), 0);
+    int waiting = 1 << sale.seller() | request.forwarders();
+    if ((request.forwarders() >> site.self & 1) != 0) {
+      site.streams.holdYes(sale.seller(), sale.id());
+      waiting = 1 << sale.seller();
+    }
+    for (; waiting != 0; waiting &= waiting - 1) {
+      site.send(Integer.numberOfTrailingZeros(waiting), new Message.Heard(sale.id()));
+      site.streams.rush(Integer.numberOfTrailingZeros(waiting), 0);
+    }
   }
 
   // As a steward.

@@ -482,8 +482,11 @@ public final class Ledger {
       case GrantCopy m -> redemptions.onGrantCopy(m);
       case Yield m -> redemptions.onYield(m.ticket());
       case Refuse m -> redemptions.onRefuse(m);
-      case Heard m -> purchases.onHeard(from, m.id());
-      case Attest m -> estates.onAttest(m.sale());
+      case Heard m -> {
+        site.streams.releaseYes(m.id());
+        purchases.onHeard(from, m.id());
+      }
+      case Attest m -> estates.onAttest(m);
       case Sale m -> estates.onSale(from, m);
       case Copy m -> estates.onCopy(from, m);
       case Poll m -> reads.onPoll(from, m, redemptions.onPoll(m));
@@ -603,6 +606,7 @@ public final class Ledger {
   boolean wantsTicks() {
     return (steward.wantsTicks()
             || reads.wantsTicks()
+            || purchases.wantsTicks()
             || previews.wantsTicks()
             || headroom.wantsTicks()
             || redemptionIds.isRestoring()

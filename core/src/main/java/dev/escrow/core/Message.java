@@ -333,8 +333,12 @@ sealed interface Message {
     }
   }
 
-  /** Asks a witness to pass the sale on, and to reply with {@link Heard}. */
-  record Attest(Sale sale) implements Message {}
+  /**
+   * Asks a witness to pass the sale on, and to reply with {@link Heard}.
+   *
+   * @param forwarders the sites that keep its yes until they get a {@link Heard} too, a bit each
+   */
+  record Attest(Sale sale, int forwarders) implements Message {}
 
   // From a steward to a holder.
 

@@ -221,7 +221,8 @@ final class MessageCodec {
               .count(m.urgent());
       case Listed m -> out.tag(CENSUS).tag(6).count(m.sites());
       case Sale m -> m.encode(begin(CENSUS, m).tag(10));
-      case Attest m -> m.sale().encode(begin(CENSUS, m.sale()).tag(11));
+      case Attest m when m.forwarders() == 0 -> m.sale().encode(begin(CENSUS, m.sale()).tag(11));
+      case Attest m -> m.sale().encode(begin(CENSUS, m.sale()).tag(18).count(m.forwarders()));
       case Gifted m -> begin(CENSUS, m).tag(8).count(m.count()).signed(m.change());
       case Copy m -> m.encode(begin(CENSUS, m.latest()).tag(9));
       case Paid m -> m.encode(out.tag(CENSUS).tag(12));
@@ -469,7 +470,11 @@ final class MessageCodec {
       case 8 -> new Gifted(named(account), in.count(), in.signed());
       case 9 -> Copy.decode(named(account), in);
       case 10 -> Sale.decode(named(account), in);
-      case 11 -> new Attest(Sale.decode(named(account), in));
+      case 11 -> new Attest(Sale.decode(named(account), in), 0);
+      case 18 -> {
+        int forwarders = in.below(1 << Topology.MAX_SITES);
+        yield new Attest(Sale.decode(named(account), in), forwarders);
+      }
       case 12 -> Paid.decode(in);
       case 13 -> {
         long lapsedSecond = in.signed();

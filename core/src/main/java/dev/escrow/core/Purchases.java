@@ -20,15 +20,17 @@ import java.util.Map;
  * calls no balance insufficient until it has caught up with every site. That holds only for the
  * sites that it knows of, so a site that may be new to the steward waits in a cut too.
  *
- * <p>A yes must also outlive this site. So unless the steward is another site and has heard, it
- * waits for a <em>witness</em>: the nearest site that is up, which passes the sale on to the
- * steward and its heir. Only a site that is cut off from all others says yes to a purchase of which
- * it has the sole copy, and a replay of that yes waits for a witness if there is one by then. The
- * yes does not wait for the {@link Copies} that all the other sites are sent.
+ * <p>A yes must also outlive this site, even if another is lost with it. So it waits until two
+ * others have the sale: the steward if that has been told, and for the rest a <em>witness</em>, the
+ * nearest site that is up, which passes the sale on to the steward and its heir. One is enough if
+ * no other is up and {@linkplain Witnesses prompt}, in a burst, or if a partition leaves no time
+ * for two. Only a site that is cut off from all others says yes to a purchase of which it has the
+ * sole copy, and a replay of that yes waits for witnesses if there are any by then. The yes does
+ * not wait for the {@link Copies} that all the other sites are sent.
  *
- * <p>A site that has forwarded the purchase is its witness, which saves a second round trip. It is
- * answered at once, and must keep that yes from its caller until its own log has the {@link
- * Attest}.
+ * <p>A site that has forwarded the purchase is a witness, which saves a second round trip. It is
+ * answered at once, and must keep that yes from its caller until its own log has the {@link Attest}
+ * and the other witness's reply.
  */
 final class Purchases {
   /** The room for answers that wait until another site has heard of their purchase. */
@@ -36,7 +38,7 @@ final class Purchases {
 
   /**
    * Beyond this many unanswered, a burst of purchases takes the bulk lane, so that it holds up no
-   * rights.
+   * rights, and makes do with one witness.
    */
   private static final int MAX_URGENT = 128;
 
@@ -56,13 +58,20 @@ final class Purchases {
 
     boolean urgent;
 
-    /** Whether another site has it. */
-    boolean copied;
+    /** The other sites that have it. */
+    int copiedAt;
+
+    /** The sites that have been given its yes, and keep it until it has enough copies. */
+    int forwarders;
 
     /** It waits for the leases of refusals that had been revoked by its time, and no later one. */
     long revocation;
 
-    Unheard(Sale sale, boolean replay) {
+    /** How many other sites should have it before its yes. */
+    final int wantedCopies;
+
+    Unheard(Sale sale, boolean replay, int wantedCopies) {
+      this.wantedCopies = wantedCopies;
       this.sale = sale;
       this.replay = replay;
     }
@@ -78,6 +87,7 @@ final class Purchases {
   private final GivenLeases leases;
   private final Map<Key, Unheard> unheard = new LinkedHashMap<>();
   private final Map<Key, Long> unheardUnits = new HashMap<>();
+  private final Witnesses witnesses;
   private final Quota quota = new Quota(SHARED_WAITING);
 
   /** How many of the unheard are {@link Unheard#urgent}. */
@@ -103,6 +113,7 @@ final class Purchases {
     this.estates = estates;
     this.suspensions = suspensions;
     this.leases = leases;
+    witnesses = new Witnesses(site);
   }
 
   void purchase(long ticket, Purchase request, boolean disksFull) {
@@ -125,15 +136,21 @@ final class Purchases {
       return;
     }
     if (needsWitness) {
-      unheard.put(id, new Unheard(saleOf(request, holdings.addSold(request.account(), 0)), true));
+      unheard.put(
+          id,
+          new Unheard(
+              saleOf(request, holdings.addSold(request.account(), 0)), true, wantedCopies()));
     }
     Answer answer = settled != null ? settled : credit(request, disksFull);
     Unheard waiting = unheard.get(id);
     if (waiting == null) {
       site.answer(ticket, answer);
     } else if (isForwarded(request) && !awaitsSteward(waiting) && !awaitsLeases(waiting)) {
+      int forwarder = 1 << request.madeAt();
+      waiting.forwarders |= areEnough(waiting, waiting.copiedAt | forwarder) ? 0 : forwarder;
       askWitness(waiting, request.madeAt(), Lane.URGENT);
       site.answer(ticket, answer);
+      advance(waiting, /* askAnother= */ false);
     } else {
       hold(waiting, ticket, answer);
       advance(waiting, /* askAnother= */ true);
@@ -143,6 +160,10 @@ final class Purchases {
   /** {@link Backpressure} limits no lane to a site that is cut off, or to this one. */
   boolean stewardKeepsUp(Key account) {
     return site.backpressure.admits(1 << site.topology.stewardOf(account), quota.isModest(account));
+  }
+
+  private int wantedCopies() {
+    return urgentCount < MAX_URGENT && witnesses.twoFitInTime() ? 2 : 1;
   }
 
   private boolean isForwarded(Purchase request) {
@@ -178,7 +199,7 @@ final class Purchases {
 
     ids.remember(request.id(), units, site.self);
     Sale sale = saleOf(request, holdings.addSold(account, units));
-    Unheard purchase = new Unheard(sale, false);
+    Unheard purchase = new Unheard(sale, false, wantedCopies());
     unheard.put(sale.id(), purchase);
     if (minted) {
       boolean told =
@@ -241,20 +262,58 @@ final class Purchases {
    */
   private void advance(Unheard purchase, boolean askAnother) {
     holdings.open(purchase.sale.account()); // An heir hears of it now, however long its census.
-    if (awaitsSteward(purchase)) {
-      return;
+    if (purchase.forwarders != 0
+        && areEnough(purchase, purchase.copiedAt | Integer.lowestOneBit(purchase.forwarders))) {
+      releaseForwarders(purchase);
     }
-    if (purchase.copied || isAlone()) {
-      if (!awaitsLeases(purchase)) {
-        acknowledge(purchase);
+    if (awaitsSteward(purchase)) {
+      askWitnesses(purchase, 1 << purchase.steward, /* askAnother= */ false);
+    } else if (!areEnough(purchase, purchase.copiedAt)) {
+      askWitnesses(purchase, 0, askAnother);
+    } else if (!awaitsLeases(purchase)) {
+      acknowledge(purchase);
+    }
+  }
+
+  /** Whether a yes may rest on copies at these other sites. */
+  private boolean areEnough(Unheard purchase, int copies) {
+    return copies == 0
+        ? isAlone()
+        : Integer.bitCount(copies) >= purchase.wantedCopies || (witnesses.prompt() & ~copies) == 0;
+  }
+
+  private void releaseForwarders(Unheard purchase) {
+    for (; purchase.forwarders != 0; purchase.forwarders &= purchase.forwarders - 1) {
+      int forwarder = Integer.numberOfTrailingZeros(purchase.forwarders);
+      site.send(forwarder, new Message.Heard(purchase.sale.id()));
+      site.streams.rush(forwarder, 0);
+    }
+  }
+
+  /**
+   * @param told the sites that will reply without being asked
+   */
+  private void askWitnesses(Unheard purchase, int told, boolean askAnother) {
+    Lane lane = purchase.urgent || urgentCount < MAX_URGENT ? Lane.URGENT : Lane.BULK;
+    if (askAnother && lane == Lane.URGENT && !purchase.urgent) {
+      purchase.witnesses = 0; // They are asked again, ahead of the bulk lane.
+    }
+    int prompt = witnesses.prompt();
+    int sure = purchase.copiedAt | told;
+    witnesses.await(purchase.witnesses & ~sure & prompt);
+    for (boolean more = askAnother; ; more = false) {
+      int expected = sure | (purchase.witnesses & prompt);
+      // The first copy is waited for, however long it takes.
+      int unasked = ~sure & ~purchase.witnesses;
+      int candidates =
+          unasked
+              & (expected == 0 && (unasked & prompt) == 0
+                  ? site.upSites() & ~(1 << site.self)
+                  : prompt);
+      if (candidates == 0 || (!more && Integer.bitCount(expected) >= purchase.wantedCopies)) {
+        return;
       }
-    } else if (askAnother || (purchase.witnesses & site.upSites()) == 0) {
-      Lane lane = purchase.urgent || urgentCount < MAX_URGENT ? Lane.URGENT : Lane.BULK;
-      boolean overtakes = lane == Lane.URGENT && !purchase.urgent;
-      int nearest = site.nearestUp(overtakes ? ~0 : ~purchase.witnesses);
-      if (nearest != Topology.NOBODY) {
-        askWitness(purchase, nearest, lane);
-      }
+      askWitness(purchase, site.nearestUp(candidates), lane);
     }
   }
 
@@ -264,7 +323,8 @@ final class Purchases {
       purchase.urgent = true;
       urgentCount++;
     }
-    site.streams.send(witness, lane, new Attest(purchase.sale));
+    site.streams.send(witness, lane, new Attest(purchase.sale, purchase.forwarders));
+    witnesses.await(1 << witness);
     site.streams.rush(witness, 0);
     estates.copies.onAttested(purchase.sale, witness);
   }
@@ -280,27 +340,30 @@ final class Purchases {
   }
 
   void onHeard(int from, Key id) {
+    witnesses.onReply(from);
     Unheard purchase = unheard.get(id);
     if (purchase != null) {
       if (from == purchase.steward) {
         stopAwaitingSteward(purchase);
       }
-      purchase.copied = true;
+      purchase.copiedAt |= 1 << from;
       advance(purchase, /* askAnother= */ false);
     }
   }
 
   private void acknowledge(Unheard purchase) {
     unheard.remove(purchase.sale.id());
+    releaseForwarders(purchase);
     urgentCount -= purchase.urgent ? 1 : 0;
     if (purchase.steward != Topology.NOBODY) {
       stopAwaitingSteward(purchase);
     }
-    if (!purchase.replay && !purchase.copied) {
+    boolean isSoleCopy = purchase.copiedAt == 0;
+    if (!purchase.replay && isSoleCopy) {
       estates.onSoldAlone(purchase.sale);
     }
-    if (purchase.replay || !purchase.copied) {
-      ids.setSoleCopy(purchase.sale.id(), !purchase.copied);
+    if (purchase.replay || isSoleCopy) {
+      ids.setSoleCopy(purchase.sale.id(), isSoleCopy);
     }
     purchase.answers.forEach(
         (ticket, answer) -> {
@@ -319,19 +382,28 @@ final class Purchases {
 
   /** It comes after a change of the roster is complete, so that each steward is the present one. */
   void flush() {
-    if (reviewIsDue) {
+    if (witnesses.noteOverdue() || reviewIsDue) {
       reviewIsDue = false;
       List.copyOf(unheard.values()).forEach(each -> advance(each, /* askAnother= */ false));
     }
   }
 
+  boolean wantsTicks() {
+    return !unheard.isEmpty() && witnesses.mayBecomeOverdue();
+  }
+
   void save(Encoder out) {
+    witnesses.save(out);
     out.all(
         unheard.values(),
         purchase -> {
           purchase.sale.account().encode(out);
           purchase.sale.encode(out);
-          out.flag(purchase.replay).flag(purchase.copied).count(purchase.revocation);
+          out.flag(purchase.replay)
+              .count(purchase.wantedCopies)
+              .count(purchase.copiedAt)
+              .count(purchase.forwarders)
+              .count(purchase.revocation);
           out.flag(purchase.urgent).count(purchase.witnesses).signed(purchase.steward);
           out.all(
               purchase.answers.entrySet(),
@@ -340,11 +412,14 @@ final class Purchases {
   }
 
   void load(Decoder in) {
+    witnesses.load(in);
     in.repeat(
         () -> {
-          Unheard purchase = new Unheard(Sale.decode(Key.decode(in), in), in.flag());
+          Unheard purchase =
+              new Unheard(Sale.decode(Key.decode(in), in), in.flag(), (int) in.count());
           unheard.put(purchase.sale.id(), purchase);
-          purchase.copied = in.flag();
+          purchase.copiedAt = (int) in.count();
+          purchase.forwarders = (int) in.count();
           purchase.revocation = in.count();
           purchase.urgent = in.flag();
           urgentCount += purchase.urgent ? 1 : 0;

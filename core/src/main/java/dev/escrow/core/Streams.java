@@ -4,7 +4,11 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
@@ -34,6 +38,10 @@ public final class Streams {
   private final List<Message> toSelf = new ArrayList<>();
   private final long[] spareMillis = new long[Topology.MAX_SITES];
   private final int[] urgentMessages = new int[Topology.MAX_SITES];
+
+  /** By seller, the purchases that were forwarded from here and lack a third copy, oldest first. */
+  private final Map<Integer, SequencedMap<Key, Long>> heldYeses = new TreeMap<>();
+
   private Roster roster;
   private int hurriedSites;
   private long writtenLanes;
@@ -52,6 +60,7 @@ public final class Streams {
   /** Nothing more goes to a fenced site. */
   void follow(Roster changed) {
     roster = changed;
+    heldYeses.keySet().removeIf(roster::isFenced);
   }
 
   /** Withholds the bulk lanes to these sites, and releases those to the other members. */
@@ -103,7 +112,30 @@ public final class Streams {
     return cursors[index(from, lane)];
   }
 
-  /** The checksum of those records. */
+  /**
+   * How many of the site's urgent records have been applied here and ask for no more waiting. A yes
+   * for a purchase that was forwarded there may be passed on once this covers its {@link
+   * Message.Attest}.
+   */
+  public long witnessed(int seller) {
+    SequencedMap<Key, Long> held = heldYeses.get(seller);
+    return held == null ? cursor(seller, Lane.URGENT) : held.firstEntry().getValue();
+  }
+
+  /** Holds {@link #witnessed} back at the record that is being received. */
+  void holdYes(int seller, Key id) {
+    heldYeses
+        .computeIfAbsent(seller, _ -> new LinkedHashMap<>())
+        .putIfAbsent(id, cursor(seller, Lane.URGENT) - 1);
+  }
+
+  void releaseYes(Key id) {
+    if (!heldYeses.isEmpty()) {
+      heldYeses.values().removeIf(held -> held.remove(id) != null && held.isEmpty());
+    }
+  }
+
+  /** The checksum of the records that have been applied. */
   public int checksum(int from, Lane lane) {
     return checksums[index(from, lane)];
   }
@@ -263,6 +295,11 @@ public final class Streams {
   }
 
   void save(Encoder out) {
+    out.all(
+        heldYeses.entrySet(),
+        held ->
+            out.count(held.getKey())
+                .all(held.getValue().entrySet(), e -> e.getKey().encode(out.count(e.getValue()))));
     for (int index = 0; index < 2 * roster.size(); index++) {
       if (index / 2 == self) {
         continue;
@@ -273,6 +310,16 @@ public final class Streams {
   }
 
   void load(Decoder in) {
+    in.repeat(
+        () -> {
+          SequencedMap<Key, Long> held = new LinkedHashMap<>();
+          heldYeses.put(in.below(Topology.MAX_SITES), held);
+          in.repeat(
+              () -> {
+                long record = in.count();
+                held.put(Key.decode(in), record);
+              });
+        });
     for (int index = 0; index < 2 * roster.size(); index++) {
       if (index / 2 == self) {
         continue;

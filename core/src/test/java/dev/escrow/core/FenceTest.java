@@ -148,25 +148,28 @@ class FenceTest {
 
   @Test
   void aPurchaseThatTheHeirNeverHeardOfIsNotCreditedAgainIfItsRightsSurvive() {
+    int east = 3; // It is not asked to be a witness.
+    Sites four = new Sites(4, 50, new EvenSplit());
+    four.settle(STEWARD, ORDER);
     Key fresh = Sites.key("fresh");
     var order = new Request.Purchase(fresh, "fresh", own("unheard"), 100, STEWARD);
-    sites.send(STEWARD, order);
-    sites.deliver(STEWARD, WEST, Lane.URGENT);
-    assertThat(sites.ledger(WEST).held(fresh)).isEqualTo(25);
-    sites.isolate(STEWARD);
-    sites.send(HEIR, new Request.Fence(STEWARD, false));
+    four.send(STEWARD, order);
+    four.deliver(STEWARD, east, Lane.URGENT);
+    assertThat(four.ledger(east).held(fresh)).isEqualTo(20);
+    four.isolate(STEWARD);
+    four.send(HEIR, new Request.Fence(STEWARD, false));
 
-    assertThat(sites.send(HEIR, order).answer).isEqualTo(No.SUSPENDED);
-    sites.runUntilSettled();
-    assertThat(sites.settle(HEIR, order)).isEqualTo(No.SUSPENDED);
-    assertThat(sites.settle(HEIR, new Request.Purchase(ACME, "acme", own("other"), 1, HEIR)))
+    assertThat(four.send(HEIR, order).answer).isEqualTo(No.SUSPENDED);
+    four.runUntilSettled();
+    assertThat(four.settle(HEIR, order)).isEqualTo(No.SUSPENDED);
+    assertThat(four.settle(HEIR, new Request.Purchase(ACME, "acme", own("other"), 1, HEIR)))
         .isEqualTo(No.SUSPENDED);
     assertThat(
-            sites.settle(
-                HEIR, new Request.Purchase(fresh, "fresh", sites.minted("new", HEIR), 1, HEIR)))
+            four.settle(
+                HEIR, new Request.Purchase(fresh, "fresh", four.minted("new", HEIR), 1, HEIR)))
         .isInstanceOf(Yes.class);
-    sites.elapse(Duration.ofDays(30).plusSeconds(1).toMillis());
-    assertThat(sites.settle(HEIR, order)).isEqualTo(new Yes(100, HEIR, false));
+    four.elapse(Duration.ofDays(30).plusSeconds(1).toMillis());
+    assertThat(four.settle(HEIR, order)).isEqualTo(new Yes(100, HEIR, false));
   }
 
   @Test

@@ -68,7 +68,7 @@ final class RemoteCalls implements Attempt.Origin {
     }
   }
 
-  /** A yes that waits until this site's log has so much of the other's urgent lane. */
+  /** A yes that waits until this site has witnessed so much of the other's urgent lane. */
   private record Unwitnessed(Answered yes, long urgentEnd) {}
 
   private static final class Received {
@@ -196,8 +196,7 @@ final class RemoteCalls implements Attempt.Origin {
 
   /** Follows each entry that is applied. */
   void passOnWitnessed(long nowNanos) {
-    while (!unwitnessed.isEmpty()
-        && unwitnessed.getFirst().urgentEnd <= streams.cursor(site, Lane.URGENT)) {
+    while (!unwitnessed.isEmpty() && unwitnessed.getFirst().urgentEnd <= streams.witnessed(site)) {
       receive(unwitnessed.removeFirst().yes, nowNanos);
     }
   }

@@ -460,10 +460,13 @@ class FoundBySeedsTest {
   @Test
   void aStalledConnectionDoesNotTurnAwayCallersWhoDoNotNeedIt() {
     var story = new Story(3, "iad", "syd", "sin");
-    story.buy("iad", story.ownId(), 1).answer();
+    story.buy("iad", story.mintedId("iad"), 1000).answer();
     story.stallConnections("sin", "syd");
     story.pass(200);
-    story.ask(story.follower("syd", 1), Call.purchase(ACCOUNT, story.ownId(), 1)).gets("yes", 300);
+    Call job = Call.redeem(ACCOUNT, story.mintedId("iad"), 1);
+    story.ask(story.follower("syd", 1), job).gets("yes", 300);
+    // A purchase does need it, for its second witness's reply, which then goes by way of iad.
+    story.ask(story.follower("syd", 1), Call.purchase(ACCOUNT, story.ownId(), 1)).gets("yes", 500);
   }
 
   @Test

@@ -17,7 +17,10 @@ class HostileTenantTest {
   /** Any busy link gathers messages for this long, whoever keeps it busy. */
   private static final int GATHERING_MILLIS = 15;
 
-  private static final int STEWARD_MILLIS = ROUND_TRIP_MILLIS + 2 * GATHERING_MILLIS;
+  /** From sin to the steward, on to its second witness at gru and back to sin, with the commits. */
+  private static final int THREE_HOPS_MILLIS = 354;
+
+  private static final int PURCHASE_MILLIS = THREE_HOPS_MILLIS + 3 * GATHERING_MILLIS;
   private static final int LOCAL_MILLIS = 20;
 
   private final Story story = new Story(3, "iad", "sin", "gru");
@@ -40,7 +43,7 @@ class HostileTenantTest {
 
   /** Both tenants call one follower, so they share every queue from there to the steward. */
   private void ordinaryCallsAreOnTime(int hostilePerMilli, IntFunction<Call> hostile) {
-    story.buy("iad", story.ownId(), 3_000).gets("yes", 200);
+    story.buy("iad", story.ownId(), 3_000).gets("yes", ROUND_TRIP_MILLIS);
     story.pass(2_000);
     NodeRef door = story.follower("sin", 1);
     List<Story.Asked> balances = new ArrayList<>();
@@ -58,7 +61,7 @@ class HostileTenantTest {
       story.pass(1);
     }
     redemptions.forEach(call -> call.gets("yes", LOCAL_MILLIS));
-    purchases.forEach(call -> call.gets("yes", STEWARD_MILLIS));
+    purchases.forEach(call -> call.gets("yes", PURCHASE_MILLIS));
     // A balance goes to the steward, which then polls every site.
     balances.forEach(call -> call.gets("yes", 500));
   }
