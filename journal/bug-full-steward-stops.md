@@ -10,6 +10,9 @@ There a node takes no entries and saves no checkpoint. So the ledger's clock sto
 **The fix** is flow control (`Inbox.openWindows`). At each tick a lane gets a window of an eighth of a margin, less what has been taken from it and not yet applied.
 So the leader sees the level fall before a backlog can use up the next one. The urgent lane has a window too, since its backlog is let in likewise at the third level.
 
-**Tests.** `FullDisksTest.itRecoversThoughTheOtherSiteGoesOnForLonger` and `itRecoversFromTheBacklogOfACutToo` fail without the fix. It was not run on real processes.
+**A second cause.** With the windows, one of 60 random variants of that story still stopped for good. Two nodes had gone a little below their reserve, and held several times the shortfall in log that a checkpoint would have trimmed.
+A node below its reserve now drops the log that its latest checkpoint covers. It also saves a new one, if it has log to trim and half of the reserve would be left beside the accounts' tables (`Checkpoints.mayUseTheReserve`).
 
-**What it cost.** Nothing on a disk of 832 MiB or more, where a window is at least 24 MiB for each 25 ms. A smaller disk has smaller margins, and takes a backlog more slowly. No format changed.
+**Tests.** `FullDisksTest.itRecoversThoughTheOtherSiteGoesOnForLonger` and `itRecoversFromTheBacklogOfACutToo` fail without the windows, and `aSiteThatIsJustBelowItsReserveTrimsItsLogAndGoesOn` without the second fix. None was run on real processes.
+
+**What it cost.** Nothing on a disk of 832 MiB or more, where a window is at least 24 MiB for each 25 ms. A smaller disk has smaller margins, and takes a backlog more slowly. A node below its reserve may use about half of it while it saves. No format changed.

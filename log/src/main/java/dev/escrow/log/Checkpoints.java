@@ -235,8 +235,12 @@ final class Checkpoints {
     long now = ++ticks;
     boolean loanEnded =
         loansByPeer.values().removeIf(loan -> loan.untilTick() < now || isOutgrown(loan));
-    // A node without room saves no checkpoint, which is what otherwise trims the archive.
-    if (loanEnded || (!roomToSave && segments.archivedBytes() > 0)) {
+    // A node without room keeps no log for its peers, since it may save no checkpoint to trim that.
+    boolean keepsOlderLog = latest != null && keepLogAfterIndex < latest.index();
+    if (!roomToSave && latest != null) {
+      keepLogAfterIndex = latest.index();
+    }
+    if (loanEnded || (!roomToSave && (keepsOlderLog || segments.archivedBytes() > 0))) {
       discardUnused();
     }
     boolean outdated =
@@ -246,9 +250,17 @@ final class Checkpoints {
             && (now >= nextReclaimTick || machineHasShrunk());
     boolean wanted = bytesUntilDue <= 0 || (outdated && (reclaims || now >= nextRefreshTick));
     boolean due = inDoubt || (wanted && now >= restUntilTick);
-    if (due && roomToSave && !filling) {
+    if (due && !filling && (roomToSave || (outdated && mayUseTheReserve()))) {
       save();
     }
+  }
+
+  /**
+   * A node's own log may be what has taken it below its reserve. It then takes no entries, so if it
+   * saved no checkpoint either, it would stay there.
+   */
+  private boolean mayUseTheReserve() {
+    return trimmableBytes() > 0 && host.disk().freeBytes() - imageBytes >= reserveBytes / 2;
   }
 
   private boolean machineHasShrunk() {

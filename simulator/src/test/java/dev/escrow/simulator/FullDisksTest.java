@@ -195,6 +195,26 @@ class FullDisksTest {
     story.redeem("iad", story.ownId(), 1).gets("insufficient", 500);
   }
 
+  /** Other files take the room, and stay. What the nodes' own logs hold is enough to get by. */
+  @Test
+  void aSiteThatIsJustBelowItsReserveTrimsItsLogAndGoesOn() {
+    var log = new RaftLog.Settings(1 << 20, 16 << 10, 1 << 20, 0);
+    var settings = new Node.Settings(Node.Settings.DEFAULT.placement(), log, SMALL_STORE);
+    var story = new Story(_ -> {}, settings, RETENTION_SECONDS, 3, "iad", "fra");
+    story.buy("fra", story.mintedId("fra"), 10_000_000).gets("yes", 500);
+    for (int second = 0; second < 16; second++) {
+      spendAtFra(story);
+    }
+    story.pass(1000);
+    for (var node : story.cluster.site(0)) {
+      MemoryDisk disk = node.machine().disk();
+      disk.setCapacity(disk.usedBytes() + log.reserveBytes() * 9 / 10);
+    }
+    story.pass(3 * FORGOTTEN_MILLIS);
+
+    story.redeem("iad", story.ownId(), 1).gets("yes", 500);
+  }
+
   @Test
   void aSiteWhoseOutboxFillsItsDisksInACutRecoversAfterTheHeal() {
     Story story = storyWithSmallDisks("fra");
