@@ -130,6 +130,16 @@ The game also showed that a larger payment was forgotten together with the small
 
 **What it cost.** A date is up to five bytes longer, a recounted payment five and a `Voided` about eight. A checkpoint holds up to 32 gaps. An heir keeps two more records for each duplicate that a census finds, and for each of its own void payments.
 
+## Full disks before a fence
+
+**How it showed.** Two sites charged an ID while their steward was cut off, their disks filled a day later, and the steward was then fenced. The duplicate was neither returned nor listed.
+
+**The cause.** The census walks each payer's outbox, but took the amount and the date from the ID's record, which full disks give up.
+
+**The fix.** A charge that the outbox has withheld is recounted from the outbox alone, by the date before it (`Census.useInOutbox`). The heir books it however old it is, since the lost steward cannot have made it void.
+
+**Tests.** `LateDuplicatesTest.soItIsThoughItsPayersDisksFilledMeanwhile` was expected to fail, and passes unchanged. `ReusedIdsInAnyOrderTest` now fills the survivors' disks too. It costs one more number for each lane in a checkpoint.
+
 ## What cannot be cured
 
 A site charges an ID in a cut, and is suspended. Take two histories. In the first it pays, sleeps for 30 hours, and wakes with its wall clock right. In the second it sleeps first, wakes with its wall clock as it left it, pays, and then has that clock set right.
@@ -140,7 +150,9 @@ The same holds for two outages around a payment, if the wall clock may be wrong 
 
 ## What remains
 
-- If a steward and a payer are both off in one cut, the steward's gap is borne out only by a third site. A backlog that comes before that site's date is judged in doubt, so a new use can count as a retry.
+- If a steward and a payer are both off in one cut, the steward's gap is borne out only by a third site. A backlog that comes before that site's date is judged in doubt, so a new use can count as a retry (`andIfItsStewardAndItsFirstPayer…`, expected to fail).
+  Letting the two wall clocks bear each other out would drop IDs early when all sites restart with one wrong time.
 - If both are *suspended* in one cut, neither knows of any gap until a third site speaks, and a retry that is judged before then can be paid for twice (`aRetryIsPaidForOnceThoughItsSiteAndItsSteward…`, expected to fail).
 - A census takes two equal payments by one site for the same, if their dates overlap, and then misses a duplicate (`soItIsThoughThatPayerWasSuspended…`, expected to fail). The heir's records would need the second on the payer's clock, as `Voided` has it.
-- A site whose disks are full keeps nothing for a fence (`soItIsThoughItsPayersDisksFilledMeanwhile`, expected to fail). Otherwise every site would turn all new IDs away through a long cut, for a fence that may never come.
+- A site whose disks are full keeps no record for a fence, so a duplicate is missed if either charge was made before the cut (`andThoughTheFirstChargeHadReachedTheSteward`, expected to fail), or next to an outage.
+  Keeping all would turn every new ID away through a long cut, for a fence that may never come. The period before the cut would do, but the store forgets only its oldest records.

@@ -121,6 +121,9 @@ final class Census {
   private int pass;
   private long position;
 
+  /** This site's clock at the last date that the recount has passed. */
+  private long datedMillis;
+
   Census(
       Site site,
       Holdings holdings,
@@ -382,21 +385,46 @@ final class Census {
     Place next = nextToRecount();
     if (next != null && unsettled != null && next.isIn(unsettled)) {
       Frame frame = unsettled.frame();
+      Outbox outbox = site.streams.outbox(next.fencedSite, next.lane);
       for (long number = next.record; number < frame.end(); number++) {
         byte[] record = frame.records().get((int) (number - frame.first()));
-        for (Payment payment : site.streams.paymentsIn(next.fencedSite, next.lane, record)) {
-          List<RequestIds.Use> uses = ids.paidHere(payment.id());
-          boolean withheld =
-              wasWithheld(next, number, payment)
-                  && uses.size() == 1
-                  && predatesFence(uses.getFirst());
-          uses.forEach(ours -> tellMembers(recounted(payment, ours, withheld), ours));
+        if (number == outbox.sendableEnd()) {
+          datedMillis = outbox.withheldMillis();
+        }
+        for (Message message : site.streams.paymentsIn(next.fencedSite, next.lane, record)) {
+          if (message instanceof Message.Dated date) {
+            datedMillis = date.millis();
+          } else if (message instanceof Payment payment) {
+            recount(payment, wasWithheld(next, number, payment));
+          }
         }
       }
       pass = next.pass();
       position = frame.end();
     }
     return nextToRecount() == null;
+  }
+
+  private void recount(Payment payment, boolean wasWithheld) {
+    List<RequestIds.Use> known = ids.paidHere(payment.id());
+    List<RequestIds.Use> uses = known.isEmpty() && wasWithheld ? useInOutbox(payment) : known;
+    boolean withheld = wasWithheld && uses.size() == 1 && predatesFence(uses.getFirst());
+    uses.forEach(ours -> tellMembers(recounted(payment, ours, withheld), ours));
+  }
+
+  /**
+   * Full disks make a site forget its IDs, but a withheld charge is still in its outbox. One that
+   * lost time has blurred is left out, since it might be listed as a duplicate of another use.
+   */
+  private List<RequestIds.Use> useInOutbox(Payment payment) {
+    long stepSeconds = site.clocks.stepSeconds();
+    long second = datedMillis / 1000;
+    long earliest = site.timeline.earliest(second);
+    long latest = site.timeline.latest(Math.min(second + stepSeconds + 1, site.nowSecond()));
+    var made = new Clocks.Made(earliest, latest);
+    return latest - earliest > 3 * stepSeconds
+        ? List.of()
+        : List.of(new RequestIds.Use(site.self, payment.units(), made, second));
   }
 
   /**
@@ -469,7 +497,7 @@ final class Census {
   void save(Encoder out) {
     out.flag(site.counting).flag(site.counted).flag(site.strict).count(writtenOff);
     out.count(site.censusRound).count(pass).count(position).count(site.heirsTold);
-    out.count(begunMillis).count(connectedMillis).count(lostMillis);
+    out.count(datedMillis).count(begunMillis).count(connectedMillis).count(lostMillis);
     for (Step step : Arrays.copyOf(steps, site.topology.size())) {
       out.flag(step != null);
       if (step != null) {
@@ -487,6 +515,7 @@ final class Census {
     pass = (int) in.count();
     position = in.count();
     site.heirsTold = (int) in.count();
+    datedMillis = in.count();
     begunMillis = in.count();
     connectedMillis = in.count();
     lostMillis = in.count();

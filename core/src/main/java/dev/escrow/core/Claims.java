@@ -500,9 +500,16 @@ final class Claims {
     }
   }
 
-  /** A payment that is older than the records here may be one that the steward had made void. */
+  /**
+   * A payment that is older than the records here may be one that the steward had made void. A
+   * withheld one can have been booked only since the fence.
+   */
   private void recount(Book book, int payer, Recounted payment, Dating dating) {
-    if (ids.haveBeenForgotten(dating.made().latestSecond())) {
+    long bookedSecond = dating.made().latestSecond();
+    if (payment.withheld() && Integer.bitCount(site.topology.roster().fenced()) == 1) {
+      bookedSecond = Math.max(bookedSecond, site.timeline.earliest(site.fencedMillis / 1000));
+    }
+    if (ids.haveBeenForgotten(bookedSecond)) {
       return;
     }
     boolean isFirst = ids.anywhere(payment.id(), 0) == null;

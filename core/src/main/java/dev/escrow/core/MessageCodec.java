@@ -333,9 +333,9 @@ final class MessageCodec {
     records.forEach(record -> decode(record, preview, preview));
   }
 
-  /** The payments in a record that this end wrote. */
-  List<Payment> paymentsIn(byte[] record) {
-    List<Payment> payments = new ArrayList<>();
+  /** The payments in a record that this end wrote, and the dates among them. */
+  List<Message> paymentsIn(byte[] record) {
+    List<Message> payments = new ArrayList<>();
     Memory peersNicknames =
         new Memory() {
           @Override
@@ -349,8 +349,8 @@ final class MessageCodec {
         record,
         peersNicknames,
         message -> {
-          if (message instanceof Payment payment) {
-            payments.add(payment);
+          if (message instanceof Payment || message instanceof Dated) {
+            payments.add(message);
           }
         });
     return payments;

@@ -40,6 +40,9 @@ public final class Outbox {
   /** The records from this one on have never been free to leave. */
   private long withheld = NONE;
 
+  /** This site's clock at the last date before those. */
+  private long withheldMillis;
+
   Outbox(int self, Lane lane, Shelf.Spool spool) {
     this.self = self;
     this.lane = lane;
@@ -64,7 +67,12 @@ public final class Outbox {
     return Math.min(withheld, end());
   }
 
+  long withheldMillis() {
+    return withheldMillis;
+  }
+
   void withhold() {
+    withheldMillis = withheld == NONE ? newestDate.millis() : withheldMillis;
     withheld = sendableEnd();
   }
 
@@ -156,7 +164,7 @@ public final class Outbox {
 
   void save(Encoder out) {
     out.checksum(checksum).count(confirmed).count(settled).count(paymentsEnd).count(newsEnd);
-    out.count(datesEnd).signed(withheld == NONE ? -1 : withheld);
+    out.count(datesEnd).signed(withheld == NONE ? -1 : withheld).count(withheldMillis);
     if (datesEnd > 0) {
       newestDate.encode(out);
     }
@@ -171,6 +179,7 @@ public final class Outbox {
     datesEnd = in.count();
     withheld = in.signed();
     withheld = withheld < 0 ? NONE : withheld;
+    withheldMillis = in.count();
     if (datesEnd > 0) {
       newestDate = Dated.decode(in);
     }

@@ -67,13 +67,14 @@ final class Payments {
    * Adds a payment by its date, however late it comes, and returns the units that it makes void.
    */
   long add(int payer, Payment payment, Dating dating) {
-    if (payer == site.self) {
+    if (payer != site.self) {
+      estates.bequests.heardFrom(payer);
+      site.clocks.recording(
+          payer, payment instanceof Message.Charged || payment instanceof Message.Taken);
+    } else if (!isOnlyInOutbox(payment, dating)) {
       return 0; // It pays only for an ID of which it has no record, and has just made the first.
     }
-    estates.bequests.heardFrom(payer);
     Key id = useOf(payer, payment, dating);
-    site.clocks.recording(
-        payer, payment instanceof Message.Charged || payment instanceof Message.Taken);
     long lapsedSecond = dating.lapsedSecond();
     Charge earlier = ids.anywhere(id, lapsedSecond);
     // A site pays for an ID again only after the retention period.
@@ -90,6 +91,12 @@ final class Payments {
     ids.rememberAnywhere(id, payment, payer, dating);
     makeVoid(id, payment, earlier, made, arriving);
     return earlier.units();
+  }
+
+  private boolean isOnlyInOutbox(Payment payment, Dating dating) {
+    return payment instanceof Message.Recounted recounted
+        && recounted.withheld()
+        && ids.haveBeenForgotten(dating.made().earliestSecond());
   }
 
   /** A site tells a census of its uses in any order, but never pays twice for one. */

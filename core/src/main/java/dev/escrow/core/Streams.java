@@ -74,7 +74,7 @@ public final class Streams {
     }
   }
 
-  List<Message.Payment> paymentsIn(int to, Lane lane, byte[] record) {
+  List<Message> paymentsIn(int to, Lane lane, byte[] record) {
     return codecs[index(to, lane)].paymentsIn(record);
   }
 

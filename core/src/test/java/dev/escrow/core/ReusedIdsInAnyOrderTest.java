@@ -23,9 +23,11 @@ class ReusedIdsInAnyOrderTest {
   private static final long HOUR = 3_600_000;
   private static final long BOUGHT = 1L << 50;
 
-  /** How sites lose time. */
+  /** What goes wrong besides the cuts and the steward's full disks. */
   enum Fault {
-    NEVER,
+    NOTHING,
+    /** Any survivor's disks fill, which may hide a duplicate but must never make one up. */
+    FULL_SURVIVORS,
     /** One site goes off again and again, and the wall clocks are right. */
     OUTAGES_OF_ONE_SITE,
     /** Any site goes off, and one is also suspended again and again. */
@@ -70,6 +72,7 @@ class ReusedIdsInAnyOrderTest {
     private int hour;
     private int lost;
     private int lostTime;
+    private int fullSurvivors;
     private boolean stewardIsFull;
 
     Game(SplittableRandom random, Fault fault) {
@@ -117,7 +120,9 @@ class ReusedIdsInAnyOrderTest {
                 .mapToLong(Loss::units)
                 .sum();
       }
-      assertThat(BOUGHT - held).as("cost of %s", job).isBetween(least, most);
+      assertThat(BOUGHT - held)
+          .as("cost of %s", job)
+          .isBetween(least, lost != 0 && fault == Fault.FULL_SURVIVORS ? BOUGHT : most);
     }
 
     private int holder() {
@@ -133,7 +138,7 @@ class ReusedIdsInAnyOrderTest {
           case 3 -> sites.reload(site);
           case 4, 5 -> loseTime(fault.leavesDoubt() ? site : unreliable);
           case 6 -> settle();
-          case 7 -> stewardIsFull = lost == 0 && !stewardIsFull;
+          case 7 -> fillOrFreeDisks();
           case 8 ->
               sites.wallMillis +=
                   fault == Fault.WRONG_CLOCKS ? random.nextLong(-2, 3) * 10_000 * HOUR : 0;
@@ -144,8 +149,15 @@ class ReusedIdsInAnyOrderTest {
       }
     }
 
+    private void fillOrFreeDisks() {
+      stewardIsFull = lost == 0 && !stewardIsFull;
+      if (lost != 0 && fault == Fault.FULL_SURVIVORS) {
+        fullSurvivors = random.nextInt(1 << sites.count()) & ~lost;
+      }
+    }
+
     private void loseTime(int site) {
-      if (fault == Fault.NEVER) {
+      if (fault == Fault.NOTHING || fault == Fault.FULL_SURVIVORS) {
         return;
       }
       int hours = random.nextBoolean() ? 0 : random.nextInt(60);
@@ -168,7 +180,7 @@ class ReusedIdsInAnyOrderTest {
     private void passHours(int hours) {
       boolean flowing = random.nextBoolean();
       for (int end = hour + hours; hour < end; hour++) {
-        sites.fullSites = stewardIsFull ? 1 << STEWARD : 0;
+        sites.fullSites = stewardIsFull ? 1 << STEWARD : fullSurvivors;
         sites.elapse(HOUR);
         sites.fullSites = 0;
         if (flowing) {
