@@ -16,6 +16,11 @@ public final class EntryIds {
   /** Those of the redemptions' IDs that a census is recounting. */
   private final List<Key> recounted = new ArrayList<>();
 
+  /** A key that is looked up only if that ID is on record. */
+  private record Note(Key id, Key key) {}
+
+  private final List<Note> notes = new ArrayList<>();
+
   public EntryIds(List<Frame> frames, List<Request> requests) {
     redemptions = new ArrayList<>(requests.size());
     for (Frame frame : frames) {
@@ -48,6 +53,7 @@ public final class EntryIds {
     redemptions.addAll(more.redemptions);
     purchases.addAll(more.purchases);
     recounted.addAll(more.recounted);
+    notes.addAll(more.notes);
   }
 
   private void add(int from, Message message) {
@@ -55,7 +61,9 @@ public final class EntryIds {
       recounted.add(payment.id());
       redemptions.add(RequestIds.payerKey(payment.id(), from));
       redemptions.add(RequestIds.voidedByStewardKey(payment.id(), from, payment.units()));
-      redemptions.add(RequestIds.voidedInCensusKey(payment.id(), from, payment.units()));
+      notes.add(
+          new Note(
+              payment.id(), RequestIds.voidedInCensusKey(payment.id(), from, payment.units())));
       redemptions.add(RequestIds.paidByStewardKey(payment.id()));
     } else if (message instanceof Message.Found payment) {
       redemptions.add(RequestIds.payerKey(payment.id(), payment.payer()));
@@ -94,6 +102,10 @@ public final class EntryIds {
           further.addAll(RequestIds.keysFollowing(id, first));
         }
       }
+      notes.stream()
+          .filter(note -> found.containsKey(note.id))
+          .map(Note::key)
+          .forEach(further::add);
       recounted.stream()
           .filter(found::containsKey)
           .forEach(id -> further.addAll(RequestIds.keysOfRefund(id)));

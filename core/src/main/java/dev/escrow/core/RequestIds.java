@@ -584,7 +584,7 @@ final class RequestIds {
 
   boolean wasVoidedInCensus(Message.Payment payment, int payer, Dating dating) {
     Key key = voidedInCensusKey(payment.id(), payer, payment.units());
-    Charge note = charges.get(key);
+    Charge note = charges.get(payment.id()) == null ? null : charges.get(key);
     return note != null && mayBeOfOneUse(made(key, note), dating);
   }
 
