@@ -67,6 +67,7 @@ final class SimulatedCluster implements Injector {
       for (int number = 0; number < machineCounts.get(site); number++) {
         nodes.add(new SimulatedNode(world, new NodeId(site, number), cluster, settings, histories));
       }
+      nodes.forEach(node -> node.watchBeside(this::nodes));
       sites.add(nodes);
       int firstMembers = nodes.size();
       if (site < cluster.topology().size()) {

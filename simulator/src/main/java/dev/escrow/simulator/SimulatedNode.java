@@ -2,6 +2,8 @@ package dev.escrow.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.escrow.core.Ledger;
+import dev.escrow.core.Roster;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
 import dev.escrow.host.NodeId;
@@ -14,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The shipped {@link Node} on a simulated machine, with its clients' connections. */
@@ -31,6 +34,7 @@ final class SimulatedNode {
   private Cluster cluster;
   private @Nullable Running running;
   private LongConsumer onLead = _ -> {};
+  private Supplier<List<SimulatedNode>> everyNode = List::of;
   private long calls;
   private int sitesAtStart;
   private boolean powered = true;
@@ -116,12 +120,34 @@ final class SimulatedNode {
             });
   }
 
-  /** An operator does what the alarm asks of a site that no other site has vouched for. */
+  /** Lets the operator see whether another site should vouch for this node's. */
+  void watchBeside(Supplier<List<SimulatedNode>> nodes) {
+    everyNode = nodes;
+  }
+
+  /** An operator does what the alarm asks, but only if no other site can vouch for this one. */
   private void lookAfter(Running life) {
     if (!life.equals(running) || isReady()) return;
-    if (life.node().status().obstacle().orElse(null) instanceof Obstacle.Unconfirmed)
+    if (life.node().status().obstacle().orElse(null) instanceof Obstacle.Unconfirmed
+        && everyNode.get().stream().noneMatch(other -> other.canVouchFor(machine.id()))) {
       confirmNodes();
+    }
     world.schedule(LOOK_EVERY_NANOS, () -> lookAfter(life));
+  }
+
+  private boolean canVouchFor(NodeId asker) {
+    if (running == null
+        || machine.id().site() == asker.site()
+        || machine.isPaused()
+        || !running.node().leads()
+        || !isReady()
+        || !world.wires().isSound(machine.id(), asker)) {
+      return false;
+    }
+    Ledger ledger = running.node().ledger();
+    Roster roster = ledger.topology().roster();
+    int reached = roster.members() & ~ledger.view().notUp() & ~(1 << asker.site());
+    return roster.has(asker.site()) && roster.isMajority(reached);
   }
 
   void noteDiskLost() {

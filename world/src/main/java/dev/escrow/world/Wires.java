@@ -74,6 +74,14 @@ public final class Wires {
     return () -> filters.remove(filter);
   }
 
+  /** Whether no fault can touch what the two send each other. Any filter might. */
+  public boolean isSound(NodeId one, NodeId other) {
+    return filters.isEmpty()
+        && impairments.stream()
+            .map(Impairment::directions)
+            .noneMatch(hit -> hit.test(one, other) || hit.test(other, one));
+  }
+
   /** Bytes put on the wire from one site to another, or within one, with their framing. */
   public long bytesSent(int fromSite, int toSite) {
     return bytesSent((from, to) -> from.site() == fromSite && to.site() == toSite);
