@@ -49,6 +49,9 @@ final class LateRefusals {
    */
   private final SequencedMap<Key, Refusal> repeated = new LinkedHashMap<>();
 
+  /** When each account last had a top-up that this site heard of only on subscribing. */
+  private final SequencedMap<Key, Long> missedMillis = new LinkedHashMap<>();
+
   private final ToLongFunction<Key> localRights;
   private long topUpsKnownSinceMillis;
 
@@ -111,6 +114,7 @@ final class LateRefusals {
     long added = addedSince(refusal, account);
     return units > localRights.applyAsLong(account)
         && refusal.sinceMillis >= topUpsKnownSinceMillis
+        && refusal.sinceMillis > missedMillis.getOrDefault(account, -1L)
         && (added == 0 || (added > 0 && added < units - refusal.reachable));
   }
 
@@ -123,6 +127,16 @@ final class LateRefusals {
     TopUps topUps = byAccount.get(account);
     boolean sameSum = topUps != null && topUps.firstMillis < refusal.sinceMillis;
     return toppedUp(account) - (sameSum ? refusal.toppedUp : 0);
+  }
+
+  /** Units may have come in reach before that time without this site's hearing of them. */
+  void endThoseBefore(long millis) {
+    topUpsKnownSinceMillis = Math.max(topUpsKnownSinceMillis, millis);
+  }
+
+  /** The account had a top-up by that time, which is in no running sum. */
+  void endThoseBy(Key account, long millis) {
+    missedMillis.putLast(account, Math.max(millis, missedMillis.getOrDefault(account, -1L)));
   }
 
   void forget(Key id) {
@@ -142,12 +156,18 @@ final class LateRefusals {
     while (byAccount.size() > MAX_KEPT
         || (!byAccount.isEmpty()
             && nowMillis - byAccount.firstEntry().getValue().lastMillis > KEEP_MILLIS)) {
-      topUpsKnownSinceMillis = byAccount.pollFirstEntry().getValue().lastMillis + 1;
+      endThoseBefore(byAccount.pollFirstEntry().getValue().lastMillis + 1);
+    }
+    while (missedMillis.size() > MAX_KEPT
+        || (!missedMillis.isEmpty()
+            && nowMillis - missedMillis.firstEntry().getValue() > KEEP_MILLIS)) {
+      endThoseBefore(missedMillis.pollFirstEntry().getValue() + 1);
     }
   }
 
   void save(Encoder out) {
     out.count(topUpsKnownSinceMillis);
+    out.all(missedMillis.entrySet(), entry -> entry.getKey().encode(out.signed(entry.getValue())));
     out.all(
         byAccount.entrySet(),
         entry -> {
@@ -165,6 +185,11 @@ final class LateRefusals {
 
   void load(Decoder in) {
     topUpsKnownSinceMillis = in.count();
+    in.repeat(
+        () -> {
+          long millis = in.signed();
+          missedMillis.put(Key.decode(in), millis);
+        });
     in.repeat(() -> byAccount.put(Key.decode(in), new TopUps(in.word(), in.count(), in.count())));
     in.repeat(() -> byId.put(Key.decode(in), Refusal.decode(in)));
   }

@@ -93,6 +93,7 @@ public final class Ledger {
   private final LateRefusals lateRefusals;
   private final GivenLeases givenLeases;
   private final HeldLeases heldLeases;
+  private final Subscriptions subscriptions;
   private final Purchases purchases;
   private final Inquiries inquiries;
   private final Claims claims;
@@ -139,9 +140,18 @@ public final class Ledger {
     var recentRefusals = new RecentRefusals();
     givenLeases = new GivenLeases(site, lateRefusals, recentRefusals);
     heldLeases = new HeldLeases(site, lateRefusals);
+    subscriptions = new Subscriptions(site, lateRefusals);
     purchases =
         new Purchases(
-            site, purchaseIds, holdings, asks, steward, estates, suspensions, givenLeases);
+            site,
+            purchaseIds,
+            holdings,
+            asks,
+            steward,
+            estates,
+            suspensions,
+            givenLeases,
+            subscriptions);
     redemptions =
         new Redemptions(
             site,
@@ -153,7 +163,7 @@ public final class Ledger {
             lateRefusals,
             recentRefusals,
             givenLeases);
-    losses = new Losses(site, holdings, steward, claims, estates, names);
+    losses = new Losses(site, holdings, steward, claims, estates, names, subscriptions);
     census = new Census(site, holdings, steward, estates, losses, names, redemptionIds);
     previews = new Previews(site);
     headroom = new Headroom(site, purchaseIds, holdings, steward, purchases);
@@ -214,6 +224,7 @@ public final class Ledger {
     }
     site.clocks.tell(entry.disksFull() ? redemptionIds.keptFor() : 0);
     site.listings.announce();
+    subscriptions.advance();
     site.congestion.measure();
     site.backpressure.measure(entry.receipts());
     previews.advance();
@@ -285,6 +296,15 @@ public final class Ledger {
     return sites;
   }
 
+  /** Units that are withheld now may be acknowledged before the borrower's retry. */
+  private void lend(int borrower, Borrow request) {
+    long withheld = purchases.unheardUnits(request.account());
+    if (withheld > 0) {
+      site.send(borrower, new ToppedUp(request.account(), withheld));
+    }
+    holdings.onBorrow(borrower, request, withheld);
+  }
+
   private void expect(Request request) {
     int prefix = Index.prefixOf(request.account());
     if (request instanceof Request.Redeem) {
@@ -314,6 +334,9 @@ public final class Ledger {
     if (view.cut() != site.view.cut()) {
       givenLeases.revokeAll();
       heldLeases.dropAll();
+    }
+    if ((site.view.cut() & ~view.cut()) != 0) {
+      lateRefusals.endThoseBefore(site.nowMillis);
     }
     site.view = view;
     site.streams.withholdFrom(view.cut());
@@ -470,13 +493,17 @@ public final class Ledger {
       case Drain m -> drain(m.account());
       case Help m -> help(from, m);
       case ToppedUp m -> redemptions.onTopUp(m);
+      case Message.Subscribe _ -> subscriptions.onSubscribe(from);
+      case Message.ToppedUpEarlier m -> lateRefusals.endThoseBy(m.account(), site.nowMillis - m.ageMillis());
+      case Message.Subscribed m -> subscriptions.onSubscribed(m);
+      case Message.Unsubscribe _ -> subscriptions.onUnsubscribe(from);
       case Watch m -> givenLeases.onWatch(from, m);
       case Lease m -> heldLeases.onLease(from, m);
       case Revoke m -> heldLeases.onRevoke(from, m);
       case Renew m -> givenLeases.onRenew(from, m);
       case Renewed m -> heldLeases.onRenewed(from, m);
       case Release m -> holdings.onRelease(m);
-      case Borrow m -> holdings.onBorrow(from, m, purchases.unheardUnits(m.account()));
+      case Borrow m -> lend(from, m);
       case Gift m -> redemptions.onGift(from, m);
       case Grant m -> redemptions.onGrant(from, m);
       case GrantCopy m -> redemptions.onGrantCopy(m);
@@ -581,6 +608,11 @@ public final class Ledger {
   /** Whether that refusal is still true, for all the top-ups that have been heard of since. */
   public boolean refusalStillHolds(Request.Redeem retry) {
     return lateRefusals.stillHolds(retry);
+  }
+
+  /** See {@link Subscriptions#hasToldAllTo}. */
+  public boolean hasToldAllTopUpsTo(int other) {
+    return subscriptions.hasToldAllTo(other);
   }
 
   /** Whether the ticket is that of a parked redemption that needs a {@link Confirmation}. */
@@ -750,6 +782,7 @@ public final class Ledger {
     redemptions.save(out);
     givenLeases.save(out);
     heldLeases.save(out);
+    subscriptions.save(out);
     purchases.save(out);
     inquiries.save(out);
     claims.save(out);
@@ -808,6 +841,7 @@ public final class Ledger {
     redemptions.load(in);
     givenLeases.load(in);
     heldLeases.load(in);
+    subscriptions.load(in);
     purchases.load(in);
     inquiries.load(in);
     claims.load(in);

@@ -31,12 +31,20 @@ final class Losses {
   private final Claims claims;
   private final Estates estates;
   private final Names names;
+  private final Subscriptions subscriptions;
 
   /** What the givers have reported of this count's gifts, less what their receivers have. */
   private final Map<Key, Long> giftsInFlight = new LinkedHashMap<>();
 
   Losses(
-      Site site, Holdings holdings, Steward steward, Claims claims, Estates estates, Names names) {
+      Site site,
+      Holdings holdings,
+      Steward steward,
+      Claims claims,
+      Estates estates,
+      Names names,
+      Subscriptions subscriptions) {
+    this.subscriptions = subscriptions;
     this.site = site;
     this.holdings = holdings;
     this.steward = steward;
@@ -115,9 +123,7 @@ final class Losses {
     table.findOrAdd(account).add(CREDITED, more);
     steward.purchase(account, more, site.self);
     estates.onCredit(account, more);
-    if (site.partitioned()) {
-      site.sendToAll(site.uncutSites(), new Message.ToppedUp(account, more));
-    }
+    subscriptions.announce(account, more);
     return new Answer.Yes(request.totalUnits(), site.self, false);
   }
 

@@ -504,7 +504,18 @@ sealed interface Message {
     }
   }
 
-  /** In a partition: the sender has credited a purchase, so an earlier refusal may not hold. */
+  /** The sender is partitioned, and wants news of top-ups: see {@link Subscriptions}. */
+  record Subscribe() implements Message {}
+
+  /** To a new subscriber: the account was last topped up at the sender so long ago. */
+  record ToppedUpEarlier(Key account, long ageMillis) implements About {}
+
+  /** The receiver has now been sent every top-up of the last so many milliseconds. */
+  record Subscribed(long knownMillis) implements Message {}
+
+  record Unsubscribe() implements Message {}
+
+  /** To a subscriber: the sender has credited a purchase, so an earlier refusal may not hold. */
   record ToppedUp(Key account, long units) implements About {}
 
   /**

@@ -200,6 +200,10 @@ final class MessageCodec {
       case Revoke m -> m.id().encode(out.tag(RARE).tag(43).count(m.number()));
       case Renew m -> out.tag(RARE).tag(44).count(m.millis()).count(m.revocation());
       case Renewed m -> out.tag(RARE).tag(45).count(m.millis());
+      case Message.Subscribe _ -> out.tag(RARE).tag(60);
+      case Message.ToppedUpEarlier m -> begin(RARE, m).tag(63).count(m.ageMillis());
+      case Message.Subscribed m -> out.tag(RARE).tag(61).count(m.knownMillis());
+      case Message.Unsubscribe _ -> out.tag(RARE).tag(62);
       case Bound m -> out.tag(22).count(m.ticket());
       case Tally m -> begin(25, m).count(m.spent());
       case Bequest m -> m.encode(begin(27, m));
@@ -514,6 +518,10 @@ final class MessageCodec {
       }
       case 44 -> new Renew(in.count(), in.count());
       case 45 -> new Renewed(in.count());
+      case 60 -> new Message.Subscribe();
+      case 61 -> new Message.Subscribed(in.count());
+      case 62 -> new Message.Unsubscribe();
+      case 63 -> new Message.ToppedUpEarlier(named(account), in.count());
       default -> throw new MalformedException("unknown kind of rare message");
     };
   }

@@ -13,6 +13,9 @@ public interface Observer {
    */
   default void answered(long ticket, Answer answer) {}
 
+  /** News of this purchase has been put in the streams to the sites that want it. */
+  default void toppedUp(Key purchaseId) {}
+
   /** Rights left for another site. */
   default void transferred(int to, Key account, long units) {}
 

@@ -42,6 +42,9 @@ final class Purchases {
    */
   private static final int MAX_URGENT = 128;
 
+  /** What the commits and the packets at both ends usually add to a round trip. */
+  private static final long SLACK_MILLIS = 50;
+
   /** A purchase that another site has yet to hear of, with the answers that wait, by ticket. */
   private static final class Unheard {
     final Sale sale;
@@ -67,6 +70,8 @@ final class Purchases {
     /** It waits for the leases of refusals that had been revoked by its time, and no later one. */
     long revocation;
 
+    long announcedMillis;
+
     /** How many other sites should have it before its yes. */
     final int wantedCopies;
 
@@ -85,6 +90,7 @@ final class Purchases {
   private final Estates estates;
   private final Suspensions suspensions;
   private final GivenLeases leases;
+  private final Subscriptions subscriptions;
   private final Map<Key, Unheard> unheard = new LinkedHashMap<>();
   private final Map<Key, Long> unheardUnits = new HashMap<>();
   private final Witnesses witnesses;
@@ -104,7 +110,8 @@ final class Purchases {
       Steward steward,
       Estates estates,
       Suspensions suspensions,
-      GivenLeases leases) {
+      GivenLeases leases,
+      Subscriptions subscriptions) {
     this.site = site;
     this.ids = ids;
     this.holdings = holdings;
@@ -114,6 +121,7 @@ final class Purchases {
     this.suspensions = suspensions;
     this.leases = leases;
     witnesses = new Witnesses(site);
+    this.subscriptions = subscriptions;
   }
 
   void purchase(long ticket, Purchase request, boolean disksFull) {
@@ -217,10 +225,14 @@ final class Purchases {
     estates.onOwnSale(sale);
     leases.review(account);
     purchase.revocation = leases.lastRevocation();
-    if (site.partitioned()) {
-      site.sendToAll(site.uncutSites(), new Message.ToppedUp(account, units));
-    }
+    announce(purchase);
     return new Answer.Yes(units, site.self, false);
+  }
+
+  private void announce(Unheard purchase) {
+    purchase.announcedMillis = site.nowMillis;
+    subscriptions.announce(purchase.sale.account(), purchase.sale.units());
+    site.observer.toppedUp(purchase.sale.id());
   }
 
   private void awaitSteward(Unheard purchase, int told) {
@@ -345,9 +357,21 @@ final class Purchases {
     if (purchase != null) {
       if (from == purchase.steward) {
         stopAwaitingSteward(purchase);
+        announceAgainIfSlow(purchase, from);
       }
       purchase.copiedAt |= 1 << from;
       advance(purchase, /* askAnother= */ false);
+    }
+  }
+
+  /**
+   * If the news was slow to reach the steward, it may have refused a request for want of these
+   * units after the asker had heard of them.
+   */
+  private void announceAgainIfSlow(Unheard purchase, int told) {
+    long usualMillis = site.topology.rttMillis(site.self, told) + SLACK_MILLIS;
+    if (site.nowMillis - purchase.announcedMillis > usualMillis) {
+      announce(purchase);
     }
   }
 
@@ -405,6 +429,7 @@ final class Purchases {
               .count(purchase.forwarders)
               .count(purchase.revocation);
           out.flag(purchase.urgent).count(purchase.witnesses).signed(purchase.steward);
+          out.count(purchase.announcedMillis);
           out.all(
               purchase.answers.entrySet(),
               held -> held.getValue().encode(out.count(held.getKey())));
@@ -425,6 +450,7 @@ final class Purchases {
           urgentCount += purchase.urgent ? 1 : 0;
           purchase.witnesses = (int) in.count();
           int told = (int) in.signed();
+          purchase.announcedMillis = in.count();
           if (told != Topology.NOBODY) {
             awaitSteward(purchase, told);
           }

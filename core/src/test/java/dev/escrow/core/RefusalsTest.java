@@ -9,7 +9,6 @@ import dev.escrow.core.Sites.Pending;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Refusals that a review found to be wrong, each in the one order of events that showed it. */
 class RefusalsTest {
@@ -90,9 +89,6 @@ class RefusalsTest {
 
   /** See journal/bug-kept-refusal-after-a-top-up.md. */
   @Test
-  @ExpectedToFail(
-      value = "a seller that has yet to notice the cut does not announce its top-up",
-      withExceptions = AssertionError.class)
   void aKeptRefusalEndsWithATopUpAtASiteThatNoticesTheCutLast() {
     int away = 3;
     sites = new Sites(4, 250, new EvenSplit());
@@ -108,6 +104,78 @@ class RefusalsTest {
     sites.runUntilQuiet();
 
     assertThat(sites.settle(EAST, job(10))).isNotEqualTo(No.CUT_OFF);
+  }
+
+  @Test
+  void andWithOneAtASiteThatNeverNoticesIt() {
+    keepARefusalWhileOneSiteIsAway();
+    topUpAtWest();
+    sites.runUntilQuiet();
+
+    assertThat(sites.settle(EAST, job(10))).isNotEqualTo(No.CUT_OFF);
+  }
+
+  @Test
+  void andWithOneBetweenTwoPartitions() {
+    keepARefusalWhileOneSiteIsAway();
+    sites.see(STEWARD, 0, 0);
+    sites.see(EAST, 0, 0);
+    sites.runUntilQuiet();
+    topUpAtWest();
+    sites.elapse(10_000);
+    sites.isolate(3);
+    sites.runUntilQuiet();
+
+    assertThat(sites.settle(EAST, job(10))).isNotEqualTo(No.CUT_OFF);
+  }
+
+  @Test
+  void andWithOneAtASiteThatTookTheKeeperForCutOff() {
+    keepARefusalWhileOneSiteIsAway();
+    sites.see(WEST, 0, 1 << EAST);
+    sites.elapse(100);
+    topUpAtWest();
+    sites.see(WEST, 0, 0);
+    sites.runUntilQuiet();
+
+    assertThat(sites.settle(EAST, job(10))).isNotEqualTo(No.CUT_OFF);
+  }
+
+  @Test
+  void andWithOneThatOutranTheSubscription() {
+    sites = new Sites(4, 250, new EvenSplit());
+    sites.see(STEWARD, 0, 1 << 3);
+    sites.see(EAST, 0, 1 << 3);
+    Pending first = sites.send(EAST, job(10));
+    sites.elapse(150);
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    assertThat(first.answer).isEqualTo(No.CUT_OFF);
+    topUpAtWest();
+    sites.runUntilQuiet();
+    sites.reload(EAST);
+
+    assertThat(sites.settle(EAST, job(10))).isNotEqualTo(No.CUT_OFF);
+  }
+
+  private void keepARefusalWhileOneSiteIsAway() {
+    var unmoved =
+        new EvenSplit() {
+          @Override
+          public void place(Book book) {}
+        };
+    sites = new Sites(4, 250, unmoved);
+    sites.see(STEWARD, 0, 1 << 3);
+    sites.see(EAST, 0, 1 << 3);
+    Pending first = sites.send(EAST, job(10));
+    sites.elapse(150);
+    sites.runUntilQuiet();
+    assertThat(first.answer).isEqualTo(No.CUT_OFF);
+  }
+
+  private void topUpAtWest() {
+    var topUp = new Request.Purchase(ACME, "acme", sites.minted("top-up", WEST), 100, WEST);
+    assertThat(sites.settle(WEST, topUp)).isInstanceOf(Answer.Yes.class);
   }
 
   @Test

@@ -71,9 +71,6 @@ final class Attempt {
   /** Its caller had not given up on it before this, but may have at any time since. */
   long awaitedNanos;
 
-  /** When this node, as the leader, last applied an entry that held it. */
-  long appliedNanos;
-
   /** Whether a copy may be charged although an earlier one was refused. */
   boolean outlivesRefusals;
 

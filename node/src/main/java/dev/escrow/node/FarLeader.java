@@ -240,6 +240,11 @@ final class FarLeader {
     return Packet.echoOf(clockNanos);
   }
 
+  /** When the packet came that {@link #echo} names. */
+  long latestArrivedNanos() {
+    return clockNanos - clockAheadNanos;
+  }
+
   int connectionLagMillis() {
     long lagMillis = Math.ceilDiv(clockNanos - connectionClockNanos, Millis.toNanos(1));
     return Math.clamp(lagMillis, 0, Packet.ECHO_MILLIS - 1);

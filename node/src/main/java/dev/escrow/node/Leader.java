@@ -3,6 +3,7 @@ package dev.escrow.node;
 import dev.escrow.api.Behind;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Entry;
+import dev.escrow.core.Key;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
 import dev.escrow.core.Topology;
@@ -69,6 +70,7 @@ final class Leader {
   private final Links links;
   private final Challenges challenges;
   private final StaleAttempts stale;
+  private final TopUpDelays topUps;
   private final Ticketing ticketing;
   private final Sightings sightings;
   private final LastingLoss loss;
@@ -125,6 +127,7 @@ final class Leader {
     inbox = new Inbox(self, sites, ledger);
     drafts = new Drafts(loop, ledger, store, attempts, inbox, entrySize, this::proposeSoon);
     stale = new StaleAttempts(loop, ledger, attempts, this::enqueue, this::proposeSoon);
+    topUps = new TopUpDelays(ledger, self, sites, site -> links().notices(site));
     ticketing =
         new Ticketing(
             loop,
@@ -133,6 +136,7 @@ final class Leader {
             attempts,
             recent,
             stale,
+            topUps,
             this::accept,
             this::forward,
             this::doubtNanos);
@@ -145,6 +149,7 @@ final class Leader {
             term,
             ledger.streams(),
             ledger::stopped,
+            ledger::hasToldAllTopUpsTo,
             () -> departed,
             inbox,
             lookout,
@@ -204,7 +209,6 @@ final class Leader {
     links.close();
     drafts.abandon();
     stale.abandon();
-    ticketing.abandon();
     int successor = log.successor();
     if (successor != ReplicatedLog.NOBODY && isInGoodOrder()) {
       new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
@@ -269,6 +273,7 @@ final class Leader {
       case RESPONSE -> challenges.receiveResponse(envelope.from(), packet);
       default -> links.receive(from, origin, envelope, packet);
     }
+    ticketing.settleRepeatedRefusals();
     drafts.lookAhead();
     if (inbox.pressing() || challenges.needAnEntry()) {
       proposeSoon();
@@ -297,6 +302,7 @@ final class Leader {
     stale.tick(now);
     handOverIfStallsRecur(backed, now);
     ticketing.settleEarlyRefusals(view().cut() != 0);
+    ticketing.settleRepeatedRefusals();
     ticketing.forgetExpired();
     drafts.forgetExpired();
     long idleNanos = now - proposedNanos;
@@ -481,6 +487,7 @@ final class Leader {
     entrySize.applied(
         proposal.attempts.size() + Inbox.idsIn(proposal.draft.frames()), loop.nanos() - startNanos);
     links.applied(loop.nanos());
+    ticketing.settleRepeatedRefusals();
     attempts.flush();
     links.hurry(ledger.streams().hurriedSites(), ledger.streams()::spareMillis);
     if (pressing()) {
@@ -490,5 +497,9 @@ final class Leader {
 
   void answered(long ticket, Answer answer) {
     ticketing.answered(ticket, answer);
+  }
+
+  void toppedUp(Key purchaseId) {
+    topUps.toppedUp(purchaseId, loop.nanos());
   }
 }

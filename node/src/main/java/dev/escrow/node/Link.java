@@ -23,8 +23,10 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The packets between this leader and one other site's: heartbeats, both lanes of the stream each
@@ -87,6 +89,7 @@ final class Link {
    * This end, which all of a leader's links share.
    *
    * @param stopped whether this site has stopped, and so must be silent
+   * @param toldAllTopUps whether the stream to a site tells of all the top-ups here
    * @param departed see {@link Packet#departed}
    * @param toLedger takes attempts for the ledger here, the reads that could not be sent included
    */
@@ -95,6 +98,7 @@ final class Link {
       Reign reign,
       Streams streams,
       BooleanSupplier stopped,
+      IntPredicate toldAllTopUps,
       LongSupplier departed,
       Inbox inbox,
       Lookout lookout,
@@ -111,6 +115,7 @@ final class Link {
   final FarLeader leader;
   final LongDatagrams longDatagrams = new LongDatagrams();
   final ConnectionWatch connection;
+  final Notices notices;
   private final Pacer pacer;
   private final Home home;
   private final Reachability reachability;
@@ -159,6 +164,8 @@ final class Link {
     long now = home.host.loop().nanos();
     reachability = home.reachability;
     leader = new FarLeader(home.host.network(), home.couriers, home.followers, cluster, site, now);
+    long usualMillis = cluster.topology().rttMillis(home.host.self().site(), site);
+    notices = new Notices(Millis.toNanos(usualMillis) / 2, now);
     pacer = new Pacer(home.host.loop(), this::send);
     lanes =
         Lane.ALL.stream()
@@ -284,6 +291,7 @@ final class Link {
       unapplied.removeFirst();
     }
     calls.passOnWitnessed(nowNanos);
+    notices.applied(home.streams.cursor(site, Lane.URGENT));
   }
 
   /** The ledger has written something that a caller waits for, and that may rest on its IDs. */
@@ -435,8 +443,18 @@ final class Link {
         home.reign.owns(reachability.hearing()),
         reachability.calmMillis(nowNanos),
         List.of(home.inbox.position(site, Lane.BULK), home.inbox.position(site, Lane.URGENT)),
+        notice(nowNanos),
         Math.max(0, leader.reign()),
         load);
+  }
+
+  /** A leader that may have been replaced cannot speak for what its site will do. */
+  private Packet.@Nullable Notice notice(long nowNanos) {
+    if (reach == Reach.CUT || !home.toldAllTopUps.test(site) || !home.reign.isBacked()) {
+      return null;
+    }
+    long urgentEnd = home.streams.outbox(site, Lane.URGENT).end();
+    return notices.give(urgentEnd, leader.latestArrivedNanos(), nowNanos);
   }
 
   private byte[] encode(Envelope.Kind kind, Packet packet, long nowNanos) {
@@ -569,6 +587,10 @@ final class Link {
     peer.brokeNanos = nowNanos - rttNanos() / 2 - Millis.toNanos(packet.calmMillis());
     longDatagrams.heard(packet.probeRequest(), echoedNanos);
     echoedNanos.ifPresent(nanos -> watchConnection(packet, nanos, nowNanos));
+    if (packet.notice() != null && echoedNanos.isPresent()) {
+      notices.take(packet.notice(), echoedNanos.getAsLong(), nowNanos);
+      notices.applied(home.streams.cursor(site, Lane.URGENT));
+    }
     for (Lane lane : Lane.ALL) {
       Packet.Position position = packet.lanes().get(lane.ordinal());
       LaneSender sender = lanes.get(lane.ordinal());

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -68,6 +69,7 @@ final class Links {
       long term,
       Streams streams,
       BooleanSupplier stopped,
+      IntPredicate toldAllTopUps,
       LongSupplier departed,
       Inbox inbox,
       Lookout lookout,
@@ -97,6 +99,7 @@ final class Links {
             reign,
             streams,
             stopped,
+            toldAllTopUps,
             departed,
             inbox,
             lookout,
@@ -119,6 +122,10 @@ final class Links {
 
   Reachability reachability() {
     return reachability;
+  }
+
+  Notices notices(int site) {
+    return links.get(site).notices;
   }
 
   /** See {@link Lookout#addedDelayNanos}. */

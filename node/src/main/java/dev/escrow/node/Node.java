@@ -580,6 +580,14 @@ public final class Node {
     }
 
     @Override
+    public void toppedUp(Key purchaseId) {
+      observer.toppedUp(purchaseId);
+      if (leader != null) {
+        leader.toppedUp(purchaseId);
+      }
+    }
+
+    @Override
     public void transferred(int to, Key account, long units) {
       observer.transferred(to, account, units);
       if (leader != null) {

@@ -8,6 +8,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.node.Forwarded.News;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that one site's leader has for another's at the moment. An empty one is a heartbeat.
@@ -28,6 +29,7 @@ import java.util.List;
  * @param wallMinutes its wall clock, only for raising an alarm
  * @param calmMillis see {@link Reachability#calmMillis}
  * @param lanes how far it has got with each {@link Lane}
+ * @param notice only for a site that is partitioned
  * @param receiversReign as far as the sender knows. The echo, calls and answers are for it alone.
  */
 record Packet(
@@ -46,6 +48,7 @@ record Packet(
     Hearing hearing,
     int calmMillis,
     List<Position> lanes,
+    @Nullable Notice notice,
     long receiversReign,
     Load load) {
 
@@ -134,6 +137,23 @@ record Packet(
    */
   record Position(long received, int checksum, long queued, long confirmed) {}
 
+  /**
+   * See {@link Notices}.
+   *
+   * @param urgentEnd how long the sender's urgent lane is
+   * @param echoHeldMillis how long ago the packet that it echoes came
+   * @param holdMillis for so long it acknowledges no top-up of which the lane has yet to tell
+   */
+  record Notice(long urgentEnd, int echoHeldMillis, int holdMillis) {
+    void encode(Encoder out) {
+      out.count(urgentEnd).count(echoHeldMillis).count(holdMillis);
+    }
+
+    static Notice decode(Decoder in) {
+      return new Notice(in.count(), in.below(ECHO_MILLIS), in.below(ECHO_MILLIS));
+    }
+  }
+
   /** The first bytes of anything sent between sites, which is all that a relay reads. */
   record Envelope(Kind kind, int from, int to) {
     private static final Kind[] KINDS = Kind.values();
@@ -193,6 +213,10 @@ record Packet(
                 .checksum(lane.checksum)
                 .count(lane.queued)
                 .count(lane.confirmed));
+    out.flag(notice != null);
+    if (notice != null) {
+      notice.encode(out);
+    }
     load.encode(out.count(receiversReign));
     return out.take();
   }
@@ -214,6 +238,7 @@ record Packet(
         Hearing.decode(in),
         in.below(Reachability.LONGEST_CALM_MILLIS + 1),
         List.of(decodePosition(in), decodePosition(in)),
+        in.flag() ? Notice.decode(in) : null,
         in.count(),
         Load.decode(in));
   }

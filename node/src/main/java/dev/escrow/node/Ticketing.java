@@ -5,6 +5,7 @@ import dev.escrow.core.Entry;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
 import dev.escrow.host.Loop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -37,14 +38,15 @@ final class Ticketing {
   /** Those that the ledger has refused as cut off, while the cut was in doubt. */
   private final List<Attempt> refusedEarly = new ArrayList<>();
 
+  /** Those that have been given an earlier refusal, and wait for any news of a top-up. */
+  private final ArrayDeque<Attempt> refusedAgain = new ArrayDeque<>();
+
   // Of the entry that is being applied.
   private List<Attempt> applying = List.of();
   private final BitSet turnedBack = new BitSet();
   private final BitSet answered = new BitSet();
   private long firstTicket;
   private boolean declaringCut;
-
-  private boolean deposed;
 
   Ticketing(
       Loop loop,
@@ -53,6 +55,7 @@ final class Ticketing {
       Attempts attempts,
       RecentCharges recent,
       StaleAttempts stale,
+      TopUpDelays delays,
       Consumer<Attempt> retry,
       Consumer<Attempt> forward,
       LongSupplier doubtNanos) {
@@ -65,7 +68,7 @@ final class Ticketing {
     this.forward = forward;
     this.loop = loop;
     this.self = self;
-    delays = new TopUpDelays(ledger, self);
+    this.delays = delays;
     firstOwnTicket = ledger.nextTicket();
   }
 
@@ -75,7 +78,6 @@ final class Ticketing {
     firstTicket = ledger.nextTicket();
     recent.applying(RecentCharges.Run.allOf(batch), firstTicket, nowNanos);
     declaringCut = (entry.view().cut() & ~ledger.view().cut()) != 0;
-    batch.forEach(attempt -> attempt.appliedNanos = nowNanos);
     ledger.apply(entry);
     for (int i = 0; i < batch.size(); i++) {
       Attempt attempt = batch.get(i);
@@ -127,12 +129,11 @@ final class Ticketing {
     } else if (answer == Answer.No.CUT_OFF
         && attempt.request instanceof Request.Redeem redeem
         && ledger.wasRefusedAgain(redeem)) {
-      at(delays.refusalDueNanos(attempt), () -> refuseIfStillTrue(attempt, redeem));
+      refusedAgain.add(attempt);
     } else if (answer instanceof Answer.Yes
-        && attempt.request instanceof Request.Purchase purchase
-        && ledger.view().cut() != 0) {
+        && attempt.request instanceof Request.Purchase purchase) {
       Answer yes = recent.correct(attempt, answer);
-      at(delays.yesDueNanos(attempt, purchase), () -> attempts.answer(attempt, yes));
+      at(delays.yesDueNanos(purchase, loop.nanos()), () -> attempts.answer(attempt, yes));
     } else {
       attempts.answer(attempt, recent.correct(attempt, answer));
     }
@@ -153,21 +154,23 @@ final class Ticketing {
     }
   }
 
-  private void refuseIfStillTrue(Attempt attempt, Request.Redeem redeem) {
-    if (deposed || attempt.done) {
-      return;
+  /** Gives each refusal that is known to be still true, and has the untrue decided afresh. */
+  void settleRepeatedRefusals() {
+    while (!refusedAgain.isEmpty()) {
+      Attempt attempt = refusedAgain.getFirst();
+      boolean holds =
+          ledger.view().cut() != 0 && ledger.refusalStillHolds((Request.Redeem) attempt.request);
+      if (!attempt.done && holds && !delays.isInformedFor(attempt)) {
+        return;
+      }
+      refusedAgain.removeFirst();
+      if (holds) {
+        attempts.answer(attempt, Answer.No.CUT_OFF);
+      } else if (!attempt.done) {
+        attempt.ticket = Attempt.NO_TICKET;
+        retry.accept(attempt);
+      }
     }
-    if (ledger.refusalStillHolds(redeem) && ledger.view().cut() != 0) {
-      attempts.answer(attempt, Answer.No.CUT_OFF);
-    } else {
-      attempt.ticket = Attempt.NO_TICKET;
-      retry.accept(attempt);
-    }
-  }
-
-  /** The next leader gets the attempts from their senders. */
-  void abandon() {
-    deposed = true;
   }
 
   /**
@@ -184,7 +187,6 @@ final class Ticketing {
   /** Takes over an attempt whose first copy an earlier leader parked. A second would replay it. */
   boolean adopt(Attempt attempt) {
     Answer answer = unclaimed.remove(attempt.ticket);
-    attempt.appliedNanos = loop.nanos();
     if (answer == null && !ledger.isParked(attempt.ticket, attempt.request)) {
       return false;
     }

@@ -1,56 +1,80 @@
 package dev.escrow.node;
 
+import dev.escrow.core.Key;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Reach;
-import dev.escrow.core.Request;
-import dev.escrow.core.Topology;
+import dev.escrow.core.Request.Purchase;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * In a partition, news of a top-up must reach every site before a caller who has been told of it
- * can be given an older refusal there. Neither call has time for a round trip. So the two share the
- * news's usual way between them: the repeated refusal waits for most of it, and the purchase's yes
- * for the rest.
+ * can be given an older refusal there. Neither call has time for a round trip, so the two share the
+ * news's way between them. The purchase's yes waits for as long as this site's {@link Notices} have
+ * promised, and a repeated refusal until every other site's cover the moment when it was asked for.
  */
 final class TopUpDelays {
-  /** For the news to wait for a packet and for a commit. */
-  private static final long SLACK_MILLIS = 30;
-
-  /** With more, a caller could be told to retry first. */
-  private static final long MOST_FOR_A_REFUSAL_MILLIS = 100;
-
   private final Ledger ledger;
   private final int self;
+  private final int sites;
+  private final IntFunction<Notices> noticesOf;
 
-  TopUpDelays(Ledger ledger, int self) {
+  /** What had been promised when each recent purchase was credited. Its retries wait no longer. */
+  private final SequencedMap<Key, Long> promised = new LinkedHashMap<>();
+
+  /**
+   * @param sites how many this node's cluster file names
+   */
+  TopUpDelays(Ledger ledger, int self, int sites, IntFunction<Notices> noticesOf) {
+    this.sites = sites;
     this.ledger = ledger;
     this.self = self;
+    this.noticesOf = noticesOf;
   }
 
-  /** When the attempt may be given a repeated refusal, if that still holds. */
-  long refusalDueNanos(Attempt attempt) {
+  /** Whether the ledger knows of every top-up that the attempt's caller could have been told of. */
+  boolean isInformedFor(Attempt attempt) {
     // A far caller's time is known only to within a round trip, of which it has spent half.
     long sentNanos =
         attempt.source == Attempt.Source.OTHER_SITE
             ? attempt.awaitedNanos + (attempt.arrivedNanos - attempt.awaitedNanos) / 2
             : attempt.askedNanos;
-    return sentNanos + Millis.toNanos(Math.min(farthestMillis(), MOST_FOR_A_REFUSAL_MILLIS));
+    return inReach().allMatch(notices -> notices.informedNanos() - sentNanos >= 0);
   }
 
-  long yesDueNanos(Attempt attempt, Request.Purchase purchase) {
-    long wayBackMillis = ledger.topology().rttMillis(self, purchase.madeAt()) / 2;
-    long restMillis = farthestMillis() - MOST_FOR_A_REFUSAL_MILLIS - wayBackMillis;
-    return attempt.appliedNanos + Millis.toNanos(restMillis);
+  void toppedUp(Key purchaseId, long nowNanos) {
+    while (!promised.isEmpty() && nowNanos - promised.firstEntry().getValue() > 0) {
+      promised.pollFirstEntry();
+    }
+    long dueNanos = latest(Notices::promisedNanos, nowNanos);
+    if (dueNanos - nowNanos > 0) {
+      promised.putLast(purchaseId, dueNanos);
+    }
   }
 
-  /** How long news takes between this site and the farthest that is not cut off. */
-  private long farthestMillis() {
-    Topology topology = ledger.topology();
-    return IntStream.range(0, topology.size())
-        .filter(other -> other != self && topology.roster().has(other))
-        .filter(other -> ledger.view().of(other) != Reach.CUT)
-        .mapToLong(other -> topology.rttMillis(self, other) / 2 + SLACK_MILLIS)
-        .max()
-        .orElse(0);
+  long yesDueNanos(Purchase purchase, long nowNanos) {
+    Long known = promised.get(purchase.id().key());
+    long dueNanos = known != null ? known : nowNanos;
+    if (ledger.view().cut() != 0 || others().anyMatch(ledger::hasToldAllTopUpsTo)) {
+      dueNanos = Reachability.later(dueNanos, latest(Notices::inheritedNanos, nowNanos));
+    }
+    return dueNanos - Millis.toNanos(ledger.topology().rttMillis(self, purchase.madeAt()) / 2);
+  }
+
+  private long latest(ToLongFunction<Notices> moment, long nowNanos) {
+    return inReach().mapToLong(moment).reduce(nowNanos, Reachability::later);
+  }
+
+  private Stream<Notices> inReach() {
+    return others().filter(other -> ledger.view().of(other) != Reach.CUT).mapToObj(noticesOf);
+  }
+
+  private IntStream others() {
+    return IntStream.range(0, Math.min(ledger.topology().size(), sites))
+        .filter(other -> other != self && ledger.topology().roster().has(other));
   }
 }

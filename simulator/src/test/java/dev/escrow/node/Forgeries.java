@@ -113,6 +113,7 @@ public final class Forgeries {
             model.hearing(),
             model.calmMillis(),
             lanes,
+            model.notice(),
             model.receiversReign(),
             load)
         .encode(new Envelope(kind, from, to).encode(new Encoder()));

@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.world.Machine;
 import dev.escrow.world.Wires;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long a call waits while some site is cut off, and what its caller is then told. */
 class WaitingInAPartitionTest {
@@ -99,9 +100,6 @@ class WaitingInAPartitionTest {
 
   /** See journal/bug-kept-refusal-after-a-top-up.md. */
   @Test
-  @ExpectedToFail(
-      value = "a retry waits only as long as the news of a top-up usually takes",
-      withExceptions = AssertionError.class)
   void norWhenTheNewsOfTheTopUpIsDelayed() {
     cutOff("jnb");
     String id = story.ownId();
@@ -111,6 +109,45 @@ class WaitingInAPartitionTest {
     story.buy("gru", story.mintedId("gru"), 10).answer();
 
     assertThat(story.redeem("sin", id, 10).answer()).isNotEqualTo("cut_off");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 60, 150, 250})
+  void underALastingDelayARetryIsRefusedInTimeButNotAfterATopUp(int millis) {
+    cutOff("jnb");
+    story.delayOneWay("gru", "sin", millis);
+    story.pass(2000);
+    for (int job = 0; job < 20; job++) {
+      String id = story.ownId();
+      story.redeem("sin", id, 10).gets("unavailable", 200);
+      story.pass(1200 + job * 7);
+      story.redeem("sin", id, 10).gets("cut_off", 150);
+      story.redeem("sin", id, 10).gets("unavailable", 200);
+      story.pass(1200);
+      String order = story.mintedId("gru");
+      if (!story.buy("gru", order, 10).answer().equals("yes")) {
+        story.pass(350);
+        story.buy("gru", order, 10).gets("yes", 50);
+      }
+
+      assertThat(story.redeem("sin", id, 10).answer()).isNotEqualTo("cut_off");
+      story.pass(1500);
+      story.redeem("sin", id, 10).gets("yes", 200);
+    }
+  }
+
+  @Test
+  void aRefusalIsNotRepeatedWhileTheNewsOfATopUpIsLost() {
+    cutOff("jnb");
+    story.redeem("sin", "job", 10);
+    story.pass(1200);
+    Wires.Fault loss = story.cutOneWay("gru", "sin");
+    Asked bought = story.buy("gru", story.mintedId("gru"), 10);
+    story.pass(60);
+    loss.heal();
+    bought.gets("yes", 150);
+
+    assertThat(story.redeem("sin", "job", 10).answer()).isNotEqualTo("cut_off");
   }
 
   @Test
@@ -129,6 +166,66 @@ class WaitingInAPartitionTest {
     story.redeem("gru", id, 10).gets("unavailable", 200);
     story.pass(1000);
     story.redeem("sin", id, 10).gets("yes", 200);
+  }
+
+  /** The machine wakes with both of its clocks behind, and what was sent meanwhile is lost. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeasedRefusalIsNotRepeatedAfterASuspensionAndATopUp(boolean packetsAreLost) {
+    var small = new Story(1, "iad", "gru", "sin", "jnb");
+    small.isolate("jnb");
+    small.pass(2000);
+    String id = small.mintedId("sin");
+    small.redeem("gru", id, 10);
+    small.pass(2000);
+    small.redeem("gru", id, 10).gets("cut_off", 200);
+    NodeRef sleeper = small.leader("gru");
+    Machine machine = small.cluster.node(sleeper).machine();
+    long suspendedNanos = small.world.nanos();
+    machine.pause();
+    Wires.Fault loss =
+        small.world.wires().filter((_, to, _, _) -> packetsAreLost && to.site() == sleeper.site());
+    Call topUp = Call.purchase(ACCOUNT, small.mintedId("sin"), 10).awaitingDecision();
+    small.ask(small.leader("sin"), topUp, Duration.ofSeconds(4)).gets("yes", 4000);
+    loss.heal();
+    long sleptNanos = small.world.nanos() - suspendedNanos;
+    machine.stepClock(-sleptNanos / 1_000_000);
+    machine.resumeUnaware(sleptNanos);
+
+    assertThat(small.ask(sleeper, Call.redeem(ACCOUNT, id, 10)).answer()).isNotEqualTo("cut_off");
+  }
+
+  @Test
+  void aRefusalEndsWithATopUpThatTheStewardHeardOfLast() {
+    cutOff("jnb");
+    story.delayOneWay("gru", "iad", 500);
+    story.pass(2000);
+    Call topUp = Call.purchase(ACCOUNT, story.mintedId("gru"), 10).awaitingDecision();
+    Asked bought = story.ask(story.leader("gru"), topUp);
+    story.pass(250);
+    String id = story.ownId();
+    story.redeem("sin", id, 10).gets("unavailable", 200);
+    bought.gets("yes", 1500);
+    story.pass(1000);
+
+    assertThat(story.redeem("sin", id, 10).answer()).isNotEqualTo("cut_off");
+  }
+
+  @Test
+  void andWithOneThatItsSellerCouldNotYetLend() {
+    cutOff("iad");
+    story.delayOneWay("gru", "jnb", 500);
+    story.delayOneWay("sin", "gru", 100);
+    story.pass(2000);
+    Call topUp = Call.purchase(ACCOUNT, story.mintedId("gru"), 10).awaitingDecision();
+    Asked bought = story.ask(story.leader("gru"), topUp);
+    story.pass(250);
+    String id = story.ownId();
+    story.redeem("sin", id, 10).gets("unavailable", 200);
+    bought.gets("yes", 1500);
+    story.pass(1000);
+
+    assertThat(story.redeem("sin", id, 10).answer()).isNotEqualTo("cut_off");
   }
 
   @Test
