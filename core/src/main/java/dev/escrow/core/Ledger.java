@@ -698,6 +698,11 @@ public final class Ledger {
     return site.nowSecond();
   }
 
+  /** The same more finely. It may run slow, but never fast or backwards. */
+  public long nowMillis() {
+    return site.nowMillis;
+  }
+
   public Topology topology() {
     return site.topology;
   }

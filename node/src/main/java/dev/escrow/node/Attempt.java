@@ -71,6 +71,9 @@ final class Attempt {
   /** Its caller had not given up on it before this, but may have at any time since. */
   long awaitedNanos;
 
+  /** Whether this machine stood still for so long that its caller must be taken to have gone. */
+  boolean sleptOn;
+
   /** Whether a copy may be charged although an earlier one was refused. */
   boolean outlivesRefusals;
 

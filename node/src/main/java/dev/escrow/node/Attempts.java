@@ -136,6 +136,7 @@ final class Attempts {
   private boolean mayRetry(Attempt attempt, long afterNanos) {
     return attempt.awaitsDecision
         && attempt.source == Attempt.Source.CALLER
+        && !attempt.sleptOn
         && attempt.deadlineNanos - loop.nanos() > afterNanos
         && attempt.origin.isWaiting();
   }
@@ -162,6 +163,9 @@ final class Attempts {
    * @param attempt null for one that this node no longer has
    */
   void confirmWaiting(@Nullable Attempt attempt, Consumer<Boolean> reply) {
+    if (attempt != null && attempt.sleptOn) {
+      answer(attempt, Answer.No.UNDECIDED);
+    }
     if (attempt == null || attempt.done) {
       reply.accept(false);
       return;

@@ -40,6 +40,7 @@ final class FarLeader {
   private final Couriers couriers;
   private final Supplier<List<Integer>> followers;
   private final int site;
+  private final OtherClock clock = new OtherClock();
   private Cluster cluster;
   private long reign = -1;
   private int node;
@@ -164,6 +165,7 @@ final class FarLeader {
   void heardLatest(Packet packet, long wallMinutes, long nowNanos) {
     if (packet.reign() > reign) {
       reign = packet.reign();
+      clock.forget();
       datagrams = 0;
       // A connection that is blocked must not seem to have delivered this packet.
       long lagMillis = packet.connectionIsBlocked() ? Packet.ECHO_MILLIS : 0;
@@ -182,7 +184,18 @@ final class FarLeader {
     pathOut = packet.pathIn();
     clockNanos = packet.clockNanos();
     clockAheadNanos = packet.clockNanos() - nowNanos;
+    clock.note(nowNanos, clockMillis());
     wallAheadMinutes = packet.wallMinutes() - wallMinutes;
+  }
+
+  private long clockMillis() {
+    return Math.floorDiv(clockNanos, Millis.toNanos(1));
+  }
+
+  /** See {@link OtherClock#backdate}. */
+  void backdate(Attempt attempt) {
+    var latest = new OtherClock.Reading(latestArrivedNanos(), clockMillis());
+    clock.backdate(attempt, latest, Long.MIN_VALUE);
   }
 
   /**

@@ -62,9 +62,15 @@ final class Forwarding {
 
   private static final long LONGEST_PROBE_NANOS = Millis.toNanos(500);
 
+  /** See {@link Leader#ledgerMillis} and {@link Leader#electedMillis}. */
+  private record LedgerTime(long millis, long electedMillis) {
+    static final LedgerTime UNKNOWN = new LedgerTime(0, 0);
+  }
+
   private final Host host;
   private final ReplicatedLog log;
   private final Attempts attempts;
+  private final OtherClock ledgerClock;
   private final Consumer<Attempt> toLeader;
   private final Supplier<@Nullable Leader> currentLeader;
   private final Encoder out = new Encoder();
@@ -92,6 +98,9 @@ final class Forwarding {
   private long clockReadNanos;
   private long leaderAheadNanos;
 
+  /** The ledger's clock as of that reading. */
+  private LedgerTime ledgerTime = LedgerTime.UNKNOWN;
+
   // As the leader.
   private final Map<Long, Follower> followers = new HashMap<>();
   private final Questions questions;
@@ -102,11 +111,13 @@ final class Forwarding {
       Host host,
       ReplicatedLog log,
       Attempts attempts,
+      OtherClock ledgerClock,
       Consumer<Attempt> toLeader,
       Supplier<@Nullable Leader> currentLeader) {
     this.host = host;
     this.log = log;
     this.attempts = attempts;
+    this.ledgerClock = ledgerClock;
     this.toLeader = toLeader;
     this.currentLeader = currentLeader;
     questions = new Questions(attempts);
@@ -203,9 +214,11 @@ final class Forwarding {
     }
     flushedNanos = now;
     List<Forwarded> copies = new ArrayList<>();
+    var latest = new OtherClock.Reading(clockReadNanos, ledgerTime.millis);
     unsent.release(
         now,
         attempt -> {
+          ledgerClock.backdate(attempt, latest, ledgerTime.electedMillis);
           attempt.passOn();
           sent.put(attempt.number, attempt);
           copies.add(attempt.copy(attempt.deadlineNanos, leaderAheadNanos));
@@ -246,6 +259,7 @@ final class Forwarding {
         boolean ofThisSession = in.count() == session;
         Resending.Header header = Resending.Header.decode(in);
         long leaderNanos = in.word();
+        var time = new LedgerTime(in.count(), in.count());
         Behind behind = Throttle.decodeBehind(in);
         long nextGapNanos = in.count();
         long nextSlotNanos = in.word();
@@ -256,7 +270,8 @@ final class Forwarding {
           probeAfterNanos = toCurrentLeader.hasGap() ? Ticker.TICK_NANOS : probeAfterNanos;
           gapNanos = nextGapNanos;
           slotNanos = nextSlotNanos;
-          receiveAnswers(leaderNanos, behind, answers);
+          readClock(leaderNanos, time, host.loop().nanos());
+          receiveAnswers(behind, answers);
         }
       }
       case CONFIRMATIONS -> {
@@ -294,9 +309,8 @@ final class Forwarding {
     }
   }
 
-  private void receiveAnswers(long leaderNanos, Behind behind, List<News> answers) {
+  private void receiveAnswers(Behind behind, List<News> answers) {
     long now = host.loop().nanos();
-    readClock(leaderNanos, now);
     unsent.steer(behind, now);
     attempts.noteQueue(behind);
     for (News news : answers) {
@@ -336,7 +350,7 @@ final class Forwarding {
    * The message took time to come, so this errs towards earlier deadlines. One that waited out a
    * pause errs by all of it, so the best reading stands for a while.
    */
-  private void readClock(long leaderNanos, long nowNanos) {
+  private void readClock(long leaderNanos, LedgerTime time, long nowNanos) {
     long aheadNanos = leaderNanos - nowNanos;
     if (clockTerm != log.term()
         || aheadNanos - leaderAheadNanos > 0
@@ -344,6 +358,7 @@ final class Forwarding {
       clockTerm = log.term();
       clockReadNanos = nowNanos;
       leaderAheadNanos = aheadNanos;
+      ledgerTime = time;
     }
   }
 
@@ -410,6 +425,8 @@ final class Forwarding {
       long now = host.loop().nanos();
       resending.begin(out.tag(ANSWERS).count(term).count(session), now).word(now);
       Leader leader = currentLeader.get();
+      out.count(leader == null ? 0 : leader.ledgerMillis(now));
+      out.count(leader == null ? 0 : leader.electedMillis());
       Behind behind = leader == null ? Behind.NONE : leader.behind();
       long gapNanos = leader == null ? 0 : leader.entryGap().nanos();
       long dueNanos = leader == null ? 0 : leader.entryGap().dueNanos();

@@ -61,6 +61,7 @@ final class Leader {
   private final int sites;
   private final long term;
   private final long electedNanos;
+  private final long electedMillis;
   private final ReplicatedLog log;
   private final Ledger ledger;
   private final Store store;
@@ -93,6 +94,7 @@ final class Leader {
   private long holdUntilNanos;
   private long proposedNanos;
   private long ledgerClockNanos;
+  private long appliedClockNanos;
   private long runningNanos;
   private long resumedNanos;
   private int longStallsInARow;
@@ -161,6 +163,8 @@ final class Leader {
     challenges = new Challenges(host, ledger, links);
     runningNanos = loop.nanos();
     electedNanos = runningNanos;
+    electedMillis = ledger.nowMillis();
+    appliedClockNanos = runningNanos;
     resumedNanos = runningNanos;
     departed = log.departed();
     ledgerClockNanos = runningNanos;
@@ -189,6 +193,16 @@ final class Leader {
   /** See {@link Drafts#behind}. */
   Behind behind() {
     return drafts.behind();
+  }
+
+  /** What the ledger's clock showed as this term began. It has lost no time since. */
+  long electedMillis() {
+    return electedMillis;
+  }
+
+  /** What it would show after an entry that began now. */
+  long ledgerMillis(long nowNanos) {
+    return ledger.nowMillis() + (nowNanos - appliedClockNanos) / Millis.toNanos(1);
   }
 
   EntryGap entryGap() {
@@ -475,6 +489,7 @@ final class Leader {
   void applyCommitted() {
     Proposal proposal = inFlight.remove();
     mayBeDeserted = false;
+    appliedClockNanos += Millis.toNanos(proposal.entry.elapsedMillis());
     long startNanos = loop.nanos();
     boolean wasStopped = ledger.stopped();
     proposal.draft.prefetch().prime(store);

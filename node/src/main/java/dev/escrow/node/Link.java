@@ -423,7 +423,7 @@ final class Link {
         roomBytes -= frames.getLast().wireBytes();
       }
     }
-    return calls.nextLoad(frames, roomBytes, leader.clockAheadNanos());
+    return calls.nextLoad(frames, roomBytes, leader);
   }
 
   private Packet packet(Load load, long datagramCount, long nowNanos) {

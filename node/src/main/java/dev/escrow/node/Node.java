@@ -85,6 +85,7 @@ public final class Node {
   private final Alarm clockAlarm;
   private final Switchboard switchboard;
   private final Counters counters = new Counters();
+  private final OtherClock ledgerClock = new OtherClock();
 
   private Cluster cluster;
   private Ledger ledger;
@@ -130,7 +131,7 @@ public final class Node {
             settings.log());
     recent = new RecentCharges(loop.nanos());
     attempts = new Attempts(loop, this::admit);
-    forwarding = new Forwarding(host, log, attempts, this::admit, this::leader);
+    forwarding = new Forwarding(host, log, attempts, ledgerClock, this::admit, this::leader);
     lookout = new Lookout(cluster.topology(), site, loop.random(), loop.nanos());
     couriers = new Couriers(host, this::cluster, other -> ledger().departedFrom(other));
     spokesman = new Spokesman(host, lookout, couriers, log::members);
@@ -428,6 +429,10 @@ public final class Node {
       } else {
         attempt.noteResent();
         attempt.patient = false;
+        if (leader != null) {
+          var latest = new OtherClock.Reading(loop.nanos(), ledger.nowMillis());
+          ledgerClock.backdate(attempt, latest, leader.electedMillis());
+        }
         route(attempt);
       }
     }
@@ -612,6 +617,9 @@ public final class Node {
         leader.applyCommitted();
       } else {
         follow(new Decoder(entry));
+      }
+      if (log.ready()) {
+        ledgerClock.note(loop.nanos(), ledger.nowMillis());
       }
     }
 

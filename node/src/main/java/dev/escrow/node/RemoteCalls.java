@@ -372,13 +372,14 @@ final class RemoteCalls implements Attempt.Origin {
     return unsent.size() * CALL_BYTES + news.size() * NEWS_BYTES;
   }
 
-  Load nextLoad(List<Frame> frames, int roomBytes, long theirClockAheadNanos) {
+  Load nextLoad(List<Frame> frames, int roomBytes, FarLeader receiver) {
     List<News> answers = take(news, roomBytes / NEWS_BYTES);
     List<Forwarded> calls = new ArrayList<>();
     for (Attempt attempt : take(unsent, (roomBytes - answers.size() * NEWS_BYTES) / CALL_BYTES)) {
       long lifeNanos =
           Math.min(attempt.deadlineNanos - attempt.arrivedNanos, LONGEST_DEADLINE_NANOS);
-      calls.add(attempt.copy(attempt.arrivedNanos + lifeNanos, theirClockAheadNanos));
+      receiver.backdate(attempt);
+      calls.add(attempt.copy(attempt.arrivedNanos + lifeNanos, receiver.clockAheadNanos()));
     }
     long urgentEnd = streams.outbox(site, Lane.URGENT).end();
     return new Load(frames, calls, answers, attempts.behind(), urgentEnd);

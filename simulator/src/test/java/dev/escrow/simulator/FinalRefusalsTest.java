@@ -13,6 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -113,9 +116,6 @@ class FinalRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node whose clock stood still takes the calls that it had for new ones",
-      withExceptions = AssertionError.class)
   void norIsOneThatWaitedAtASuspendedMachine() {
     var story = new Story(3, "iad");
     NodeRef sleeper = story.follower("iad", 1);
@@ -131,6 +131,83 @@ class FinalRefusalsTest {
     story.pass(3000);
 
     assertThat(lookUp(story, "iad", id).answer()).isEqualTo("not_found");
+  }
+
+  /** Both clocks stand still, and the caller's hang-up is lost while they do. */
+  @ParameterizedTest
+  @CsvSource({"0, 1000", "1, 300", "1, 1000", "1, 20000", "0, 20000"})
+  void norIfThatMachineLedOrNeverLearnsThatItsCallerHasGone(int nthFromLeader, int millis) {
+    var story = new Story(3, "iad");
+    String id = story.ownId();
+    Runnable wake = suspendWithACall(story, story.follower("iad", nthFromLeader), id);
+    story.pass(millis);
+    NodeRef other = awakeNode(story);
+    story.ask(other, Call.redeem(ACCOUNT, id, 10)).gets("insufficient", 2000);
+    story.ask(other, Call.purchase(ACCOUNT, story.ownId(), 10)).gets("yes", 500);
+    wake.run();
+    story.pass(3000);
+
+    assertThat(lookUp(story, "iad", id).answer()).isEqualTo("not_found");
+  }
+
+  @Test
+  void norIfItLeadsOnAndAnotherSiteDecides() {
+    assertThat(afterASuspensionAtAnotherSite(_ -> {})).isEqualTo("not_found");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a new leader's clock cannot be compared with the readings of the last one's",
+      withExceptions = AssertionError.class)
+  void norIfThatSiteHasChangedItsLeaderMeanwhile() {
+    assertThat(afterASuspensionAtAnotherSite(story -> story.cutPower(story.leader("iad"))))
+        .isEqualTo("not_found");
+  }
+
+  /** All of fra's machines are suspended, as if they had one host. */
+  private static String afterASuspensionAtAnotherSite(Consumer<Story> meanwhile) {
+    var story = new Story(3, "iad", "fra");
+    String id = story.mintedId("iad");
+    List<Runnable> wakes =
+        List.of(
+            suspend(story, story.follower("fra", 1)),
+            suspend(story, story.follower("fra", 2)),
+            suspend(story, story.leader("fra")));
+    NodeRef sleeper = story.leader("fra");
+    story.ask(sleeper, Call.redeem(ACCOUNT, id, 10));
+    meanwhile.accept(story);
+    story.pass(3000);
+    story.redeem("iad", id, 10).gets("cut_off", 200);
+    story.buy("iad", story.mintedId("iad"), 10).gets("yes", 200);
+    wakes.forEach(Runnable::run);
+    story.pass(5000);
+    return lookUp(story, "iad", id).answer();
+  }
+
+  private static NodeRef awakeNode(Story story) {
+    return IntStream.range(0, 3)
+        .mapToObj(node -> new NodeRef(0, node))
+        .filter(node -> !story.cluster.node(node).machine().isPaused())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Runnable suspendWithACall(Story story, NodeRef node, String id) {
+    Runnable wake = suspend(story, node);
+    story.ask(node, Call.redeem(ACCOUNT, id, 10));
+    return wake;
+  }
+
+  /** Stops the machine with both of its clocks, and returns what wakes it. */
+  private static Runnable suspend(Story story, NodeRef node) {
+    Machine machine = story.cluster.node(node).machine();
+    long suspendedNanos = story.world.nanos();
+    machine.pause();
+    return () -> {
+      long sleptNanos = story.world.nanos() - suspendedNanos;
+      machine.stepClock(-sleptNanos / 1_000_000);
+      machine.resumeUnaware(sleptNanos);
+    };
   }
 
   @Test

@@ -1,0 +1,66 @@
+package dev.escrow.node;
+
+import java.util.ArrayDeque;
+
+/**
+ * Recent readings of a clock that runs on while this machine is suspended: its site's ledger's, or
+ * another site's. This node's own clocks may stand still then, so that a call which it holds would
+ * look new. The other clock shows how much older the call is.
+ */
+final class OtherClock {
+  private static final long SPACING_NANOS = Millis.toNanos(20);
+  private static final int MAX_READINGS = 256;
+
+  /** A reading takes time to come, so a shorter suspension cannot be told from none. */
+  private static final long UNSEEN_NANOS = Millis.toNanos(50);
+
+  /** After a longer one the door is not believed, since it times its callers by the same clock. */
+  private static final long LONG_NANOS = Millis.toNanos(200);
+
+  private static final long DRIFT_ONE_IN = 1_000;
+
+  /** When this node's clock showed {@code nanos}, the other showed {@code millis} at least. */
+  record Reading(long nanos, long millis) {}
+
+  private final ArrayDeque<Reading> readings = new ArrayDeque<>();
+
+  void note(long nowNanos, long millis) {
+    if (readings.isEmpty() || nowNanos - readings.getLast().nanos >= SPACING_NANOS) {
+      readings.add(new Reading(nowNanos, millis));
+      if (readings.size() > MAX_READINGS) {
+        readings.removeFirst();
+      }
+    }
+  }
+
+  void forget() {
+    readings.clear();
+  }
+
+  /**
+   * Makes the attempt older by any time that this machine has missed since it came.
+   *
+   * @param steadyMillis the other clock has lost no time since it showed more than this
+   */
+  void backdate(Attempt attempt, Reading latest, long steadyMillis) {
+    long missedNanos = attempt.sleptOn ? 0 : missedNanos(attempt.awaitedNanos, latest, steadyMillis);
+    attempt.awaitedNanos -= missedNanos;
+    attempt.sleptOn |= missedNanos >= LONG_NANOS;
+  }
+
+  /** Each reading from before that moment gives a bound, and the least counts. */
+  private long missedNanos(long sinceNanos, Reading latest, long steadyMillis) {
+    long leastNanos = Long.MAX_VALUE;
+    for (Reading earlier : readings.reversed()) {
+      if (sinceNanos - earlier.nanos > 0) {
+        long ownNanos = latest.nanos - (earlier.millis > steadyMillis ? earlier.nanos : sinceNanos);
+        long missedNanos = Millis.toNanos(latest.millis - earlier.millis) - ownNanos;
+        if (missedNanos < UNSEEN_NANOS + ownNanos / DRIFT_ONE_IN) {
+          return 0;
+        }
+        leastNanos = Math.min(leastNanos, missedNanos);
+      }
+    }
+    return leastNanos == Long.MAX_VALUE ? 0 : leastNanos;
+  }
+}
