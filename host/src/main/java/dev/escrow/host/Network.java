@@ -23,6 +23,8 @@ public interface Network {
 
   long BUSY_BEACON_NANOS = 200_000_000;
 
+  int BUSY_BEACONS_PER_NOTE = 5;
+
   /** Never blocks: what cannot be sent soon is dropped. The array must not change afterwards. */
   void send(NodeId to, Channel channel, byte[] message);
 
@@ -38,7 +40,8 @@ public interface Network {
   /**
    * The same for the sake of other sites: whenever the loop has not repeated this call for {@link
    * #BUSY_BEACON_NANOS}, this message is sent on {@link Channel#BEACON} at that pace, to each of
-   * these groups in turn. A real host halts if that goes on for a minute.
+   * these groups in turn. UDP may be blocked, so one in {@link #BUSY_BEACONS_PER_NOTE} is also sent
+   * on {@link Channel#BUSY}. A real host halts if that goes on for a minute.
    */
   void beaconWhileBusy(List<List<NodeId>> groups, byte[] message);
 
@@ -66,7 +69,9 @@ public interface Network {
     /** The same, on its way through other nodes. */
     DETOUR,
     /** A copy of that, in case connections between the sites fail. */
-    DETOUR_DATAGRAM;
+    DETOUR_DATAGRAM,
+    /** A busy node's beacons, as notes that need no UDP. See {@link Network#beaconWhileBusy}. */
+    BUSY;
 
     /** Such a message is never resent, so one that is lost holds up no other. */
     public boolean isDatagram() {
@@ -75,7 +80,7 @@ public interface Network {
 
     public boolean crossesSites() {
       return switch (this) {
-        case SITES, BEACON, EXPRESS, VOUCHING, DETOUR, DETOUR_DATAGRAM -> true;
+        case SITES, BEACON, EXPRESS, VOUCHING, DETOUR, DETOUR_DATAGRAM, BUSY -> true;
         case LOG, CATCH_UP, CALLS, PULSE -> false;
       };
     }

@@ -49,10 +49,12 @@ final class Couriers {
     return nodes.get(random.nextInt(nodes.size()));
   }
 
-  List<NodeId> someEntrances(int site, int most) {
+  /** So many that one is up if a majority is, and no fewer than {@code least} if there are such. */
+  List<NodeId> enoughEntrances(int site, int least) {
     List<Integer> nodes = new ArrayList<>(entrances(site));
     Collections.shuffle(nodes, random);
-    return nodes.stream().limit(most).map(node -> new NodeId(site, node)).toList();
+    int enough = Math.max(least, (nodes.size() + 1) / 2);
+    return nodes.stream().limit(enough).map(node -> new NodeId(site, node)).toList();
   }
 
   /** Every node that may be a member of the site's log. A retired one is until it has departed. */

@@ -39,6 +39,9 @@ final class Lookout {
   /** Two clocks drift apart by less than this, so a lag that builds up no faster is not real. */
   private static final long DRIFT_ONE_IN = 1_000;
 
+  /** Time for each group of a busy node's listeners to get a note, and for one to be slow. */
+  private static final long NOTES_LAST_NANOS = Millis.toNanos(4_000);
+
   private static final Leg.Witness HERE =
       new Leg.Witness() {
         @Override
@@ -81,7 +84,11 @@ final class Lookout {
     /** When each of its nodes was last said to be there while the site was busy. */
     final long[] presentNanos = new long[Cluster.MAX_NODES_PER_SITE];
 
+    /** The same by its notes, which come over connections. */
+    final long[] notedNanos = new long[Cluster.MAX_NODES_PER_SITE];
+
     Site(long neverNanos) {
+      Arrays.fill(notedNanos, neverNanos);
       Arrays.fill(presentNanos, neverNanos);
       datagramNanos = neverNanos;
       beaconNanos = neverNanos;
@@ -249,15 +256,28 @@ final class Lookout {
     }
   }
 
-  /** A minority could decide nothing however long it was waited for, so only a majority counts. */
   private void sawPresence(int site, Beacon.Presence presence, long nowNanos) {
-    long[] presentNanos = sites[site].presentNanos;
+    long untilNanos =
+        majorityNanos(sites[site].presentNanos, presence, nowNanos) + Leg.BROKEN_AFTER_NANOS;
+    legs[site][self].connectedUntil(untilNanos);
+    busyUntilNanos = later(busyUntilNanos, untilNanos);
+  }
+
+  /** A connection may have held it up, so it explains a long silence, but disproves no cut. */
+  void sawBusyNote(int site, Beacon.Presence presence, long nowNanos) {
+    long notedNanos = majorityNanos(sites[site].notedNanos, presence, nowNanos);
+    busyUntilNanos = later(busyUntilNanos, notedNanos + NOTES_LAST_NANOS);
+  }
+
+  /**
+   * Marks those nodes as present, and gives the time since which a majority has been. A minority
+   * could decide nothing however long it was waited for.
+   */
+  private static long majorityNanos(long[] presentNanos, Beacon.Presence presence, long nowNanos) {
     Arrays.setAll(
         presentNanos, node -> (presence.nodes() >>> node & 1) != 0 ? nowNanos : presentNanos[node]);
     long[] ages = Arrays.stream(presentNanos).map(nanos -> nowNanos - nanos).sorted().toArray();
-    long untilNanos = nowNanos - ages[presence.majority() - 1] + Leg.BROKEN_AFTER_NANOS;
-    legs[site][self].connectedUntil(untilNanos);
-    busyUntilNanos = later(busyUntilNanos, untilNanos);
+    return nowNanos - ages[presence.majority() - 1];
   }
 
   /**

@@ -52,11 +52,15 @@ final class Spokesman {
 
   private static final long STAND_BY_EVERY_NANOS = Millis.toNanos(50);
 
-  /** How many nodes of each site get each of a busy node's beacons. */
+  /** How many nodes of each site get each of a busy node's beacons, at least. */
   private static final int LISTENERS = 3;
 
   /** A few may all be dead, so as many groups take turns as can before a link counts as broken. */
   private static final int GROUPS = (int) (Leg.BROKEN_AFTER_NANOS / Network.BUSY_BEACON_NANOS);
+
+  /** Until the next is overdue. */
+  private static final long NOTE_LASTS_NANOS =
+      Network.BUSY_BEACONS_PER_NOTE * Network.BUSY_BEACON_NANOS * 3 / 2;
 
   private static final long CHOOSE_EVERY_NANOS = Millis.toNanos(10_000);
 
@@ -82,8 +86,11 @@ final class Spokesman {
   /** When a node of this site was last known to be too busy to work. */
   private long busyNanos;
 
+  /** When one last said so in a note, which it does once that has lasted for a second. */
+  private long notedNanos;
+
   private long joinedNanos;
-  private int nextGroup;
+  private long joins;
   private int turn;
 
   Spokesman(Host host, Lookout lookout, Couriers couriers, Supplier<List<Integer>> members) {
@@ -95,6 +102,7 @@ final class Spokesman {
     deferredNanos = remindedNanos - DEFER_NANOS;
     precededNanos = choseNanos = stoodByNanos = deferredNanos;
     busyNanos = joinedNanos = remindedNanos - Leg.BROKEN_AFTER_NANOS;
+    notedNanos = remindedNanos - NOTE_LASTS_NANOS;
     turn = host.self().number();
     this.lookout = lookout;
     site = host.self().site();
@@ -177,7 +185,7 @@ final class Spokesman {
       listeners.clear();
       for (int other = 0; other < sites; other++) {
         if (other != site) {
-          listeners.add(couriers.someEntrances(other, GROUPS * LISTENERS));
+          listeners.add(couriers.enoughEntrances(other, GROUPS * LISTENERS));
         }
       }
     }
@@ -198,8 +206,16 @@ final class Spokesman {
     busyNanos = host.loop().nanos();
   }
 
+  void heardBusyNote() {
+    notedNanos = host.loop().nanos();
+  }
+
   private boolean hasBusyNode(long nowNanos) {
-    return nowNanos - busyNanos < Leg.BROKEN_AFTER_NANOS;
+    return nowNanos - busyNanos < Leg.BROKEN_AFTER_NANOS || hasBusyNote(nowNanos);
+  }
+
+  private boolean hasBusyNote(long nowNanos) {
+    return nowNanos - notedNanos < NOTE_LASTS_NANOS;
   }
 
   /**
@@ -214,8 +230,11 @@ final class Spokesman {
     if (hasBusyNode(now) && now - joinedNanos >= Network.BUSY_BEACON_NANOS) {
       joinedNanos = now;
       byte[] beacon = presence(others);
-      farListeners(nextGroup).forEach(to -> host.network().send(to, Channel.BEACON, beacon));
-      nextGroup = (nextGroup + 1) % GROUPS;
+      Set<NodeId> told = farListeners((int) (joins++ % GROUPS));
+      told.forEach(to -> host.network().send(to, Channel.BEACON, beacon));
+      if (hasBusyNote(now) && joins % Network.BUSY_BEACONS_PER_NOTE == 0) {
+        told.forEach(to -> host.network().send(to, Channel.BUSY, beacon));
+      }
     }
   }
 
@@ -225,6 +244,10 @@ final class Spokesman {
       int each = Math.min(LISTENERS, nodes.size());
       for (int i = 0; i < each; i++) {
         all.add(nodes.get((group * each + i) % nodes.size()));
+      }
+      // Most stalls are brief, so a large site's other listeners are left out of the first beacon.
+      for (int i = GROUPS * LISTENERS + group - 1; group > 0 && i < nodes.size(); i += GROUPS - 1) {
+        all.add(nodes.get(i));
       }
     }
     listeners.forEach(nodes -> couriers.lastHeardAt(nodes.getFirst().site()).ifPresent(all::add));

@@ -70,6 +70,7 @@ final class Switchboard {
     listen(Channel.SITES, this::receivePacket);
     listen(Channel.EXPRESS, this::receiveDatagram);
     listen(Channel.BEACON, this::receiveBeacon);
+    listen(Channel.BUSY, this::receiveBusyNote);
   }
 
   void listen(Channel channel, Network.Receiver receiver) {
@@ -139,6 +140,21 @@ final class Switchboard {
         if (other != host.self().number()) {
           host.network().send(new NodeId(site, other), Channel.BEACON, bytes);
         }
+      }
+    }
+  }
+
+  private void receiveBusyNote(NodeId from, byte[] bytes) {
+    Beacon note = Beacon.decode(bytes, node.cluster().topology().size());
+    if (!note.isOfBusySite() || (from.site() != site && note.from() != from.site())) {
+      throw new MalformedException("a note that is not from the busy site that it names");
+    }
+    if (note.from() == site) {
+      spokesman.heardBusyNote();
+    } else if (!isFenced(note.from()) && !ticker.justResumed()) {
+      lookout.sawBusyNote(note.from(), note.presence(), host.loop().nanos());
+      if (!node.leads() && from.site() != site) {
+        passToLeader(from, Channel.BUSY, bytes);
       }
     }
   }

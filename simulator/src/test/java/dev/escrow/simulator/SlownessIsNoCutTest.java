@@ -115,9 +115,6 @@ class SlownessIsNoCutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A busy node speaks only in datagrams",
-      withExceptions = AssertionError.class)
   void norIsOneWhileUdpIsBlocked() {
     var story = new Story(1, "iad", "fra");
     story.blockUdp();
@@ -125,6 +122,35 @@ class SlownessIsNoCutTest {
     story.overwork(story.leader("iad"), 12_000);
 
     assertThat(answersAtFra(story, 12_000)).doesNotContain("cut_off");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 1", "9, 0", "9, 2"})
+  void norOneThatNeedsBothItsBusyNodeAndItsIdleOnesWhileUdpIsBlocked(int nodes, int busyNth) {
+    var story = new Story(nodes, "iad", "fra");
+    story.blockUdp();
+    NodeRef busy = story.follower("iad", busyNth);
+    for (int nth = nodes / 2 + 1; nth < nodes; nth++) {
+      story.cutPower(story.follower("iad", nth));
+      story.cutPower(story.follower("fra", nth));
+    }
+    story.pass(3_000);
+    story.overwork(busy, 20_000);
+
+    assertThat(answersAtFra(story, 22_000)).doesNotContain("cut_off");
+  }
+
+  @Test
+  void withoutUdpABusyMinorityDoesNotHideThatItsSiteIsDown() {
+    var story = new Story(3, "iad", "fra");
+    story.blockUdp();
+    story.pass(3_000);
+    story.overwork(story.follower("iad", 1), 20_000);
+    story.cutPower(story.follower("iad", 2));
+    story.cutPower(story.leader("iad"));
+    story.pass(11_000);
+
+    assertThat(answersAtFra(story, 3_000)).containsOnly("cut_off");
   }
 
   @Test
@@ -173,11 +199,13 @@ class SlownessIsNoCutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A busy node tells at most ten nodes of each other site",
-      withExceptions = AssertionError.class)
   void andThoughTenOfThemAre() {
     assertThat(answersOnceABusyNodesListenersDie(21)).doesNotContain("cut_off");
+  }
+
+  @Test
+  void orNearlyHalfOfALargeSite() {
+    assertThat(answersOnceABusyNodesListenersDie(41)).doesNotContain("cut_off");
   }
 
   /** As many die as their site can spare, in the order in which one busy node tells them. */

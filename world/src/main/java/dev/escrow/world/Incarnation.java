@@ -184,6 +184,10 @@ final class Incarnation implements Loop, Network {
       if (ended || groups.isEmpty()) return;
       for (NodeId to : groups.get(beats++ % groups.size())) {
         world.wires().send(machine, to, channel, message, processor.sendDatagram(message.length));
+        if (channel == Channel.BEACON && beats % BUSY_BEACONS_PER_NOTE == 0) {
+          int packets = processor.charges() ? processor.sendSegments(to, message.length) : 0;
+          world.wires().send(machine, to, Channel.BUSY, message, packets);
+        }
       }
     }
   }

@@ -101,6 +101,7 @@ public final class PeerNetwork implements Network {
         loop.thread(),
         limit,
         socket -> {
+          socket.pipeline().addLast(new BusyNotes(seals, this::deliverNote));
           if (tls != null) {
             socket.pipeline().addLast(tls.fromPeer(socket.alloc()));
           }
@@ -276,6 +277,10 @@ public final class PeerNetwork implements Network {
 
   private boolean comesEarlier(NodeId peer) {
     return peer.site() == self.site() ? peer.number() < self.number() : peer.site() < self.site();
+  }
+
+  private void deliverNote(Seals.Opened note) {
+    loop.runNow(() -> deliver(note.from(), note.channel(), note.message()));
   }
 
   private void deliverDatagram(NodeId from, Channel channel, byte[] message) {

@@ -2,6 +2,7 @@ package dev.escrow.server.peer;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import java.io.IOException;
@@ -69,8 +70,12 @@ final class Pulse implements AutoCloseable {
     if (beats == BEATS_OF_A_HANG) {
       onHang.run();
     }
+    List<Target> group = last.groups.get((beats - 1) % last.groups.size());
+    if (channel == Channel.BEACON && beats % Network.BUSY_BEACONS_PER_NOTE == 0) {
+      group.forEach(target -> BusyNotes.send(seals, target, last.message));
+    }
     try (var socket = DatagramChannel.open()) {
-      for (Target target : last.groups.get((beats - 1) % last.groups.size())) {
+      for (Target target : group) {
         byte[] datagram = seals.seal(target.node, channel, last.message);
         if (datagram != null) {
           socket.send(ByteBuffer.wrap(datagram), target.address);

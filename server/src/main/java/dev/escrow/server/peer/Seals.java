@@ -151,7 +151,7 @@ final class Seals {
     var from = new NodeId(datagram[1], datagram[2]);
     int channel = Byte.toUnsignedInt(datagram[3]);
     PairKeys.Keys pair = keys.with(from);
-    if (pair == null || channel >= CHANNELS.length || !CHANNELS[channel].isDatagram()) {
+    if (pair == null || channel >= CHANNELS.length || !isSealed(CHANNELS[channel])) {
       return null;
     }
     Heard heard = heardOf(from);
@@ -172,6 +172,10 @@ final class Seals {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  private static boolean isSealed(Channel channel) {
+    return channel.isDatagram() || channel == Channel.BUSY;
   }
 
   private static long[] onEveryChannel(long number) {

@@ -120,6 +120,20 @@ class PeerNetworkTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBusyLoopsBeaconAlsoArrivesOverTcp(boolean secure) {
+    Peer busy = new Peer(file, IAD_3, secure ? tls(IAD_3) : null);
+    Peer far = new Peer(file, FRA_3, secure ? tls(FRA_3) : null);
+
+    busy.loop.call(
+        () -> {
+          busy.network.beaconWhileBusy(List.of(List.of(FRA_3)), "busy".getBytes(UTF_8));
+          await("a note", () -> far.texts(Channel.BUSY).contains("busy"));
+          return true;
+        });
+  }
+
   @Test
   void aNodeAnswersOneOfItsSiteOnTheConnectionThatItWasCalledOn() throws IOException {
     Peer node = new Peer(file, IAD_0, null);
