@@ -1,5 +1,6 @@
 package dev.escrow.core;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A shelf that adds each change to a digest, and then passes it on. */
@@ -30,6 +31,17 @@ record DigestedShelf(Shelf shelf, RunningDigest digest) implements Shelf {
     public void forgetBefore(long second) {
       digest.add(second);
       charges.forgetBefore(second);
+    }
+
+    @Override
+    public void spare(List<Seconds> seconds) {
+      seconds.forEach(each -> digest.add(each.first()).add(each.last()));
+      charges.spare(seconds);
+    }
+
+    @Override
+    public @Nullable Charge getSpared(Key id) {
+      return charges.getSpared(id);
     }
 
     @Override

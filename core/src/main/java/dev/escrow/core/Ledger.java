@@ -641,8 +641,6 @@ public final class Ledger {
             || purchases.wantsTicks()
             || previews.wantsTicks()
             || headroom.wantsTicks()
-            || redemptionIds.isRestoring()
-            || purchaseIds.isRestoring()
             || redemptions.wantsTicks()
             || givenLeases.wantsTicks()
             || heldLeases.wantsTicks()

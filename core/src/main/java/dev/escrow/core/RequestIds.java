@@ -38,13 +38,13 @@ final class RequestIds {
     long oldestMillis = Long.MAX_VALUE;
     long newestMillis;
 
-    /** How many {@link EarlyIds} there had been by its end. */
-    long earlyEnd;
+    /** Whether that clock may have been far ahead. */
+    boolean early;
 
     void save(Encoder out) {
       out.count(endSecond).flag(newestMillis > 0);
       if (newestMillis > 0) {
-        out.count(oldestMillis).count(newestMillis).count(earlyEnd);
+        out.count(oldestMillis).count(newestMillis).flag(early);
       }
     }
 
@@ -54,7 +54,7 @@ final class RequestIds {
       if (in.flag()) {
         mark.oldestMillis = in.count();
         mark.newestMillis = in.count();
-        mark.earlyEnd = in.count();
+        mark.early = in.flag();
       }
       return mark;
     }
@@ -97,7 +97,7 @@ final class RequestIds {
     clocks = site.clocks;
     timeline = site.timeline;
     charges = shelf.charges(kind);
-    early = new EarlyIds(shelf.spool(3 * Streams.SPOOLS + kind.ordinal()), forgottenMintedMillis);
+    early = new EarlyIds(charges, forgottenMintedMillis);
   }
 
   private long retentionSeconds() {
@@ -113,10 +113,13 @@ final class RequestIds {
     charges.keepFor(keptSeconds());
     while (!marks.isEmpty() && mayEnd(marks.getFirst())) {
       Mark mark = marks.removeFirst();
-      endedSecond = mark.endSecond;
-      if (mark.newestMillis > 0) {
-        early.onEnded(mark.oldestMillis, mark.newestMillis, mark.earlyEnd);
+      if (mark.newestMillis > expiryMillis() || (mark.newestMillis > 0 && mark.early)) {
+        var charged = new Shelf.Seconds(endedSecond, mark.endSecond);
+        early.add(charged, mark.oldestMillis, mark.newestMillis);
+      } else if (mark.newestMillis > 0) {
+        forgottenMintedMillis.add(mark.oldestMillis, mark.newestMillis);
       }
+      endedSecond = mark.endSecond;
     }
     long needlessSecond = releasedSecond();
     for (int rest = endedSecond > forgottenSecond ? holders() : 0; rest != 0; rest &= rest - 1) {
@@ -134,25 +137,17 @@ final class RequestIds {
         || site.nowSecond() - marks.getLast().endSecond >= stepSeconds
         || Math.abs(clocks.wallMillis() - markedWallMillis) > 2000 * stepSeconds) {
       openMark.endSecond = site.nowSecond();
-      openMark.earlyEnd = early.end();
+      openMark.early = markIsEarly;
       marks.add(openMark);
       openMark = new Mark();
       markedWallMillis = clocks.wallMillis();
       markIsEarly = isEarly;
     }
     if (disksFull) {
-      early.giveUp();
+      early.giveUpUntil(Long.MAX_VALUE);
     } else if (!isEarly) {
       early.giveUpUntil(expiryMillis());
     }
-    if (isRestoring()) {
-      early.restore(latestMillis(), this::remember);
-    }
-  }
-
-  /** Whether the time has nearly come of some IDs that were accepted under a wrong clock. */
-  boolean isRestoring() {
-    return !markIsEarly && early.areDueBy(latestMillis());
   }
 
   /** No ID is accepted that was minted after this. */
@@ -210,8 +205,9 @@ final class RequestIds {
   /** The record that answers a caller who sends the ID to this site. */
   @Nullable Charge charge(RequestId id) {
     Charge charge = charges.get(id.key());
-    if (charge == null) {
-      return null;
+    if (charge == null || charge.second() < endedSecond) {
+      Charge spared = id.minted() ? early.charge(id) : null;
+      return spared == null || expired(id) ? null : spared;
     }
     boolean ended =
         id.minted()
@@ -219,7 +215,7 @@ final class RequestIds {
             : charge.second() < clocks.horizon(ownIdSeconds())
                 || (holders() != 0
                     && madeBy(id.key(), charge) < clocks.momentBefore(ownIdSeconds()));
-    return ended || charge.second() < endedSecond ? null : charge;
+    return ended ? null : charge;
   }
 
   private long ownIdSeconds() {
@@ -259,8 +255,7 @@ final class RequestIds {
   boolean expired(RequestId id) {
     return id.minted()
         && (id.mintedMillis() <= expiryMillis()
-            || forgottenMintedMillis.contains(id.mintedMillis())
-            || early.mayHold(id.mintedMillis()));
+            || forgottenMintedMillis.contains(id.mintedMillis()));
   }
 
   private long expiryMillis() {
@@ -271,9 +266,6 @@ final class RequestIds {
     if (id.minted()) {
       openMark.oldestMillis = Math.min(openMark.oldestMillis, id.mintedMillis());
       openMark.newestMillis = Math.max(openMark.newestMillis, id.mintedMillis());
-      if (markIsEarly) {
-        early.add(id, units, chargedAt);
-      }
     }
     if (!id.minted() && isShared() && charges.get(id.key()) != null) {
       beginAnew(id.key(), units, chargedAt, 0);

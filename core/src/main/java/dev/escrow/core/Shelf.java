@@ -1,5 +1,6 @@
 package dev.escrow.core;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,13 @@ public interface Shelf {
 
   /** The spool with this number, empty at first. */
   Spool spool(int number);
+
+  /** From the first to the last, both included. */
+  record Seconds(long first, long last) {
+    public boolean overlap(long from, long to) {
+      return first <= to && from <= last;
+    }
+  }
 
   /**
    * The charges of one kind of ID. Keys that agree in their high half and in the lower 32 bits of
@@ -25,6 +33,19 @@ public interface Shelf {
 
     /** Forgets exactly the charges of earlier seconds. The argument never falls. */
     void forgetBefore(long second);
+
+    /**
+     * From now on keeps the charges of these seconds for {@link #getSpared}, even once they are
+     * forgotten. A second may be added only before that. A shelf that has been restored must be told
+     * again, before any other change.
+     */
+    void spare(List<Seconds> seconds);
+
+    /**
+     * The charge under this key, if its second is spared. Replicas may differ about a key that has
+     * been put again since.
+     */
+    @Nullable Charge getSpared(Key id);
 
     /** A hint that charges are forgotten after about this long. It changes no answer. */
     default void keepFor(long keptSeconds) {}

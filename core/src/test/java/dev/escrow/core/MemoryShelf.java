@@ -24,10 +24,29 @@ final class MemoryShelf implements Shelf {
 
   private static final class MemoryCharges implements Charges {
     private final Map<Key, Charge> byId = new HashMap<>();
+    private List<Seconds> spared = List.of();
+    private long horizonSecond;
 
     @Override
     public @Nullable Charge get(Key id) {
-      return byId.get(id);
+      Charge charge = byId.get(id);
+      return charge != null && charge.second() >= horizonSecond ? charge : null;
+    }
+
+    @Override
+    public @Nullable Charge getSpared(Key id) {
+      Charge charge = byId.get(id);
+      return charge != null && isSpared(charge) ? charge : null;
+    }
+
+    private boolean isSpared(Charge charge) {
+      return spared.stream().anyMatch(each -> each.overlap(charge.second(), charge.second()));
+    }
+
+    @Override
+    public void spare(List<Seconds> seconds) {
+      spared = seconds;
+      forgetBefore(horizonSecond);
     }
 
     @Override
@@ -37,7 +56,8 @@ final class MemoryShelf implements Shelf {
 
     @Override
     public void forgetBefore(long second) {
-      byId.values().removeIf(charge -> charge.second() < second);
+      horizonSecond = second;
+      byId.values().removeIf(charge -> charge.second() < second && !isSpared(charge));
     }
   }
 

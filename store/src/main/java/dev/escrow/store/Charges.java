@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * as it applies the entry. A lookup of any other key searches the runs on the loop.
  *
  * <p>Forgetting only moves the horizon, which every answer is held against. So it is exact, however
- * late the space is given back.
+ * late the space is given back. A run stays for as long as any of its seconds is spared.
  */
 final class Charges implements Shelf.Charges {
   /** Tables start this small, so that a store with little in it costs little. */
@@ -75,6 +75,7 @@ final class Charges implements Shelf.Charges {
   private @Nullable AwaitedSnapshot awaited;
   private @Nullable Unprimed unprimed;
   private long horizonSecond;
+  private List<Shelf.Seconds> spared = List.of();
   private long latestSecond;
 
   Charges(int maxTableCharges, ReadCounts reads, Workspace workspace, Filters filters) {
@@ -96,11 +97,28 @@ final class Charges implements Shelf.Charges {
     awaited = null;
     unprimed = null;
     horizonSecond = 0;
+    spared = List.of();
     latestSecond = 0;
   }
 
   @Override
   public @Nullable Charge get(Key key) {
+    Charge latest = latest(key);
+    return latest != null && latest.second() >= horizonSecond ? latest : null;
+  }
+
+  @Override
+  public @Nullable Charge getSpared(Key key) {
+    Charge latest = latest(key);
+    return latest != null && isSpared(latest.second(), latest.second()) ? latest : null;
+  }
+
+  private boolean isSpared(long firstSecond, long lastSecond) {
+    return !spared.isEmpty()
+        && spared.stream().anyMatch(seconds -> seconds.overlap(firstSecond, lastSecond));
+  }
+
+  private @Nullable Charge latest(Key key) {
     Charge latest = inUnwrittenTables(key, 0);
     while (latest == null && unprimed != null) {
       primeNext(unprimed);
@@ -109,7 +127,7 @@ final class Charges implements Shelf.Charges {
     if (latest == null && written != null) {
       latest = written.get(key);
     }
-    return unlessForgotten(latest != null ? latest : inRuns(key, runs.since(0)));
+    return latest != null ? latest : inRuns(key, runs.since(0));
   }
 
   /** The key's record in the active table, or in a sealed one that has puts from this one on. */
@@ -123,10 +141,6 @@ final class Charges implements Shelf.Charges {
 
   private @Nullable Charge inRuns(Key key, List<Run> some) {
     return some.isEmpty() ? null : Search.onLoop(workspace, reads, some, key);
-  }
-
-  private @Nullable Charge unlessForgotten(@Nullable Charge charge) {
-    return charge != null && charge.second() >= horizonSecond ? charge : null;
   }
 
   /** Looks the keys up without making the loop wait. It may answer at once. */
@@ -158,7 +172,7 @@ final class Charges implements Shelf.Charges {
   }
 
   private void addUnlessForgotten(Findings findings, Key key, Charge charge) {
-    if (unlessForgotten(charge) != null) {
+    if (charge.second() >= horizonSecond || isSpared(charge.second(), charge.second())) {
       findings.charges().put(key, charge);
     }
   }
@@ -246,9 +260,17 @@ final class Charges implements Shelf.Charges {
       horizonSecond = second;
       // A snapshot that is still being written needs all that was remembered when it was asked for.
       if (awaited == null) {
-        runs.forgetBefore(second);
+        runs.forgetBefore(second, spared);
         dropForgottenTables();
       }
+    }
+  }
+
+  @Override
+  public void spare(List<Shelf.Seconds> seconds) {
+    spared = List.copyOf(seconds);
+    if (awaited == null) {
+      runs.forgetBefore(horizonSecond, spared);
     }
   }
 
@@ -257,7 +279,7 @@ final class Charges implements Shelf.Charges {
   }
 
   Forecast forecast(long nowSecond) {
-    return new Forecast(runs.all(), nowSecond, runs.policy().keptSeconds());
+    return new Forecast(runs.expiring(), nowSecond, runs.policy().keptSeconds());
   }
 
   List<Run> searchedRuns() {
@@ -272,10 +294,10 @@ final class Charges implements Shelf.Charges {
    * How many charges take up room, the expired ones of a generation that is still kept included.
    */
   long size() {
-    List<Run> all = runs.all();
     Table oldest = sealed.isEmpty() ? active : sealed.getFirst();
     return active.endPut()
-        - (all.isEmpty() ? oldest.firstPut() : all.getFirst().extent().firstPut());
+        - oldest.firstPut()
+        + runs.all().stream().mapToLong(run -> run.extent().puts()).sum();
   }
 
   /** Hands over the charges as they are now, once they are all in runs. */
@@ -345,7 +367,9 @@ final class Charges implements Shelf.Charges {
     for (int i = 1; i < sealed.size(); i++) {
       Table table = sealed.get(i);
       if (table.hasPuts()) {
-        if (table.extent().lastSecond() >= horizonSecond) {
+        Extent extent = table.extent();
+        if (extent.lastSecond() >= horizonSecond
+            || isSpared(extent.firstSecond(), extent.lastSecond())) {
           break;
         }
         end = i + 1;
@@ -391,7 +415,7 @@ final class Charges implements Shelf.Charges {
       Consumer<List<Run>> taker = awaited.taker();
       awaited = null;
       taker.accept(runs.all());
-      runs.forgetBefore(horizonSecond);
+      runs.forgetBefore(horizonSecond, spared);
     }
   }
 }

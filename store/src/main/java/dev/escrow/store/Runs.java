@@ -3,6 +3,7 @@ package dev.escrow.store;
 import static dev.escrow.core.Invariants.check;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.escrow.core.Shelf;
 import dev.escrow.core.Topology;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -39,6 +40,7 @@ final class Runs {
 
   private MergePolicy policy = new MergePolicy(Topology.DEFAULT_RETENTION_SECONDS);
   private long horizonSecond;
+  private List<Shelf.Seconds> spared = List.of();
 
   Runs(Workspace workspace, Filters filters) {
     this.workspace = workspace;
@@ -47,6 +49,11 @@ final class Runs {
 
   List<Run> all() {
     return List.copyOf(oldestFirst);
+  }
+
+  /** Those that will give their space back when they are old enough. */
+  List<Run> expiring() {
+    return oldestFirst.stream().filter(run -> !isSpared(run)).toList();
   }
 
   /** The runs in which to look for any put from this one on. */
@@ -74,15 +81,16 @@ final class Runs {
     tidy();
   }
 
+  /** It drops none, since it has yet to be told which are spared. */
   void restore(List<Run> saved, long horizon) {
     oldestFirst.addAll(saved);
     filters.add(saved);
     horizonSecond = horizon;
-    dropForgotten();
   }
 
-  void forgetBefore(long second) {
+  void forgetBefore(long second, List<Shelf.Seconds> except) {
     horizonSecond = second;
+    spared = except;
     tidy();
   }
 
@@ -102,11 +110,22 @@ final class Runs {
   }
 
   private void dropForgotten() {
-    while (!oldestFirst.isEmpty()
-        && isForgotten(oldestFirst.getFirst())
-        && !beingMerged.contains(oldestFirst.getFirst())) {
-      discard(List.of(oldestFirst.removeFirst()));
+    for (int next = 0; next < oldestFirst.size(); ) {
+      Run run = oldestFirst.get(next);
+      if (!isForgotten(run) || beingMerged.contains(run)) {
+        return;
+      }
+      if (isSpared(run)) {
+        next++;
+      } else {
+        discard(List.of(oldestFirst.remove(next)));
+      }
     }
+  }
+
+  private boolean isSpared(Run run) {
+    Extent extent = run.extent();
+    return spared.stream().anyMatch(each -> each.overlap(extent.firstSecond(), extent.lastSecond()));
   }
 
   private void discard(List<Run> runs) {

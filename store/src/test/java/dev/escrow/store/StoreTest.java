@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.escrow.core.Charge;
+import dev.escrow.core.IdKind;
 import dev.escrow.core.Image;
+import dev.escrow.core.Key;
 import dev.escrow.core.Shelf;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreTest {
   private final Rig rig = new Rig(1, new Store.Settings(1024, 1 << 30, 64 << 10, 0));
@@ -108,6 +113,40 @@ class StoreTest {
       Charge expected = second < seconds - keptSeconds ? null : new Charge(1, 0, second);
       assertEquals(expected, rig.charges().get(key(second)));
     }
+  }
+
+  /** With no pause, the tables are forgotten before they can be written, as in a replay. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000})
+  void sparedChargesOutlastTheirNeighboursAndARestart(int pauseMillis) {
+    int keptSeconds = 200;
+    var spared = List.of(new Shelf.Seconds(100, 120), new Shelf.Seconds(400, 400));
+    rig.charges().keepFor(keptSeconds);
+    rig.charges().spare(spared);
+    for (int second = 0; second <= 1500; second++) {
+      rig.charges().put(key(second), new Charge(1, 0, second));
+      rig.charges().forgetBefore(Math.max(0, second - keptSeconds));
+      if (pauseMillis > 0) {
+        rig.world.runFor(Duration.ofMillis(pauseMillis));
+      }
+    }
+    rig.checkpoint("saved", List.of());
+    rig.losePower();
+    rig.restore("saved");
+    rig.charges().spare(spared);
+    rig.settle();
+
+    List<Key> keys = IntStream.range(0, 1300).mapToObj(Rig::key).toList();
+    rig.store().prime(IdKind.REDEMPTION, keys, rig.find(keys));
+    for (int second = 0; second < keys.size(); second++) {
+      boolean kept = (second >= 100 && second <= 120) || second == 400;
+      assertEquals(kept ? new Charge(1, 0, second) : null, rig.charges().getSpared(key(second)));
+      assertThat(rig.charges().get(key(second))).isNull();
+    }
+    assertThat(rig.usage().ids()).isLessThan(2 * keptSeconds);
+    rig.charges().spare(List.of());
+    assertThat(rig.charges().getSpared(key(400))).isNull();
+    assertThat(rig.usage().ids()).isLessThan(keptSeconds * 5 / 4);
   }
 
   @Test
