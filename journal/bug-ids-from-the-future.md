@@ -15,16 +15,21 @@ On real processes, `check/spot id_from_the_future slow_clock_with_short_retentio
 
 **What it cost.** Under a period of less than two hours, one early ID keeps all of a site's IDs on its disks for up to four hours more. An ID that was never charged may be accepted for up to an hour after its period, if the other sites' clocks are slow or their news is old.
 
-**When the true time reached such a span,** fresh IDs were still `expired` while it lasted, since only the times of the forgotten IDs were known. The store forgets only by age, so the IDs now wait elsewhere (`EarlyIds`).
-While a site's clock is over two hours ahead of the median, and for a period after it has jumped that far, each minted ID is also appended to a spool. When its time is about to come, it is recorded again, so a retry replays and a fresh ID is new.
-`IdFromTheFutureTest.anIdIsFreshAtTheVeryTime…` was expected to fail, and passes unchanged. `theIdFromTheFutureIsNotChargedAgain…` now requires a replay where it required `expired`.
-It costs about 30 bytes for each such ID until that time, and a ledger's checkpoint has changed. A site with full disks gives the spool up, and keeps at most four periods' worth.
-On real processes `check/spot id_from_the_future clocks_days_ahead` still holds, but neither waits for that time.
+**When the true time reached such a span,** fresh IDs were still `expired` while it lasted, since only the times of the forgotten IDs were known.
+Our first cure copied each minted ID to a spool while the site suspected its clock. That missed clocks that were all ahead together, from their start or for over a period, which no site suspects.
 
-**An independent attempt to break it** was only a reading, which found no fault. It accepted the changed assertion: at that time the ID is not too old, and a replay is the true answer and charges nothing.
+**The fix** (`EarlyIds`). The decision is now taken when records are about to be forgotten, and the spool is gone. If their minted times have not expired by then, or the clock was suspect when they were charged, the store *spares* their seconds until those times have passed.
+So a retry replays, and a fresh ID is new. The store already dropped whole files by age, and now keeps those that hold a spared second.
 
-**What remains.** Each has a test that is expected to fail.
-- **No design can cure this one.** Under a period shorter than a caller's clock is slow, its fresh ID is byte for byte one that a right clock minted before the period, which must be `expired`. The same holds if most sites' clocks are fast
+**Tests.** `IdFromTheFutureTest.anIdIsFreshAtTheVeryTime…` and `.andOneAtATimeThatTheyAllShowedForDays` were expected to fail, and pass unchanged. `StoreTest.sparedCharges…` covers the files and a restart.
+`theIdFromTheFutureIsNotChargedAgain…` requires a replay where it once required `expired`, which an independent reading accepted: at that time the ID is not too old, and a replay charges nothing. Sparing was not run on real processes.
+
+**What it cost.** All the IDs of the spared seconds keep their disk space and their filters until the true time has come. A site spares at most four periods' worth, and gives them up if its disks are full. A ledger's checkpoint has changed.
+
+## What no design can cure
+Each has a test that is expected to fail.
+- Under a period shorter than a caller's clock is slow, its fresh ID is byte for byte one that a right clock minted before the period, which must be `expired`. The same holds if most sites' clocks are fast
   (`RetentionTest.aCallersSlowClockChangesNoYes…`). We tried to refute that by keeping IDs for two hours, and accepting an old one that was never charged. But the contract calls any minted ID `expired` that is too old, charged or not, and `check/spot one_odd_retention` relies on it.
-- If most sites' clocks are ahead together, from their start or for over a period, no site suspects its own, and the spans remain (`IdFromTheFutureTest.andOneAtATimeThatTheyAllShowedForDays`). They remain too for a spool that was given up.
-  For IDs that had expired by every clock, no design with bounded disks can do better, since clocks that were behind and have been put right look the same. Those that were still on disk when the clocks went back could be saved, and are not.
+- **IDs that had expired by every clock before the clocks went back** (`IdFromTheFutureTest.andOneAtTheTimeOfAnIdThatHadExpiredByThemAll`). Until then, the sites see exactly what they would if their clocks were right, so any design with bounded disks comes to forget such IDs.
+  Two histories that charged different IDs then leave the same state. When the time comes again, an ID that is a retry in one is fresh in the other, and gets the same answer in both. A yes would charge the retry twice, so the fresh one is refused.
+  The same holds for IDs that full disks had no room to spare.

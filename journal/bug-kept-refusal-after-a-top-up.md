@@ -16,21 +16,34 @@ That made 9 attempts late in three of seeds 1 to 130 (62, 66 and 93).
 **An independent attempt to break it** read the fix and found nothing. It did not measure the announcements under load.
 
 ## A retry that outran the news
-A retry that was sent before the news had crossed, which takes up to 170 ms, was still told `cut_off`. Now the two calls share that time between them (`TopUpDelays`).
-The leader holds a repeated refusal for up to 100 ms, and gives it only if it still holds then. A purchase's yes waits for the rest of the way to the farthest site in reach, and 30 ms more.
+A retry that was sent before the news had crossed, which takes up to 170 ms, was still told `cut_off`. Neither call has time for a round trip, so the two share that time between them (`TopUpDelays`).
+At first each waited for its share of the *usual* delay, and a lost packet or added delay still gave the wrong answer.
 
-`WaitingInAPartitionTest.aKeptRefusalIsNotRepeatedRightAfterAFarTopUp` failed before, and `.norRightAfterOneThatANearSiteHasWitnessed` covers the purchase's share.
-In a partition a repeated refusal now takes up to 100 ms, and a purchase at least up to 100 ms on `wan-12.json`, most of which it spent on its witness anyway.
+**Fix.** Each packet to a partitioned site carries a *notice*: how long the sender's urgent lane is, and for how long it will acknowledge no other top-up (`Notices`). That time is the measured way, less 55 ms.
+A refusal is repeated only once every site in reach has so covered the moment of the retry, and its ledger has taken that much of each lane. Otherwise the retry is told `unavailable`.
 
-## What is left
-This rests on the usual delays. If a lost packet or added delay holds the news up, the retry can still be told `cut_off`. `WaitingInAPartitionTest.norWhenTheNewsOfTheTopUpIsDelayed` shows it, and is expected to fail.
+A notice is dated by the packet that it echoes. It counts only for calls that came 20 ms before it, and not at all if its round trip seems too short.
+So a machine that was suspended with both of its clocks repeats no refusal, kept or [leased](far-refusals.md), until it has made a new round trip.
 
-To be right under any delay, each call must know how old its news of the other's site is. [A lease](far-refusals.md) from every site in reach would do, but each top-up that follows a refusal would then be `unavailable` at first,
-where `aRefusalThatCameTooLateIsNotRepeatedAfterATopUpElsewhere` requires a yes within 200 ms.
+**Tests.** In `WaitingInAPartitionTest`, `norWhenTheNewsOfTheTopUpIsDelayed`, `underALastingDelay…`, `aRefusalIsNotRepeatedWhileTheNewsOfATopUpIsLost` and `aLeasedRefusalIsNotRepeatedAfterASuspensionAndATopUp` failed before.
 
-**An attempt that is not in this code.** In a partition, each packet between leaders said how long its urgent lane was, and for how long its site would acknowledge no other top-up: the measured way, less 55 ms.
-A refusal was repeated only once every site in reach had so covered the moment of the retry. That test then passed unchanged, and so did new ones with lasting delays of up to 250 ms, so the bug is not beyond cure.
-But with it the steward's disks filled for good in `TightDisksTest.aFullStewardOutlastsALongCutAndThenForgetsItsIds`. That looks like [a known fault](bug-full-steward-stops.md), but we did not trace it.
+**Why this fix was once held back.** With it, the steward's disks filled for good in `TightDisksTest.aFullStewardOutlastsALongCutAndThenForgetsItsIds`. We traced that run, and notices play no part in it.
+After the heal the steward is at the last level of shortage, and takes another site's backlog at about 4 KB a second, in order to reach the message that lets it forget IDs. It had 130 KB above its reserve, and used them up after 32 s, when its log stopped.
+That is [the fault of a full steward](bug-full-steward-stops.md), and the test passes by so little that any change of timing can tip it.
 
-**A second case** was found by an independent attempt to break the fix. A seller announces its top-ups only once it has noticed the partition. If another site has noticed it sooner and kept a refusal, a top-up in between does not end that.
-`RefusalsTest.aKeptRefusalEndsWithATopUpAtASiteThatNoticesTheCutLast` shows it, and is expected to fail. The steward could pass such purchases on, which we have not built.
+## A top-up that was never announced
+An independent attempt to break the first fix found that a seller announced its top-ups only once it had itself noticed the partition. Reading on from there, we found four more ways to miss one.
+
+| Case | Fix |
+|---|---|
+| The seller notices the cut last, or never | A partitioned site subscribes at every site in reach (`Subscriptions`), and a seller gives it notices only once it has nothing untold |
+| The top-up comes before the subscription | The seller names the accounts of its last 3 s of top-ups, at most 256, and says how far back that goes. No older refusal is repeated |
+| The seller took the subscriber for cut off, or a cut has healed meanwhile | Either ends all kept refusals |
+| The news reaches the asker before its attempt, and the steward after it | A purchase that the steward is slow to hear of is announced again |
+| The seller withholds the units from a borrower, since no witness has them yet | It announces them with its reply |
+
+**Tests.** `RefusalsTest.aKeptRefusalEndsWithATopUpAtASiteThatNoticesTheCutLast` and the four after it, and `WaitingInAPartitionTest.aRefusalEndsWithATopUpThatTheStewardHeardOfLast` and the one after it, failed before.
+
+**Cost.** Four new messages, a few bytes in each packet of a partition, and a changed checkpoint. A repeated refusal waits for up to about 100 ms, and a purchase's yes for up to 115 ms and any added delay.
+While a site in reach is silent, no refusal is repeated. A retry is `unavailable` once more after any heal, or if a top-up is counted twice.
+We ran none of this on real processes. A notice assumes that no packet is much quicker than the cluster file says, and that a seller's new leader meets no added delay in its first moments.

@@ -34,16 +34,24 @@ A loop that hangs would so keep the others waiting for ever, and nothing can tel
 **Tests.** Five stories of `SlownessIsNoCutTest`, two of which had been expected to fail, and `PulseTest`. We ran none of this on real processes.
 
 **What it cost.** Beacons have a new format. A busy node sends one datagram more to each node of its site, five times a second. A site whose loops hang gives the others `unavailable` for a minute, not 10 s.
-The beacons are datagrams, so where UDP is blocked a site that is busy for 10 s is still called cut. `SlownessIsNoCutTest.norIsOneWhileUdpIsBlocked` shows that, and is expected to fail.
+The beacons are datagrams, so where UDP was blocked a site that was busy for 10 s was still called cut. That is [cured below](#a-busy-site-without-udp).
 
 **An independent attempt to break it** found that a bare majority was called cut for as long as it was busy, if one of its nodes had chosen three far nodes that were dead and the far leader failed too. With 9 of 20 dead at both sites, that was 6 runs of 8.
 A busy node now tells three groups of three in turn, in as many datagrams as before, and none of those runs fails. `aBareMajorityThatIsBusyIsHeardThoughTheFarNodesThatItTellsFirstAreDead` failed before.
-A site of 19 nodes or more can still lose all nine. With the most dead at both sites, we calculate that chance at under 1 in 10,000 for 20 nodes, and 2% for 60. `andThoughTenOfThemAre` shows it, and is expected to fail.
-Telling a majority of every site would cure it, with ten times the datagrams at 60 nodes; that was not tried, since fewer had already overwhelmed slow machines.
+A site of 19 nodes or more could still lose all nine, so the three groups now hold half of each site, rounded up, of which one node is in any majority. `andThoughTenOfThemAre` and `orNearlyHalfOfALargeSite` failed before.
+That takes a ninth more datagrams at 20 nodes, and over three times as many at 60. Fewer had already overwhelmed slow machines, so the first beacon of a stall still goes to only three.
 570 random games of busy and dead nodes, with failovers at either site and with stalls in series, found nothing else.
 
 In a real process with only a loop and its datagrams, a hung loop halted after a minute, and a process that was stopped for 65 s went on. By reading, a node that is starting or copying a checkpoint does not halt. But the loop writes to files, so storage that hangs for a minute halts every node that it serves.
 If those are a majority while another node is dead, the site then [waits for that one](bug-two-intact-nodes-of-three-wait.md), where it used to go on when the storage did.
+
+## A busy site without UDP
+**The fix.** Each fifth beacon of a busy node, so one a second, also goes over TCP as a *note*. The node's connections belong to its loop, so each note has one of its own, and is sealed as a datagram is (`BusyNotes`).
+A connection may hold a note up, so it disproves no cut. But while a majority of some site's nodes has been noted in the last 4 s, no silence grows into a cut (`Lookout.sawBusyNote`).
+
+**Tests.** `norIsOneWhileUdpIsBlocked` and `norOneThatNeedsBothItsBusyNodeAndItsIdleOnesWhileUdpIsBlocked` failed before. `PeerNetworkTest` sends a note between real sockets, with TLS and without. We did not run a real cluster.
+
+**What it cost.** A node whose loop has been stuck for a second opens one connection a second to each node of its site, and to 3 to 15 of each other site. The peers' port accepts a third kind of connection.
 
 ## What no design can cure
 This has a story in `SlownessIsNoCutTest` that is expected to fail.

@@ -494,7 +494,8 @@ public final class Ledger {
       case Help m -> help(from, m);
       case ToppedUp m -> redemptions.onTopUp(m);
       case Message.Subscribe _ -> subscriptions.onSubscribe(from);
-      case Message.ToppedUpEarlier m -> lateRefusals.endThoseBy(m.account(), site.nowMillis - m.ageMillis());
+      case Message.ToppedUpEarlier m ->
+          lateRefusals.endThoseBy(m.account(), site.nowMillis - m.ageMillis());
       case Message.Subscribed m -> subscriptions.onSubscribed(m);
       case Message.Unsubscribe _ -> subscriptions.onUnsubscribe(from);
       case Watch m -> givenLeases.onWatch(from, m);

@@ -36,8 +36,8 @@ public interface Shelf {
 
     /**
      * From now on keeps the charges of these seconds for {@link #getSpared}, even once they are
-     * forgotten. A second may be added only before that. A shelf that has been restored must be told
-     * again, before any other change.
+     * forgotten. A second may be added only before that. A shelf that has been restored must be
+     * told again, before any other change.
      */
     void spare(List<Seconds> seconds);
 

@@ -14,9 +14,9 @@ import java.util.SequencedMap;
  * Brings news of top-ups to the sites that keep {@link LateRefusals}. Sites notice a cut at
  * different times, and some may never, so a partitioned site subscribes at each that it reaches.
  *
- * <p>It may keep the refusal of an attempt that began before it subscribed. So a seller first
- * names the accounts that it has lately topped up, and says how far back that list goes. No older
- * refusal is repeated.
+ * <p>It may keep the refusal of an attempt that began before it subscribed. So a seller first names
+ * the accounts that it has lately topped up, and says how far back that list goes. No older refusal
+ * is repeated.
  */
 final class Subscriptions {
   /** An attempt that waits as a cut begins is refused about a second later. */
@@ -82,7 +82,8 @@ final class Subscriptions {
 
   void onSubscribe(int from) {
     recent.forEach(
-        (account, millis) -> site.send(from, new ToppedUpEarlier(account, site.nowMillis - millis)));
+        (account, millis) ->
+            site.send(from, new ToppedUpEarlier(account, site.nowMillis - millis)));
     site.send(from, new Subscribed(knownMillis()));
     subscribers |= 1 << from;
     informed |= 1 << from;

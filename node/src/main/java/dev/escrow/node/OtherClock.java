@@ -43,7 +43,8 @@ final class OtherClock {
    * @param steadyMillis the other clock has lost no time since it showed more than this
    */
   void backdate(Attempt attempt, Reading latest, long steadyMillis) {
-    long missedNanos = attempt.sleptOn ? 0 : missedNanos(attempt.awaitedNanos, latest, steadyMillis);
+    long missedNanos =
+        attempt.sleptOn ? 0 : missedNanos(attempt.awaitedNanos, latest, steadyMillis);
     attempt.awaitedNanos -= missedNanos;
     attempt.sleptOn |= missedNanos >= LONG_NANOS;
   }

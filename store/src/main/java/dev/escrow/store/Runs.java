@@ -125,7 +125,8 @@ final class Runs {
 
   private boolean isSpared(Run run) {
     Extent extent = run.extent();
-    return spared.stream().anyMatch(each -> each.overlap(extent.firstSecond(), extent.lastSecond()));
+    return spared.stream()
+        .anyMatch(each -> each.overlap(extent.firstSecond(), extent.lastSecond()));
   }
 
   private void discard(List<Run> runs) {
