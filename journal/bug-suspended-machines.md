@@ -11,6 +11,7 @@ Before it passes a call on, or takes it into a term of its own, it compares a re
 It is then stale if a refusal may have come since. The ledger's clock loses time in an election, so across one the call is dated by the last entry before it.
 
 After 200 ms or more the door is not asked whether a stale call's caller still waits, and the answer is `unavailable`. A hang-up may have been dropped while the machine stood still, and the door times a library's calls by the clock that stopped.
+Only a call that awaits a decision is tried again on the door's word. A node that was merely out of touch with its site can look suspended, and such a call must still be decided.
 
 **Tests.** That test, `norIfThatMachineLedOrNeverLearnsThatItsCallerHasGone` and `norIfItLeadsOnAndAnotherSiteDecides` failed before. In the last two, both clocks stand still.
 

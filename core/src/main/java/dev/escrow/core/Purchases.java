@@ -365,12 +365,13 @@ final class Purchases {
   }
 
   /**
-   * If the news was slow to reach the steward, it may have refused a request for want of these
-   * units after the asker had heard of them.
+   * If the news was slow to reach the steward, it may have refused a third site for want of these
+   * units after that site had heard of them.
    */
   private void announceAgainIfSlow(Unheard purchase, int told) {
     long usualMillis = site.topology.rttMillis(site.self, told) + SLACK_MILLIS;
-    if (site.nowMillis - purchase.announcedMillis > usualMillis) {
+    boolean hasThirdSite = (site.uncutSites() & ~(1 << site.self | 1 << told)) != 0;
+    if (hasThirdSite && site.nowMillis - purchase.announcedMillis > usualMillis) {
       announce(purchase);
     }
   }

@@ -136,7 +136,6 @@ final class Attempts {
   private boolean mayRetry(Attempt attempt, long afterNanos) {
     return attempt.awaitsDecision
         && attempt.source == Attempt.Source.CALLER
-        && !attempt.sleptOn
         && attempt.deadlineNanos - loop.nanos() > afterNanos
         && attempt.origin.isWaiting();
   }
