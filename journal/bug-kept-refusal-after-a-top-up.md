@@ -38,12 +38,24 @@ An independent attempt to break the first fix found that a seller announced its 
 |---|---|
 | The seller notices the cut last, or never | A partitioned site subscribes at every site in reach (`Subscriptions`), and a seller gives it notices only once it has nothing untold |
 | The top-up comes before the subscription | The seller names the accounts of its last 3 s of top-ups, at most 256, and says how far back that goes. No older refusal is repeated |
-| The seller took the subscriber for cut off, or a cut has healed meanwhile | Either ends all kept refusals |
+| The seller took the subscriber for cut off | It says so once that is over, which ends all kept refusals |
 | The news reaches the asker before its attempt, and the steward after it | A purchase that the steward is slow to hear of is announced again |
 | The seller withholds the units from a borrower, since no witness has them yet | It announces them with its reply |
 
 **Tests.** `RefusalsTest.aKeptRefusalEndsWithATopUpAtASiteThatNoticesTheCutLast` and the four after it, and `WaitingInAPartitionTest.aRefusalEndsWithATopUpThatTheStewardHeardOfLast` and the one after it, failed before.
 
-**Cost.** Four new messages, a few bytes in each packet of a partition, and a changed checkpoint. A repeated refusal waits for up to about 100 ms, and a purchase's yes for up to 115 ms and any added delay.
+## Refusals that outlived their cause
+An independent tester found three more on real processes, none of which needed a race.
+
+| Case | Fix |
+|---|---|
+| One cut heals while another site stays down. The refusal was repeated, for up to a minute | Any heal ends all kept refusals, at the site that sees it and at its subscribers |
+| The customer tops up between two partitions | The same |
+| The retry is for fewer units, which are in reach | A refusal holds for fewer units only if they are more than it found in reach |
+
+`RefusalsTest.aKeptRefusalEndsWithAHealThatLeavesAPartition`, `.andWithOneBetweenTwoPartitions` and `.aKeptRefusalIsNotGivenToARetryForUnitsThatAreInReach` failed before.
+
+## What all this costs
+Four new messages, a few bytes in each packet of a partition, and a changed checkpoint. A repeated refusal waits for up to about 100 ms, and a purchase's yes for up to 115 ms and any added delay.
 While a site in reach is silent, no refusal is repeated. A retry is `unavailable` once more after any heal, or if a top-up is counted twice.
-We ran none of this on real processes. A notice assumes that no packet is much quicker than the cluster file says, and that a seller's new leader meets no added delay in its first moments.
+Delayed news and suspensions were run only in the simulator. A notice assumes that no packet is much quicker than the cluster file says, and that a seller's new leader meets no added delay in its first moments.

@@ -104,8 +104,8 @@ final class LateRefusals {
   }
 
   /**
-   * Whether the refusal may be given to a retry for these units. Any that local rights do not cover
-   * may be cut off, and a fresh fetch for other units would be as late as the last.
+   * Whether the refusal may be given to a retry for these units. It holds for other units than its
+   * own if those are out of reach too, since a fresh fetch would be as late as the last.
    */
   boolean holds(Refusal refusal, Key account, long units) {
     if (refusal.reason == No.ID_REUSED) {
@@ -115,7 +115,8 @@ final class LateRefusals {
     return units > localRights.applyAsLong(account)
         && refusal.sinceMillis >= topUpsKnownSinceMillis
         && refusal.sinceMillis > missedMillis.getOrDefault(account, -1L)
-        && (added == 0 || (added > 0 && added < units - refusal.reachable));
+        && added >= 0
+        && (added < units - refusal.reachable || (added == 0 && units >= refusal.units));
   }
 
   /** At most how many units are in reach now, if the refusal holds. */

@@ -336,7 +336,7 @@ public final class Ledger {
       heldLeases.dropAll();
     }
     if ((site.view.cut() & ~view.cut()) != 0) {
-      lateRefusals.endThoseBefore(site.nowMillis);
+      subscriptions.onHeal();
     }
     site.view = view;
     site.streams.withholdFrom(view.cut());

@@ -67,6 +67,12 @@ final class Subscriptions {
     }
   }
 
+  /** Units have come in reach, for this site and for any subscriber that it has refused. */
+  void onHeal() {
+    lateRefusals.endThoseBefore(site.nowMillis);
+    informed = 0;
+  }
+
   void announce(Key account, long units) {
     informed &= site.uncutSites();
     site.sendToAll(informed, new ToppedUp(account, units));

@@ -9,6 +9,8 @@ import dev.escrow.core.Sites.Pending;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Refusals that a review found to be wrong, each in the one order of events that showed it. */
 class RefusalsTest {
@@ -158,6 +160,45 @@ class RefusalsTest {
     assertThat(sites.settle(EAST, job(10))).isNotEqualTo(No.CUT_OFF);
   }
 
+  /** A fourth site stays away throughout. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeptRefusalEndsWithAHealThatLeavesAPartition(boolean stewardNoticesLast) {
+    sites = new Sites(4, 250, new EvenSplit());
+    topUpAtWest();
+    sites.runUntilQuiet();
+    sites.cutOff(1 << WEST | 1 << 3);
+    sites.runUntilQuiet();
+    if (stewardNoticesLast) {
+      sites.see(EAST, 0, 1 << 3);
+    }
+    sites.elapse(10);
+    isRefusedLate(job(70));
+    sites.isolate(3);
+    sites.runUntilQuiet();
+
+    assertThat(sites.settle(EAST, job(70))).isInstanceOf(Answer.Yes.class);
+  }
+
+  @Test
+  void aKeptRefusalIsNotGivenToARetryForUnitsThatAreInReach() {
+    sites = new Sites(4, 250, new EvenSplit());
+    topUpAtWest();
+    sites.runUntilQuiet();
+    sites.isolate(3);
+    sites.elapse(10);
+    isRefusedLate(job(5_000));
+
+    assertThat(sites.settle(EAST, job(70))).isInstanceOf(Answer.Yes.class);
+  }
+
+  private void isRefusedLate(Request request) {
+    Pending first = sites.send(EAST, request);
+    sites.elapse(150);
+    sites.runUntilQuiet();
+    assertThat(first.answer).isEqualTo(No.CUT_OFF);
+  }
+
   private void keepARefusalWhileOneSiteIsAway() {
     var unmoved =
         new EvenSplit() {
@@ -167,10 +208,7 @@ class RefusalsTest {
     sites = new Sites(4, 250, unmoved);
     sites.see(STEWARD, 0, 1 << 3);
     sites.see(EAST, 0, 1 << 3);
-    Pending first = sites.send(EAST, job(10));
-    sites.elapse(150);
-    sites.runUntilQuiet();
-    assertThat(first.answer).isEqualTo(No.CUT_OFF);
+    isRefusedLate(job(10));
   }
 
   private void topUpAtWest() {
