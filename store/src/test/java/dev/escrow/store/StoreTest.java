@@ -143,10 +143,10 @@ class StoreTest {
       assertEquals(kept ? new Charge(1, 0, second) : null, rig.charges().getSpared(key(second)));
       assertThat(rig.charges().get(key(second))).isNull();
     }
-    assertThat(rig.usage().ids()).isLessThan(2 * keptSeconds);
+    assertThat(rig.usage().ids()).isLessThan(2L * keptSeconds);
     rig.charges().spare(List.of());
     assertThat(rig.charges().getSpared(key(400))).isNull();
-    assertThat(rig.usage().ids()).isLessThan(keptSeconds * 5 / 4);
+    assertThat(rig.usage().ids()).isLessThan(keptSeconds * 5L / 4);
   }
 
   @Test
