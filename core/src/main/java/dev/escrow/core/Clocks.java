@@ -273,7 +273,7 @@ final class Clocks {
     site.send(to, new Clock(timeline.nowMillis(), wallMillis, own, wantsPreview));
   }
 
-  private void date(int to) {
+  void date(int to) {
     Peer peer = peers[to];
     long elapsedMillis = peer.heardMillis < 0 ? 0 : site.nowMillis - peer.heardMillis;
     var date =
@@ -486,7 +486,9 @@ final class Clocks {
       return arrival(from).made;
     }
     var age = new Age(Math.max(0, seconds - 1), steady ? seconds + 1 : Age.UNBOUNDED);
-    return arrival(from, age).made;
+    // A new heir is told of payments from before its own first moment.
+    long latestSecond = arrival(from).made.latestSecond - age.leastSeconds() + 1;
+    return latestSecond < 0 ? new Made(latestSecond, latestSecond) : arrival(from, age).made;
   }
 
   /** The last moment at which that site's clock can have shown a second that it now tells of. */

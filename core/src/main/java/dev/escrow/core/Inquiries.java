@@ -216,7 +216,9 @@ final class Inquiries {
    */
   void onInquiry(int heir, Inquiry inquiry) {
     RequestIds.Use stewards = ids.paidByLostSteward(inquiry.id());
-    if (stewards != null) {
+    if (stewards != null
+        && (heir != site.self
+            || !ids.wasPaidByLostStewardBefore(inquiry.id(), inquiry.lapsedSecond()))) {
       var age = new Age(site.clocks.ageOf(stewards).leastSeconds(), Age.UNBOUNDED);
       reply(heir, inquiry, stewards.payer(), stewards.units(), age, 0);
     }

@@ -123,7 +123,10 @@ public final class Ledger {
     purchaseIds = new RequestIds(site, IdKind.PURCHASE, shelf);
     Bequests bequests = new Bequests(site, shelf.spool(Streams.SPOOLS + 1));
     inquiries = new Inquiries(site, redemptionIds);
-    var ownPayments = new OwnPayments(site, shelf.spool(Streams.SPOOLS + 2));
+    var past =
+        new PastPayments(
+            site, redemptionIds, shelf.spool(Streams.SPOOLS + 3 + 2 * Topology.MAX_SITES));
+    var ownPayments = new OwnPayments(site, shelf.spool(Streams.SPOOLS + 2), past);
     deferrals = new Deferrals(site, shelf, Streams.SPOOLS + 3);
     Names names = new Names(shelf.spool(Streams.SPOOLS));
     var copies = new Copies(site, deferrals, shelf, Streams.SPOOLS + 3 + Topology.MAX_SITES);
@@ -400,6 +403,7 @@ public final class Ledger {
     site.streams.follow(roster);
     steward.fitNotesToRoster();
     estates.bequests.followRoster();
+    estates.ownPayments.followRoster();
   }
 
   /** A read that another site should decide gets the best that this site can do without it. */

@@ -675,9 +675,18 @@ final class RequestIds {
   @Nullable Use paidByLostSteward(Key id) {
     Key key = paidByStewardKey(id);
     Charge payment = charges.get(key);
-    return payment != null && site.topology.roster().isFenced(payment.site())
-        ? new Use(payment.site(), payment.units(), madeBySteward(key, payment), 0)
-        : null;
+    if (payment == null || !site.topology.roster().isFenced(payment.site())) {
+      return null;
+    }
+    Made made = madeBySteward(key, payment);
+    made = made.latestSecond() < 0 ? new Made(0, 0) : made;
+    return new Use(payment.site(), payment.units(), made, 0);
+  }
+
+  /** Whether that use precedes the moment. Unlike its {@link Use}, both may precede this site. */
+  boolean wasPaidByLostStewardBefore(Key id, long moment) {
+    Key key = paidByStewardKey(id);
+    return madeBySteward(key, requireNonNull(charges.get(key))).latestSecond() < moment;
   }
 
   private Made madeBySteward(Key key, Charge record) {

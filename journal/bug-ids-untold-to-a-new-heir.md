@@ -1,0 +1,16 @@
+# A new heir was not told of its steward's earlier IDs
+
+**How it showed.** An independent tester charged an own ID at a steward, and then changed its heir, once by adding a second site and once by fencing the first heir. All was counted and quiet when the steward was lost and fenced.
+The ID's retry was charged again, and the first charge was in no write-off. With an added site, one loss was enough.
+
+**Cause.** A steward told its heir of an ID only as it charged it. The census gave a new heir the sums, which include that spending, but not the IDs.
+
+**Fix.** A steward keeps the own IDs that it has charged in a spool, for as long as they may be retried, since the store cannot list them (`PastPayments`). When the census that gave it a new heir has ended, it sends that heir all of them.
+A new site's clock begins at its founding, so the heir keeps the true age of an older payment beside it, and does not replay an ID whose period has ended.
+
+**Tests.** `SurvivorsKnowledgeTest.anHeirThatJoinsIsToldOfItsStewardsEarlierIds` and `anHeirThatReplacesALostOneIsToldOfThemToo` fail without the fix. The test between them failed with a first version that did not keep the age.
+
+**Cost.** About 17 more bytes on each of a steward's disks for each own ID that its own site charges, for a retention period, even in a cluster of one site. A new heir is sent as much again, and stores the IDs. The format of checkpoints has changed.
+
+**What remains.** The IDs leave at 4,000 a second, oldest first, so that the heir's callers are not held up. If the steward is lost before one has left, that ID is [new again](bug-what-only-a-lost-site-knew.md), and its first charge is not in the write-off.
+An ID from before the heir's founding that is retried there is then replayed until a period after that founding.
