@@ -16,13 +16,14 @@ A charge does not count as withheld if a first heir was told of any of its site'
 **Cost.** After a heal, the IDs of the cut leave one commit later. A recounted ID takes one more byte, and a duplicate two more records at the heir. The formats of messages and checkpoints have changed. It was not run on real processes.
 
 **What failed.** The withheld charges were first sent to the heir in a pass of their own, ahead of the recount, so that no pairing was needed. The second pass broke the limits of both `RecountTest`s and of `LostSiteTest`'s slow link.
+A first version of the pairing remembered only one duplicate that waited for a withheld charge, and so missed one of three payers in a game of `CensusInAnyOrderTest`. It now counts those of the largest amount.
 
 ## What remains
 
 The duplicate is still listed in the write-off, and not returned, in these cases. The first has a test that is expected to fail, `AdmittedLedgerLimitsTest.soIsOneThatBothChargeBeforeTheyHaveNoticedTheLoss`.
 - Both reports were free to leave: they were made before their sites noticed the loss, which takes about a second, or in a cut that healed before the loss. To the survivors that is the same history as one in which the steward read both, returned the duplicate to its pool, and was lost with that pool.
 - The census's dates leave it open whether the two charges were a retention period apart. That was so in 6 of 1,000 games in which sites join and the clocks jump by days.
-- A first heir that had heard of the payments is lost too, or a payer has used the ID in two periods.
+- A first heir that had heard of the payments is lost too, a payer has used the ID in two periods, or three sites charged it with different amounts.
 
 Having the steward wait for its heir's confirmation would not end the first case, since the steward can be lost with that confirmation on its way. It would also stop all returns while the heir is cut off.
 Returning each duplicate to its payer, and not to the pool, might end it. That adds a recall to every request that a duplicate must cover, and was not built.

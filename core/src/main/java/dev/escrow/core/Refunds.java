@@ -13,6 +13,23 @@ import dev.escrow.core.Message.Recounted;
  * whatever order their news comes.
  */
 final class Refunds {
+  /** The largest void payments for an ID that a census has found and not returned, all equal. */
+  record Unreturned(long units, int count) {
+    static final Unreturned NONE = new Unreturned(0, 0);
+
+    Unreturned and(long voided) {
+      if (voided == 0 || voided < units) {
+        return this;
+      }
+      return new Unreturned(
+          voided, voided > units ? 1 : Math.min(count + 1, Topology.MAX_SITES - 1));
+    }
+
+    Unreturned lessOne() {
+      return count == 1 ? NONE : new Unreturned(units, count - 1);
+    }
+  }
+
   private final RequestIds ids;
 
   Refunds(RequestIds ids) {
@@ -30,28 +47,29 @@ final class Refunds {
     if ((voided == 0 && !payment.withheld()) || !ids.isSurelyOfPresentUse(id, made)) {
       return 0;
     }
-    long unreturned = Math.max(voided, ids.unreturned(id));
+    Unreturned before = ids.unreturned(id);
+    Unreturned left = before.and(voided);
     Charge waiting = ids.withheld(id);
     if (waiting != null && ids.hasPaidForRefund(id, waiting.site())) {
       waiting = null;
     }
     long refund = 0;
-    if (unreturned > 0 && waiting != null) {
-      refund = pay(id, waiting.site(), Math.min(unreturned, waiting.units()));
-    } else if (unreturned > 0 && payment.withheld() && !ids.hasPaidForRefund(id, payer)) {
-      refund = pay(id, payer, Math.min(unreturned, payment.units()));
-    } else if (voided > 0) {
-      ids.setUnreturned(id, unreturned);
+    if (left.count > 0 && waiting != null) {
+      ids.markPaidForRefund(id, waiting.site());
+      refund += Math.min(left.units, waiting.units());
+      left = left.lessOne();
+      waiting = null;
     }
-    if (payment.withheld() && (waiting == null || refund > 0)) {
+    if (payment.withheld() && left.count > 0 && !ids.hasPaidForRefund(id, payer)) {
+      ids.markPaidForRefund(id, payer);
+      refund += Math.min(left.units, payment.units());
+      left = left.lessOne();
+    } else if (payment.withheld() && waiting == null) {
       ids.markWithheld(id, payer, payment.units());
     }
+    if (!left.equals(before)) {
+      ids.setUnreturned(id, left);
+    }
     return refund;
-  }
-
-  private long pay(Key id, int payer, long units) {
-    ids.markPaidForRefund(id, payer);
-    ids.setUnreturned(id, 0);
-    return units;
   }
 }

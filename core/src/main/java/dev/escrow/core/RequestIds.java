@@ -296,7 +296,7 @@ final class RequestIds {
     if (wasPaidBeforeFence(id)) {
       // No refund may pair the payments of two uses.
       markWithheld(id, site.self, 0);
-      setUnreturned(id, 0);
+      setUnreturned(id, Refunds.Unreturned.NONE);
     }
     if (charges.get(laterKey(id)) != null) {
       replace(laterKey(id), units, payer); // It may be of this very second.
@@ -714,14 +714,16 @@ final class RequestIds {
     return noteOnPresentUse(id, paidBeforeFenceKey(id));
   }
 
-  /** Notes the largest void payment for the ID that a census has found and not returned. */
-  void setUnreturned(Key id, long units) {
-    charges.put(unreturnedKey(id), new Charge(1 + units, site.self, site.nowSecond()));
+  /** The note has their count in place of a site. */
+  void setUnreturned(Key id, Refunds.Unreturned voids) {
+    charges.put(unreturnedKey(id), new Charge(1 + voids.units(), voids.count(), site.nowSecond()));
   }
 
-  long unreturned(Key id) {
+  Refunds.Unreturned unreturned(Key id) {
     Charge note = noteOnPresentUse(id, unreturnedKey(id));
-    return note == null ? 0 : note.units();
+    return note == null
+        ? Refunds.Unreturned.NONE
+        : new Refunds.Unreturned(note.units(), note.site());
   }
 
   /** No record has zero units, so these notes are kept with one more. */
