@@ -101,6 +101,10 @@ final class InitCommand implements Callable<Void> {
     if (!hostsBySite.isEmpty()) {
       describeCluster().write(clusterFile);
     }
+    return SecretFiles.whileLocked(dir, () -> update(clusterFile));
+  }
+
+  private Void update(Path clusterFile) throws IOException {
     keepOutOfGit();
     if (!hostsByNewSite.isEmpty()) {
       grow(ClusterFile.read(clusterFile)).write(clusterFile);

@@ -1,5 +1,8 @@
 package dev.escrow.cli;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.server.config.SecretFiles;
 import dev.escrow.server.config.SetupException;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Keyring;
@@ -8,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -66,8 +70,7 @@ final class TokenCommand {
       @Parameters(paramLabel = "TOKEN", description = "The token, or its jti.") String token,
       @Option(names = "--jti", description = "Take TOKEN for a jti, whatever its form.")
           boolean isId) {
-    Keyring before = Keyring.read(keys);
-    (isId ? before.revokingId(token.strip()) : before.revoking(token.strip())).write(keys);
+    edit(keys, before -> isId ? before.revokingId(token.strip()) : before.revoking(token.strip()));
     System.out.println("Revoked. Now copy " + keys + " to every node.");
   }
 
@@ -75,8 +78,7 @@ final class TokenCommand {
       description = "Add a key, which signs from now on. Older tokens stay good.",
       footer = {"", "Example:", "  ./escrow token rotate prod/token-keys.json"})
   void rotate(@Parameters(paramLabel = "FILE", description = KEYS) Path keys) {
-    Keyring before = Keyring.read(keys);
-    before.withNewKey().write(keys);
+    Keyring before = edit(keys, Keyring::withNewKey);
     System.out.printf(
         "Now copy %s to every node, give callers new tokens, and then retire the old keys %s.%n",
         keys, before.keys());
@@ -88,7 +90,18 @@ final class TokenCommand {
   void retire(
       @Parameters(paramLabel = "FILE", description = KEYS) Path keys,
       @Parameters(paramLabel = "KEY", description = "The key's ID.") String key) {
-    Keyring.read(keys).withoutKey(key).write(keys);
+    edit(keys, before -> before.withoutKey(key));
     System.out.println("Retired. Now copy " + keys + " to every node.");
+  }
+
+  /** Returns the keys as they were before. */
+  private static Keyring edit(Path keys, UnaryOperator<Keyring> change) {
+    return SecretFiles.whileLocked(
+        requireNonNull(keys.toAbsolutePath().getParent()),
+        () -> {
+          Keyring before = Keyring.read(keys);
+          change.apply(before).write(keys);
+          return before;
+        });
   }
 }

@@ -1,6 +1,7 @@
 package dev.escrow.server.config;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -17,12 +18,32 @@ import java.util.HexFormat;
 public final class SecretFiles {
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  private static final String LOCK = ".escrow.lock";
+
+  /** A change to some files. */
+  public interface Edit<T> {
+    T run() throws IOException;
+  }
+
   private SecretFiles() {}
 
   public static String randomHex(int bytes) {
     byte[] secret = new byte[bytes];
     RANDOM.nextBytes(secret);
     return HexFormat.of().formatHex(secret);
+  }
+
+  /**
+   * Runs an edit of a folder's files while no other process runs one. Each reads a file and
+   * replaces it, so of two at once, one would be lost.
+   */
+  public static <T> T whileLocked(Path folder, Edit<T> edit) {
+    try (var lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE)) {
+      lock.lock();
+      return edit.run();
+    } catch (IOException e) {
+      throw new SetupException("cannot edit the files in " + folder, e);
+    }
   }
 
   /** Replaces the file atomically and durably. */
