@@ -14,8 +14,8 @@ attempt costs its whole timeout, and a failover should cost little more than the
 | **A time on the node's monotonic clock** | Chosen. Each batch of replies carries a reading; the reading plus the time since is a lower bound |
 
 The client keeps the best bound seen, since a reading that waited behind other replies would cut
-deadlines short, and lets it decay by 1 part in 2,000 for drift. An idle stream is probed every
-second to keep it fresh. `FaultsIT` pauses real nodes to check that nothing enters late.
+deadlines short, and lets it decay by a fifth, [since clocks are slewed](bug-slewed-clocks.md). An idle stream is probed every
+200 ms to keep it fresh. `FaultsIT` pauses real nodes to check that nothing enters late.
 
 ## How long an attempt gets
 

@@ -162,10 +162,15 @@ final class Attempt {
   }
 
   Forwarded copy(long deadlineNanos, long theirClockAheadNanos) {
+    return copy(deadlineNanos, theirClockAheadNanos, awaitedNanos + theirClockAheadNanos);
+  }
+
+  /** Likewise, where a better bound is known on their clock at {@link #awaitedNanos}. */
+  Forwarded copy(long deadlineNanos, long theirClockAheadNanos, long theirAwaitedNanos) {
     return new Forwarded(
         number,
         deadlineNanos + theirClockAheadNanos,
-        awaitedNanos + theirClockAheadNanos,
+        theirAwaitedNanos,
         isResent()
             ? OptionalLong.of(firstSentNanos.getAsLong() + theirClockAheadNanos)
             : firstSentNanos,

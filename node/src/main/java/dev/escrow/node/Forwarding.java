@@ -1,6 +1,7 @@
 package dev.escrow.node;
 
 import dev.escrow.api.Behind;
+import dev.escrow.api.NodeClock;
 import dev.escrow.core.Answer;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -52,9 +53,6 @@ final class Forwarding {
   private static final int SMOOTHED_BATCHES = 8;
   private static final long MAX_EXTRA_GAP_NANOS = Millis.toNanos(40);
 
-  /** Clocks drift, so an old reading of the leader's is taken again. */
-  private static final long CLOCK_GOOD_NANOS = Millis.toNanos(10_000);
-
   /**
    * The silence before the first empty batch. It doubles up to the longest while none is missed.
    */
@@ -96,10 +94,12 @@ final class Forwarding {
   private long flushedNanos;
   private long clockTerm = -1;
   private long clockReadNanos;
-  private long leaderAheadNanos;
+  private NodeClock leaderClock = new NodeClock(0, 0);
 
-  /** The ledger's clock as of that reading. */
+  /** The ledger's clock as of the best reading, and when that came. */
   private LedgerTime ledgerTime = LedgerTime.UNKNOWN;
+
+  private long ledgerReadNanos;
 
   // As the leader.
   private final Map<Long, Follower> followers = new HashMap<>();
@@ -208,20 +208,24 @@ final class Forwarding {
       return;
     }
     long now = host.loop().nanos();
-    if (clockTerm != log.term() || now - clockReadNanos >= CLOCK_GOOD_NANOS) {
+    if (clockTerm != log.term() || now - clockReadNanos >= NodeClock.FRESH_NANOS) {
       sendBatch(List.of(), now); // It asks for the leader's clock.
       return;
     }
     flushedNanos = now;
     List<Forwarded> copies = new ArrayList<>();
-    var latest = new OtherClock.Reading(clockReadNanos, ledgerTime.millis);
+    var latest = new OtherClock.Reading(ledgerReadNanos, ledgerTime.millis);
     unsent.release(
         now,
         attempt -> {
           ledgerClock.backdate(attempt, latest, ledgerTime.electedMillis);
           attempt.passOn();
           sent.put(attempt.number, attempt);
-          copies.add(attempt.copy(attempt.deadlineNanos, leaderAheadNanos));
+          copies.add(
+              attempt.copy(
+                  attempt.deadlineNanos,
+                  leaderAheadNanos(now),
+                  leaderClock.atLeast(attempt.awaitedNanos)));
         });
     for (int first = 0; first < copies.size(); first += MAX_BATCH) {
       probeNanos = now;
@@ -235,7 +239,8 @@ final class Forwarding {
     out.word(host.loop().nanos()).all(batch, forwarded -> forwarded.encode(out));
     long untilNanos = nowNanos;
     for (Forwarded copy : batch) {
-      untilNanos = Reachability.later(untilNanos, copy.deadlineNanos() - leaderAheadNanos);
+      untilNanos =
+          Reachability.later(untilNanos, copy.deadlineNanos() - leaderAheadNanos(nowNanos));
     }
     toCurrentLeader.send(out.take(), untilNanos);
   }
@@ -346,20 +351,21 @@ final class Forwarding {
     confirmations.clear();
   }
 
-  /**
-   * The message took time to come, so this errs towards earlier deadlines. One that waited out a
-   * pause errs by all of it, so the best reading stands for a while.
-   */
   private void readClock(long leaderNanos, LedgerTime time, long nowNanos) {
-    long aheadNanos = leaderNanos - nowNanos;
-    if (clockTerm != log.term()
-        || aheadNanos - leaderAheadNanos > 0
-        || nowNanos - clockReadNanos >= CLOCK_GOOD_NANOS / 2) {
+    boolean first = clockTerm != log.term();
+    if (first) {
       clockTerm = log.term();
-      clockReadNanos = nowNanos;
-      leaderAheadNanos = aheadNanos;
-      ledgerTime = time;
+      leaderClock = new NodeClock(leaderNanos, nowNanos);
     }
+    if (first || leaderClock.read(leaderNanos, nowNanos)) {
+      ledgerTime = time;
+      ledgerReadNanos = nowNanos;
+    }
+    clockReadNanos = nowNanos;
+  }
+
+  private long leaderAheadNanos(long nowNanos) {
+    return leaderClock.atLeast(nowNanos) - nowNanos;
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.escrow.client.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.escrow.api.Code;
+import dev.escrow.api.NodeClock;
 import dev.escrow.api.NodeHint;
 import dev.escrow.api.Priority;
 import dev.escrow.api.Reply;

@@ -2,6 +2,7 @@ package dev.escrow.client.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.escrow.api.NodeClock;
 import dev.escrow.api.NodeHint;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,6 @@ final class Router {
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1000);
 
   private static final long BUSY_QUIET_NANOS = MILLISECONDS.toNanos(40);
-  private static final long IDLE_QUIET_NANOS = MILLISECONDS.toNanos(1000);
   private static final long UNUSED_NANOS = MILLISECONDS.toNanos(30_000);
 
   private static final int LARGE_SITE_NODES = 8;
@@ -137,7 +137,7 @@ final class Router {
     boolean urgent = searching && (attemptsWait || best.attempts > 0);
     int open = 0;
     for (Link link : links) {
-      link.watch(urgent ? 0 : link.attempts > 0 ? BUSY_QUIET_NANOS : IDLE_QUIET_NANOS);
+      link.watch(urgent ? 0 : link.attempts > 0 ? BUSY_QUIET_NANOS : NodeClock.FRESH_NANOS);
       open += link.isOpen() ? 1 : 0;
     }
     // One link besides the leader's stays open, to hear at once who follows it.

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DispatcherTest {
   private final FakeSite site = new FakeSite(7);
@@ -86,6 +88,24 @@ class DispatcherTest {
     assertThat(outcomes).hasSize(3001).containsOnly("yes at 0");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 130, 5000})
+  void noAttemptEntersAfterItsDeadlineOnceAClockHasBeenSlewed(int millisLater) {
+    for (int step = 0; step < 2000; step++) {
+      site.runMillis(12);
+      site.node(0).loseTime(MS);
+    }
+    site.runMillis(millisLater);
+    site.node(0).pause();
+    attempt(0, 300);
+    site.runMillis(305);
+    site.node(0).resume();
+    site.runMillis(100);
+
+    assertThat(site.batchSizes).containsExactly(1);
+    assertThat(site.admitted).isEmpty();
+  }
+
   @Test
   void reachesAChosenNodeAsSoonAsItIsBack() {
     site.node(5).kill();
@@ -156,14 +176,15 @@ class DispatcherTest {
     assertThat(outcomes).hasSize(1);
   }
 
+  /** A fifth of the time between two probes, in which a time service may have slewed a clock. */
   @Test
-  void anIdleHourLeavesDeadlinesWhole() {
+  void anIdleHourTakesFromDeadlinesOnlyWhatClocksMayHaveDrifted() {
     site.runMillis(3_600_000);
     long deadlineNanos = site.nanos() + 100 * MS;
     attempt(ANY_NODE, 100);
     site.runMillis(2);
     assertThat(site.admitted.get(0).deadlineNanos())
-        .isBetween(deadlineNanos - 2 * MS, deadlineNanos);
+        .isBetween(deadlineNanos - 46 * MS, deadlineNanos);
   }
 
   @Test

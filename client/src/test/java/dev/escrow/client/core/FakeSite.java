@@ -118,7 +118,7 @@ final class FakeSite implements Connector, Timers {
     Reply.@Nullable Problem turnsAway;
 
     private final int index;
-    private final long clockOffsetNanos;
+    private long clockOffsetNanos;
     private final List<Listener> streams = new ArrayList<>();
     private final List<Runnable> unread = new ArrayList<>();
     private boolean paused;
@@ -142,6 +142,10 @@ final class FakeSite implements Connector, Timers {
 
     void restart() {
       turnsAway = null;
+    }
+
+    void loseTime(long nanos) {
+      clockOffsetNanos -= nanos;
     }
 
     void pause() {

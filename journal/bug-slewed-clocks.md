@@ -1,0 +1,16 @@
+# A refused ID was charged after a clock had been slewed
+
+**How it showed.** An independent tester slewed one machine's clock by a twelfth, as chrony does to correct it. On Linux that changes the monotonic clock's rate too.
+- After a caller's clock had gained 2 s in that way, the library's `redeem` returned `insufficient`, and a paused node charged the ID when it woke, in 3 runs of 3.
+- While a follower's clock was slewed, a loss of packets for 150 ms on its link to the leader did the same to an HTTP call, in 7 runs of 10.
+
+**The cause.** A call is dated on the receiving node's clock, by a lower bound that comes from that node's last readings. The library allowed for a drift of one part in 2,000, and a follower for none during 5 to 10 s.
+Both ignored lower readings, so the bound ran ahead. An old attempt then seemed newer than its retry's refusal, and [nobody asked whether its caller still waited](bug-charged-after-hanging-up.md).
+
+**The fix.** Both now use one `NodeClock`, which allows the rates to differ by a fifth, in the past as in the future. To keep that bound close, the library probes an idle stream every 200 ms,
+and a follower asks for a new reading before it forwards anything if its last is older than that.
+
+**The tests** are `DispatcherTest.noAttemptEntersAfterItsDeadlineOnceAClockHasBeenSlewed` and `DriftingClocksTest.aForwardFromAFollowerWithASlewedClockIsNotChargedAfterARefusal`.
+
+**What it cost.** An idle stream carries five probes a second, not one. The first call after 200 ms of quiet at a follower takes one more round trip inside the site.
+An attempt on an idle stream can lose 45 ms of its time to enter the log. A test had required that to be 2 ms at most, which holds only for clocks that are never slewed, and now requires the new bound.
