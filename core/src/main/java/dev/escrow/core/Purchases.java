@@ -255,7 +255,7 @@ final class Purchases {
       return false;
     }
     int present = site.topology.stewardOf(purchase.sale.account());
-    return (present == purchase.steward && site.view.of(present) != Reach.CUT)
+    return (present == purchase.steward && !site.view.knowsItIsCut(present))
         || (present != site.self && site.mayBeUnknownTo(present));
   }
 

@@ -10,9 +10,20 @@ import dev.escrow.core.bytes.Encoder;
  * @param watched those to which beacons have ever got and back
  * @param blocked those to which only connections do now. The ledger just keeps these two for the
  *     next leader, which could not find them out during a cut.
+ * @param unaware those cut off that may still be reading packets from before the cut
  */
-public record View(int notUp, int cut, int watched, int blocked) {
+public record View(int notUp, int cut, int watched, int blocked, int unaware) {
   public static final View CONNECTED = new View(0, 0, 0, 0);
+
+  /** A view in which every site that is cut off has had time to notice. */
+  public View(int notUp, int cut, int watched, int blocked) {
+    this(notUp, cut, watched, blocked, 0);
+  }
+
+  /** Whether the site is cut off, and no longer takes this one to be in reach. */
+  boolean knowsItIsCut(int site) {
+    return ((cut & ~unaware) >> site & 1) != 0;
+  }
 
   public Reach of(int site) {
     if ((cut >> site & 1) != 0) {
@@ -27,15 +38,20 @@ public record View(int notUp, int cut, int watched, int blocked) {
 
   /** The same for these sites alone, and with those others cut off. */
   View among(int sites, int cutOff) {
-    return new View((notUp & sites) | cutOff, (cut & sites) | cutOff, watched, blocked);
+    return new View(
+        (notUp & sites) | cutOff,
+        (cut & sites) | cutOff,
+        watched,
+        blocked,
+        unaware & sites & ~cutOff);
   }
 
   void encode(Encoder out) {
-    out.count(notUp).count(cut).count(watched).count(blocked);
+    out.count(notUp).count(cut).count(watched).count(blocked).count(unaware);
   }
 
   static View decode(Decoder in) {
     int sets = 1 << Topology.MAX_SITES;
-    return new View(in.below(sets), in.below(sets), in.below(sets), in.below(sets));
+    return new View(in.below(sets), in.below(sets), in.below(sets), in.below(sets), in.below(sets));
   }
 }

@@ -175,7 +175,8 @@ final class Leader {
 
   private View allSilent() {
     View proposed = sightings.proposed();
-    return new View(~(1 << self), proposed.cut(), proposed.watched(), proposed.blocked());
+    return new View(
+        ~(1 << self), proposed.cut(), proposed.watched(), proposed.blocked(), proposed.unaware());
   }
 
   Links links() {
@@ -400,6 +401,9 @@ final class Leader {
       longStallsInARow++;
     } else if (stalledNanos >= STALL_NANOS) {
       links.reachability().excuse(stalledNanos, now);
+    }
+    if (links.reachability().takeOutlastedEchoes(now)) {
+      sightings.fellSilent();
     }
     return now;
   }

@@ -78,6 +78,11 @@ final class PeerLiveness {
   /** Heartbeats that outlast beacons by this much show that the network blocks UDP. */
   private static final long BLOCKED_AFTER_NANOS = Millis.toNanos(1_500);
 
+  /**
+   * A site has noticed a cut by the time that this one declares it, if a round trip is this short.
+   */
+  private static final long PROMPT_ROUND_TRIP_NANOS = UNDATED_NANOS - 2 * SILENT_AFTER_NANOS;
+
   final int site;
   private final Lookout lookout;
   private final int self;
@@ -115,6 +120,21 @@ final class PeerLiveness {
   /** When it was first cut, or this node away, since it was last up. */
   private OptionalLong lostNanos = OptionalLong.empty();
 
+  /** Like {@link #echoedNanos}, but no pause moves it. Or when this site last caught up. */
+  private long trustedNanos;
+
+  /** When the last pause of this node ended that was excused. */
+  private long excusedNanos;
+
+  /** How long the latest echo took. It is 0 until this site's leader has had one. */
+  private long roundTripNanos;
+
+  /** When that echo came. */
+  private long echoCameNanos;
+
+  /** Until then it may still be reading packets from before the cut. */
+  private long awareNanos;
+
   private long doubtEndNanos;
   private boolean up;
   private boolean hadReports = true;
@@ -145,6 +165,8 @@ final class PeerLiveness {
     stalledNanos = wasCut && isBlind() ? nowNanos - LONGEST_STALL_NANOS : nowNanos;
     provenNanos = nowNanos;
     doubtEndNanos = nowNanos;
+    trustedNanos = excusedNanos = echoCameNanos = nowNanos;
+    awareNanos = has(inherited.unaware(), site) ? awareNanos(nowNanos) : nowNanos;
   }
 
   void heard(boolean direct, long nanos) {
@@ -187,8 +209,13 @@ final class PeerLiveness {
       return;
     }
     says = hearing;
+    if (has(says.anyhow(), self) && echo.orElse(trustedNanos) - trustedNanos > 0) {
+      trustedNanos = echo.getAsLong();
+    }
     if (has(says.anyhow(), self) && echo.orElse(echoedNanos) - echoedNanos > 0) {
       reachedNanos = echoedNanos = echo.getAsLong();
+      roundTripNanos = nowNanos - echoedNanos;
+      echoCameNanos = nowNanos;
       if (direct) {
         lookout.sawRoundTrip(site, nowNanos - echoedNanos, nowNanos);
         workedOutNanos = echoedNanos;
@@ -199,6 +226,7 @@ final class PeerLiveness {
 
   /** This node was not running for a while, so that much silence says nothing of the site. */
   void excuse(long pauseNanos, boolean isCut, long nowNanos) {
+    excusedNanos = nowNanos;
     heardNanos += pauseNanos;
     heardDirectNanos += pauseNanos;
     if (!isCut) {
@@ -211,6 +239,17 @@ final class PeerLiveness {
     }
   }
 
+  /**
+   * Whether pauses that were each excused have kept it up for so long that it may have taken this
+   * site for cut off. It says so once, and the caller must then catch up with it.
+   */
+  boolean takeOutlastedEcho(long nowNanos) {
+    boolean outlasted =
+        up && excusedNanos - trustedNanos > 0 && nowNanos - trustedNanos >= Leg.BROKEN_AFTER_NANOS;
+    trustedNanos = outlasted ? nowNanos : trustedNanos;
+    return outlasted;
+  }
+
   /** Takes in what the packets and the beacons show now, and returns whether a cut is proven. */
   boolean look(long nowNanos) {
     up = isHeard(nowNanos) && has(says.anyhow(), self);
@@ -218,7 +257,7 @@ final class PeerLiveness {
     if (connected) {
       provenNanos = nowNanos;
     }
-    blocked = !connected && (blocked || (up && nowNanos - provenNanos >= BLOCKED_AFTER_NANOS));
+    blocked = !connected && (blocked || (up && echoCameNanos - provenNanos >= BLOCKED_AFTER_NANOS));
     watched |= connected;
     boolean hears = lookout.hears(site, nowNanos) || (isBlind() && isHeard(nowNanos));
     if (hears && !hadReports) {
@@ -266,11 +305,24 @@ final class PeerLiveness {
     }
     if (!isLost()) {
       doubtEndNanos = doubtEndNanos(nowNanos);
+      awareNanos = awareNanos(nowNanos);
       lostNanos = OptionalLong.of(nowNanos);
       says = Hearing.NONE;
     }
     provenNanos = nowNanos;
     return true;
+  }
+
+  /** Over a slow route it sees the silence, or hears of it from us, up to a round trip late. */
+  private long awareNanos(long nowNanos) {
+    long tripNanos =
+        roundTripNanos > 0 ? roundTripNanos : rttNanos + lookout.reportedSlowerNanos(site);
+    return nowNanos + tripNanos - PROMPT_ROUND_TRIP_NANOS;
+  }
+
+  /** Whether, though cut off, it may still take this site to be in reach. */
+  boolean mayBeUnaware(long nowNanos) {
+    return awareNanos - nowNanos > 0;
   }
 
   /** A new leader that has had no echo knows only that the cut may be old. */
@@ -328,9 +380,13 @@ final class PeerLiveness {
             stalledNanos,
             provenNanos,
             graceEndNanos,
-            doubtEndNanos)
+            doubtEndNanos,
+            trustedNanos,
+            excusedNanos,
+            echoCameNanos,
+            awareNanos)
         .forEach(nanos -> out.signed(nanos - nowNanos));
-    says.encode(out).flag(hadReports).flag(isLost());
+    says.encode(out.signed(roundTripNanos)).flag(hadReports).flag(isLost());
     lostNanos.ifPresent(nanos -> out.signed(nanos - nowNanos));
   }
 
@@ -344,6 +400,11 @@ final class PeerLiveness {
     provenNanos = briefing.time();
     graceEndNanos = briefing.time();
     doubtEndNanos = briefing.time();
+    trustedNanos = briefing.time();
+    excusedNanos = briefing.time();
+    echoCameNanos = briefing.time();
+    awareNanos = briefing.time();
+    roundTripNanos = briefing.in().signed();
     says = Hearing.decode(briefing.in());
     hadReports = briefing.in().flag();
     lostNanos = briefing.in().flag() ? OptionalLong.of(briefing.time()) : OptionalLong.empty();

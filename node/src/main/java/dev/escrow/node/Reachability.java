@@ -85,6 +85,15 @@ final class Reachability {
     }
   }
 
+  /** Whether {@link PeerLiveness#takeOutlastedEcho} holds for any site. */
+  boolean takeOutlastedEchoes(long nowNanos) {
+    boolean any = false;
+    for (PeerLiveness peer : peers) {
+      any |= peer.takeOutlastedEcho(nowNanos);
+    }
+    return any;
+  }
+
   void update(long nowNanos) {
     updatedNanos = nowNanos;
     int direct = sitesWhere(peer -> peer.isHeardDirectly(nowNanos));
@@ -97,7 +106,11 @@ final class Reachability {
     doubted = cut | (notUp & ~sitesWhere(peer -> peer.isBrieflyStalled(nowNanos)));
     view =
         new View(
-            notUp, cut, sitesWhere(PeerLiveness::isWatched), sitesWhere(PeerLiveness::isBlocked));
+            notUp,
+            cut,
+            sitesWhere(PeerLiveness::isWatched),
+            sitesWhere(PeerLiveness::isBlocked),
+            cut & sitesWhere(peer -> peer.mayBeUnaware(nowNanos)));
   }
 
   private int sitesWhere(Predicate<PeerLiveness> test) {

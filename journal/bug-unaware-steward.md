@@ -1,0 +1,20 @@
+# A steward said `insufficient` before it had noticed a cut
+
+**How it showed.** An independent tester cut a steward off, bought 1,000 units under a minted ID at another site, and only then asked the steward for 500. It said `insufficient` in two cases:
+- its leader was paused nine times for 150 ms as the cut began (8 runs of 8);
+- the way to it had a lasting delay of 1.5 s (4 of 4).
+
+**The cause.** A site acknowledges minted purchases without the steward once it has declared the steward cut off. That is safe only if the steward has noticed the silence first, and nothing ensured it.
+A leader excused each pause of under 600 ms, with no limit on their sum. And over a slow route it was still reading packets from before the cut.
+
+**The fix** has a part at each end (`PeerLiveness`).
+- A leader that has paused since a site's last echo trusts that echo for 700 ms of real time, which is less than any cut takes to declare. Then it catches up with the other sites before it refuses again.
+- Where a round trip took over 520 ms, a seller waits for the excess after it has declared the cut, before it acknowledges without the steward. The log's view says so (`View.unaware`). A new leader goes by the round trip that the steward's beacons report.
+
+**A sibling.** The same pauses made the leader think that UDP was blocked, since a site seemed up while its beacons had stopped. Callers then got `unavailable` for 10 s, not `cut_off`. Only a real echo now shows that.
+
+**An option that lost.** The steward could require a recent echo for every refusal, which would cure both cases at one end. But over a lastingly slow route no echo is recent, so callers would never get their refusal.
+
+**The tests** are in `UnawareStewardTest`. Its four cases with a cut failed before.
+
+**What it cost.** Each entry is a byte longer, and the briefing has five more fields for each site. A refusal after such pauses waits for a round trip. On a slow route, minted purchases are `unavailable` for longer as a cut begins.
