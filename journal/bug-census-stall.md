@@ -44,3 +44,7 @@ Recounting 16 KiB at a time, as at the other levels, was tried, and the first pa
 **A second independent attempt to break it** looked at that test's disks. The census took the fullest node of three below its reserve, where it stayed after the site had recovered, since a node that takes no entries forgets no IDs.
 Such a node now asks the leader every 30 s for its checkpoint, and replaces its own if that makes room, as a node that was away does (`Following`, `CatchUp`). It counts as an empty disk until it has caught up.
 `aNodeBelowItsReserveRejoinsOnceItsSiteHasForgottenTheIdsThatFillIt` fails without that. It was not run on real processes. A census can still take a node below its reserve until then, since the level goes by the best majority.
+
+**A pace that follows the free bytes was tried.** Each follower at level 4 reported its room beyond a quarter of a margin, and ten times a second the leader let the census take a 32nd of the least. It did not help the test, and was not kept.
+The three disks there have about 50, 180 and 250 KB beyond their reserves, and the log alone swings by more than 150 KB between two trims, while 60,000 IDs need over a megabyte of it. So the least room was always zero.
+A cure needs the log to be trimmed far more often at that level. The same run showed the fullest node falling below its reserve in one burst, in which about 80 records were recounted within a second, probably because a checkpoint had lifted the majority to level 3, which has no pace.
