@@ -49,6 +49,8 @@ public final class EscrowClient implements AutoCloseable {
   /** In place of a node: let the client pick. */
   public static final int ANY_NODE = Dispatcher.ANY_NODE;
 
+  private static final Duration LONGEST_TIMEOUT = Duration.ofDays(36_500);
+
   private final String site;
   private final int nodeCount;
   private final Duration timeout;
@@ -127,7 +129,7 @@ public final class EscrowClient implements AutoCloseable {
 
   /** No attempt enters the log after the timeout. Cancelling the future does not stop the call. */
   public CompletableFuture<Reply> callAsync(Call call, Duration timeout) {
-    long deadlineNanos = thread.nanos() + timeout.toNanos();
+    long deadlineNanos = thread.nanos() + nanosOf(timeout);
     String problem = call.problem();
     if (problem != null) {
       return CompletableFuture.completedFuture(new Reply.Problem(Code.INVALID, problem));
@@ -162,12 +164,21 @@ public final class EscrowClient implements AutoCloseable {
     if (node != ANY_NODE) {
       Objects.checkIndex(node, nodeCount);
     }
-    return inbox.admit(new SingleAttempt(call, node, thread.nanos() + timeoutNanos, listener));
+    long deadlineNanos = thread.nanos() + nanosOf(Duration.ofNanos(timeoutNanos));
+    return inbox.admit(new SingleAttempt(call, node, deadlineNanos, listener));
+  }
+
+  /** Bounds a timeout, so that no sum or difference of deadlines can overflow. */
+  private static long nanosOf(Duration timeout) {
+    if (timeout.isNegative()) {
+      return 0;
+    }
+    return (timeout.compareTo(LONGEST_TIMEOUT) < 0 ? timeout : LONGEST_TIMEOUT).toNanos();
   }
 
   /** Asks one node about itself. The future fails with gRPC's error if the node does not say. */
   public CompletableFuture<StatusResponse> status(int node) {
-    return connector.status(node, timeout);
+    return connector.status(node, nanosOf(timeout));
   }
 
   /**

@@ -20,7 +20,6 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -67,12 +66,12 @@ final class GrpcConnector implements Connector {
     call.request(BATCHES_ASKED_FOR);
   }
 
-  CompletableFuture<StatusResponse> status(int node, Duration timeout) {
+  CompletableFuture<StatusResponse> status(int node, long timeoutNanos) {
     ManagedChannel channel = channel(node);
     var status = new CompletableFuture<StatusResponse>();
     EscrowGrpc.newStub(channel)
         .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers()))
-        .withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS)
         .status(
             StatusRequest.getDefaultInstance(),
             new StreamObserver<>() {

@@ -63,6 +63,17 @@ class EscrowClientTest {
   }
 
   @Test
+  void noTimeoutIsTooLongOrTooShort() throws IOException {
+    try (var client = clientOf(InsecureServerCredentials.create()).build()) {
+      for (Duration huge :
+          List.of(Duration.ofMillis(Long.MAX_VALUE), Duration.ofNanos(Long.MAX_VALUE))) {
+        assertThat(client.call(REDEEM, huge)).isInstanceOf(Reply.Yes.class);
+        assertThat(code(client.call(REDEEM, huge.negated()))).isEqualTo(Code.UNAVAILABLE);
+      }
+    }
+  }
+
+  @Test
   void speaksTlsOnlyToANodeThatItTrusts(@TempDir Path folder) throws Exception {
     KeyStore keys = selfSigned(folder.resolve("keys.p12"));
     var managers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());

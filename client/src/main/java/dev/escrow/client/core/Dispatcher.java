@@ -98,6 +98,11 @@ public final class Dispatcher {
     scheduleFlush();
   }
 
+  /** For a retry: the node that left a call undecided may itself be at fault. */
+  void avoid(int node) {
+    router.avoid(links.get(node));
+  }
+
   /** Ends every attempt and stream, and leaves no timer that sets another. */
   public void close() {
     closed = true;
@@ -302,16 +307,19 @@ public final class Dispatcher {
     public void closed(Link link, Reply.Problem why) {
       lastFailure = "node " + link.node + ": " + why.detail();
       changed();
-      if (!router.hearsAnyNode()) {
+      boolean turnedAway = link.objects();
+      if (!router.hearsAnyNode() && turnedAway) {
+        links.forEach(Link::maybeOpen); // The others may not agree.
+      } else if (!router.hearsAnyNode()) {
         router.scout();
       }
-      boolean turnedAway = !why.code().unresolved();
       if (link.attempts == 0 && !turnedAway) {
         return;
       }
       var refusal = new Reply.Problem(why.code(), lastFailure);
+      boolean siteObjects = router.siteObjects();
       for (Attempt attempt : open.all()) {
-        boolean hopeless = attempt.link == null ? !router.hearsAnyNode() : attempt.link == link;
+        boolean hopeless = attempt.link == null ? siteObjects : attempt.link == link;
         if (turnedAway && hopeless && !attempt.isSent()) {
           answer(attempt, link, refusal);
         } else if (attempt.link == link) {

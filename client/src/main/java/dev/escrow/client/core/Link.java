@@ -63,6 +63,7 @@ final class Link {
   private long reopenAtNanos;
   private long reopenDelayNanos = MIN_REOPEN_NANOS;
   private boolean failed;
+  private Reply.@Nullable Problem ending;
   private boolean everLost;
   private long lostNanos;
 
@@ -90,6 +91,16 @@ final class Link {
   /** Whether a stream has stalled or broken since the node last spoke. */
   boolean hasFailed() {
     return failed;
+  }
+
+  /** Whether a stream has ended since the node last spoke. A mere stall may be a slow start. */
+  boolean hasEnded() {
+    return ending != null;
+  }
+
+  /** Whether the last stream ended with an objection, such as to the token. */
+  boolean objects() {
+    return ending != null && !ending.code().unresolved();
   }
 
   boolean isOpen() {
@@ -224,6 +235,7 @@ final class Link {
       awaited = false;
       stalled = false;
       failed = false;
+      ending = null;
       reopenDelayNanos = MIN_REOPEN_NANOS;
       if (changed) {
         events.changed();
@@ -244,6 +256,7 @@ final class Link {
       }
       noteLoss();
       close();
+      ending = why;
       failedNanos = timers.nanos();
       reopenAtNanos = failedNanos + reopenDelayNanos;
       reopenDelayNanos = Math.min(2 * reopenDelayNanos, MAX_REOPEN_NANOS);

@@ -6,6 +6,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import java.util.EnumSet;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -111,6 +112,7 @@ public final class Retrier {
     private boolean mayHaveCounted;
     private boolean turnedAway;
     private boolean toldUnavailable;
+    private OptionalInt undecidedAt = OptionalInt.empty();
     private int retries;
     private boolean watching;
     private String detail = "";
@@ -142,7 +144,7 @@ public final class Retrier {
         rest(nextBackoffNanos());
       } else {
         toldUnavailable = true;
-        outwait(problem.detail());
+        outwait(node, problem.detail());
       }
     }
 
@@ -166,8 +168,8 @@ public final class Retrier {
     @Override
     public void unanswered(int node, Silence why) {
       switch (why) {
-        case TIMED_OUT -> outwait("node " + node + " did not answer in time");
-        case BROKEN -> outwait("the connection to node " + node + " ended");
+        case TIMED_OUT -> outwait(node, "node " + node + " did not answer in time");
+        case BROKEN -> outwait(node, "the connection to node " + node + " ended");
         case NOT_SENT -> {
           if (detail.isEmpty()) {
             detail = "no node took the call (" + dispatcher.lastFailure() + ")";
@@ -178,7 +180,8 @@ public final class Retrier {
     }
 
     /** The attempt's fate is unknown, and a node may still hold it. */
-    private void outwait(String why) {
+    private void outwait(int node, String why) {
+      undecidedAt = OptionalInt.of(node);
       mayHaveCounted = true;
       detail = why;
       attemptNanos = Math.min(2 * attemptNanos, MAX_ATTEMPT_NANOS);
@@ -229,6 +232,7 @@ public final class Retrier {
         done.accept(new Reply.Problem(code, detail));
       } else {
         retries++;
+        undecidedAt.ifPresent(dispatcher::avoid);
         attempt();
       }
     }

@@ -24,6 +24,7 @@ final class Router {
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1000);
 
   private static final long BUSY_QUIET_NANOS = MILLISECONDS.toNanos(40);
+  private static final long AVOIDED_NANOS = MILLISECONDS.toNanos(1000);
   private static final long UNUSED_NANOS = MILLISECONDS.toNanos(30_000);
 
   private static final int LARGE_SITE_NODES = 8;
@@ -51,6 +52,8 @@ final class Router {
   private Fitness bestFitness = Fitness.SILENT;
   private long lastServedNanos;
   private int lastScouted;
+  private @Nullable Link avoided;
+  private long avoidedNanos;
 
   /** Clients start at different nodes, so that they do not all lean on the same follower. */
   Router(List<Link> links, Timers timers, int firstNode) {
@@ -97,12 +100,17 @@ final class Router {
     Link choice = best;
     for (Link front : fronts) {
       if (front.takesAnyOf(waiting)
-          && (front.sent < choice.sent || !choice.takesAnyOf(waiting))
+          && !avoids(front)
+          && (front.sent < choice.sent || !choice.takesAnyOf(waiting) || avoids(choice))
           && fitness(front) == Fitness.PREFERRED) {
         choice = front;
       }
     }
     return choice;
+  }
+
+  private boolean avoids(Link link) {
+    return link == avoided && timers.nanos() - avoidedNanos < AVOIDED_NANOS;
   }
 
   int lastTried() {
@@ -111,6 +119,22 @@ final class Router {
 
   boolean hearsAnyNode() {
     return bestFitness != Fitness.SILENT;
+  }
+
+  /**
+   * Whether an objection speaks for the site. One node's does not, since that node may have missed
+   * a new key, or be listed by mistake.
+   */
+  boolean siteObjects() {
+    return !hearsAnyNode()
+        && (2 * links.stream().filter(Link::objects).count() > links.size()
+            || links.stream().allMatch(Link::hasEnded));
+  }
+
+  /** Passes this front over for a while, in place of any other, if another front has room. */
+  void avoid(Link link) {
+    avoided = link;
+    avoidedNanos = timers.nanos();
   }
 
   void reconsider() {

@@ -223,6 +223,29 @@ class DispatcherTest {
     assertThat(outcomes).singleElement().asString().startsWith("unauthenticated");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+  void oneNodeThatLacksTheKeyDoesNotSpeakForItsSite(int stale) {
+    site.node(stale).turnsAway = new Reply.Problem(Code.UNAUTHENTICATED, "who?");
+    List<FakeSite.FakeNode> others = new ArrayList<>(site.nodes);
+    others.remove(stale);
+    others.forEach(FakeSite.FakeNode::pause); // They are slow to shake hands.
+    attempt(ANY_NODE, 2000);
+    site.runMillis(300);
+    others.forEach(FakeSite.FakeNode::resume);
+    site.runMillis(1500);
+    assertThat(outcomes).singleElement().asString().startsWith("yes");
+  }
+
+  @Test
+  void aWrongTokenIsAnAnswerFromTheOnlyNodeThatIsUp() {
+    site.nodes.forEach(FakeSite.FakeNode::kill);
+    site.node(1).turnsAway = new Reply.Problem(Code.UNAUTHENTICATED, "who?");
+    attempt(ANY_NODE, 1000);
+    site.runMillis(100);
+    assertThat(outcomes).singleElement().asString().startsWith("unauthenticated");
+  }
+
   @Test
   void sendsNothingToAnotherSitesNodes() {
     site.nodes.forEach(node -> node.site = "fra");

@@ -115,6 +115,7 @@ final class FakeSite implements Connector, Timers {
     int leader;
     boolean ready = true;
     boolean congested;
+    boolean reachesLeader = true;
     Reply.@Nullable Problem turnsAway;
 
     private final int index;
@@ -202,7 +203,7 @@ final class FakeSite implements Connector, Timers {
     }
 
     private Reply answer(Call call, long deadlineNanos) {
-      if (!ready || leader < 0 || nowNanos > deadlineNanos) {
+      if (!ready || !reachesLeader || leader < 0 || nowNanos > deadlineNanos) {
         return new Reply.Problem(Code.UNAVAILABLE, "not now");
       }
       admitted.add(new Admitted(index, call, nowNanos, deadlineNanos));

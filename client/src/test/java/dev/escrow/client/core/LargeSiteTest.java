@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LargeSiteTest {
   private final FakeSite site = new FakeSite(20);
@@ -49,6 +51,17 @@ class LargeSiteTest {
     answeredBy.clear();
     callEachMilli(100);
     assertThat(answeredBy).containsOnly(13, 14, 15, 19);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {16, 17, 18, 19})
+  void aRetryAvoidsTheFrontThatLeftItsCallUndecided(int faulty) {
+    site.node(faulty).reachesLeader = false;
+    var retrier = new Retrier(dispatcher, site, new SplittableRandom(1));
+    List<Reply> replies = new ArrayList<>();
+    retrier.call(Call.redeem("acme", "job", 1), site.nanos() + 10_000 * MS, replies::add);
+    site.runMillis(300);
+    assertThat(replies).containsExactly(FakeSite.YES);
   }
 
   private void callEachMilli(int millis) {
