@@ -9,7 +9,7 @@ An independent check found 76 such IDs in 20 runs of ordinary pauses and kills.
 - Every redemption carries the earliest time at which it can have reached its node. Each door thread goes round its sockets every 20 ms, and what it reads came after it last found that socket, or its port's queue of connections, empty (`Arrivals`).
   The client library's batches carry their own date.
 - The ledger calls an attempt *stale* if a refusal or a lookup of its ID may have come since then (`RecentRefusals`), and does not charge it.
-- The leader asks the node that took the call whether the caller still waits (`StaleAttempts`). The door first reads what its sockets hold. It says yes only if the connection or call is open and, on a stream, the call's timeout cannot have ended.
+- The leader asks the node that took the call whether the caller still waits (`StaleAttempts`). The door first [makes a round trip to the caller](bug-lost-hang-up.md), and reads what its sockets hold. It says yes only if the connection or call is open and, on a stream, the call's timeout cannot have ended.
   A yes dates the attempt by the question. [A parked attempt keeps its place meanwhile](bug-stale-forward.md).
 
 **Tests.** `FinalRefusalsTest` has a paused node, a far attempt, a random game of callers who hang up, and again the broken connection that an earlier change had taken out. `PausedDoorsTest` has real sockets.
@@ -40,13 +40,15 @@ A caller that shuts its side of the connection after sending looks like one that
 A pipeline that is always full is now dated by the size of its buffers, as a stream is (`BufferAge`). Otherwise all its calls would be stale after 3 s, and none could be confirmed.
 The tests are in `PausedDoorsTest`, `ArrivalsTest` and `WithoutEpollTest`, and each case failed before. None was run on a cluster.
 
-That has a cost. A caller with over 256 requests and 64 KiB more unanswered on one connection gets `unavailable` for a stale attempt, and so does one there whose `Prefer: wait` needs a second attempt.
+That has a cost. A caller with over 256 requests and 64 KiB more unanswered on one connection gets `unavailable` for a stale attempt.
 An HTTP socket's receive buffer is fixed at 128 KiB, and a full pipeline holds up to 64 KiB more.
 
 **An independent attempt to break it,** by reading only, found no way to a wrong yes. A connection that has a backlog in every 100 ms gets no confirmation while that lasts, so its stale attempts are `unavailable`.
 
 ## What cannot be cured
-A proxy, or the network, may hold a plain HTTP request until its caller has timed out, been refused and topped up. The node then gets the same bytes, at the same time, as it would from a caller who retries after that top-up, and the contract requires that retry to work.
-No design can treat the two differently. We tried to refute this with a probe, since a closed socket answers `100 Continue` with a reset. But a proxy that holds the request acknowledges the probe itself. A token that each retry must carry would work, and is a date by another name, which plain callers do not send.
-The same holds for a caller that gives up while the network holds back the closing of its connection, as it does for a caller that is over 100 ms away and had more to send after a backlog. The client library dates its attempts and waits out their deadlines, so it has neither limit.
+A proxy, or the network, may hold a request that has no date until its caller has timed out, been refused and topped up. Plain HTTP requests have none, and nor do unary gRPC calls, whose deadline is a duration, or batches without `sent_node_nanos`.
+It takes no proxy: after an outage, TCP resends what was not acknowledged, even from a socket that has been closed, and a gRPC connection outlives its calls. An independent tester saw that hundreds of times under load.
+The node then gets the same bytes, at the same time, as it would from a caller who retries after that top-up, and the contract requires that retry to work.
+No design can treat the two differently. We tried to refute this with a probe, since a closed socket answers `100 Continue` with a reset. But a proxy that holds the request acknowledges the probe itself, and since any request may have been held, every one would need a probe. A token that each retry must carry would work, and is a date by another name, which plain callers do not send.
+The client library dates its attempts and waits out their deadlines, so it has no such limit.
 `FinalRefusalsTest.anUndatedAttemptThatAProxyHeldUntilAfterATopUpIsNotCharged` shows it, and is expected to fail.

@@ -17,6 +17,6 @@ The cost is slack. A node could pause for 80 ms at any moment and still answer w
 | Only retry at the door | A refusal from a site over 175 ms away and back never arrives in time, and nearly every far yes says `replayed` |
 | **Do not time the attempt out, and retry it every 200 ms if it is undecided** | Chosen |
 
-Three things keep the retries harmless. They stop when the caller hangs up or the node stops, or a call could be charged a minute after its caller had left.
+Four things keep the retries harmless. They stop when the caller hangs up or the node stops, or a call could be charged a minute after its caller had left. They [keep the first try's date](bug-lost-hang-up.md), so none outlives a refusal.
 A retry that is turned away is reported as `unavailable`, not `overloaded`, since an earlier one may have counted. And a node keeps at most 10,000 such calls, and 4,096 for one account, so that in a
 long cut they cannot crowd out calls that local rights cover.

@@ -134,13 +134,15 @@ final class Attempt {
 
   /**
    * The attempt that takes this undecided one's place when the node tries again for the same
-   * caller.
+   * caller. Nothing shows that the caller still waits, so it keeps this one's date, less a margin
+   * for a clock that is being slewed.
    */
   Attempt successor(long nowNanos) {
     long nextNumber = (number + NEXT_TRY) % (NEXT_TRY * TRIES);
     var next = new Attempt(nextNumber, request, nowNanos, deadlineNanos, source, origin, tag);
     next.priority = priority;
     next.askedNanos = askedNanos;
+    next.awaitedNanos = awaitedNanos - (nowNanos - arrivedNanos) / 5;
     next.awaitsDecision = awaitsDecision;
     next.firstSentNanos = OptionalLong.of(askedNanos);
     return next;

@@ -141,19 +141,12 @@ final class Attempts {
   }
 
   private void retry(Attempt undecided) {
-    long askedNanos = loop.nanos();
-    undecided.origin.confirmWaiting(
-        undecided,
-        waiting -> {
-          endAwaiting(undecided);
-          if (waiting && mayRetry(undecided, 0)) {
-            Attempt next = undecided.successor(loop.nanos());
-            next.awaitedNanos = askedNanos;
-            start.accept(next);
-          } else {
-            tell(undecided, Answer.No.UNDECIDED);
-          }
-        });
+    endAwaiting(undecided);
+    if (mayRetry(undecided, 0)) {
+      start.accept(undecided.successor(loop.nanos()));
+    } else {
+      tell(undecided, Answer.No.UNDECIDED);
+    }
   }
 
   /**
@@ -169,11 +162,15 @@ final class Attempts {
       reply.accept(false);
       return;
     }
+    long askedNanos = loop.nanos();
     attempt.origin.confirmWaiting(
         attempt,
         waiting -> {
-          if (!waiting) {
-            answer(attempt, Answer.No.UNDECIDED);
+          if (!waiting && !attempt.done) {
+            drop(attempt); // Another try would be as stale as this one.
+            tell(attempt, Answer.No.UNDECIDED);
+          } else if (waiting && attempt.awaitsDecision) {
+            attempt.awaitedNanos = Reachability.later(attempt.awaitedNanos, askedNanos);
           }
           attempt.outlivesRefusals |= waiting;
           reply.accept(!attempt.done);

@@ -17,8 +17,8 @@ public interface Caller {
   }
 
   /**
-   * Replies on the loop whether the caller still waits for this call. A yes must rest on all that
-   * had come from the caller when it was asked for, since it lets a refused ID be charged.
+   * Replies on the loop whether the caller still waits for this call. A yes lets a refused ID be
+   * charged, so it must rest on a round trip to the caller that began after it was asked for.
    */
   default void confirmWaiting(long tag, Consumer<Boolean> reply) {
     reply.accept(isWaiting());

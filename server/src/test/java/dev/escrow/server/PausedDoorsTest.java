@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
@@ -13,6 +14,7 @@ import dev.escrow.api.v1.CallBatch;
 import dev.escrow.api.v1.EscrowGrpc;
 import dev.escrow.api.v1.RedeemRequest;
 import dev.escrow.server.ScriptedNode.Seen;
+import dev.escrow.server.machine.Sockets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -92,6 +94,7 @@ class PausedDoorsTest {
 
   @Test
   void aHangUpThatIsStillUnreadCounts() throws Exception {
+    assumeTrue(Sockets.seesAcknowledgements());
     RawHttp http = server.http();
     http.send(redemption(http));
     Seen call = awaitCalls(1).getFirst();
@@ -109,6 +112,7 @@ class PausedDoorsTest {
 
   @Test
   void aHangUpBehindAFullPipelineCounts() throws Exception {
+    assumeTrue(Sockets.seesAcknowledgements());
     RawHttp http = server.http();
     http.send(redemption(http).repeat(300));
     Seen call = awaitCalls(256).getFirst();
@@ -122,6 +126,7 @@ class PausedDoorsTest {
   /** The node's window is closed, so the end of the connection waits in the caller's machine. */
   @Test
   void aHangUpBehindMoreThanTheNodeWillReadCounts() throws Exception {
+    assumeTrue(Sockets.seesAcknowledgements());
     RawHttp http = server.http();
     http.socket.setSendBufferSize(4 << 20);
     http.send(patientRedemption(http).repeat(256));
@@ -144,7 +149,9 @@ class PausedDoorsTest {
       grpc.send(stream, CallBatch.newBuilder().addCalls(patient).build().toByteArray());
       grpc.flush();
       Seen call = awaitCalls(1).getFirst();
-      assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isTrue();
+      var atFirst = server.node.confirmWaiting(call);
+      grpc.answerPing();
+      assertThat(atFirst.get(10, SECONDS)).isTrue();
 
       Runnable resume = server.pauseDoors();
       grpc.pad(16 << 20);
@@ -160,6 +167,7 @@ class PausedDoorsTest {
 
   @Test
   void aCallerThatStillWaitsBehindABacklogIsConfirmedOnceThatIsRead() throws Exception {
+    assumeTrue(Sockets.seesAcknowledgements());
     try (RawHttp http = server.http()) {
       http.send(patientRedemption(http));
       Seen call = awaitCalls(1).getFirst();

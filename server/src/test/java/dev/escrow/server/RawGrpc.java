@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.escrow.server.config.Address;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
@@ -17,6 +18,7 @@ final class RawGrpc implements AutoCloseable {
   private static final int HEADERS = 1;
   private static final int RESET = 3;
   private static final int SETTINGS = 4;
+  private static final int PING = 6;
   private static final int UNKNOWN = 99;
   private static final int ACK = 1;
   private static final int END_HEADERS = 4;
@@ -88,6 +90,22 @@ final class RawGrpc implements AutoCloseable {
 
   void reset(int stream) {
     frame(RESET, 0, stream, ByteBuffer.allocate(4).putInt(8).array());
+  }
+
+  /** Reads up to the node's next ping, and acknowledges it. */
+  void answerPing() throws IOException {
+    socket.setSoTimeout(10_000);
+    var in = new DataInputStream(socket.getInputStream());
+    while (true) {
+      int lengthAndType = in.readInt();
+      in.skipNBytes(5);
+      byte[] payload = in.readNBytes(lengthAndType >>> 8);
+      if ((lengthAndType & 0xFF) == PING) {
+        frame(PING, ACK, 0, payload);
+        flush();
+        return;
+      }
+    }
   }
 
   /** Sends what has been written, and tells whether the connection took it. */

@@ -1,6 +1,7 @@
 package dev.escrow.server;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -87,7 +88,9 @@ final class RawHttp implements AutoCloseable {
 
   Response read() {
     try {
-      int status = Integer.parseInt(line().split(" ", 3)[1]);
+      String[] start = line().split(" ", 3);
+      assertThat(start[0]).isEqualTo("HTTP/1.1");
+      int status = Integer.parseInt(start[1]);
       var headers = new HashMap<String, String>();
       for (String line = line(); !line.isEmpty(); line = line()) {
         String[] parts = line.split(": ", 2);

@@ -91,7 +91,10 @@ final class TestServer implements AutoCloseable {
   }
 
   RawHttp http() throws IOException {
-    var socket = new Socket(member.http().host(), member.http().port());
+    return http(new Socket(member.http().host(), member.http().port()));
+  }
+
+  RawHttp http(Socket socket) throws IOException {
     return new RawHttp(tls == null ? socket : Clusters.secure(socket, tls), admin);
   }
 

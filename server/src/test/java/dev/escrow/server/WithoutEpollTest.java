@@ -1,6 +1,7 @@
 package dev.escrow.server;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.server.machine.ArrivalsTest;
@@ -38,9 +39,26 @@ class WithoutEpollTest {
   @SuppressWarnings("JUnitMethodInvoked") // This process has no JUnit of its own.
   public static void main(String[] args) throws Exception {
     assertThat(Epoll.isAvailable()).isFalse();
-    new PausedDoorsTest(false, Path.of(args[0])).aHangUpBehindAFullPipelineCounts();
+    noHttpCallerIsVouchedForAndAHangUpBehindAFullPipelineIsSeen(Path.of(args[0]));
     if (ArrivalsTest.hasFilesEnough()) {
       new ArrivalsTest().aSweepReadsEverySocketThoughThousandsAreReady();
+    }
+  }
+
+  private static void noHttpCallerIsVouchedForAndAHangUpBehindAFullPipelineIsSeen(Path folder)
+      throws Exception {
+    try (var server = TestServer.plain(folder)) {
+      RawHttp http = server.http();
+      String redemption = http.posting("/v1/accounts/held/redemptions", "job", "{\"units\": 1}");
+      http.send(redemption.repeat(300));
+      Clusters.await("the calls", () -> server.node.seen.size() == 256);
+      ScriptedNode.Seen call = server.node.seen.element();
+      assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isFalse();
+      assertThat(call.caller().isWaiting()).isTrue();
+      http.send(redemption.repeat(100));
+      http.close();
+
+      Clusters.await("the hang-up", () -> !call.caller().isWaiting());
     }
   }
 }

@@ -243,6 +243,23 @@ class FinalRefusalsTest {
     assertThat(lookUp(story, "iad", id).answer()).isEqualTo("not_found");
   }
 
+  /** The nodes see just what they see when a waiting caller is overtaken, which must be served. */
+  @Test
+  @ExpectedToFail(
+      value = "a proxy answers the node's probes itself: see journal/bug-lost-hang-up.md",
+      withExceptions = AssertionError.class)
+  void norIsOneWhoseConnectionAProxyKeepsOpenAfterItsCallerHasGone() {
+    var story = new Story(3, "iad", "sin");
+    story.buy("sin", story.mintedId("sin"), 1000).answer();
+    String id = story.mintedId("sin");
+    story.ask(story.follower("iad", 1), Call.redeem(ACCOUNT, id, 1));
+    story.pass(20); // Its caller has timed out.
+    lookUp(story, "sin", id).answer();
+    story.pass(3000);
+
+    assertThat(lookUp(story, "sin", id).answer()).isEqualTo("not_found");
+  }
+
   @Test
   void aStreamOfLookupsDoesNotStarveAnOwnId() {
     var story = new Story(3, "iad", "ord");

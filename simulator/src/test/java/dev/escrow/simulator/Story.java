@@ -49,6 +49,9 @@ final class Story {
     private final long sentNanos = world.nanos();
     private long tookMillis;
     private boolean hungUp;
+    private boolean vanished;
+    private int probes;
+    private int mostProbes = Integer.MAX_VALUE;
     private @Nullable Reply reply;
 
     @Override
@@ -63,6 +66,21 @@ final class Story {
     @Override
     public boolean isWaiting() {
       return !hungUp;
+    }
+
+    @Override
+    public void confirmWaiting(long tag, Consumer<Boolean> reply) {
+      reply.accept(!hungUp && !vanished && ++probes <= mostProbes);
+    }
+
+    /** Gives up, but the news of that is lost. */
+    void vanish() {
+      vanished = true;
+    }
+
+    /** Its door can make only so many round trips to it, as HTTP's can. */
+    void allowProbes(int most) {
+      mostProbes = most;
     }
 
     void hangUp() {

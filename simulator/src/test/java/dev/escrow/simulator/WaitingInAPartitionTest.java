@@ -295,6 +295,39 @@ class WaitingInAPartitionTest {
     story.ask(story.leader("iad"), Call.lookup(ACCOUNT, id)).gets("not_found", 50);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100", "10000"})
+  void aCallWhoseCallerVanishedInALongWaitIsNotChargedAfterALookupFoundNothing(int healMillis) {
+    story.buy("iad", story.mintedId("iad"), 100).answer();
+    Wires.Fault cut = cutOff("iad");
+    String id = story.mintedId("iad");
+    Asked asked = await(story.follower("gru", 1), Call.redeem(ACCOUNT, id, 1), 60);
+    story.pass(5000);
+    asked.vanish();
+    story.ask(story.leader("iad"), Call.lookup(ACCOUNT, id)).gets("not_found", 50);
+    story.pass(healMillis);
+    cut.heal();
+    story.pass(5000);
+
+    assertThat(asked.answer()).isEqualTo("unavailable");
+    story.ask(story.leader("iad"), Call.lookup(ACCOUNT, id)).gets("not_found", 50);
+  }
+
+  @Test
+  void aLongWaitNeedsFewRoundTripsToItsCaller() {
+    story.buy("iad", story.mintedId("iad"), 100).answer();
+    Wires.Fault cut = cutOff("iad");
+    String id = story.mintedId("iad");
+    Asked asked = await(story.follower("gru", 1), Call.redeem(ACCOUNT, id, 1), 60);
+    asked.allowProbes(3);
+    story.pass(5000);
+    story.ask(story.leader("iad"), Call.lookup(ACCOUNT, id)).gets("not_found", 50);
+    story.pass(15_000);
+    cut.heal();
+
+    asked.gets("yes", 22_000);
+  }
+
   @Test
   void callersWhoAwaitADecisionCannotFillANode() {
     cutOff("iad");

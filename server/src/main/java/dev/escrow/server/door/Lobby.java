@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +72,8 @@ public final class Lobby {
     void flush();
   }
 
-  public Session open(Channel socket, Listener listener) {
-    return new Session(socket, listener);
+  public Session open(Channel socket, Probes probes, Listener listener) {
+    return new Session(socket, probes, listener);
   }
 
   /** Runs an operator's errand on the loop. Its right to has been checked. */
@@ -112,6 +113,7 @@ public final class Lobby {
   /** The calls of one connection or stream, for use on its thread. Each gets exactly one reply. */
   public final class Session {
     private final Channel socket;
+    private final Probes probes;
     private final ScheduledExecutorService thread;
     private final Laps laps;
     private final Backlog backlog = new Backlog();
@@ -127,6 +129,7 @@ public final class Lobby {
 
     private long waitedNanos;
     private long earliestNanos;
+    private boolean timesOutSilently;
     private long timeoutLeadNanos;
 
     // Written on the loop.
@@ -135,28 +138,37 @@ public final class Lobby {
 
     private volatile boolean hungUp;
 
-    private Session(Channel socket, Listener listener) {
+    private Session(Channel socket, Probes probes, Listener listener) {
       this.socket = socket;
+      this.probes = probes;
       this.thread = socket.eventLoop();
       this.listener = listener;
       laps = lapsByThread.computeIfAbsent(thread, _ -> new Laps(loop, thread));
     }
 
     /**
-     * The calls that are offered next reached this machine no sooner than that.
-     *
-     * @param timeoutLeadNanos by how much their caller's own timeouts may precede their deadlines,
-     *     if it does not hang up when they end
+     * The calls that are offered next reached this machine no sooner than that, and their caller
+     * hangs up to give up.
      */
-    public void noteArrival(long earliestNanos, long timeoutLeadNanos) {
+    public void noteArrival(long earliestNanos) {
       this.earliestNanos = earliestNanos;
-      this.timeoutLeadNanos = timeoutLeadNanos;
     }
 
-    /** The same for calls in the bytes that are being read, whose caller hangs up to give up. */
+    /** The same for calls in the bytes that are being read. */
     public void noteArrival() {
       long longAgoNanos = loop.nanos() - CallBatches.MAX_TIMEOUT_NANOS;
-      noteArrival(Arrivals.earliestNanos().orElse(longAgoNanos), 0);
+      noteArrival(Arrivals.earliestNanos().orElse(longAgoNanos));
+    }
+
+    /**
+     * The same for a stream, whose caller says nothing when a call's timeout ends.
+     *
+     * @param timeoutLeadNanos by how much the caller's own timeouts may precede the deadlines
+     */
+    public void noteTimedArrival(long earliestNanos, long timeoutLeadNanos) {
+      this.earliestNanos = earliestNanos;
+      this.timeoutLeadNanos = timeoutLeadNanos;
+      timesOutSilently = true;
     }
 
     /** For a caller who dates its calls: those offered next have waited this long to be read. */
@@ -178,9 +190,18 @@ public final class Lobby {
         return;
       }
       hotAccounts.notice(call, arrivedNanos);
-      int ticket = tickets.issue(tag, call.kind(), arrivedNanos, deadlineNanos - timeoutLeadNanos);
+      int ticket = tickets.issue(tag, call.kind(), arrivedNanos, giveUpNanos(deadlineNanos));
       intake.add(call, earliestNanos, deadlineNanos, ticket);
       offered++;
+    }
+
+    /**
+     * A timeout runs on the caller's clock. A time service may be slewing that and this node's by a
+     * twelfth each, so the last fifth of it is not relied on.
+     */
+    private long giveUpNanos(long deadlineNanos) {
+      long endNanos = deadlineNanos - timeoutLeadNanos;
+      return timesOutSilently ? endNanos - (endNanos - earliestNanos) / 5 : endNanos;
     }
 
     private void countAgainst(String latest) {
@@ -297,13 +318,21 @@ public final class Lobby {
         return !hungUp && !closed;
       }
 
-      /** The news that the caller has hung up may still lie in its socket, or behind that. */
+      /** The news that the caller has hung up may have been lost, or lie unread in its socket. */
       @Override
       public void confirmWaiting(long ticket, Consumer<Boolean> reply) {
-        Arrivals.awaitRead(
-            socket,
-            () -> isWaiting() && !tickets.mayBeGivenUp((int) ticket, loop.nanos()),
-            read -> loop.execute(() -> reply.accept(read && isWaiting())));
+        BooleanSupplier mayWait =
+            () -> isWaiting() && !tickets.mayBeGivenUp((int) ticket, loop.nanos());
+        Consumer<Boolean> tell = waits -> loop.execute(() -> reply.accept(waits && isWaiting()));
+        Consumer<Boolean> afterProbe =
+            echoed -> {
+              if (echoed) {
+                Arrivals.awaitRead(socket, mayWait, tell);
+              } else {
+                tell.accept(false);
+              }
+            };
+        thread.execute(() -> probes.await(mayWait, afterProbe));
       }
 
       @Override

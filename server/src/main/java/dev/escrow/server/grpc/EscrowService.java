@@ -25,6 +25,7 @@ import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.Channel;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -109,9 +110,11 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
 
   private <T> void answer(
       Call call, int waitSeconds, StreamObserver<T> out, Function<Reply, T> toMessage) {
+    Channel socket = Credentials.PLACE.get().socket();
     Lobby.Session session =
         lobby.open(
-            Credentials.PLACE.get().socket(),
+            socket,
+            Pings.of(socket),
             new Lobby.Listener() {
               @Override
               public void reply(long tag, Reply reply) {

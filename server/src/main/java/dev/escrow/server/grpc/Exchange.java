@@ -83,7 +83,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     this.charge = charge;
     this.kept = kept;
     this.out = out;
-    this.session = lobby.open(socket, this);
+    this.session = lobby.open(socket, Pings.of(socket), this);
     this.replies = new ReplyBatches.Writer(lobby.view().site(), lobby.view().number());
     this.distance = new Distance(lobby.nanos());
     this.heldBackUntilNanos = lobby.nanos();
@@ -182,9 +182,9 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     }
     earliestNanos = kept.earliestOfTaken(earliestNanos, nowNanos);
     if (batch.hasSentNodeNanos() && batch.getSentNodeNanos() - nowNanos < 0) {
-      session.noteArrival(batch.getSentNodeNanos(), 0);
+      session.noteTimedArrival(batch.getSentNodeNanos(), 0);
     } else {
-      session.noteArrival(earliestNanos, nowNanos - earliestNanos);
+      session.noteTimedArrival(earliestNanos, nowNanos - earliestNanos);
     }
   }
 

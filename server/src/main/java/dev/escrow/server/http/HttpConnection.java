@@ -9,8 +9,10 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.server.door.BufferAge;
 import dev.escrow.server.door.Lobby;
+import dev.escrow.server.door.Probes;
 import dev.escrow.server.machine.Arrivals;
 import dev.escrow.server.machine.ConnectionLimit;
+import dev.escrow.server.machine.Sockets;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Guard;
 import io.netty.buffer.ByteBuf;
@@ -36,6 +38,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
 import java.io.ByteArrayOutputStream;
@@ -92,6 +95,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private final ArrayDeque<Turn> line = new ArrayDeque<>();
   private final Turn[] turnByTag = new Turn[MAX_PIPELINED];
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private final EarlyBytes earlyBytes = new EarlyBytes();
   private final BufferAge age = new BufferAge(MOST_WAITING_BYTES);
 
   /** The request that is being decoded reached this machine no sooner. */
@@ -111,14 +115,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     this.lobby = lobby;
     this.router = new Router(lobby);
     this.place = limit.placeOf(socket.remoteAddress());
-    this.session = lobby.open(socket, this);
+    this.session = lobby.open(socket, new Probes(socket.eventLoop(), new Echo()), this);
     this.checker = lobby.guard().newChecker();
     earliestNanos = lobby.nanos() - CallBatches.MAX_TIMEOUT_NANOS;
   }
 
   static void serve(Channel socket, Lobby lobby, ConnectionLimit limit) {
     var connection = new HttpConnection(socket, lobby, limit);
-    socket.pipeline().addLast(connection.new Decoder(), new HttpResponseEncoder(), connection);
+    socket
+        .pipeline()
+        .addLast(
+            connection.new Decoder(), connection.earlyBytes, new HttpResponseEncoder(), connection);
     var check =
         socket
             .eventLoop()
@@ -208,7 +215,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         turnByTag[tag] = turn;
         long now = lobby.nanos();
         earliestNanos = age.earliestOfTaken(earliestNanos, now);
-        session.noteArrival(earliestNanos, 0);
+        session.noteArrival(earliestNanos);
         long waitNanos = RequestHeaders.waitNanos(head.headers().getAll(PREFER));
         if (waitNanos > 0) {
           if (place != null && access instanceof Access.Granted) {
@@ -322,7 +329,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof ChannelInputShutdownEvent) {
+    if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
       ending = true;
       session.hangUp(); // A caller that has closed its socket looks the same.
       channelReadComplete(context);
@@ -333,6 +340,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     HttpDoor.report(cause);
     socket.close();
+  }
+
+  private final class Echo implements Probes.Echo {
+    @Override
+    public boolean request() {
+      return Sockets.seesAcknowledgements() && !line.isEmpty() && earlyBytes.sendOne();
+    }
+
+    @Override
+    public boolean hasCome() {
+      return Sockets.isAllAcknowledged(socket);
+    }
   }
 
   /**

@@ -1,0 +1,33 @@
+# A caller whose close was lost was taken to be waiting
+
+**How it showed.** An independent tester unplugged one node for 1.2 s under plain HTTP load. Its callers timed out, closed their sockets, were told `insufficient` by another node, and topped up.
+When the cable was back, the calls that the node had held were charged, in 10 of 16 rounds.
+
+**Cause.** The ledger rightly called those attempts stale, and [asked whether their callers still waited](bug-charged-after-hanging-up.md). The door said yes because nothing had come on the socket. But the close had been lost, and TCP had not yet sent it again.
+A call with `Prefer: wait` was dated anew on the same evidence at each of its tries.
+
+**Fix.** Silence proves nothing now. A door says yes only after a round trip to the caller that began after the question (`Probes`).
+- On gRPC the probe is HTTP/2's PING, whose acknowledgement comes behind every cancellation (`Pings`).
+- HTTP/1.1 has no ping, but every response begins with the same nine bytes. The door sends the next of them early, and waits until the caller's machine has acknowledged it (`EarlyBytes`). A closed socket answers with a reset instead. The caller reads the same bytes as before.
+- Each try of a call that awaits a decision keeps the date of the last, so it needs a probe only if it is stale. If the door then says no, the call ends as `unavailable`.
+
+**Tests.** `VanishedCallersTest` has real sockets that hear nothing, and those cases failed before. `WaitingInAPartitionTest` has the long waits. On real processes, the tester's case charged nothing in 16 rounds.
+
+**Cost.** A stale attempt waits for one round trip to its caller. Over HTTP that includes the caller's delayed acknowledgement, which Linux holds for 40 ms, so a stale attempt between the farthest sites can pass 500 ms.
+A retry within about 20 ms of its refusal is such an attempt. Its response may begin some time before the rest of it follows.
+A stale HTTP attempt is `unavailable` once its response's nine bytes are used up, which can end a `Prefer: wait` early, and always on a node without epoll, which cannot see acknowledgements. Its retry is not stale, and is decided.
+
+**Options that lost.**
+
+| Option | Why |
+|---|---|
+| Never revive a stale attempt | With no fault at all, a quick retry after a top-up would be `unavailable`, and lookups could starve a far attempt. At a busy site every wait of over 3 s would fail |
+| Revive none that a node held while it heard no leader | The caller's route can fail while the node's others work |
+| Probe with `100 Continue` | Some clients and proxies mishandle an interim response that they did not ask for, or limit their number |
+| Probe at each try of a long wait | We built this first. The nine bytes were gone in 2 s |
+
+## What cannot be cured
+A caller may give up while a proxy keeps its connection to the node open. Or it may keep its own socket open, with nothing said, or with only a TLS `close_notify` that the network has lost. The probe is then answered for a caller that has gone.
+The nodes receive just what they would if that caller were still waiting, and somebody else had looked its ID up. The contract requires a verdict in that case, and no charge in this one, so no design keeps both promises.
+One could keep the second alone, at the price of the first option above. The client library waits out its attempts' deadlines, so it has no such limit.
+`FinalRefusalsTest.norIsOneWhoseConnectionAProxyKeepsOpenAfterItsCallerHasGone` shows it, and is expected to fail.
