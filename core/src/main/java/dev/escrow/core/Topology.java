@@ -154,17 +154,12 @@ public record Topology(
 
   /** The first stewards that have had the site as their heir from the start. */
   int foundedWithHeir(int site) {
-    Topology founding = fencing(0);
+    Topology founding = with(new Roster(founders, 0));
     return firstStewards(first -> founding.heirOf(first) == site);
   }
 
   private int firstStewards(Predicate<Integer> which) {
     return stewards.stream().filter(which).mapToInt(first -> 1 << first).sum();
-  }
-
-  /** The same with exactly these sites fenced. */
-  Topology fencing(int fenced) {
-    return with(new Roster(size(), fenced));
   }
 
   public int rttMillis(int from, int to) {

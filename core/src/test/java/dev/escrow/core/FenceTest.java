@@ -12,6 +12,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -180,6 +181,24 @@ class FenceTest {
     sites.runUntilSettled();
 
     assertThat(sites.ledger(WEST).lostBooks()).isEqualTo(1 << STEWARD);
+  }
+
+  /** The added site becomes the heir, but has the books only from the end of the join's census. */
+  @Test
+  void soAreALoneFoundersIfItIsLostWhileASiteJoins() {
+    assertThat(lostBooksOfALoneFounder(_ -> {})).isEqualTo(1 << STEWARD);
+    assertThat(lostBooksOfALoneFounder(Sites::runUntilSettled)).isZero();
+  }
+
+  private static int lostBooksOfALoneFounder(Consumer<Sites> afterTheJoin) {
+    var sites = new Sites(1, 50, new EvenSplit());
+    sites.settle(STEWARD, ORDER);
+    int added = sites.join();
+    afterTheJoin.accept(sites);
+    sites.isolate(STEWARD);
+    assertThat(sites.send(added, new Request.Fence(STEWARD, true)).isYes()).isTrue();
+    sites.runUntilSettled();
+    return sites.ledger(added).lostBooks();
   }
 
   @Test
