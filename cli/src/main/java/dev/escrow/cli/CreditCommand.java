@@ -67,6 +67,9 @@ final class CreditCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (all && !named.isEmpty()) {
+      throw new IllegalArgumentException("give either accounts or --all");
+    }
     JsonNode status =
         operator.open().values().stream()
             .findFirst()
@@ -85,7 +88,7 @@ final class CreditCommand implements Callable<Integer> {
         throw new IllegalArgumentException("nothing was written off " + account);
       }
     }
-    if (!all && !named.isEmpty()) {
+    if (!named.isEmpty()) {
       losses.keySet().retainAll(named);
     }
     if (all && !survey.lostBooks().isEmpty()) {
@@ -117,9 +120,10 @@ final class CreditCommand implements Callable<Integer> {
     return Exit.YES;
   }
 
+  /** One that is listed is sent again, since only a yes shows that another site has it too. */
   private Loss credit(String site, Loss loss) {
     long total = Math.min(mostUnits, loss.units());
-    if (total <= loss.credited()) {
+    if (total <= 0) {
       return loss;
     }
     try {

@@ -84,18 +84,22 @@ final class FenceCommand implements Callable<Integer> {
       throw new Operator.Undecided("no other site has a node that is ready");
     }
     List<String> witnesses = List.copyOf(statuses.keySet());
+    boolean fenced = statuses.values().stream().anyMatch(s -> Operator.fenced(s).contains(site));
+    boolean inDoubt = !alive && !fenced && !operator.untrustedNodes(site).isEmpty();
     if (resolve.dryRun) {
+      if (inDoubt) {
+        System.err.println(doubt());
+      }
       return rehearse(witnesses, alive);
     }
     if (alive) {
       // It could go on selling and spending, and may be the side of a cut that should live.
       throw new IllegalArgumentException(site + " is still serving; stop its nodes first");
     }
-    operator.call(
-        witnesses.getFirst(),
-        "PUT",
-        "/v1/sites/" + site + (asMinority ? "/fence-as-minority" : "/fence"),
-        "");
+    if (inDoubt) {
+      throw new IllegalArgumentException(doubt());
+    }
+    operator.call(witnesses.getFirst(), "PUT", orderPath(), "");
     JsonNode settled = awaitSettled(witnesses.getFirst());
     Operator.Survey survey = operator.survey(Operator.members(settled), "/v1/losses");
     var report = new LossReport(survey.losses().values(), survey.lostBooks());
@@ -107,6 +111,17 @@ final class FenceCommand implements Callable<Integer> {
             + "\nIts machines can mint any token until you run: ./escrow init DIR --dismiss "
             + site);
     return Exit.YES;
+  }
+
+  private String orderPath() {
+    return "/v1/sites/" + site + (asMinority ? "/fence-as-minority" : "/fence");
+  }
+
+  private String doubt() {
+    return ("%s may still be serving, since %s answered with an untrusted certificate; stop its"
+            + " nodes first. If no caller can use those addresses, send PUT %s to another site,"
+            + " and run this again")
+        .formatted(site, operator.untrustedNodes(site), orderPath());
   }
 
   private int rehearse(List<String> witnesses, boolean alive) throws InterruptedException {

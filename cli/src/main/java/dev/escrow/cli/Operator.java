@@ -18,6 +18,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
@@ -67,6 +69,7 @@ final class Operator {
   @Mixin ClearText clearText = new ClearText();
 
   private final Map<String, List<URI>> nodesBySite = new LinkedHashMap<>();
+  private final Set<URI> untrusted = ConcurrentHashMap.newKeySet();
   private HttpClient client = HttpClient.newHttpClient();
 
   /**
@@ -153,6 +156,11 @@ final class Operator {
       }
     }
     return Optional.empty();
+  }
+
+  /** The site's addresses that have answered with a certificate that is not trusted. */
+  List<URI> untrustedNodes(String site) {
+    return nodesBySite.getOrDefault(site, List.of()).stream().filter(untrusted::contains).toList();
   }
 
   /** Asks each site for every page. A page means the same at every node of a site. */
@@ -275,6 +283,11 @@ final class Operator {
         default -> throw new IllegalArgumentException(answer.path("detail").asText());
       };
     } catch (IOException unreachable) {
+      for (Throwable cause = unreachable; cause != null; cause = cause.getCause()) {
+        if (cause instanceof CertificateException) {
+          untrusted.add(node);
+        }
+      }
       return Optional.empty();
     }
   }

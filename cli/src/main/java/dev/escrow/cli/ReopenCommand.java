@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.Call;
 import dev.escrow.api.MintedId;
+import dev.escrow.server.http.RequestHeaders;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
@@ -53,7 +54,7 @@ final class ReopenCommand implements Callable<Integer> {
       required = true,
       paramLabel = "FILE",
       description =
-          "A line ACCOUNT ID UNITS for every purchase, acknowledged or not, that may have reached the lost site in the 30 days before the fence, or within retention_s if that is longer.")
+          "A line ACCOUNT ID UNITS for every purchase, acknowledged or not, that may have reached the lost site in the 30 days before the fence, or within retention_s if that is longer. Double quotes round an ID are no part of it, as in an Idempotency-Key.")
   Path file;
 
   // Shows which payments would be blocked, and changes nothing. The gain was not measured. It is
@@ -117,7 +118,12 @@ final class ReopenCommand implements Callable<Integer> {
     if (words.length != 3 || !words[2].matches("[0-9]{1,18}")) {
       throw new IllegalArgumentException("'" + line + "' is not ACCOUNT ID UNITS");
     }
-    Call payment = Call.purchase(words[0], words[1], Long.parseLong(words[2]));
+    String id = RequestHeaders.id(words[1]);
+    if (id == null) {
+      throw new IllegalArgumentException(
+          "in '" + line + "', a quoted ID must have \\\" for a quote and \\\\ for a backslash");
+    }
+    Call payment = Call.purchase(words[0], id, Long.parseLong(words[2]));
     if (payment.problem() != null) {
       throw new IllegalArgumentException("in '" + line + "', " + payment.problem());
     }

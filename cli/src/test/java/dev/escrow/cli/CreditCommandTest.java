@@ -25,6 +25,7 @@ class CreditCommandTest {
   private final String ofFra;
   private final List<String> credited = new CopyOnWriteArrayList<>();
   private volatile String lostBooks = "[]";
+  private volatile int listedAsCredited;
 
   CreditCommandTest(@TempDir Path dir) throws IOException {
     this.dir = dir;
@@ -73,6 +74,23 @@ class CreditCommandTest {
     assertThat(credited).containsExactly(ofFra);
   }
 
+  @Test
+  void aNameTogetherWithAllIsRefused() {
+    assertThat(run("credit --all --dir DIR " + ofFra)).isEqualTo(Exit.BAD_INPUT);
+
+    assertThat(credited).isEmpty();
+  }
+
+  /** The steward lists a credit at once, but acknowledges it only when another site has it too. */
+  @Test
+  void aCreditThatIsListedAlreadyIsStillConfirmed() {
+    listedAsCredited = 7;
+
+    assertThat(run("credit --dir DIR " + ofFra)).isZero();
+
+    assertThat(credited).containsExactly(ofFra);
+  }
+
   private String accountOf(String steward) {
     var operator = new Operator();
     operator.dir = dir;
@@ -86,7 +104,7 @@ class CreditCommandTest {
 
   private void answer(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
-    String loss = "{\"account\": \"%s\", \"units\": 7, \"credited\": 0}";
+    String loss = "{\"account\": \"%s\", \"units\": 7, \"credited\": " + listedAsCredited + "}";
     String body =
         switch (path) {
           case "/v1/status" -> "{\"ready\": true, \"site\": \"iad\", \"reach\": {\"iad\": \"up\"}}";

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the values of the headers that shape a call. */
-final class RequestHeaders {
+public final class RequestHeaders {
   private static final Pattern WAIT =
       Pattern.compile("\\s*wait\\s*=\\s*(\"?)([0-9]{1,18})\\1\\s*(;.*)?", Pattern.CASE_INSENSITIVE);
 
@@ -36,7 +36,7 @@ final class RequestHeaders {
    * other is the ID as it stands. Gives null for a malformed string, since a wrong guess at its
    * meaning could charge one request under two IDs.
    */
-  static @Nullable String id(String value) {
+  public static @Nullable String id(String value) {
     int end = value.length() - 1;
     if (end < 1 || value.charAt(0) != '"' || value.charAt(end) != '"') {
       return value;

@@ -1,0 +1,88 @@
+package dev.escrow.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One scripted node has suspended every account, and notes the orders that it gets. */
+class ReopenCommandTest {
+  private static final String BLOCK = "/v1/accounts/acme/blocked-purchases/";
+
+  private final Path dir;
+  private final HttpServer node;
+  private final List<String> orders = new CopyOnWriteArrayList<>();
+
+  ReopenCommandTest(@TempDir Path dir) throws IOException {
+    this.dir = dir;
+    assertThat(run("init DIR --site=iad=127.0.0.1")).isZero();
+    node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext("/", this::answer);
+    node.start();
+    Files.writeString(
+        dir.resolve("demo.json"),
+        """
+        {"token": "t", "sites": {"iad": ["http://127.0.0.1:%d"]}, "grpc": {}, "control": "/"}
+        """
+            .formatted(node.getAddress().getPort()));
+  }
+
+  @AfterEach
+  void stop() {
+    node.stop(0);
+  }
+
+  @Test
+  void anIdIsReadAsInThePurchasesHeader() throws IOException {
+    assertThat(
+            reopen(
+                """
+                acme plain 1
+                acme "quoted" 1
+                acme "\\"literal\\"" 1
+                """))
+        .isZero();
+
+    assertThat(orders)
+        .containsExactlyInAnyOrder(
+            BLOCK + "plain", BLOCK + "quoted", BLOCK + "\"literal\"", "/v1/sites/iad/reopen");
+  }
+
+  @Test
+  void oneThatCouldBeReadTwoWaysStopsTheCommand() throws IOException {
+    assertThat(reopen("acme plain 1\nacme \"a\"b\" 1")).isEqualTo(Exit.BAD_INPUT);
+
+    assertThat(orders).isEmpty();
+  }
+
+  private int reopen(String payments) throws IOException {
+    Files.writeString(dir.resolve("payments"), payments);
+    return run("reopen --payments DIR/payments --dir DIR");
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    if (exchange.getRequestMethod().equals("PUT")) {
+      orders.add(exchange.getRequestURI().getPath());
+    }
+    String body = "{\"ready\": true, \"reach\": {\"iad\": \"up\"}, \"suspended\": [\"iad\"]}";
+    try (exchange) {
+      exchange.sendResponseHeaders(200, 0);
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+  }
+
+  private int run(String command) {
+    return Main.lineOf(Main.COMMANDS).execute(command.replace("DIR", dir.toString()).split(" "));
+  }
+}
