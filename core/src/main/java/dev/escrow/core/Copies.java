@@ -60,6 +60,11 @@ final class Copies {
     }
   }
 
+  /** No later sale's total includes a credit, so it has a copy to itself. */
+  void onOwnCredit(Sale credit) {
+    send(new ArrayList<>(List.of(credit)));
+  }
+
   /** A witness takes the total of a minted sale from its {@link Message.Attest}. */
   void onAttested(Sale sale, int witness) {
     if (sale.minted() && unsent.containsKey(sale.account())) {

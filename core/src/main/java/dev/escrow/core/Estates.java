@@ -28,6 +28,9 @@ import java.util.List;
  * are the book's purchases and its ceiling. Where a figure is in doubt, unspent errs upwards, in
  * the customer's favour. It never makes a right.
  *
+ * <p>An operator's credits are one more such total. The sums leave it out, and count a write-off as
+ * unspent only as far as it has not been credited.
+ *
  * <p>A steward keeps the totals of its own accounts too. Their sums are only what is not in the
  * book. Every other site keeps the totals too, in case it outlives both steward and heir. It hears
  * of sales at once, and of the rest from the steward's {@link Sweep}.
@@ -59,6 +62,9 @@ final class Estates {
    * news will bring the rights with it, so this counts only once the holder is fenced.
    */
   final Table attested = new Table();
+
+  /** For each account that has had a credit, the highest total that this site has heard of. */
+  final Table credits = new Table();
 
   final Bequests bequests;
   final OwnPayments ownPayments;
@@ -274,7 +280,7 @@ final class Estates {
         totalsIn(estate).stream()
             .map(each -> withVoids ? each : new Totals(each.site(), each.sold(), each.spent()))
             .toList();
-    var news = new Bequest(account, false, 0, 0, totals, "");
+    var news = new Bequest(account, false, 0, 0, totals, credited(account), "");
     for (int rest = untold & site.upSites(); rest != 0; rest &= rest - 1) {
       site.streams.send(Integer.numberOfTrailingZeros(rest), Lane.BULK, news);
     }
@@ -288,13 +294,24 @@ final class Estates {
     return sweep.maxIdleMillis();
   }
 
-  void onCredit(Key account, long units) {
-    bequests.add(new Bequest(account, false, units, 0, List.of(), ""));
+  void onOwnCredit(Sale credit) {
+    noteCredit(credit.account(), credit.units());
+    copies.onOwnCredit(credit);
+  }
+
+  long credited(Key account) {
+    return credits.findOrBlank(account).get(0);
+  }
+
+  private void noteCredit(Key account, long total) {
+    if (total > credited(account)) {
+      credits.findOrAdd(account).set(0, total);
+    }
   }
 
   void restate(Key account, long purchased, long unspent) {
     List<Totals> totals = totalsIn(table.findOrBlank(account));
-    bequests.add(new Bequest(account, true, purchased, unspent, totals, ""));
+    bequests.add(new Bequest(account, true, purchased, unspent, totals, credited(account), ""));
     if (!totals.isEmpty()) {
       tellLater(table.findOrAdd(account)); // A new site has heard nothing yet.
     }
@@ -322,6 +339,10 @@ final class Estates {
 
   private void note(Sale sale) {
     Row estate = table.findOrAdd(sale.account());
+    if (sale.isCredit()) {
+      noteCredit(sale.account(), sale.units());
+      return;
+    }
     if (site.topology.stewardOf(sale.account()) == site.self) {
       raise(attested.findOrAdd(sale.account()), sale.seller(), sale.sold());
     } else {
@@ -335,7 +356,7 @@ final class Estates {
 
   /**
    * A witness passes a sale on to the steward and its heir. If the account has gone on to a third
-   * site, that one must be told what the lost sites are known to have sold and spent.
+   * site, that one must be told what the lost sites are known to have sold, spent and credited.
    */
   void tellOfLostSales(Names.Name name) {
     Topology topology = site.topology;
@@ -349,8 +370,11 @@ final class Estates {
         totalsIn(table.findOrBlank(name.account())).stream()
             .filter(totals -> topology.roster().isFenced(totals.site()))
             .toList();
+    long credited = credited(name.account());
     site.streams.send(
-        steward, Lane.BULK, new Bequest(name.account(), false, 0, 0, ofLostSites, name.text()));
+        steward,
+        Lane.BULK,
+        new Bequest(name.account(), false, 0, 0, ofLostSites, credited, name.text()));
   }
 
   void onPaid(int steward, Paid payment) {
@@ -363,11 +387,9 @@ final class Estates {
     if (bequest.afresh()) {
       restart(estate, bequest);
     } else {
-      estate.add(PURCHASED, bequest.purchased());
-      estate.add(UNSPENT, bequest.unspent());
-      estate.add(NAMELESS, bequest.purchased() - bequest.unspent());
       bequest.totals().forEach(totals -> estate.add(NAMELESS, raise(estate, totals)));
     }
+    noteCredit(bequest.account(), bequest.credited());
     name(bequest.account(), estate, bequest.name());
   }
 

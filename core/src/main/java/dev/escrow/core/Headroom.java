@@ -5,6 +5,7 @@ import dev.escrow.core.Message.Intent;
 import dev.escrow.core.Message.Intents;
 import dev.escrow.core.Message.Large;
 import dev.escrow.core.Message.Room;
+import dev.escrow.core.Request.Credit;
 import dev.escrow.core.Request.Purchase;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -30,7 +31,9 @@ final class Headroom {
   private static final int NAMES_PER_ENTRY = 1_000;
 
   private static final class Waiting {
-    final Purchase request;
+    /** A purchase, or an operator's credit. */
+    final Request request;
+
     final boolean disksFull;
 
     /** None, if it waits only for its steward's first word. */
@@ -41,7 +44,7 @@ final class Headroom {
     /** What the other purchases that were waiting may add. */
     long intended;
 
-    Waiting(Purchase request, boolean disksFull, int awaitedSites) {
+    Waiting(Request request, boolean disksFull, int awaitedSites) {
       this.request = request;
       this.disksFull = disksFull;
       this.awaitedSites = awaitedSites;
@@ -55,6 +58,7 @@ final class Headroom {
   private final RequestIds ids;
   private final Holdings holdings;
   private final Steward steward;
+  private final Losses losses;
   private final Purchases purchases;
   private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
   private final Quota quota = new Quota(SHARED_WAITING);
@@ -66,24 +70,34 @@ final class Headroom {
   /** The sites that have more large accounts to name to this one. */
   private int tellers;
 
-  Headroom(Site site, RequestIds ids, Holdings holdings, Steward steward, Purchases purchases) {
+  Headroom(
+      Site site,
+      RequestIds ids,
+      Holdings holdings,
+      Steward steward,
+      Losses losses,
+      Purchases purchases) {
     this.site = site;
     this.ids = ids;
     this.holdings = holdings;
     this.steward = steward;
+    this.losses = losses;
     this.purchases = purchases;
   }
 
-  void purchase(long ticket, Purchase request, boolean disksFull) {
+  /** Takes a purchase, or an operator's credit. */
+  void purchase(long ticket, Request request, boolean disksFull) {
     Key account = request.account();
-    long soFar = request.id().minted() ? holdings.mintedTotal(account) : steward.purchased(account);
-    boolean mustAsk = large.find(account) != null || soFar + request.units() > FREE_SHARE;
+    long units = unitsOf(request);
+    boolean minted = request instanceof Purchase purchase && purchase.id().minted();
+    long soFar = minted ? holdings.mintedTotal(account) : steward.purchased(account);
+    boolean mustAsk = large.find(account) != null || soFar + units > FREE_SHARE;
     if ((!mustAsk && !awaitsStewardsWord(account))
-        || soFar + request.units() > Units.MAX
-        || ids.settled(request.id(), request.units()) != null) {
-      purchases.purchase(ticket, request, disksFull);
+        || soFar + units > Units.MAX
+        || addsNothing(request)) {
+      decide(ticket, request, disksFull);
     } else if ((mustAsk && site.partitioned())
-        || waiting.values().stream().anyMatch(w -> w.request.id().equals(request.id()))) {
+        || waiting.values().stream().anyMatch(w -> haveSameId(w.request, request))) {
       site.answer(ticket, No.UNDECIDED);
     } else if (waiting.size() >= MAX_WAITING || !quota.hasRoomFor(account)) {
       site.answer(ticket, No.OVERLOADED);
@@ -91,6 +105,30 @@ final class Headroom {
       int asked = mustAsk ? site.topology.roster().members() : 0;
       hold(ticket, new Waiting(request, disksFull, asked));
       site.sendToAll(asked, new Intent(account, ticket));
+    }
+  }
+
+  private long unitsOf(Request request) {
+    return request instanceof Purchase purchase
+        ? purchase.units()
+        : losses.addedBy((Credit) request);
+  }
+
+  private boolean addsNothing(Request request) {
+    return request instanceof Purchase purchase
+        ? ids.settled(purchase.id(), purchase.units()) != null
+        : unitsOf(request) == 0 || losses.objectionTo((Credit) request) != null;
+  }
+
+  private static boolean haveSameId(Request one, Request other) {
+    return one instanceof Purchase purchase ? purchase.id().equals(other.id()) : one.equals(other);
+  }
+
+  private void decide(long ticket, Request request, boolean disksFull) {
+    if (request instanceof Purchase purchase) {
+      purchases.purchase(ticket, purchase, disksFull);
+    } else {
+      purchases.giveBack(ticket, (Credit) request, disksFull);
     }
   }
 
@@ -173,7 +211,7 @@ final class Headroom {
     for (var other : waiting.entrySet()) {
       boolean same = seller == site.self && other.getKey() == intent.ticket();
       if (!same && other.getValue().request.account().equals(account)) {
-        units = Units.addWants(units, other.getValue().request.units());
+        units = Units.addWants(units, unitsOf(other.getValue().request));
       }
     }
     site.send(
@@ -197,9 +235,9 @@ final class Headroom {
       return;
     }
     release(room.ticket(), purchase);
-    long spare = Units.MAX - purchase.purchased - purchase.request.units();
+    long spare = Units.MAX - purchase.purchased - unitsOf(purchase.request);
     if (spare >= purchase.intended) {
-      purchases.purchase(room.ticket(), purchase.request, purchase.disksFull);
+      decide(room.ticket(), purchase.request, purchase.disksFull);
     } else {
       site.answer(room.ticket(), spare < 0 ? No.ACCOUNT_FULL : No.UNDECIDED);
     }
@@ -223,7 +261,7 @@ final class Headroom {
 
   boolean isParked(long ticket, Purchase request) {
     Waiting purchase = waiting.get(ticket);
-    return purchase != null && purchase.request.id().equals(request.id());
+    return purchase != null && haveSameId(purchase.request, request);
   }
 
   void save(Encoder out) {
@@ -245,7 +283,7 @@ final class Headroom {
     in.repeat(
         () -> {
           long ticket = in.count();
-          var purchase = new Waiting((Purchase) Request.decode(in), in.flag(), (int) in.count());
+          var purchase = new Waiting(Request.decode(in), in.flag(), (int) in.count());
           purchase.purchased = in.count();
           purchase.intended = in.count();
           hold(ticket, purchase);

@@ -144,6 +144,7 @@ public final class Ledger {
     givenLeases = new GivenLeases(site, lateRefusals, recentRefusals);
     heldLeases = new HeldLeases(site, lateRefusals);
     subscriptions = new Subscriptions(site, lateRefusals);
+    losses = new Losses(site, holdings, steward, claims, estates, names);
     purchases =
         new Purchases(
             site,
@@ -152,6 +153,7 @@ public final class Ledger {
             asks,
             steward,
             estates,
+            losses,
             suspensions,
             givenLeases,
             subscriptions);
@@ -166,10 +168,9 @@ public final class Ledger {
             lateRefusals,
             recentRefusals,
             givenLeases);
-    losses = new Losses(site, holdings, steward, claims, estates, names, subscriptions);
     census = new Census(site, holdings, steward, estates, losses, names, redemptionIds);
     previews = new Previews(site);
-    headroom = new Headroom(site, purchaseIds, holdings, steward, purchases);
+    headroom = new Headroom(site, purchaseIds, holdings, steward, losses, purchases);
   }
 
   private Holdings holdings() {
@@ -417,7 +418,7 @@ public final class Ledger {
     switch (request) {
       case Request.Redeem redeem when ours -> redemptions.redeem(ticket, redeem, disksFull);
       case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);
-      case Request.Credit credit when ours -> site.answer(ticket, losses.credit(credit));
+      case Request.Credit credit when ours -> headroom.purchase(ticket, credit, disksFull);
       case Request.Fence fence -> site.answer(ticket, fence(fence));
       case Request.Reconcile order when ours -> site.answer(ticket, suspensions.reconcile(order));
       case Request.Reopen order -> site.answer(ticket, suspensions.reopen(order.firstSteward()));
@@ -752,6 +753,7 @@ public final class Ledger {
         steward.notes.old,
         estates.table,
         estates.attested,
+        estates.credits,
         inquiries.rounds,
         deferrals.sales,
         headroom.large,

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What this site's accounts have lost with fenced sites. Nobody can know how much of it those sites
@@ -31,20 +32,12 @@ final class Losses {
   private final Claims claims;
   private final Estates estates;
   private final Names names;
-  private final Subscriptions subscriptions;
 
   /** What the givers have reported of this count's gifts, less what their receivers have. */
   private final Map<Key, Long> giftsInFlight = new LinkedHashMap<>();
 
   Losses(
-      Site site,
-      Holdings holdings,
-      Steward steward,
-      Claims claims,
-      Estates estates,
-      Names names,
-      Subscriptions subscriptions) {
-    this.subscriptions = subscriptions;
+      Site site, Holdings holdings, Steward steward, Claims claims, Estates estates, Names names) {
     this.site = site;
     this.holdings = holdings;
     this.steward = steward;
@@ -74,6 +67,7 @@ final class Losses {
   void close(Key account) {
     Book book = steward.read(account);
     estates.inheritLostSales(book);
+    inheritCredits(book);
     long lost = book.writeOff(giftsInFlight.getOrDefault(account, 0L));
     long hidden = estates.takeHiddenDuplicates(account);
     if (lost > 0) {
@@ -88,9 +82,9 @@ final class Losses {
       book.inherit(Math.max(0, Math.max(surplus - hidden, unbought)), 0);
     }
     // A grant is in nobody's tally until it is taken up, and a loss must outlive this site too.
-    long owed = Math.max(0, figure(account, WRITTEN_OFF) - figure(account, CREDITED));
+    long owed = Math.max(0, figure(account, WRITTEN_OFF) - credited(account));
     long unspent = book.ceiling() + claims.untalliedUnits(account) + owed;
-    estates.restate(account, steward.purchased(account), unspent);
+    estates.restate(account, steward.purchased(account) - credited(account), unspent);
   }
 
   /**
@@ -106,25 +100,37 @@ final class Losses {
     return units;
   }
 
-  /** A credit states a total, so that it counts once however late it is repeated. */
-  Answer credit(Request.Credit request) {
-    Key account = request.account();
-    long more = request.totalUnits() - figure(account, CREDITED);
-    if (more <= 0) {
-      return new Answer.Yes(figure(account, CREDITED), site.self, true);
+  /** A lost steward's credits count as purchases, and were part of what it had written off. */
+  private void inheritCredits(Book book) {
+    long more = estates.credited(book.account) - credited(book.account);
+    if (more > 0) {
+      table.findOrAdd(book.account).add(CREDITED, more);
+      table.findOrAdd(book.account).add(WRITTEN_OFF, more);
+      book.inherit(more, 0);
     }
-    if (request.totalUnits() > figure(account, WRITTEN_OFF)) {
-      return No.NOT_WRITTEN_OFF;
-    }
-    if (steward.purchased(account) > Units.MAX - more) {
-      return No.ACCOUNT_FULL;
-    }
+  }
 
-    table.findOrAdd(account).add(CREDITED, more);
-    steward.purchase(account, more, site.self);
-    estates.onCredit(account, more);
-    subscriptions.announce(account, more);
-    return new Answer.Yes(request.totalUnits(), site.self, false);
+  long credited(Key account) {
+    return figure(account, CREDITED);
+  }
+
+  long addedBy(Request.Credit order) {
+    return Math.max(0, order.totalUnits() - credited(order.account()));
+  }
+
+  /** Why the account's credits must not rise to this total, or null if they may. */
+  @Nullable No objectionTo(Request.Credit order) {
+    Key account = order.account();
+    if (order.totalUnits() > figure(account, WRITTEN_OFF)) {
+      // A fenced site counts as cut off until its loss has been written off.
+      boolean mayGrow = (site.view.cut() & site.topology.roster().fenced()) != 0;
+      return mayGrow ? No.UNDECIDED : No.NOT_WRITTEN_OFF;
+    }
+    return steward.purchased(account) > Units.MAX - addedBy(order) ? No.ACCOUNT_FULL : null;
+  }
+
+  void onCredit(Key account, long units) {
+    table.findOrAdd(account).add(CREDITED, units);
   }
 
   Loss.Page writtenOff(long from) {
@@ -133,9 +139,7 @@ final class Losses {
             .map(
                 name ->
                     new Loss(
-                        name.text(),
-                        figure(name.account(), WRITTEN_OFF),
-                        figure(name.account(), CREDITED)))
+                        name.text(), figure(name.account(), WRITTEN_OFF), credited(name.account())))
             .filter(loss -> loss.units() > 0)
             .toList();
     return new Loss.Page(losses, List.of(), next(from, names.size()));

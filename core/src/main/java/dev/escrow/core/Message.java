@@ -235,11 +235,18 @@ sealed interface Message {
   /**
    * Adds to an account's {@linkplain Estates estate}.
    *
-   * @param afresh whether its sums, which then include these totals, replace the estate's instead
+   * @param afresh whether it has sums, which include these totals and replace the estate's
+   * @param credited all that an operator has given back, or less. The sums leave that out
    * @param name the account's, or empty
    */
   record Bequest(
-      Key account, boolean afresh, long purchased, long unspent, List<Totals> totals, String name)
+      Key account,
+      boolean afresh,
+      long purchased,
+      long unspent,
+      List<Totals> totals,
+      long credited,
+      String name)
       implements About, Leisurely {
     /**
      * All that one site has ever sold to the account, spent of it, and made {@linkplain Payments
@@ -252,29 +259,32 @@ sealed interface Message {
     }
 
     static Bequest ofName(Key account, String name) {
-      return new Bequest(account, false, 0, 0, List.of(), name);
+      return new Bequest(account, false, 0, 0, List.of(), 0, name);
     }
 
     static Bequest ofTotals(Key account, Totals totals, String name) {
-      return new Bequest(account, false, 0, 0, List.of(totals), name);
+      return new Bequest(account, false, 0, 0, List.of(totals), 0, name);
     }
 
     void encode(Encoder out) {
-      out.flag(afresh).count(purchased).signed(purchased - unspent).text(name);
+      out.count(credited << 1 | (afresh ? 1 : 0))
+          .count(purchased)
+          .signed(purchased - unspent)
+          .text(name);
       out.all(
           totals,
           each -> out.count(each.site).count(each.sold).count(each.spent).count(each.voided));
     }
 
     static Bequest decode(Key account, Decoder in) {
-      boolean afresh = in.flag();
+      long head = in.count();
       long purchased = in.count();
       long unspent = purchased - in.signed();
       String name = in.text();
       List<Totals> totals =
           in.all(
               () -> new Totals(in.below(Topology.MAX_SITES), in.count(), in.count(), in.count()));
-      return new Bequest(account, afresh, purchased, unspent, totals, name);
+      return new Bequest(account, (head & 1) != 0, purchased, unspent, totals, head >>> 1, name);
     }
   }
 
@@ -283,10 +293,21 @@ sealed interface Message {
   /**
    * The copy of a purchase that outlives its seller. It may come twice, and by any route.
    *
-   * @param sold all that the seller had sold to the account, with this purchase
+   * @param sold all that the seller had sold to the account, with this purchase, or 0 in the copy
+   *     of an operator's credit
    */
   record Sale(Key account, String name, Key id, boolean minted, long units, int seller, long sold)
       implements About, Leisurely {
+    /** Its units are the total that has been credited. */
+    static Sale ofCredit(Key account, long total, int steward) {
+      Key id = new Request.Credit(account, total).key();
+      return new Sale(account, "", id, false, total, steward, 0);
+    }
+
+    boolean isCredit() {
+      return sold == 0;
+    }
+
     Sale withSold(long total) {
       return new Sale(account, name, id, minted, units, seller, total);
     }

@@ -31,6 +31,9 @@ import java.util.Map;
  * <p>A site that has forwarded the purchase is a witness, which saves a second round trip. It is
  * answered at once, and must keep that yes from its caller until its own log has the {@link Attest}
  * and the other witness's reply.
+ *
+ * <p>An operator's credit is a purchase that the steward decides, and its yes waits in the same
+ * way.
  */
 final class Purchases {
   /** The room for answers that wait until another site has heard of their purchase. */
@@ -88,6 +91,7 @@ final class Purchases {
   private final Asks asks;
   private final Steward steward;
   private final Estates estates;
+  private final Losses losses;
   private final Suspensions suspensions;
   private final GivenLeases leases;
   private final Subscriptions subscriptions;
@@ -109,6 +113,7 @@ final class Purchases {
       Asks asks,
       Steward steward,
       Estates estates,
+      Losses losses,
       Suspensions suspensions,
       GivenLeases leases,
       Subscriptions subscriptions) {
@@ -118,6 +123,7 @@ final class Purchases {
     this.asks = asks;
     this.steward = steward;
     this.estates = estates;
+    this.losses = losses;
     this.suspensions = suspensions;
     this.leases = leases;
     witnesses = new Witnesses(site);
@@ -163,6 +169,35 @@ final class Purchases {
       hold(waiting, ticket, answer);
       advance(waiting, /* askAnother= */ true);
     }
+  }
+
+  /**
+   * A credit states a total, so that it counts once however late it is repeated. A repeat waits for
+   * a witness too, since the first yes may have had none.
+   */
+  void giveBack(long ticket, Request.Credit order, boolean disksFull) {
+    Key account = order.account();
+    long more = losses.addedBy(order);
+    Answer objection = more > 0 ? losses.objectionTo(order) : null;
+    if (objection == null && more > 0 && disksFull) {
+      objection = Answer.No.DISKS_FULL;
+    }
+    if (objection != null || !quota.hasRoomFor(account)) {
+      site.answer(ticket, objection != null ? objection : Answer.No.UNDECIDED);
+      return;
+    }
+
+    Sale sale = Sale.ofCredit(account, losses.credited(account) + more, site.self);
+    Unheard credit =
+        unheard.computeIfAbsent(sale.id(), _ -> new Unheard(sale, more == 0, wantedCopies()));
+    if (more > 0) {
+      losses.onCredit(account, more);
+      steward.purchase(account, more, site.self);
+      estates.onOwnCredit(sale);
+      endRefusals(credit, more);
+    }
+    hold(credit, ticket, new Answer.Yes(sale.units(), site.self, more == 0));
+    advance(credit, /* askAnother= */ true);
   }
 
   /** {@link Backpressure} limits no lane to a site that is cut off, or to this one. */
@@ -223,15 +258,20 @@ final class Purchases {
       holdings.handIn(account);
     }
     estates.onOwnSale(sale);
-    leases.review(account);
-    purchase.revocation = leases.lastRevocation();
-    announce(purchase);
+    endRefusals(purchase, units);
     return new Answer.Yes(units, site.self, false);
   }
 
-  private void announce(Unheard purchase) {
+  /** Other sites may be repeating refusals that these units make untrue. */
+  private void endRefusals(Unheard purchase, long units) {
+    leases.review(purchase.sale.account());
+    purchase.revocation = leases.lastRevocation();
+    announce(purchase, units);
+  }
+
+  private void announce(Unheard purchase, long units) {
     purchase.announcedMillis = site.nowMillis;
-    subscriptions.announce(purchase.sale.account(), purchase.sale.units());
+    subscriptions.announce(purchase.sale.account(), units);
     site.observer.toppedUp(purchase.sale.id());
   }
 
@@ -372,7 +412,7 @@ final class Purchases {
     long usualMillis = site.topology.rttMillis(site.self, told) + SLACK_MILLIS;
     boolean hasThirdSite = (site.uncutSites() & ~(1 << site.self | 1 << told)) != 0;
     if (hasThirdSite && site.nowMillis - purchase.announcedMillis > usualMillis) {
-      announce(purchase);
+      announce(purchase, purchase.sale.units());
     }
   }
 
@@ -387,7 +427,7 @@ final class Purchases {
     if (!purchase.replay && isSoleCopy) {
       estates.onSoldAlone(purchase.sale);
     }
-    if (purchase.replay || isSoleCopy) {
+    if (!purchase.sale.isCredit() && (purchase.replay || isSoleCopy)) {
       ids.setSoleCopy(purchase.sale.id(), isSoleCopy);
     }
     purchase.answers.forEach(

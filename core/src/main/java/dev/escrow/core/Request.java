@@ -65,7 +65,12 @@ public sealed interface Request {
   }
 
   /** An operator's order to give back written-off units, until so many have been in all. */
-  record Credit(Key account, long totalUnits) implements Request {}
+  record Credit(Key account, long totalUnits) implements Request {
+    /** What stands for a purchase's ID. Its repeats have the same. */
+    public Key key() {
+      return new Key(account.high() ^ totalUnits, account.low());
+    }
+  }
 
   /**
    * An operator's question whether a purchase under an own ID has been credited.

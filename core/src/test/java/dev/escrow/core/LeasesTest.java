@@ -151,6 +151,30 @@ class LeasesTest {
   }
 
   @Test
+  void andWaitsUntilTheLeaseIsGivenUp() {
+    sites = new Sites(5, 250, new EvenSplit());
+    topUp(4, "lost", 10);
+    sites.deliver(4, STEWARD, Lane.URGENT);
+    sites.isolate(4);
+    sites.send(STEWARD, new Request.Fence(4, false));
+    sites.runUntilSettled();
+    sites.cutOff(1 << 4 | 1 << AWAY);
+    sites.elapse(10);
+    Redeem retry = new Redeem(ACME, sites.minted("job", STEWARD), 10);
+    assertThat(sites.settle(FORWARDER, retry)).isEqualTo(No.UNDECIDED);
+    assertThat(sites.settle(STEWARD, retry.forwardedFrom(FORWARDER))).isEqualTo(No.CUT_OFF);
+    assertThat(sites.send(FORWARDER, retry).answer).isEqualTo(No.CUT_OFF);
+
+    Pending credit = sites.send(STEWARD, new Request.Credit(ACME, 10));
+    roundTrip(STEWARD, DECIDER); // It serves as the witness.
+    assertThat(credit.answer).isNull();
+
+    roundTrip(STEWARD, FORWARDER);
+    assertThat(credit.isYes()).isTrue();
+    assertThat(sites.send(FORWARDER, retry).answer).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
   void aTopUpThatIsTooSmallEndsNoLease() {
     lease();
     Pending purchase = topUp(DECIDER, "order", 9);

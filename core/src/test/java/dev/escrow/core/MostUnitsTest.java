@@ -75,6 +75,24 @@ class MostUnitsTest {
   }
 
   @Test
+  void norDoesACreditThatRacesWithAPurchase() {
+    var sites = new Sites(3, 50, new EvenSplit());
+    sites.settle(STEWARD, order(sites, "first", STEWARD, Units.MAX - 10));
+    sites.isolate(WEST);
+    sites.send(STEWARD, new Request.Fence(WEST, false));
+    sites.runUntilSettled();
+    Pending purchase = sites.send(EAST, order(sites, "last", EAST, 10));
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    Pending credit = sites.send(STEWARD, new Request.Credit(ACME, 10));
+    sites.reload(STEWARD);
+    sites.runUntilSettled();
+
+    assertThat(purchase.isYes()).isTrue();
+    assertThat(credit.answer).isEqualTo(No.ACCOUNT_FULL);
+  }
+
+  @Test
   void purchasesThatRaceStayWithinTheMostAndAreRefusedOnlyBeyondIt() {
     for (int seed = 0; seed < 2_000; seed++) {
       var random = new SplittableRandom(seed);

@@ -133,7 +133,12 @@ final class Ticketing {
     } else if (answer instanceof Answer.Yes
         && attempt.request instanceof Request.Purchase purchase) {
       Answer yes = recent.correct(attempt, answer);
-      at(delays.yesDueNanos(purchase, loop.nanos()), () -> attempts.answer(attempt, yes));
+      long dueNanos = delays.yesDueNanos(purchase.id().key(), purchase.madeAt(), loop.nanos());
+      at(dueNanos, () -> attempts.answer(attempt, yes));
+    } else if (answer instanceof Answer.Yes && attempt.request instanceof Request.Credit credit) {
+      at(
+          delays.yesDueNanos(credit.key(), self, loop.nanos()),
+          () -> attempts.answer(attempt, answer));
     } else {
       attempts.answer(attempt, recent.correct(attempt, answer));
     }

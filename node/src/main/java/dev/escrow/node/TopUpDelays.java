@@ -3,7 +3,6 @@ package dev.escrow.node;
 import dev.escrow.core.Key;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Reach;
-import dev.escrow.core.Request.Purchase;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.IntFunction;
@@ -56,13 +55,13 @@ final class TopUpDelays {
     }
   }
 
-  long yesDueNanos(Purchase purchase, long nowNanos) {
-    Long known = promised.get(purchase.id().key());
+  long yesDueNanos(Key purchaseId, int madeAt, long nowNanos) {
+    Long known = promised.get(purchaseId);
     long dueNanos = known != null ? known : nowNanos;
     if (ledger.view().cut() != 0 || others().anyMatch(ledger::hasToldAllTopUpsTo)) {
       dueNanos = Reachability.later(dueNanos, latest(Notices::inheritedNanos, nowNanos));
     }
-    return dueNanos - Millis.toNanos(ledger.topology().rttMillis(self, purchase.madeAt()) / 2);
+    return dueNanos - Millis.toNanos(ledger.topology().rttMillis(self, madeAt) / 2);
   }
 
   private long latest(ToLongFunction<Notices> moment, long nowNanos) {

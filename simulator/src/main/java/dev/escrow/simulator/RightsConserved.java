@@ -84,6 +84,9 @@ final class RightsConserved implements Histories.Reader {
     long ticket = chapter.ledger().nextTicket() - chapter.requests().size();
     for (Request request : chapter.requests()) {
       if (request instanceof Request.Purchase purchase) count(purchase, chapter);
+      if (request instanceof Request.Credit credit && !chapter.refusesEveryCopyOf(credit)) {
+        count(credit);
+      }
       if (request instanceof Request.Redeem redeem && chapter.ledger().isParkedAsStale(ticket)) {
         Account account = watched.get(redeem.account());
         if (account != null) {
@@ -97,9 +100,6 @@ final class RightsConserved implements Histories.Reader {
       if (verdict.request() instanceof Request.Redeem redeem
           && verdict.answer() instanceof Answer.Yes) {
         count(redeem);
-      } else if (verdict.request() instanceof Request.Credit credit
-          && verdict.answer() instanceof Answer.Yes) {
-        count(credit);
       }
     }
     chapter.verdicts().forEach(verdict -> checkBound(verdict.request().account()));

@@ -43,7 +43,7 @@ class EncodingsTest {
     "core.Entry, core.Entry, decode, Rules.VERSION, 5d24f4fe",
     "core.Request, core.Request, decode, Rules.VERSION, e68efbc5",
     "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
-    "core.Message, core.MessageCodec, skim, Rules.VERSION, da6e9741",
+    "core.Message, core.MessageCodec, skim, Rules.VERSION, 19bcece1",
     "store.Findings, store.Findings, decode, Rules.VERSION, 85b9ea7e",
     "log.Message, log.Wire, decode, Wire.VERSION, f7d9583",
     "log.Content, log.Content, read, Wire.VERSION, 2cacb020",

@@ -1,14 +1,17 @@
 package dev.escrow.simulator;
 
 import static dev.escrow.simulator.Story.ACCOUNT;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.Reply;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Machine;
 import dev.escrow.world.Wires;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -226,6 +229,28 @@ class WaitingInAPartitionTest {
     story.pass(1000);
 
     assertThat(story.redeem("sin", id, 10).answer()).isNotEqualTo("cut_off");
+  }
+
+  @Test
+  void aKeptRefusalIsNotRepeatedRightAfterAnOperatorsCredit() {
+    var near = new Story(1, "fra", "dub", "syd", "jnb", "sin");
+    near.buy("sin", near.mintedId("sin"), 1000).gets("yes", 1000);
+    near.cluster.site(4).getFirst().stop(true);
+    near.pass(3000);
+    var steward = requireNonNull(near.cluster.site(0).getFirst().running());
+    steward.loop().execute(() -> steward.node().orders().fence("sin", false, _ -> {}));
+    near.pass(15_000);
+    long lost = near.ledger("fra").writtenOff(0).losses().getFirst().units();
+    near.isolate("jnb");
+    near.pass(2000);
+    near.redeem("syd", "job", 1000 - lost + 1);
+    near.pass(1200);
+    List<Reply> replies = new ArrayList<>();
+    steward.loop().execute(() -> steward.node().orders().credit(ACCOUNT, lost, replies::add));
+    near.world.runUntil(() -> !replies.isEmpty(), Duration.ofSeconds(1));
+    assertThat(replies).singleElement().isInstanceOf(Reply.Yes.class);
+
+    assertThat(near.redeem("syd", "job", 1000 - lost + 1).answer()).isNotEqualTo("cut_off");
   }
 
   @Test
