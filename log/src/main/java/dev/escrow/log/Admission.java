@@ -109,6 +109,12 @@ final class Admission {
   private final Map<Integer, Heard> latest = new TreeMap<>();
   private Members lost = Members.NONE;
 
+  /** What each node has last said of its log. */
+  private final Map<Integer, Lineage> lineages = new TreeMap<>();
+
+  /** When this node first asked each leader for that. */
+  private final Map<Integer, Integer> askedTicks = new TreeMap<>();
+
   /** The nodes that an operator has said that the site is meant to have, until this is proven. */
   private Members confirmed = Members.NONE;
 
@@ -262,6 +268,26 @@ final class Admission {
     return proven() || (floor != null && candidatesLast.reaches(floor));
   }
 
+  /**
+   * Whether this node may take a leader's entries, which would ruin its disk if their logs have
+   * {@linkplain Lineage forked}. If in doubt it asks. It waits only so long for an answer, since
+   * the leader may be in reach only by way of a relay.
+   */
+  boolean mayFollow(int leader) {
+    if (counts() || replica.lineage().equals(Lineage.NONE)) {
+      return true;
+    }
+    Lineage theirs = lineages.get(leader);
+    boolean may =
+        theirs == null
+            ? ticks - askedTicks.computeIfAbsent(leader, _ -> ticks) >= PATIENCE_TICKS
+            : !theirs.forksFrom(replica.lineage());
+    if (!may) {
+      peers.send(leader, new RollCall(round, newTerm, run, replica.runs()));
+    }
+    return may;
+  }
+
   void applied(Content.Rejoin rejoin) {
     // The log is first read before any run has begun, and entries that omit this node name none.
     boolean namesThisRun = run != 0 && rejoin.runs().of(peers.self()) == run;
@@ -376,6 +402,7 @@ final class Admission {
   }
 
   void hear(int from, Present answer) {
+    lineages.put(from, answer.lineage());
     if (proven()
         || replica.runs().supersedes(from, answer.run())
         || rivals.hasRival(from, answer.run())) {
@@ -579,6 +606,7 @@ final class Admission {
         replica.term(),
         replica.syncedTerm(),
         replica.last(),
+        replica.lineage(),
         replica.members(),
         replica.committedMembers(),
         replica.membership().goal(),

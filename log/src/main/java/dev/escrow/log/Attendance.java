@@ -1,5 +1,7 @@
 package dev.escrow.log;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.escrow.log.Message.Present;
 import java.util.Comparator;
 import java.util.List;
@@ -119,7 +121,29 @@ record Attendance(Map<Integer, Present> answers, Members wanted, Members founder
     if (best.blank() && !all.stream().map(Present::named).allMatch(best.named()::equals)) {
       return "this new site's nodes were started with different lists of nodes; restart them";
     }
-    return null;
+    return fork();
+  }
+
+  /** Either branch may be the true one, whichever has more disks or the higher term. */
+  private @Nullable String fork() {
+    Lineage longest =
+        answers.values().stream()
+            .map(Present::lineage)
+            .max(Comparator.comparingLong(Lineage::committedIndex))
+            .orElseThrow();
+    Members all = Members.of(answers.keySet());
+    Members apart = all.where(node -> lineageOf(node).forksFrom(longest));
+    if (apart.size() == 0) {
+      return null;
+    }
+    Lineage other = lineageOf(apart.nodes().getFirst());
+    return ("the disks of nodes %s and those of nodes %s hold different histories, since one group"
+            + " has run on from a restored copy; give that group its newest disks or empty ones")
+        .formatted(apart.nodes(), all.where(node -> lineageOf(node).forksFrom(other)).nodes());
+  }
+
+  private Lineage lineageOf(int node) {
+    return requireNonNull(answers.get(node)).lineage();
   }
 
   /** The awaited nodes and the most disks that can be bad must together be short of a majority. */

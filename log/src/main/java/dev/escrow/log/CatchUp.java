@@ -196,7 +196,9 @@ final class CatchUp {
   private void consider(Offer offer) {
     replica.learn(offer.runs());
     Position position = offer.manifest().position();
-    if (position.index() <= replica.committed().index() || replica.holds(position)) {
+    if (offer.manifest().lineage().forksFrom(replica.lineage())) {
+      stop(); // This node's disk may be the last that holds the true history.
+    } else if (position.index() <= replica.committed().index() || replica.holds(position)) {
       take(new Entries(ticket, Stretch.emptyAfter(position), true));
     } else if (checkpoints.filling()) {
       stop();

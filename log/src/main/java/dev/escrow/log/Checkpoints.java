@@ -179,7 +179,7 @@ final class Checkpoints {
     }
     latest = null;
     machine.restore(null);
-    replica.reset(Position.ORIGIN, Membership.foundedBy(founders));
+    replica.reset(Position.ORIGIN, Membership.foundedBy(founders), Lineage.NONE);
     return damaged;
   }
 
@@ -194,7 +194,7 @@ final class Checkpoints {
       throw new MalformedException("a file is missing or has the wrong size");
     }
     machine.restore(folder(number));
-    replica.reset(manifest.position(), manifest.membership());
+    replica.reset(manifest.position(), manifest.membership(), manifest.lineage());
     latest = new Checkpoint(number, manifest);
     keepLogAfterIndex = latest.index();
   }
@@ -278,6 +278,7 @@ final class Checkpoints {
     long number = beginFolder();
     Position position = replica.committed();
     Membership membership = replica.committedMembership();
+    Lineage lineage = replica.lineage();
     long startTick = ticks;
     boolean verifies = inDoubt;
     savedWorkingBytes = machine.workingBytesExcept(Set.of());
@@ -290,7 +291,9 @@ final class Checkpoints {
           restUntilTick = ticks + Math.min(MAX_REST_TICKS, REST_PER_SAVING * (ticks - startTick));
           Files.inBackground(
               host,
-              () -> new Checkpoint(number, new Manifest(position, membership, partsOf(number))),
+              () ->
+                  new Checkpoint(
+                      number, new Manifest(position, membership, lineage, partsOf(number))),
               saved -> conclude(saved, verifies),
               failure -> {
                 LOG.error("{} cannot save a checkpoint: {}", host.self(), failure.getMessage());

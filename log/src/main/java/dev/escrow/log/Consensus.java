@@ -75,7 +75,7 @@ final class Consensus {
 
   /** Starts again as a follower, after the replica has changed behind MicroRaft's back. */
   void rebuild() {
-    ports = new RaftPorts(replica);
+    ports = new RaftPorts(self, replica);
     raft =
         (RaftNodeImpl)
             RaftNode.newBuilder()

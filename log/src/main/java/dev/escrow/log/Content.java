@@ -11,8 +11,10 @@ sealed interface Content {
 
   /**
    * A leader's first entry. The very first one fixes the founders, whatever nodes are told later.
+   *
+   * @param run the leader's, for the {@link Lineage}
    */
-  record Opening(Members members) implements Content {}
+  record Opening(Members members, long run) implements Content {}
 
   /** Shows each node that it has caught up since it began the run named. See {@link Admission}. */
   record Rejoin(Runs runs) implements Content {}
@@ -32,7 +34,10 @@ sealed interface Content {
   default void write(Encoder out) {
     switch (this) {
       case Data data -> out.tag(0).blob(data.bytes());
-      case Opening opening -> opening.members().write(out.tag(1));
+      case Opening opening -> {
+        opening.members().write(out.tag(1));
+        out.count(opening.run());
+      }
       case Rejoin rejoin -> rejoin.runs().write(out.tag(2));
       case Change change -> change.members().write(out.tag(3));
       case Goal goal -> goal.members().write(out.tag(4).count(goal.listed()));
@@ -44,7 +49,7 @@ sealed interface Content {
   static Content read(Decoder in) {
     return switch (in.tag()) {
       case 0 -> new Data(in.blob());
-      case 1 -> new Opening(Members.read(in));
+      case 1 -> new Opening(Members.read(in), in.count());
       case 2 -> new Rejoin(Runs.read(in));
       case 3 -> new Change(Members.read(in));
       case 4 -> {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** What a checkpoint consists of, and where in the log it was taken. */
-record Manifest(Position position, Membership membership, List<Part> parts) {
+record Manifest(Position position, Membership membership, Lineage lineage, List<Part> parts) {
   /** A file, named relative to the checkpoint's folder. */
   record Part(String name, long bytes) {
     private static final Pattern STEP = Pattern.compile("\\w[\\w.-]*");
@@ -26,17 +26,21 @@ record Manifest(Position position, Membership membership, List<Part> parts) {
   }
 
   Manifest withParts(List<Part> others) {
-    return new Manifest(position, membership, others);
+    return new Manifest(position, membership, lineage, others);
   }
 
   void write(Encoder out) {
     position.write(out);
     membership.write(out);
+    lineage.write(out);
     out.all(parts, part -> out.text(part.name()).count(part.bytes()));
   }
 
   static Manifest read(Decoder in) {
     return new Manifest(
-        Position.read(in), Membership.read(in), in.all(() -> new Part(in.text(), in.count())));
+        Position.read(in),
+        Membership.read(in),
+        Lineage.read(in),
+        in.all(() -> new Part(in.text(), in.count())));
   }
 }

@@ -130,6 +130,7 @@ sealed interface Message {
       int term,
       int syncedTerm,
       Position last,
+      Lineage lineage,
       Members members,
       Members committedMembers,
       Members goal,

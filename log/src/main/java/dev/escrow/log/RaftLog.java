@@ -516,6 +516,9 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void follow(int from, int courier, Append append) {
+    if (!admission.mayFollow(from)) {
+      return;
+    }
     if (append.term() < replica.term()) {
       following.rebuff(from);
       return;

@@ -31,11 +31,13 @@ final class RaftPorts
 
   final List<Outgoing> outbox = new ArrayList<>();
 
+  private final int self;
   private final Replica replica;
   private long droppedIndex;
   private @Nullable Throwable failure;
 
-  RaftPorts(Replica replica) {
+  RaftPorts(int self, Replica replica) {
+    this.self = self;
     this.replica = replica;
     droppedIndex = replica.committed().index();
   }
@@ -122,7 +124,7 @@ final class RaftPorts
 
   @Override
   public Object getNewTermOperation() {
-    return new Content.Opening(replica.members());
+    return new Content.Opening(replica.members(), replica.runs().of(self));
   }
 
   @Override

@@ -19,6 +19,7 @@ final class Replica {
   private Ballot ballot = Ballot.blank(0);
   private Runs runs = Runs.NONE;
   private Position committed = Position.ORIGIN;
+  private Lineage lineage = Lineage.NONE;
   private Membership committedMembership;
   private Membership membership;
 
@@ -48,9 +49,10 @@ final class Replica {
   }
 
   /** Starts again from a checkpoint. */
-  void reset(Position position, Membership membershipThen) {
+  void reset(Position position, Membership membershipThen, Lineage lineageThen) {
     tail.clear();
     committed = position;
+    lineage = lineageThen;
     committedMembership = membershipThen;
     membership = membershipThen;
     assumeWritten();
@@ -77,6 +79,10 @@ final class Replica {
 
   Position committed() {
     return committed;
+  }
+
+  Lineage lineage() {
+    return lineage;
   }
 
   Position last() {
@@ -180,6 +186,7 @@ final class Replica {
     while (committed.index() < index) {
       Entry entry = tail.removeFirst();
       committed = entry.position();
+      lineage = lineage.after(entry);
       committedMembership = committedMembership.after(entry.content());
       if (entry.content() instanceof Content.Change || entry.content() instanceof Content.Goal) {
         changed = true; // So that a roll call after a restart does not wait for a removed node.

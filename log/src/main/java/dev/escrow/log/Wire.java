@@ -53,6 +53,7 @@ final class Wire {
         m.runs().write(out.tag(7).word(m.round()).word(m.run()));
         out.flag(m.runsSynced()).flag(m.hearsRival()).count(m.term()).count(m.syncedTerm());
         m.last().write(out);
+        m.lineage().write(out);
         m.members().write(out);
         m.committedMembers().write(out);
         m.goal().write(out);
@@ -160,6 +161,7 @@ final class Wire {
               Position.readTerm(in),
               Position.readTerm(in),
               Position.read(in),
+              Lineage.read(in),
               Members.read(in),
               Members.read(in),
               Members.read(in),

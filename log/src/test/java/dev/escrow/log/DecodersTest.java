@@ -29,13 +29,14 @@ class DecodersTest {
       new Stretch(
           HERE,
           List.of(
-              new Entry(8, 301, new Content.Opening(THREE)),
+              new Entry(8, 301, new Content.Opening(THREE, 5)),
               new Entry(8, 302, new Content.Data(new byte[] {1, 2, 3})),
               new Entry(8, 303, new Content.Rejoin(RUNS)),
               new Entry(9, 304, new Content.Change(THREE.with(4))),
               new Entry(9, 305, new Content.Goal(THREE.with(5), 20)),
               new Entry(9, 306, new Content.Announced()),
               new Entry(9, 307, new Content.Heard(Map.of(2, HERE)))));
+  private static final Lineage LINEAGE = Lineage.NONE.after(STRETCH.entries().getFirst());
   private static final Manifest MANIFEST =
       new Manifest(
           HERE,
@@ -43,6 +44,7 @@ class DecodersTest {
               .after(new Content.Goal(THREE, 21))
               .after(new Content.Change(THREE))
               .after(new Content.Heard(Map.of(2, HERE))),
+          LINEAGE,
           List.of(new Manifest.Part("runs/17.run", 1L << 33)));
   private static final Frame FRAME = new Frame(Ballot.blank(9), RUNS, HERE, STRETCH);
 
@@ -78,6 +80,7 @@ class DecodersTest {
             9,
             8,
             HERE,
+            LINEAGE,
             THREE.with(4),
             THREE,
             THREE.with(5),

@@ -32,6 +32,9 @@ final class Site {
   final World world;
   final History history = new History();
 
+  /** The nodes that start on a disk of another site, and are held to that one's history. */
+  final Map<Integer, History> otherHistories = new TreeMap<>();
+
   // These take effect at the next start or entry.
   RaftLog.Settings settings = SMALL;
   Set<Integer> founders;
@@ -237,7 +240,8 @@ final class Site {
     var network = new TwinNetwork(machine.network(), twins.keySet());
     var host =
         new Host(new NodeId(0, node % TWIN), machine.loop(), disk, machine.bootMemory(), network);
-    Tally tally = new Tally(host, founders, settings, history, stateBytes, bulk);
+    History own = otherHistories.getOrDefault(node, history);
+    Tally tally = new Tally(host, founders, settings, own, stateBytes, bulk);
     tallies.put(node, tally);
     tally.log.wantMembers(wanted, listed);
     confirmTo(node);
