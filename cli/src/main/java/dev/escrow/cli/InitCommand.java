@@ -184,7 +184,8 @@ final class InitCommand implements Callable<Void> {
   private ClusterFile describeCluster() throws IOException {
     List<ClusterFile.Site> sites = append(List.of(), hostsBySite);
     var file = new ClusterFile(SecretFiles.randomHex(16), null, null, roundTrips(sites), sites);
-    return new ClusterFile(file.secret(), null, stewardsOf(file), file.rttMs(), sites);
+    return new ClusterFile(
+        file.secret(), null, stewardsOf(file), file.rttMs(), sites.size(), sites);
   }
 
   private ClusterFile grow(ClusterFile file) throws IOException {

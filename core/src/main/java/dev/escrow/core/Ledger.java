@@ -205,10 +205,12 @@ public final class Ledger {
     takeObjections(entry);
     entry.departures().forEach((other, nodes) -> departedBySite[other] = nodes);
     if (entry.timing() != null) {
-      site.topology = site.topology.with(entry.timing());
+      Topology.Timing timing = entry.timing();
+      site.topology =
+          site.topology.with(entries == 1 ? timing : timing.after(site.topology.timing()));
       if (entries == 1) {
         // This node's cluster file may name sites that joined later.
-        setRoster(new Roster(entry.timing().rttMillis().length, 0));
+        setRoster(new Roster(timing.rttMillis().length, 0));
       }
     }
     if (stopped()) {

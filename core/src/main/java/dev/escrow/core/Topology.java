@@ -166,16 +166,29 @@ public record Topology(
     return from == to || Math.max(from, to) >= rttMillis.length ? 0 : rttMillis[from][to];
   }
 
-  /** The part that an operator may change, and that the log therefore has to carry. */
-  public record Timing(int[][] rttMillis, long retentionSeconds) {
+  /** The part in which nodes' files may differ, and that the log therefore has to carry. */
+  public record Timing(List<String> sites, int founders, int[][] rttMillis, long retentionSeconds) {
+    /** A leader with an older file takes no site's name back, and makes no new site a founder. */
+    Timing after(Timing earlier) {
+      return new Timing(
+          sites.size() < earlier.sites.size() ? earlier.sites : sites,
+          Math.min(founders, earlier.founders),
+          rttMillis,
+          retentionSeconds);
+    }
+
     void encode(Encoder out) {
+      out.all(sites, out::text);
+      out.count(founders);
       out.count(rttMillis.length).count(retentionSeconds);
       Arrays.stream(rttMillis).flatMapToInt(Arrays::stream).forEach(out::count);
     }
 
     static Timing decode(Decoder in) {
+      List<String> names = in.all(in::text);
+      int founders = in.below(MAX_SITES + 1);
       int sites = in.below(MAX_SITES + 1);
-      Timing timing = new Timing(new int[sites][sites], in.count());
+      Timing timing = new Timing(names, founders, new int[sites][sites], in.count());
       for (int[] row : timing.rttMillis) {
         Arrays.setAll(row, _ -> in.below(Integer.MAX_VALUE));
       }
@@ -184,12 +197,12 @@ public record Topology(
   }
 
   Timing timing() {
-    return new Timing(rttMillis, retentionSeconds);
+    return new Timing(sites, founders, rttMillis, retentionSeconds);
   }
 
   Topology with(Timing timing) {
     return new Topology(
-        sites, founders, stewards, timing.rttMillis, timing.retentionSeconds, roster);
+        timing.sites, timing.founders, stewards, timing.rttMillis, timing.retentionSeconds, roster);
   }
 
   /** The same with these sites fenced. */

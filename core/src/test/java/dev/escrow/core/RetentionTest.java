@@ -277,7 +277,12 @@ class RetentionTest {
 
   @Test
   void aClockErrorOfAnHourChangesNoYesUnderAShortRetention() {
-    var timing = new Topology.Timing(sites.topology.rttMillis(), 4 * 3600);
+    var timing =
+        new Topology.Timing(
+            sites.topology.sites(),
+            sites.topology.founders(),
+            sites.topology.rttMillis(),
+            4 * 3600);
     sites
         .ledger(EAST)
         .apply(

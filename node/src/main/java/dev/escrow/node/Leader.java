@@ -121,7 +121,7 @@ final class Leader {
     this.store = store;
     this.attempts = attempts;
     loop = host.loop();
-    replicas = new ReplicaComparison(log, ledger, cluster.topology().rttMillis(), loop.nanos());
+    replicas = new ReplicaComparison(log, ledger, cluster.topology(), loop.nanos());
     self = host.self().site();
     sites = cluster.topology().size();
     term = log.term();

@@ -220,6 +220,10 @@ public final class Node {
         origin.caller.reply(offer.tag, new Reply.Problem(Code.INVALID, problem));
         origin.flush();
       }
+      case Submission.ForUnknownSite(String name) -> {
+        origin.caller.reply(offer.tag, translator.replyForUnknownSite(name, isLed()));
+        origin.flush();
+      }
       case Submission.Valid(Request request, boolean awaitsDecision, boolean retry) -> {
         var attempt =
             new Attempt(
@@ -388,12 +392,16 @@ public final class Node {
   }
 
   private Reply reply(Attempt attempt, Answer answer) {
-    if (answer != Answer.No.UNDECIDED) {
+    if (answer != Answer.No.UNDECIDED && translator.canName(answer)) {
       return translator.reply(answer, site, ledger.topology().roster());
     }
-    boolean led = serving() && (leader != null || hearsLeader(LEADER_DOUBTED_NANOS));
-    var detail = new UnavailableDetail(translator, ledger, site, view(), led);
+    var detail = new UnavailableDetail(translator, ledger, site, view(), isLed());
     return new Reply.Problem(Code.UNAVAILABLE, detail.of(attempt));
+  }
+
+  /** Whether this node is serving, and leads or is in touch with its leader. */
+  private boolean isLed() {
+    return serving() && (leader != null || hearsLeader(LEADER_DOUBTED_NANOS));
   }
 
   private void route(Attempt attempt) {
@@ -621,6 +629,7 @@ public final class Node {
       if (log.ready()) {
         ledgerClock.note(loop.nanos(), ledger.nowMillis());
       }
+      translator.learnSites(ledger.topology().sites());
     }
 
     private void follow(Decoder in) {
@@ -682,6 +691,7 @@ public final class Node {
       Iterator<byte[]> image = store.restore(folder);
       ledger = emptyLedger();
       ledger.load(image);
+      translator.learnSites(ledger.topology().sites());
       recent.forgetAll(loop.nanos());
     }
 

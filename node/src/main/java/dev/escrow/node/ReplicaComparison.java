@@ -26,7 +26,7 @@ final class ReplicaComparison {
 
   private final ReplicatedLog log;
   private final Ledger ledger;
-  private final int[][] rttMillis;
+  private final Topology file;
 
   private int members;
   private List<ReplicaSummary> summaries = List.of();
@@ -42,10 +42,10 @@ final class ReplicaComparison {
   private long proposedRound = -1;
   private boolean digestsDiffer;
 
-  ReplicaComparison(ReplicatedLog log, Ledger ledger, int[][] rttMillis, long nowNanos) {
+  ReplicaComparison(ReplicatedLog log, Ledger ledger, Topology file, long nowNanos) {
     this.log = log;
     this.ledger = ledger;
-    this.rttMillis = rttMillis;
+    this.file = file;
     readSummaries(nowNanos);
     List<Long> figures = retentionFigures();
     long fallback =
@@ -108,7 +108,9 @@ final class ReplicaComparison {
     boolean due = !timingIsProposed || retentionChanged;
     timingIsProposed = true;
     retentionChanged = false;
-    return due ? new Topology.Timing(rttMillis, retentionSeconds) : null;
+    return due
+        ? new Topology.Timing(file.sites(), file.founders(), file.rttMillis(), retentionSeconds)
+        : null;
   }
 
   /** The digest for the next entry, if one is due. */

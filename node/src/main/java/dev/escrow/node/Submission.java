@@ -11,4 +11,7 @@ public sealed interface Submission {
   }
 
   record Invalid(String problem) implements Submission {}
+
+  /** Its ID was minted for a site that this node has not heard of, though its site may have. */
+  record ForUnknownSite(String site) implements Submission {}
 }

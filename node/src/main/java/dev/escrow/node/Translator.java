@@ -15,20 +15,60 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns callers' names into the ledger's keys, and its answers into replies. Thread-safe. */
 public final class Translator {
   private final Topology topology;
-  private final List<String> sites;
   private final Fingerprints fingerprints;
   private final Reply[] problems =
       Arrays.stream(No.values()).map(Translator::problem).toArray(Reply[]::new);
+
+  /** Those in the cluster file, and then any later ones that the log names. It only grows. */
+  private volatile List<String> sites;
 
   public Translator(Cluster cluster) {
     topology = cluster.topology();
     sites = topology.sites();
     fingerprints = new Fingerprints(cluster.secret());
+  }
+
+  /** Takes up the sites that were added after this node read its cluster file. On the loop. */
+  void learnSites(List<String> logged) {
+    List<String> known = sites;
+    if (logged.size() > known.size()) {
+      sites = Stream.concat(known.stream(), logged.stream().skip(known.size())).toList();
+    }
+  }
+
+  /** Whether it has a name for every site that the answer speaks of. */
+  boolean canName(Answer answer) {
+    return switch (answer) {
+      case Answer.Yes yes -> yes.site() < sites.size();
+      case Answer.Balance balance ->
+          balance.heldBySite().stream()
+              .skip(sites.size())
+              .allMatch(units -> units == Answer.Balance.UNKNOWN);
+      default -> true;
+    };
+  }
+
+  /**
+   * {@code invalid} says that nothing was charged, so it takes a node that would know of a new
+   * site.
+   *
+   * @param current whether this node is in step with its site's log
+   */
+  Reply replyForUnknownSite(String site, boolean current) {
+    return current && !sites.contains(site)
+        ? new Reply.Problem(
+            Code.INVALID, "the ID names site " + site + ", which is not among " + sites)
+        : new Reply.Problem(
+            Code.UNAVAILABLE,
+            "this node is catching up or has no leader, and knows of no site "
+                + site
+                + "; retry with the same ID, at another node if you can");
   }
 
   public Key account(String name) {
@@ -42,8 +82,7 @@ public final class Translator {
     }
     MintedId minted = MintedId.parse(call.id());
     if (minted != null && !sites.contains(minted.site())) {
-      return new Submission.Invalid(
-          "the ID names site " + minted.site() + ", which is not among " + sites);
+      return new Submission.ForUnknownSite(minted.site());
     }
     Key account = account(call.account());
     return new Submission.Valid(
@@ -63,7 +102,7 @@ public final class Translator {
     return sites.indexOf(name);
   }
 
-  /** The ledger may know of a new site that this node's cluster file does not name yet. */
+  /** An operator may be shown a site that neither this node's file nor its log names yet. */
   String name(int site) {
     return site < sites.size() ? sites.get(site) : "site-" + site;
   }

@@ -75,6 +75,20 @@ class ServerTest {
     DataFolder.claim(data, Clusters.of(2), SELF).close(); // Addresses may change.
   }
 
+  @Test
+  void aFileThatAddsASiteMustSayThatItIsNew() {
+    var stewards = List.of("iad");
+    var sites = file.sites();
+    var first = new ClusterFile("secret", null, stewards, null, sites.subList(0, 1));
+    DataFolder.claim(data, first, SELF).close();
+
+    var byHand = new ClusterFile("secret", null, stewards, null, sites);
+    assertThatThrownBy(() -> DataFolder.claim(data, byHand, SELF).close())
+        .hasMessageContaining("set founders");
+    DataFolder.claim(data, first, SELF).close();
+    DataFolder.claim(data, new ClusterFile("secret", null, stewards, null, 1, sites), SELF).close();
+  }
+
   /** The earliest releases wrote no format into the label. */
   @ParameterizedTest
   @ValueSource(strings = {"", ", \"format\": \"rules 5, log 1, store 3\""})

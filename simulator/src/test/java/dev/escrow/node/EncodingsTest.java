@@ -40,13 +40,13 @@ class EncodingsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "core.Entry, core.Entry, decode, Rules.VERSION, 5d24f4fe",
+    "core.Entry, core.Entry, decode, Rules.VERSION, f3bf2154",
     "core.Request, core.Request, decode, Rules.VERSION, e68efbc5",
     "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
     "core.Message, core.MessageCodec, skim, Rules.VERSION, 19bcece1",
     "store.Findings, store.Findings, decode, Rules.VERSION, 85b9ea7e",
-    "log.Message, log.Wire, decode, Wire.VERSION, f7d9583",
-    "log.Content, log.Content, read, Wire.VERSION, 2cacb020",
+    "log.Message, log.Wire, decode, Wire.VERSION, 877a6c9d",
+    "log.Content, log.Content, read, Wire.VERSION, 8f7938ca",
     "node.Packet, node.Packet, decode, Formats.VERSION, 2fd24eab",
     "node.Packet$Envelope, node.Packet$Envelope, decode, Formats.VERSION, 85e9913f",
     "node.Beacon, node.Beacon, decode, Formats.VERSION, a91df40e",

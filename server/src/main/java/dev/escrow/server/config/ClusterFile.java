@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param retentionS how long request IDs are remembered; a day by default
  * @param stewards names of sites; by default the most central ones
  * @param rttMs the usual round trip between each two sites, in the order of {@code sites}
- * @param founders how many of the sites were there at the start, if any has been added since
+ * @param founders how many of the sites were there at the start; by default all of them
  */
 public record ClusterFile(
     String secret,

@@ -104,7 +104,7 @@ public final class DataFolder implements AutoCloseable {
     }
     try {
       claimed.lock();
-      claimed.bindTo(Owner.of(file, self));
+      claimed.bindTo(Owner.of(file, self), file.topology().founders());
       return claimed;
     } catch (SetupException e) {
       claimed.close();
@@ -143,7 +143,7 @@ public final class DataFolder implements AutoCloseable {
   }
 
   /** The label is kept twice, so that a damaged one is mended and not taken for a stranger's. */
-  private void bindTo(Owner owner) {
+  private void bindTo(Owner owner, int founders) {
     Path label = folder.resolve("owner.json");
     List<Path> copies = List.of(label, folder.resolve("owner.copy.json"));
     List<Path> unsound = copies.stream().filter(copy -> !names(copy, owner::equals)).toList();
@@ -159,6 +159,12 @@ public final class DataFolder implements AutoCloseable {
                 + folder
                 + " has lost its owner.json; put that back, or keep the folder and, only while the rest of the site serves, start on an empty one");
       }
+    }
+    Predicate<Owner> lacksAFounder =
+        saved -> owner.succeeds(saved) && saved.sites.size() < founders;
+    if (copies.stream().anyMatch(copy -> names(copy, lacksAFounder))) {
+      throw new SetupException(
+          "the cluster file adds a site without saying that it is new; set founders to the number of sites that the cluster began with, in every node's file and the new site's too");
     }
     unsound.forEach(copy -> JsonFiles.write(copy, owner));
     try {

@@ -1,0 +1,120 @@
+package dev.escrow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.MintedId;
+import dev.escrow.api.Reply;
+import dev.escrow.core.Topology;
+import dev.escrow.node.Cluster;
+import dev.escrow.world.Machine;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** An operator adds a site, and does not quite follow the guide. */
+final class SlipsInAddingASiteTest {
+  private static final int IAD = 0;
+  private static final int DUB = 1;
+
+  private final Rig rig = new Rig(1, List.of(3), "iad");
+
+  private void listDub(int founders) {
+    var topology =
+        new Topology(
+            List.of("iad", "dub"), List.of(IAD), new int[2][2], Topology.DEFAULT_RETENTION_SECONDS);
+    rig.world.wires().setDelays((_, _) -> 1_000_000);
+    rig.file = Cluster.of(topology.foundedBy(founders), "secret", List.of(3, 1));
+  }
+
+  private void restart(int site, int number) {
+    rig.machine(site, number).kill();
+    rig.machine(site, number).start();
+    rig.pass(3000);
+  }
+
+  private String mint(String site) {
+    return MintedId.mint(site, rig.world.wallMillis(), rig.world.splitRandom());
+  }
+
+  private Reply reply(int number, Call call) {
+    List<Reply> replies = rig.send(IAD, number, call);
+    rig.pass(2500);
+    return replies.getFirst();
+  }
+
+  /** Returns the follower that keeps the old file. */
+  private int restartAllButOne() {
+    assertThat(rig.insist(IAD, Call.purchase("acme", "opening", 900))).isEqualTo("yes");
+    listDub(1);
+    restart(IAD, 0);
+    restart(IAD, 1);
+    if (rig.leader(IAD) == 2) {
+      rig.machine(IAD, 2).execute(() -> rig.node(IAD, 2).handOver(() -> {}));
+      rig.pass(1000);
+    }
+    return 2;
+  }
+
+  private void startDub() {
+    rig.site(DUB).forEach(Machine::start);
+    rig.pass(8000);
+  }
+
+  @Test
+  void aNewSiteRestartsOnceItsFoundersAreFilledIn() {
+    assertThat(rig.insist(IAD, Call.purchase("acme", "opening", 900))).isEqualTo("yes");
+    listDub(2);
+    IntStream.range(0, 3).forEach(number -> restart(IAD, number));
+    var firewall = rig.world.wires().unplug(id -> id.site() == DUB);
+    startDub();
+    Call purchase = Call.purchase("acme", mint("dub"), 50);
+    assertThat(rig.insist(DUB, purchase)).isIn("yes", "replayed");
+    rig.pass(3000);
+    firewall.heal();
+    rig.pass(8000);
+
+    listDub(1);
+    restart(DUB, 0);
+
+    assertThat(rig.insist(DUB, purchase)).isEqualTo("replayed");
+    assertThat(rig.node(DUB, 0).ledger().topology().founders()).isEqualTo(1);
+  }
+
+  @Test
+  void aFollowerThatMissedItsRestartKnowsTheNewSite() {
+    int odd = restartAllButOne();
+    startDub();
+    Call minted = Call.redeem("acme", mint("dub"), 5);
+    assertThat(rig.insist(DUB, minted)).isEqualTo("yes");
+
+    assertThat(reply(odd, minted)).isEqualTo(new Reply.Yes(5, "dub", true));
+    assertThat(reply(odd, Call.balance("acme")))
+        .isInstanceOfSatisfying(
+            Reply.Balance.class, it -> assertThat(it.held()).containsOnlyKeys("iad", "dub"));
+    assertThat(rig.ask(IAD, odd, Call.redeem("acme", mint("syd"), 5))).isEqualTo("invalid");
+  }
+
+  @Test
+  void andAsLeaderItCallsNoChargedIdInvalid() {
+    int odd = restartAllButOne();
+    startDub();
+    Call minted = Call.redeem("acme", mint("dub"), 5);
+    assertThat(rig.insist(DUB, minted)).isEqualTo("yes");
+    for (int i = 0; i < 20 && rig.leader(IAD) != odd; i++) {
+      restart(IAD, rig.leader(IAD));
+    }
+    assertThat(rig.leader(IAD)).isEqualTo(odd);
+
+    assertThat(rig.ask(IAD, odd, minted)).isEqualTo("unavailable");
+    assertThat(rig.ask(IAD, odd, Call.lookup("acme", minted.id()))).isEqualTo("unavailable");
+  }
+
+  @Test
+  void norDoesOneThatWasUnpluggedWhileTheSiteJoined() {
+    rig.world.wires().unplug(id -> id.site() == IAD && id.number() == 2);
+    rig.pass(3000);
+
+    assertThat(rig.ask(IAD, 2, Call.redeem("acme", mint("dub"), 5))).isEqualTo("unavailable");
+  }
+}
