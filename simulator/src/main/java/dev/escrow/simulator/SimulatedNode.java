@@ -128,8 +128,12 @@ final class SimulatedNode {
   /** An operator does what the alarm asks, but only if no other site can vouch for this one. */
   private void lookAfter(Running life) {
     if (!life.equals(running) || isReady()) return;
+    // A site that has yet to join is not asked, whatever it takes itself for.
+    Roster asked = life.node().ledger().topology().roster();
     if (life.node().status().obstacle().orElse(null) instanceof Obstacle.Unconfirmed
-        && everyNode.get().stream().noneMatch(other -> other.canVouchFor(machine.id()))) {
+        && everyNode.get().stream()
+            .filter(other -> asked.has(other.machine.id().site()))
+            .noneMatch(other -> other.canVouchFor(machine.id()))) {
       confirmNodes();
     }
     world.schedule(LOOK_EVERY_NANOS, () -> lookAfter(life));
