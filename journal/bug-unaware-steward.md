@@ -8,13 +8,16 @@
 A leader excused each pause of under 600 ms, with no limit on their sum. And over a slow route it was still reading packets from before the cut.
 
 **The fix** has a part at each end (`PeerLiveness`).
-- A leader that has paused since a site's last echo trusts that echo for 700 ms of real time, which is less than any cut takes to declare. Then it catches up with the other sites before it refuses again.
-- Where a round trip took over 520 ms, a seller waits for the excess after it has declared the cut, before it acknowledges without the steward. The log's view says so (`View.unaware`). A new leader goes by the round trip that the steward's beacons report.
+- A leader trusts a site's last echo for 700 ms of real time, which is less than any cut takes to declare. If it has not paused, it adds the wait of the next point, by a round trip that the other site must have seen too. After that it catches up with the other sites before it refuses again.
+- Where a round trip took over 420 ms, a seller waits for the excess after it has declared the cut, before it acknowledges without the steward. The log's view says so (`View.unaware`). A new leader goes by the round trip that the steward's beacons report.
 
 **A sibling.** The same pauses made the leader think that UDP was blocked, since a site seemed up while its beacons had stopped. Callers then got `unavailable` for 10 s, not `cut_off`. Only a real echo now shows that.
 
 **An option that lost.** The steward could require a recent echo for every refusal, which would cure both cases at one end. But over a lastingly slow route no echo is recent, so callers would never get their refusal.
 
-**The tests** are in `UnawareStewardTest`. Its four cases with a cut failed before.
+**The first fix was incomplete.** A second independent tester still got `insufficient` on a slow route, when the seller paused as the cut began (3 runs of 3) and when the delay was still growing (4 of 4).
+The seller had not waited for a site that it already took for silent, and the steward had limited its trust only after a pause.
 
-**What it cost.** Each entry is a byte longer, and the briefing has five more fields for each site. A refusal after such pauses waits for a round trip. On a slow route, minted purchases are `unavailable` for longer as a cut begins.
+**The tests** are in `UnawareStewardTest`. Each of its six cases with a cut failed before its fix.
+
+**What it cost.** Each entry is a byte longer, and the briefing has about eight more fields for each site. A refusal after such pauses, or just after a large rise in delay, waits for a round trip. On a slow route, minted purchases are `unavailable` for longer as a cut begins.

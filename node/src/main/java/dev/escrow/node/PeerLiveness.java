@@ -81,7 +81,8 @@ final class PeerLiveness {
   /**
    * A site has noticed a cut by the time that this one declares it, if a round trip is this short.
    */
-  private static final long PROMPT_ROUND_TRIP_NANOS = UNDATED_NANOS - 2 * SILENT_AFTER_NANOS;
+  private static final long PROMPT_ROUND_TRIP_NANOS =
+      Leg.BROKEN_AFTER_NANOS - 2 * SILENT_AFTER_NANOS;
 
   final int site;
   private final Lookout lookout;
@@ -129,11 +130,19 @@ final class PeerLiveness {
   /** How long the latest echo took. It is 0 until this site's leader has had one. */
   private long roundTripNanos;
 
+  /** A round trip that ended before that echo's packet left. So the site has seen one as long. */
+  private long knownTripNanos;
+
+  /** The next of those, and when it ended. */
+  private long nextTripNanos;
+
+  private long nextTripEndNanos;
+
   /** When that echo came. */
   private long echoCameNanos;
 
-  /** Until then it may still be reading packets from before the cut. */
-  private long awareNanos;
+  /** Once it is cut, until when it may still be reading packets from before that. */
+  private OptionalLong awareNanos;
 
   private long doubtEndNanos;
   private boolean up;
@@ -165,8 +174,11 @@ final class PeerLiveness {
     stalledNanos = wasCut && isBlind() ? nowNanos - LONGEST_STALL_NANOS : nowNanos;
     provenNanos = nowNanos;
     doubtEndNanos = nowNanos;
-    trustedNanos = excusedNanos = echoCameNanos = nowNanos;
-    awareNanos = has(inherited.unaware(), site) ? awareNanos(nowNanos) : nowNanos;
+    trustedNanos = excusedNanos = echoCameNanos = nextTripEndNanos = nowNanos;
+    awareNanos =
+        wasCut && !has(inherited.unaware(), site)
+            ? OptionalLong.of(nowNanos)
+            : OptionalLong.empty();
   }
 
   void heard(boolean direct, long nanos) {
@@ -216,6 +228,12 @@ final class PeerLiveness {
       reachedNanos = echoedNanos = echo.getAsLong();
       roundTripNanos = nowNanos - echoedNanos;
       echoCameNanos = nowNanos;
+      if (echoedNanos - nextTripEndNanos >= 0) {
+        knownTripNanos = nextTripNanos;
+        nextTripNanos = roundTripNanos;
+        nextTripEndNanos = nowNanos;
+      }
+      knownTripNanos = Math.min(knownTripNanos, roundTripNanos);
       if (direct) {
         lookout.sawRoundTrip(site, nowNanos - echoedNanos, nowNanos);
         workedOutNanos = echoedNanos;
@@ -240,12 +258,14 @@ final class PeerLiveness {
   }
 
   /**
-   * Whether pauses that were each excused have kept it up for so long that it may have taken this
-   * site for cut off. It says so once, and the caller must then catch up with it.
+   * Whether it has stayed up, through pauses that were each excused or a delay that is still
+   * growing, for so long that it may have begun to act without this site. This says so once, and
+   * the caller must then catch up with it.
    */
   boolean takeOutlastedEcho(long nowNanos) {
-    boolean outlasted =
-        up && excusedNanos - trustedNanos > 0 && nowNanos - trustedNanos >= Leg.BROKEN_AFTER_NANOS;
+    boolean paused = excusedNanos - trustedNanos > 0;
+    long itWaitsNanos = paused ? 0 : Math.max(0, knownTripNanos - PROMPT_ROUND_TRIP_NANOS);
+    boolean outlasted = up && nowNanos - trustedNanos >= Leg.BROKEN_AFTER_NANOS + itWaitsNanos;
     trustedNanos = outlasted ? nowNanos : trustedNanos;
     return outlasted;
   }
@@ -277,6 +297,7 @@ final class PeerLiveness {
     }
     if (up || (mayOnlyBeSlow(nowNanos) && !provenCut && isHeard(nowNanos))) {
       lostNanos = OptionalLong.empty();
+      awareNanos = OptionalLong.empty();
     }
     return provenCut;
   }
@@ -303,9 +324,11 @@ final class PeerLiveness {
     if (up || !(provenCut || (presumed && nowNanos - graceEndNanos >= 0))) {
       return false;
     }
+    if (awareNanos.isEmpty()) {
+      awareNanos = OptionalLong.of(awareNanos(nowNanos));
+    }
     if (!isLost()) {
       doubtEndNanos = doubtEndNanos(nowNanos);
-      awareNanos = awareNanos(nowNanos);
       lostNanos = OptionalLong.of(nowNanos);
       says = Hearing.NONE;
     }
@@ -322,7 +345,7 @@ final class PeerLiveness {
 
   /** Whether, though cut off, it may still take this site to be in reach. */
   boolean mayBeUnaware(long nowNanos) {
-    return awareNanos - nowNanos > 0;
+    return awareNanos.orElse(nowNanos) - nowNanos > 0;
   }
 
   /** A new leader that has had no echo knows only that the cut may be old. */
@@ -384,9 +407,14 @@ final class PeerLiveness {
             trustedNanos,
             excusedNanos,
             echoCameNanos,
-            awareNanos)
+            nextTripEndNanos)
         .forEach(nanos -> out.signed(nanos - nowNanos));
-    says.encode(out.signed(roundTripNanos)).flag(hadReports).flag(isLost());
+    out.signed(roundTripNanos)
+        .signed(knownTripNanos)
+        .signed(nextTripNanos)
+        .flag(awareNanos.isPresent());
+    awareNanos.ifPresent(nanos -> out.signed(nanos - nowNanos));
+    says.encode(out).flag(hadReports).flag(isLost());
     lostNanos.ifPresent(nanos -> out.signed(nanos - nowNanos));
   }
 
@@ -403,8 +431,11 @@ final class PeerLiveness {
     trustedNanos = briefing.time();
     excusedNanos = briefing.time();
     echoCameNanos = briefing.time();
-    awareNanos = briefing.time();
+    nextTripEndNanos = briefing.time();
     roundTripNanos = briefing.in().signed();
+    knownTripNanos = briefing.in().signed();
+    nextTripNanos = briefing.in().signed();
+    awareNanos = briefing.in().flag() ? OptionalLong.of(briefing.time()) : OptionalLong.empty();
     says = Hearing.decode(briefing.in());
     hadReports = briefing.in().flag();
     lostNanos = briefing.in().flag() ? OptionalLong.of(briefing.time()) : OptionalLong.empty();

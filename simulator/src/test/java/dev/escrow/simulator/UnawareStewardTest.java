@@ -48,6 +48,35 @@ class UnawareStewardTest {
   }
 
   @Test
+  void norIfTheSellerPausesAsTheCutBegins() {
+    slowTheWayToTheSteward();
+    story.cutOneWay("iad", "fra");
+    story.cutOneWay("iad", "sin");
+    NodeRef leader = story.leader("sin");
+    List<NodeRef> sellers = List.of(leader, story.follower("sin", 1), story.follower("sin", 2));
+    sellers.forEach(node -> story.cluster.setPaused(node, true));
+    story.pass(650);
+    sellers.forEach(node -> story.cluster.setPaused(node, false));
+
+    assertNoRefusalOfABoughtUnit();
+  }
+
+  @Test
+  void norIfTheDelayIsStillGrowing() {
+    story.buy("iad", story.ownId(), 10).answer();
+    story.pass(2_000);
+    for (int step = 0; step < 200; step++) {
+      story.delayOneWay("fra", "iad", 12);
+      story.delayOneWay("sin", "iad", 12);
+      story.pass(10);
+    }
+    story.cutOneWay("iad", "fra");
+    story.cutOneWay("iad", "sin");
+
+    assertNoRefusalOfABoughtUnit();
+  }
+
+  @Test
   void aSlowRouteWithNoCutLeavesRefusalsPrompt() {
     slowTheWayToTheSteward();
 
