@@ -112,11 +112,11 @@ final class LateRefusals {
       return units == refusal.units;
     }
     long added = addedSince(refusal, account);
-    return units > localRights.applyAsLong(account)
+    return added >= 0
+        && (added < units - refusal.reachable || (added == 0 && units >= refusal.units))
         && refusal.sinceMillis >= topUpsKnownSinceMillis
         && refusal.sinceMillis > missedMillis.getOrDefault(account, -1L)
-        && added >= 0
-        && (added < units - refusal.reachable || (added == 0 && units >= refusal.units));
+        && units > localRights.applyAsLong(account);
   }
 
   /** At most how many units are in reach now, if the refusal holds. */
