@@ -88,7 +88,7 @@ final class Asks {
     if (!stale) {
       open.unbound.add(ticket);
     }
-    newestTicket = ticket;
+    newestTicket = Math.max(newestTicket, ticket);
     holdings.report(account);
     RequestId id = request.id();
     tellSteward(account, new Ask(account, ticket, id.key(), id.minted(), request.units()));

@@ -4,19 +4,52 @@ import dev.escrow.core.Request.Redeem;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * One account's requests that wait for other holders' gifts, since the steward is cut off. A round
- * asks every site in reach, and is numbered by the last ticket that it is for. Rounds overlap, or a
- * request that had just missed one would wait for two.
+ * asks every site in reach. Rounds overlap, or a request that had just missed one would wait for
+ * two.
+ *
+ * <p>The replies tell how much the sites have together, and only a request for more is refused. Any
+ * other that a round leaves uncovered is <em>short</em>: other requests took what it counted on.
+ * The site then <em>insists</em>. It asks each site for all of that request's units, and keeps what
+ * it has from other borrowers, except one that insists too and is earlier in the roster.
  */
 final class Borrowing {
+  private static final class Round {
+    final long lastTicket;
+    final boolean insistent;
+    final Map<Integer, Stock> stocks = new TreeMap<>();
+
+    /** The sites that have yet to answer. */
+    int awaited;
+
+    Round(long lastTicket, boolean insistent, int awaited) {
+      this.lastTicket = lastTicket;
+      this.insistent = insistent;
+      this.awaited = awaited;
+    }
+
+    void save(Encoder out) {
+      out.count(lastTicket).flag(insistent).count(awaited);
+      out.all(stocks.entrySet(), each -> each.getValue().encode(out.count(each.getKey())));
+    }
+
+    static Round load(Decoder in) {
+      Round round = new Round(in.count(), in.flag(), (int) in.count());
+      in.repeat(() -> round.stocks.put(in.below(Topology.MAX_SITES), Stock.decode(in)));
+      return round;
+    }
+  }
+
   final NavigableSet<Long> tickets = new TreeSet<>();
 
   /**
@@ -25,18 +58,31 @@ final class Borrowing {
    */
   final NavigableMap<Long, Redeem> withdrawn = new TreeMap<>();
 
-  /** The sites that have yet to answer each open round. */
-  private final SequencedMap<Long, Integer> awaited = new LinkedHashMap<>();
+  /** What the short requests ask for, of those that were last examined. */
+  long shortUnits;
 
+  /** The open rounds, by number. */
+  private final SequencedMap<Long, Round> rounds = new LinkedHashMap<>();
+
+  private boolean insisting;
+
+  /** The last ticket that a finished round was for. */
   private long lastFinished;
 
+  private long inReach;
+
   boolean hasOpenRound() {
-    return !awaited.isEmpty();
+    return !rounds.isEmpty();
+  }
+
+  /** Whether an insistent round is open. */
+  boolean isInsisting() {
+    return insisting;
   }
 
   /** The last ticket that any round has been for. */
   long lastAskedFor() {
-    return hasOpenRound() ? awaited.lastEntry().getKey() : lastFinished;
+    return hasOpenRound() ? rounds.lastEntry().getValue().lastTicket : lastFinished;
   }
 
   /**
@@ -53,43 +99,59 @@ final class Borrowing {
     }
   }
 
-  /** Whether all that the others would give for the ticket has come. */
-  boolean isOverFor(long ticket) {
+  /** Whether a round that began after the ticket has finished. */
+  boolean isCountedFor(long ticket) {
     return ticket <= lastFinished;
   }
 
-  void open(long round, int sites) {
-    awaited.put(round, sites);
+  /** At most how many units the sites in reach had together as the last round finished. */
+  long inReach() {
+    return inReach;
   }
 
-  void answered(long round, int site) {
-    awaited.computeIfPresent(round, (_, sites) -> sites & ~(1 << site));
-    finishRounds();
+  void open(long number, long lastTicket, boolean insistent, int sites) {
+    rounds.put(number, new Round(lastTicket, insistent, sites));
+    insisting |= insistent;
   }
 
-  void awaitOnly(int upSites) {
-    awaited.replaceAll((_, sites) -> sites & upSites);
-    finishRounds();
+  void answered(int giver, Message.Gift gift) {
+    Round round = rounds.get(gift.round());
+    if (round != null) {
+      round.awaited &= ~(1 << giver);
+      round.stocks.put(giver, gift.left());
+    }
   }
 
-  private void finishRounds() {
-    while (hasOpenRound() && awaited.firstEntry().getValue() == 0) {
-      lastFinished = awaited.pollFirstEntry().getKey();
+  void awaitOnly(int sites) {
+    rounds.values().forEach(round -> round.awaited &= sites);
+  }
+
+  void finishRounds(int self, Supplier<Stock> own) {
+    while (hasOpenRound() && rounds.firstEntry().getValue().awaited == 0) {
+      Round round = rounds.pollFirstEntry().getValue();
+      round.stocks.put(self, own.get());
+      inReach = Stock.total(round.stocks);
+      lastFinished = round.lastTicket;
+      insisting &= !round.insistent;
     }
   }
 
   void save(Encoder out) {
-    out.count(lastFinished).all(tickets, out::count);
+    out.count(lastFinished).signed(inReach).count(shortUnits).flag(insisting);
+    out.all(tickets, out::count);
     out.all(withdrawn.entrySet(), e -> e.getValue().encode(out.count(e.getKey())));
-    out.all(awaited.entrySet(), round -> out.count(round.getKey()).count(round.getValue()));
+    out.all(rounds.entrySet(), e -> e.getValue().save(out.count(e.getKey())));
   }
 
   static Borrowing load(Decoder in) {
     Borrowing borrowing = new Borrowing();
     borrowing.lastFinished = in.count();
+    borrowing.inReach = in.signed();
+    borrowing.shortUnits = in.count();
+    borrowing.insisting = in.flag();
     borrowing.tickets.addAll(in.all(in::count));
     in.repeat(() -> borrowing.withdrawn.put(in.count(), (Redeem) Request.decode(in)));
-    in.repeat(() -> borrowing.awaited.put(in.count(), (int) in.count()));
+    in.repeat(() -> borrowing.rounds.put(in.count(), Round.load(in)));
     return borrowing;
   }
 }

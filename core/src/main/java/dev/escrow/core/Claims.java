@@ -248,7 +248,9 @@ final class Claims {
   }
 
   void refuse(Claim claim, No reason, long lacking) {
-    claim.askers.forEach(asker -> tell(claim, asker, new Refuse(asker.ticket(), reason, lacking)));
+    int missed = site.view.cut();
+    claim.askers.forEach(
+        asker -> tell(claim, asker, new Refuse(asker.ticket(), reason, lacking, missed)));
     close(claim);
   }
 

@@ -21,6 +21,11 @@ final class Gifts {
     add(account, 2 * from + 1, units);
   }
 
+  /** All that has come from any site. It may wrap round. */
+  long received(Key account, int sites) {
+    return of(account, sites).stream().mapToLong(Exchange::got).sum();
+  }
+
   /** The same rights can be given any number of times, so the sums may wrap round. */
   private void add(Key account, int column, long units) {
     Row row = table.findOrAdd(account);

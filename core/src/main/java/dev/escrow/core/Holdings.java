@@ -426,13 +426,16 @@ final class Holdings {
    */
   void onHelp(int asker, Help help) {
     Key account = help.account();
+    int steward = site.topology.stewardOf(account);
+    if (!site.view.up(steward)) {
+      return; // Rights sent now could be stranded in an outbox for the whole of a cut.
+    }
     long units = debit(account, help.units());
     long lacking = help.units() - units;
     if (lacking > 0) {
       pledges.computeIfAbsent(account, _ -> new ArrayList<>()).add(lacking);
     }
     report(account);
-    int steward = site.topology.stewardOf(account);
     site.transfer(steward, new Offer(account, units, lacking), units);
     site.rushIfFar(steward, site.topology.helpMillis(asker, steward, site.self));
   }
@@ -458,13 +461,14 @@ final class Holdings {
   /**
    * @param unheard what was bought here that the steward may not know of. If an ID were paid from
    *     that, its retry could be told that the balance is too small
+   * @param kept what this site's own requests have the better claim to
    */
-  void onBorrow(int borrower, Borrow borrow, long unheard) {
+  void onBorrow(int borrower, Borrow borrow, long unheard, long kept) {
     Key account = borrow.account();
     long count = site.strict ? site.strictCount() : 0;
     long spare = Math.max(0, held(account) - unheard);
     long wanted = borrow.first() ? placement.gift(spare, borrow.units()) : borrow.units();
-    long units = debit(account, Math.min(spare, wanted));
+    long units = debit(account, Math.clamp(spare - kept, 0, wanted));
     if (units > 0) {
       table.findOrAdd(account).add(CHANGE, -units);
       gifts.gave(account, borrower, units);
@@ -472,7 +476,12 @@ final class Holdings {
         handIn(account, new Gifted(account, count, -units));
       }
     }
-    site.transfer(borrower, new Gift(account, borrow.round(), units, count), units);
+    Stock left = stock(account, spare - units);
+    site.transfer(borrower, new Gift(account, borrow.round(), units, count, left), units);
+  }
+
+  Stock stock(Key account, long units) {
+    return new Stock(units, site.uncutSites(), gifts.of(account, site.topology.size()));
   }
 
   void onGift(int giver, Gift gift) {

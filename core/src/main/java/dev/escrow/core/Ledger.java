@@ -308,7 +308,7 @@ public final class Ledger {
     if (withheld > 0) {
       site.send(borrower, new ToppedUp(request.account(), withheld));
     }
-    holdings.onBorrow(borrower, request, withheld);
+    holdings.onBorrow(borrower, request, withheld, redemptions.keptFrom(borrower, request));
   }
 
   private void expect(Request request) {

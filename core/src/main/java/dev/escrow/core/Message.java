@@ -393,10 +393,11 @@ sealed interface Message {
 
   /**
    * @param lacking of a {@code CUT_OFF}, at least how many more units it would have taken
+   * @param missed of a {@code CUT_OFF}, the sites whose rights were not counted, a bit each
    */
-  record Refuse(long ticket, Answer.No reason, long lacking) implements Message {
+  record Refuse(long ticket, Answer.No reason, long lacking, int missed) implements Message {
     Refuse(long ticket, Answer.No reason) {
-      this(ticket, reason, 0);
+      this(ticket, reason, 0, 0);
     }
   }
 
@@ -576,14 +577,17 @@ sealed interface Message {
   record Help(Key account, long units) implements About {}
 
   /**
-   * Asks for rights directly, because the steward is cut off.
+   * Asks for rights directly, because the steward is cut off from the sender or the receiver.
    *
    * @param first whether no earlier round is still open, which may bring more than it asked for
+   * @param insistent whether an earlier round has left a request short: see {@link Borrowing}
    */
-  record Borrow(Key account, long round, long units, boolean first) implements About {}
+  record Borrow(Key account, long round, long units, boolean first, boolean insistent)
+      implements About {}
 
   /**
    * @param count the {@linkplain Site#strictCount count} for which the sender is strict, or 0
+   * @param left the sender's stock once it had given these units
    */
-  record Gift(Key account, long round, long units, long count) implements About {}
+  record Gift(Key account, long round, long units, long count, Stock left) implements About {}
 }

@@ -179,15 +179,17 @@ final class MessageCodec {
       case Refuse m -> {
         out.tag(14).count(m.ticket()).count(m.reason().ordinal());
         if (m.reason() == Answer.No.CUT_OFF) {
-          out.count(m.lacking());
+          out.count(m.lacking()).count(m.missed());
         }
       }
       case Heard m -> m.id().encode(out.tag(15));
       case Poll m -> m.encode(begin(16, m));
       case Ping _ -> out.tag(17);
       case Help m -> begin(18, m).count(m.units());
-      case Borrow m -> begin(19, m).count(m.round()).count(m.units()).flag(m.first());
-      case Gift m -> begin(20, m).count(m.round()).count(m.units()).count(m.count());
+      case Borrow m ->
+          begin(19, m).count(m.round()).count(m.units()).flag(m.first()).flag(m.insistent());
+      case Gift m ->
+          m.left().encode(begin(20, m).count(m.round()).count(m.units()).count(m.count()));
       case Race m -> begin(21, m);
       case Stale m -> out.tag(RARE).tag(40).count(m.ticket()).count(m.waitMillis());
       case Yield m -> out.tag(RARE).tag(41).count(m.ticket());
@@ -431,14 +433,16 @@ final class MessageCodec {
       case 14 -> {
         long ticket = in.count();
         Answer.No reason = in.oneOf(Answer.No.ALL);
-        yield new Refuse(ticket, reason, reason == Answer.No.CUT_OFF ? in.count() : 0);
+        yield reason == Answer.No.CUT_OFF
+            ? new Refuse(ticket, reason, in.count(), in.below(1 << Topology.MAX_SITES))
+            : new Refuse(ticket, reason);
       }
       case 15 -> new Heard(Key.decode(in));
       case 16 -> Poll.decode(named(account), in);
       case 17 -> new Ping();
       case 18 -> new Help(named(account), in.count());
-      case 19 -> new Borrow(named(account), in.count(), in.count(), in.flag());
-      case 20 -> new Gift(named(account), in.count(), in.count(), in.count());
+      case 19 -> new Borrow(named(account), in.count(), in.count(), in.flag(), in.flag());
+      case 20 -> new Gift(named(account), in.count(), in.count(), in.count(), Stock.decode(in));
       case 21 -> new Race(named(account));
       case 22 -> new Bound(in.count());
       case 23 -> new Charged(named(account), Key.decode(in), 1);

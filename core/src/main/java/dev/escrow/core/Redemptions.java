@@ -21,17 +21,18 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides this site's redemptions. One that local rights cover is answered in its own entry. Any
- * other is parked, and waits in one of two ways:
+ * other is parked, and waits in one of three ways:
  *
  * <ul>
  *   <li>It asks the steward, which grants or refuses it ({@link Asks}).
  *   <li>If the steward is cut off, it borrows from the sites still in reach ({@link Borrowing}).
+ *   <li>If the steward has refused it without the rights of sites that only this one reaches, it
+ *       borrows from those and asks again ({@link Errand}).
  * </ul>
  *
  * An ID waits in only one way at a time, and one that has asked the steward spends local rights
@@ -66,11 +67,15 @@ final class Redemptions {
   /** How long a grant is held for a confirmation, which takes a round trip. */
   private static final long HOLD_MILLIS = 1_000;
 
+  /** The bound on the units in reach until a round has counted them. */
+  private static final long UNCOUNTED = Long.MAX_VALUE;
+
   /**
    * @param toppedUp its account's {@link LateRefusals#toppedUp} as it began to wait
+   * @param received its account's {@link Gifts#received} as it last asked the steward
    */
   private record Attempt(
-      long ticket, Redeem request, long sinceMillis, long toppedUp, boolean stale) {
+      long ticket, Redeem request, long sinceMillis, long toppedUp, long received, boolean stale) {
     Key id() {
       return request.id().key();
     }
@@ -79,16 +84,23 @@ final class Redemptions {
       return sinceMillis - request.ageMillis();
     }
 
+    Attempt with(long newReceived, boolean newStale) {
+      return new Attempt(ticket, request, sinceMillis, toppedUp, newReceived, newStale);
+    }
+
     void save(Encoder out) {
-      request.encode(out.count(ticket).count(sinceMillis).word(toppedUp).flag(stale));
+      request.encode(
+          out.count(ticket).count(sinceMillis).word(toppedUp).word(received).flag(stale));
     }
 
     static Attempt load(Decoder in) {
       long ticket = in.count();
       long sinceMillis = in.count();
       long toppedUp = in.word();
+      long received = in.word();
       boolean stale = in.flag();
-      return new Attempt(ticket, (Redeem) Request.decode(in), sinceMillis, toppedUp, stale);
+      return new Attempt(
+          ticket, (Redeem) Request.decode(in), sinceMillis, toppedUp, received, stale);
     }
   }
 
@@ -107,9 +119,14 @@ final class Redemptions {
   private final Map<Key, List<Attempt>> parkedById = new HashMap<>();
   private final Quota quota = new Quota(SHARED_PARKED);
   private final Map<Key, Borrowing> borrowings = new LinkedHashMap<>();
+  private final Map<Key, Errand> errands = new LinkedHashMap<>();
+
+  /** The number of the last round of either. */
+  private long lastRound;
 
   // These last only until the end of an entry.
   private final Set<Key> changedBorrowings = new LinkedHashSet<>();
+  private final Set<Key> changedErrands = new LinkedHashSet<>();
   private final List<Attempt> newlyParked = new ArrayList<>();
 
   Redemptions(
@@ -141,7 +158,7 @@ final class Redemptions {
     boolean stale =
         request.ageMillis() > 0 && isStale(ticket, request, site.nowMillis - request.ageMillis());
     long toppedUp = lateRefusals.toppedUp(request.account());
-    Attempt attempt = new Attempt(ticket, request, site.nowMillis, toppedUp, stale);
+    Attempt attempt = new Attempt(ticket, request, site.nowMillis, toppedUp, 0, stale);
     Answer answer = disksFull ? answerWithoutSpace(request) : answerAtOnce(attempt);
     if (answer != null) {
       answer(attempt, answer);
@@ -157,8 +174,26 @@ final class Redemptions {
     if (site.stewardReach(request.account()) == Reach.CUT) {
       borrowingFor(request.account()).tickets.add(ticket);
     } else {
-      asks.ask(ticket, request, attempt.stale);
+      askSteward(attempt);
     }
+  }
+
+  private void askSteward(Attempt attempt) {
+    long received = received(attempt.request.account());
+    if (received != attempt.received) {
+      replace(attempt, attempt.with(received, attempt.stale));
+    }
+    asks.ask(attempt.ticket, attempt.request, attempt.stale);
+  }
+
+  private long received(Key account) {
+    return holdings.gifts.received(account, site.topology.size());
+  }
+
+  private void replace(Attempt attempt, Attempt changed) {
+    parked.put(attempt.ticket, changed);
+    List<Attempt> sameId = requireNonNull(parkedById.get(attempt.id()));
+    sameId.set(sameId.indexOf(attempt), changed);
   }
 
   /**
@@ -193,12 +228,8 @@ final class Redemptions {
     if (isStale(attempt.ticket, attempt.request, awaitedMillis)) {
       return;
     }
-    var renewed =
-        new Attempt(attempt.ticket, attempt.request, attempt.sinceMillis, attempt.toppedUp, false);
-    parked.put(attempt.ticket, renewed);
-    List<Attempt> sameId = requireNonNull(parkedById.get(attempt.id()));
-    sameId.set(sameId.indexOf(attempt), renewed);
-    if (!borrowing(attempt)) {
+    replace(attempt, attempt.with(attempt.received, false));
+    if (isAsking(attempt)) {
       asks.renew(attempt.ticket, attempt.request.account());
     }
   }
@@ -343,16 +374,17 @@ final class Redemptions {
     return attempt != null && attempt.stale;
   }
 
-  /** What this site alone knows of an ID. */
+  /** What this site alone knows of an ID. Another site may have charged an own ID more. */
   Answer lookUp(Request.Lookup lookup) {
     RequestId id = lookup.id();
+    if (!id.minted()) {
+      return No.UNDECIDED;
+    }
     Charge charge = ids.charge(id);
     if (charge != null) {
       return Answer.replay(charge, charge.units());
     }
-    if (!id.minted()
-        || parkedById.containsKey(id.key())
-        || recentRefusals.expects(id.key(), site.nowMillis)) {
+    if (parkedById.containsKey(id.key()) || recentRefusals.expects(id.key(), site.nowMillis)) {
       return No.UNDECIDED;
     }
     recentRefusals.addLookup(lookup.account(), id.key(), site.nowMillis);
@@ -425,7 +457,7 @@ final class Redemptions {
         continue;
       }
       if (!verdict.grant()) {
-        takeRefusal(attempt, No.INSUFFICIENT, 0);
+        takeRefusal(attempt, new Refuse(attempt.ticket, No.INSUFFICIENT));
       } else if (isChargedForOtherUnits(attempt.request)) {
         abandon(attempt, No.ID_REUSED);
       } else if (!needsConfirmation(attempt)) {
@@ -490,14 +522,29 @@ final class Redemptions {
     if (refusal.reason() == No.INSUFFICIENT && held.hasAnyFor(attempt.request.account())) {
       hold(attempt, /* grant= */ false);
     } else {
-      takeRefusal(attempt, refusal.reason(), refusal.lacking());
+      takeRefusal(attempt, refusal);
     }
   }
 
-  private void takeRefusal(Attempt attempt, No reason, long lacking) {
+  private void takeRefusal(Attempt attempt, Refuse refusal) {
     Redeem request = attempt.request;
     boolean doubted = asks.mayRestOnDeclinedGrant(attempt.ticket, request.account());
     asks.close(attempt.ticket, request);
+    int beyond = refusal.missed() & peers();
+    if (beyond != 0 && ids.charge(request.id()) == null) {
+      Errand errand = errands.computeIfAbsent(request.account(), _ -> new Errand());
+      errand.sites |= beyond;
+      errand.waiting.put(attempt.ticket, refusal.lacking());
+      changedErrands.add(request.account());
+    } else {
+      boolean unfounded = refusal.reason() == No.INSUFFICIENT && doubted;
+      passOn(attempt, unfounded ? No.UNDECIDED : refusal.reason(), refusal.lacking());
+    }
+  }
+
+  /** Gives the steward's refusal to an attempt whose ask is closed, unless it is unfounded. */
+  private void passOn(Attempt attempt, No reason, long lacking) {
+    Redeem request = attempt.request;
     Charge charge = ids.charge(request.id());
     if (charge != null) {
       // An earlier attempt has taken a grant that the steward closed, for a site that it fenced.
@@ -505,15 +552,40 @@ final class Redemptions {
       answer(attempt, Answer.replay(charge, request.units()));
       return;
     }
+    // The steward may see a cut that this site does not, and cannot be sure what is here.
     boolean unfounded =
-        switch (reason) {
-          // The steward may see a cut that this site does not, and cannot be sure what is here.
-          case CUT_OFF ->
-              !site.partitioned() || reads.heldHere(request.account()) >= request.units();
-          case INSUFFICIENT -> doubted;
-          default -> false;
-        };
+        reason == No.CUT_OFF
+            && (!site.partitioned() || reads.heldHere(request.account()) >= request.units());
     refuse(attempt, unfounded ? No.UNDECIDED : reason, lacking);
+  }
+
+  /** Ends the errand's round if all have answered, and then begins the next. */
+  private void run(Key account, Errand errand) {
+    if (errand.awaited != 0) {
+      return;
+    }
+    for (long ticket : List.copyOf(errand.sent.keySet())) {
+      Long lacking = errand.sent.remove(ticket);
+      if (lacking == null) {
+        continue; // It has shared the refusal of an attempt with the same ID.
+      }
+      Attempt attempt = requireNonNull(parked.get(ticket));
+      if (!errand.moreToCome && attempt.received == received(account)) {
+        passOn(attempt, No.CUT_OFF, lacking);
+      } else if (isOverdue(attempt)
+          || recentRefusals.anySince(attempt.request, attempt.sinceMillis)) {
+        passOn(attempt, No.UNDECIDED, 0);
+      } else {
+        askSteward(attempt);
+      }
+    }
+    if (errand.waiting.isEmpty()) {
+      errands.remove(account);
+    } else {
+      long lacking = errand.open(++lastRound);
+      site.sendToAll(errand.sites, new Borrow(account, lastRound, lacking, true, false));
+      run(account, errand); // Those sites may all have been cut off meanwhile.
+    }
   }
 
   private void refuse(Attempt attempt, No reason, long lacking) {
@@ -554,7 +626,7 @@ final class Redemptions {
   }
 
   private void abandon(Attempt attempt, No reason) {
-    if (!borrowing(attempt)) {
+    if (isAsking(attempt)) {
       asks.withdraw(attempt.ticket, attempt.request);
     }
     if (held.remove(attempt.request.account(), attempt.ticket)) {
@@ -562,6 +634,11 @@ final class Redemptions {
     }
     unpark(attempt.ticket);
     answer(attempt, reason);
+  }
+
+  private boolean isAsking(Attempt attempt) {
+    Errand errand = errands.get(attempt.request.account());
+    return !borrowing(attempt) && (errand == null || !errand.has(attempt.ticket));
   }
 
   private boolean borrowing(Attempt attempt) {
@@ -601,11 +678,47 @@ final class Redemptions {
 
   void onGift(int giver, Gift gift) {
     holdings.onGift(giver, gift);
-    Borrowing borrowing = borrowings.get(gift.account());
-    if (borrowing != null) {
-      borrowing.answered(gift.round(), giver);
-      changedBorrowings.add(gift.account());
+    Key account = gift.account();
+    Errand errand = errands.get(account);
+    if (errand != null) {
+      errand.answered(giver, gift);
+      changedErrands.add(account);
     }
+    Borrowing borrowing = borrowings.get(account);
+    if (borrowing != null) {
+      borrowing.answered(giver, gift);
+      changedBorrowings.add(account);
+      if (gift.units() > 0 && borrowing.isInsisting()) {
+        payTheOldest(borrowing);
+      }
+    }
+  }
+
+  /** Spends a gift before the rest of its entry can take those rights too. */
+  private void payTheOldest(Borrowing borrowing) {
+    while (!borrowing.tickets.isEmpty()) {
+      Attempt attempt = requireNonNull(parked.get(borrowing.tickets.first()));
+      if (!decideLocally(attempt)) {
+        return;
+      }
+    }
+  }
+
+  /** Answers a borrower if this site's rights and records allow, and says whether they did. */
+  private boolean decideLocally(Attempt attempt) {
+    Answer answer = isOverdue(attempt) ? No.UNDECIDED : answerLocally(attempt, true);
+    if (answer != null) {
+      unpark(attempt.ticket);
+      answer(attempt, answer);
+    }
+    return answer != null;
+  }
+
+  /** The rights that this site's short requests keep from that borrower. */
+  long keptFrom(int borrower, Borrow borrow) {
+    Borrowing borrowing = borrowings.get(borrow.account());
+    boolean yields = borrow.insistent() && borrower < site.self;
+    return borrowing == null || yields ? 0 : borrowing.shortUnits;
   }
 
   /**
@@ -644,19 +757,30 @@ final class Redemptions {
         }
       }
     }
-    borrowings.values().forEach(borrowing -> borrowing.awaitOnly(site.upSites()));
+    errands.forEach(
+        (account, errand) -> {
+          errand.sites &= peers();
+          errand.awaited &= peers();
+          changedErrands.add(account);
+        });
+    borrowings.values().forEach(borrowing -> borrowing.awaitOnly(peers()));
     changedBorrowings.addAll(borrowings.keySet());
   }
 
-  /** Spends what has come, refuses those for whom no more will, and borrows for the newcomers. */
-  private void advance(Key account, Borrowing borrowing) {
-    int peers = site.upSites() & ~(1 << site.self);
-    LongPredicate noMoreWillCome = ticket -> peers == 0 || borrowing.isOverFor(ticket);
+  /** The other sites whose rights are in reach. A silent one may only be electing a leader. */
+  private int peers() {
+    return site.uncutSites() & ~(1 << site.self);
+  }
+
+  /** Spends what has come, and refuses those that the sites in reach cannot cover. */
+  private void settle(Key account, Borrowing borrowing) {
+    borrowing.finishRounds(site.self, () -> holdings.stock(account, holdings.held(account)));
+    borrowing.shortUnits = 0;
     borrowing.examine(
         borrowing.withdrawn.navigableKeySet(),
         ticket -> {
           Redeem request = requireNonNull(borrowing.withdrawn.get(ticket));
-          if (isReadyForRetry(request, noMoreWillCome.test(ticket))) {
+          if (needsNoMoreRounds(request, inReach(account, borrowing, ticket))) {
             borrowing.withdrawn.remove(ticket);
           }
         });
@@ -664,54 +788,80 @@ final class Redemptions {
         borrowing.tickets,
         ticket -> {
           Attempt attempt = requireNonNull(parked.get(ticket));
-          Answer answer = isOverdue(attempt) ? No.UNDECIDED : answerLocally(attempt, true);
-          if (answer != null) {
-            unpark(ticket);
-            answer(attempt, answer);
-          } else if (noMoreWillCome.test(ticket)) {
-            // The rights may be here, from a purchase that the steward has yet to hear of.
-            long lacking = attempt.request.units() - holdings.held(account);
-            refuse(attempt, lacking <= 0 ? No.UNDECIDED : No.CUT_OFF, lacking);
+          if (decideLocally(attempt)) {
+            return;
+          }
+          long units = attempt.request.units();
+          long inReach = inReach(account, borrowing, ticket);
+          if (units > inReach) {
+            refuse(attempt, No.CUT_OFF, units - inReach);
+          } else if (inReach != UNCOUNTED && units <= holdings.held(account)) {
+            // The rights are here, from a purchase that the steward has yet to hear of.
+            refuse(attempt, No.UNDECIDED, 0);
+          } else if (inReach != UNCOUNTED) {
+            borrowing.shortUnits = Units.addWants(borrowing.shortUnits, units);
           }
         });
+  }
+
+  /** At most how many units were in reach at some moment of the ticket's wait, if that is known. */
+  private long inReach(Key account, Borrowing borrowing, long ticket) {
+    if (peers() == 0) {
+      return holdings.held(account);
+    }
+    return borrowing.isCountedFor(ticket)
+        ? Math.max(borrowing.inReach(), holdings.held(account))
+        : UNCOUNTED;
+  }
+
+  /** Settles what it can, and borrows for the newcomers and for those that are short. */
+  private void advance(Key account, Borrowing borrowing) {
+    settle(account, borrowing);
     long wanted = 0;
-    long round = 0;
+    long last = borrowing.lastAskedFor();
     for (var withdrawn : borrowing.withdrawn.tailMap(borrowing.lastAskedFor(), false).entrySet()) {
       wanted = Units.addWants(wanted, withdrawn.getValue().units());
-      round = withdrawn.getKey();
+      last = Math.max(last, withdrawn.getKey());
     }
     for (long ticket : borrowing.tickets.tailSet(borrowing.lastAskedFor(), false)) {
       wanted = Units.addWants(wanted, requireNonNull(parked.get(ticket)).request.units());
-      round = ticket;
+      last = Math.max(last, ticket);
     }
+    boolean insistent = borrowing.shortUnits > 0 && !borrowing.isInsisting();
     if (borrowing.tickets.isEmpty() && borrowing.withdrawn.isEmpty()) {
       borrowings.remove(account);
-    } else if (wanted > 0) {
-      boolean first = !borrowing.hasOpenRound();
+    } else if (wanted > 0 || insistent) {
+      boolean first = !insistent && !borrowing.hasOpenRound();
       // More may be held than is wanted, if the steward has yet to hear of its purchase.
-      long lacking = Math.max(0, wanted - (first ? holdings.held(account) : 0));
-      site.sendToAll(peers, new Borrow(account, round, lacking, first));
-      borrowing.open(round, peers);
+      long units =
+          insistent
+              ? Units.addWants(wanted, borrowing.shortUnits)
+              : Math.max(0, wanted - (first ? holdings.held(account) : 0));
+      site.sendToAll(peers(), new Borrow(account, ++lastRound, units, first, insistent));
+      borrowing.open(lastRound, last, insistent, peers());
     }
   }
 
-  /** Whether its rights are here, or else a refusal, or it is the steward's affair again. */
-  private boolean isReadyForRetry(Redeem request, boolean noMoreWillCome) {
+  /**
+   * Whether a withdrawn ask has its rights here, or has had its round, or is the steward's affair
+   * again. If the round has shown too few units, the refusal is kept for its retry.
+   */
+  private boolean needsNoMoreRounds(Redeem request, long inReach) {
     Key account = request.account();
     if (site.stewardReach(account) != Reach.CUT || holdings.held(account) >= request.units()) {
       return true;
     }
-    if (noMoreWillCome && !parkedById.containsKey(request.id().key())) {
+    if (request.units() > inReach && !parkedById.containsKey(request.id().key())) {
       lateRefusals.keep(
           request.id().key(),
           new LateRefusals.Refusal(
               No.CUT_OFF,
               request.units(),
-              holdings.held(account),
+              inReach,
               site.nowMillis,
               lateRefusals.toppedUp(account)));
     }
-    return noMoreWillCome;
+    return inReach != UNCOUNTED;
   }
 
   /** Borrows once for each account of the entry, instead of once for each request. */
@@ -721,6 +871,8 @@ final class Redemptions {
     }
     changedBorrowings.forEach(account -> advance(account, requireNonNull(borrowings.get(account))));
     changedBorrowings.clear();
+    changedErrands.forEach(account -> run(account, requireNonNull(errands.get(account))));
+    changedErrands.clear();
   }
 
   void endEntry() {
@@ -754,6 +906,10 @@ final class Redemptions {
       if (borrowing != null) {
         borrowing.tickets.remove(ticket);
       }
+      Errand errand = errands.get(attempt.request.account());
+      if (errand != null) {
+        errand.remove(ticket);
+      }
     }
     return attempt;
   }
@@ -766,6 +922,13 @@ final class Redemptions {
           entry.getKey().encode(out);
           entry.getValue().save(out);
         });
+    out.count(lastRound);
+    out.all(
+        errands.entrySet(),
+        entry -> {
+          entry.getKey().encode(out);
+          entry.getValue().save(out);
+        });
     lateRefusals.save(out);
     recentRefusals.save(out);
     held.save(out);
@@ -774,6 +937,8 @@ final class Redemptions {
   void load(Decoder in) {
     in.repeat(() -> park(Attempt.load(in)));
     in.repeat(() -> borrowings.put(Key.decode(in), Borrowing.load(in)));
+    lastRound = in.count();
+    in.repeat(() -> errands.put(Key.decode(in), Errand.load(in)));
     lateRefusals.load(in);
     recentRefusals.load(in);
     held.load(in);

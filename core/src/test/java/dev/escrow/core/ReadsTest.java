@@ -43,6 +43,38 @@ class ReadsTest {
             });
   }
 
+  /** See journal/bug-lookup-of-the-smaller-charge.md. */
+  @Test
+  void aLookupInACutDoesNotStateTheSmallerOfTwoCharges() {
+    var sites = new Sites(3, 250, new EvenSplit());
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
+    sites.isolate(WEST);
+    sites.settle(EAST, new Request.Redeem(ACME, own("job"), 50));
+    sites.settle(WEST, new Request.Redeem(ACME, own("job"), 3));
+    sites.settle(EAST, new Request.Redeem(ACME, own("other"), 3));
+    sites.settle(WEST, new Request.Redeem(ACME, own("other"), 50));
+
+    var other = new Request.Lookup(ACME, own("other"));
+    assertThat(sites.settle(STEWARD, other)).isEqualTo(Answer.No.UNDECIDED);
+    assertThat(sites.settle(WEST, new Request.Lookup(ACME, own("job"))))
+        .isEqualTo(Answer.No.UNDECIDED);
+    sites.heal();
+    assertThat(sites.settle(STEWARD, other)).isEqualTo(new Answer.Yes(50, WEST, true));
+  }
+
+  @Test
+  void norDoesOneWhileTheLargerIsInABacklog() {
+    var sites = new Sites(3, 250, new EvenSplit());
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
+    sites.settle(EAST, new Request.Redeem(ACME, own("job"), 3));
+    sites.send(WEST, new Request.Redeem(ACME, own("job"), 50));
+
+    Pending lookup = sites.send(STEWARD, new Request.Lookup(ACME, own("job")));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    sites.elapse(1_000);
+    assertThat(lookup.answer).isEqualTo(Answer.No.UNDECIDED);
+  }
+
   @Test
   void aBacklogOfIdsHoldsUpOnlyWhatADuplicateCouldChange() {
     var sites = new Sites(3, 250, new EvenSplit());

@@ -163,21 +163,41 @@ class RefusalsTest {
   /** A fourth site stays away throughout. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aKeptRefusalEndsWithAHealThatLeavesAPartition(boolean stewardNoticesLast) {
+  void aKeptRefusalEndsWithAHealThatLeavesAPartition(boolean onlyForTheSteward) {
+    cutOffASellerAndAFourthSite();
+    isRefusedLate(job(70));
+    if (onlyForTheSteward) {
+      sites.see(STEWARD, 0, 1 << 3);
+      sites.see(WEST, 0, 1 << EAST | 1 << 3);
+    } else {
+      sites.isolate(3);
+    }
+    sites.runUntilQuiet();
+
+    assertThat(sites.settle(EAST, job(70))).isInstanceOf(Answer.Yes.class);
+  }
+
+  @Test
+  void aSiteThatNoticesSuchAHealBeforeItsStewardRefusesNothing() {
+    cutOffASellerAndAFourthSite();
+    sites.see(EAST, 0, 1 << 3);
+    Pending first = sites.send(EAST, job(70));
+    sites.elapse(150);
+    sites.runUntilQuiet();
+    sites.isolate(3);
+    sites.runUntilQuiet();
+
+    assertThat(first.answer).isInstanceOf(Answer.Yes.class);
+    assertThat(sites.settle(EAST, job(70))).isInstanceOf(Answer.Yes.class);
+  }
+
+  private void cutOffASellerAndAFourthSite() {
     sites = new Sites(4, 250, new EvenSplit());
     topUpAtWest();
     sites.runUntilQuiet();
     sites.cutOff(1 << WEST | 1 << 3);
     sites.runUntilQuiet();
-    if (stewardNoticesLast) {
-      sites.see(EAST, 0, 1 << 3);
-    }
     sites.elapse(10);
-    isRefusedLate(job(70));
-    sites.isolate(3);
-    sites.runUntilQuiet();
-
-    assertThat(sites.settle(EAST, job(70))).isInstanceOf(Answer.Yes.class);
   }
 
   @Test

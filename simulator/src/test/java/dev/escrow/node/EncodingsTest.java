@@ -43,7 +43,7 @@ class EncodingsTest {
     "core.Entry, core.Entry, decode, Rules.VERSION, f3bf2154",
     "core.Request, core.Request, decode, Rules.VERSION, e68efbc5",
     "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
-    "core.Message, core.MessageCodec, skim, Rules.VERSION, 19bcece1",
+    "core.Message, core.MessageCodec, skim, Rules.VERSION, c7a865c2",
     "store.Findings, store.Findings, decode, Rules.VERSION, 85b9ea7e",
     "log.Message, log.Wire, decode, Wire.VERSION, 877a6c9d",
     "log.Content, log.Content, read, Wire.VERSION, 8f7938ca",
@@ -66,7 +66,9 @@ class EncodingsTest {
     decoder.setAccessible(true);
     var random = new Random(1);
     var checksum = new CRC32C();
-    for (int input = 0; input < INPUTS; input++) {
+    // The ledger has so many kinds of message that the rarest need more.
+    int inputs = owner.equals("core.MessageCodec") ? 5 * INPUTS : INPUTS;
+    for (int input = 0; input < inputs; input++) {
       description.setLength(0);
       describe(decode(decoder, input(owner, random)));
       checksum.update(description.toString().getBytes(UTF_8));

@@ -29,8 +29,8 @@ final class Bugs {
               "no-debit",
               "A site gives rights to a borrower and keeps them too",
               "core/Holdings",
-              "debit(account, Math.min(spare, wanted))",
-              "Math.min(spare, wanted)",
+              "debit(account, Math.clamp(spare - kept, 0, wanted))",
+              "Math.clamp(spare - kept, 0, wanted)",
               MADE),
           new Bug(
               "broken-pledge",

@@ -1,0 +1,53 @@
+package dev.escrow.core;
+
+import dev.escrow.core.Message.Polled.Exchange;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one site has of an account at one moment, as a borrower needs to know it.
+ *
+ * @param units the rights that it holds and is free to give
+ * @param reach the sites that its gifts can get to, a bit each
+ * @param gifts its {@link Gifts} so far
+ */
+record Stock(long units, int reach, List<Exchange> gifts) {
+  /**
+   * At most how many units these sites have together, counting those on their way between them. A
+   * gift leaves a site's rights plus its gifts given, less its gifts received, as they were. So the
+   * stocks need not be of one moment, and the bound holds from the last of them until a top-up.
+   */
+  static long total(Map<Integer, Stock> bySite) {
+    long total = 0;
+    for (var entry : bySite.entrySet()) {
+      Stock giver = entry.getValue();
+      total += giver.units;
+      for (var other : bySite.entrySet()) {
+        if ((giver.reach >> other.getKey() & 1) != 0) {
+          total += giver.with(other.getKey()).gave() - other.getValue().with(entry.getKey()).got();
+        }
+      }
+    }
+    return total;
+  }
+
+  private Exchange with(int site) {
+    for (Exchange exchange : gifts) {
+      if (exchange.site() == site) {
+        return exchange;
+      }
+    }
+    return new Exchange(site, 0, 0);
+  }
+
+  void encode(Encoder out) {
+    out.count(units).count(reach).all(gifts, each -> each.encode(out));
+  }
+
+  static Stock decode(Decoder in) {
+    return new Stock(
+        in.count(), in.below(1 << Topology.MAX_SITES), in.all(() -> Exchange.decode(in)));
+  }
+}

@@ -1,0 +1,21 @@
+# A connected site had no verdict while its steward was partitioned
+
+**How it showed.** An independent tester cut three links among four sites on real processes, which left the chain iad, fra, sjc, gru. A route may pass through one other site, so fra reached all, but iad did not reach gru.
+On each account that iad stewarded, a redemption at fra that needed gru's rights was `unavailable` until the heal. That breaks P29.
+
+**The cause.** The steward refused with `cut_off`. A connected site may not say that, so fra answered `unavailable`, and it borrowed only if its steward was cut off. Had fra been cut off from some fifth site, it would have passed the refusal on, wrongly.
+The tester also saw from the code that gru, asked by fra to help, put its rights in its outbox for a steward that it could not reach. A test confirmed that they were stranded until the heal.
+
+**The fix.** The steward's `cut_off` names the sites that it missed. If the asker reaches any of those, it runs an `Errand`: it borrows what was lacking from them, and asks the steward again, behind the report of the gifts.
+It passes the refusal on only if no gift has come since it asked and those sites have nothing left. The steward still decides, so an ID is never paid for in two ways. A site that does not reach the steward now ignores a call for help.
+
+**The tests.** `BorrowingTest.aConnectedSiteFetchesWhatItsStewardCannotReach`, `.soDoesAPartitionedOneWhichRefusesOnlyWhatIsOutOfReach` and `.aHelperKeepsItsRightsIfItCannotReachTheSteward` all failed before.
+
+**The cost.** Such a request takes two round trips to the steward and one to the far site, which can be over 500 ms: in the tester's chain it took 850 ms. One for more than the balance draws the far site's rights to this side, as any borrowing does.
+A helper that finds the steward silent for a moment leaves its rights to be recalled, which takes one hop more. `Refuse` and the ledger's image have changed.
+
+## What is left
+
+A request at the connected site for more than it can gather is still `unavailable` until the heal (`BorrowingTest.aConnectedSiteRefusesTooMuchThoughItsStewardIsPartitioned`).
+It may not be told `cut_off`. And `insufficient` needs the steward to have heard from every site: the missed one may have sold units, or charged this ID or a duplicate, and rights may be caught on their way between the two.
+Nothing that the asker can collect releases those. For the same reason the account has no complete balance there, and no lookup of an own ID. The cure is to let a stream pass through more than one relay, so that the steward is not partitioned at all. That has not been attempted.
