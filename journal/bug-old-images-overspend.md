@@ -68,6 +68,8 @@ A site with no entries now waits for `escrow confirm-nodes`, which no image hold
 
 The cost is one command for each new site. An image whose start-up scripts pass `--found` still founds a second site. A site therefore still refuses a list of which its founders are a minority, so that this also takes a retired machine.
 
+**An independent attempt to break it** followed the guide's first start on real processes, with two sites of three nodes and TLS. Each site waited with its alarm until its own command, and then served. It did not refute the argument.
+
 ## Fenced sites
 
 An independent tester found that a fenced site which was left running vouched for old images. It is told of no changes, and neither it nor images from before the fence know of the fence.
@@ -87,6 +89,12 @@ A design that refuses these images refuses every site that loses power, however 
 
 The lease trusts that a machine is not suspended with both of its clocks, and that the news of a fence reaches a site of that majority within a second or so. It also fails if an operator confirms the nodes of a fenced site.
 
+**An independent attempt to break it** made a retired machine's image spend 297 units beyond the 900 in two ways, each twice on real processes, with fenced sites left running and no `--as-minority`.
+A site that was confirmed while it waited for a node, and was then fenced, vouched once that node came back, since an operator's lease is dated from the start and not from the command.
+And a site that fenced one of two others just after losing its link to the second, and then fenced that one, left a majority that knew of no fence. With no confirmation, or with the cut 2 s after the first fence, the image waited.
+One command started three sites that had lost power, also with syncs of 200 ms. The first of two connected sites waited after a loss of power, and so did one of two on the larger side of a cut.
+The argument for the first of those waits rests on this design's rule that one half may fence the other: if that took `--as-minority`, each half could vouch for the other.
+
 ## An edit that goes back
 
 An independent tester found that the operator's word proved only that the newest file had the images' members. If an unfinished edit went back to those, the site still had others, and the images started.
@@ -100,6 +108,9 @@ The cost is one more number in goals, checkpoints and answers to a roll call, an
 **What is left.** If the edits since the images only took retired nodes back, the newest file is the very one that the images had. So are the command and all that the nodes hear, if the true members are off
 (`OldImagesTest.norIfTheEditsSinceHaveOnlyTakenRetiredNodesBack`). Waiting for every retired node would cure it, but a site is promised to start without those. The other cure is that a retired name never returns, which is not built.
 
+**An independent attempt to break it** only read this fix, and found no other way past it. It read the changes to `Site` and `DecodersTest` as no less strict; with 64 nodes listed from the start, no node could have been beyond the log's figure.
+In the case that is left, the operator's word also overrides another site's answer that the log is outdated.
+
 ## Detours
 
 A connected site could wait for ever after a loss of power, and so could a large edit. The questions travelled only by TCP, from the asking node straight to the other site.
@@ -111,6 +122,9 @@ and crosses between sites by TCP and by UDP at once. One answer in four returns 
 `VouchingTest.aSiteThatLostPowerStartsThoughOnlyOneOfItsOwnNodesReachesOtherSites`, `.aSiteThatLostPowerStartsThoughOnlyDatagramsReachOtherSites` and `.aSiteGrowsThoughItReachesAnotherOnlyThroughAThird` failed before.
 The cost is two more channels between nodes, and two small messages a hop for each site that is asked. The search is blind, so it takes longer where few routes work:
 by calculation, an edit waits about a minute if just one follower of 60 has a route to the other 11 sites.
+
+**An independent attempt to break it** found nothing. On real processes with TLS, a site of three that had lost power started by itself with only UDP, with only TCP, with only one node's UDP,
+and with a way out to one site and a way in from another, once each. It did not try a large edit by detours. By reading, the tests' operators give the command less often than before, but still under any packet filter, so they can hide a stall of the detours.
 
 ## Rerun
 
