@@ -16,3 +16,7 @@ A node below its reserve now drops the log that its latest checkpoint covers. It
 **Tests.** `FullDisksTest.itRecoversThoughTheOtherSiteGoesOnForLonger` and `itRecoversFromTheBacklogOfACutToo` fail without the windows, and `aSiteThatIsJustBelowItsReserveTrimsItsLogAndGoesOn` without the second fix. None was run on real processes.
 
 **What it cost.** Nothing on a disk of 832 MiB or more, where a window is at least 24 MiB for each 25 ms. A smaller disk has smaller margins, and takes a backlog more slowly. A node below its reserve may use about half of it while it saves. No format changed.
+
+**An independent attempt to break it** sent a cut's backlog to a real steward of one node, with a period of 20 s. On disks of 72 and 104 MiB it reached the last level, and had not recovered four minutes later, in one run each.
+By reading, a node keeps 64 MiB of log however small its disk, so the previews use up margins that no checkpoint gives back. On a disk of 900 MiB, mostly filled by other files, it stayed at the second level, and had not taken the backlog in by then either.
+That run shows little, since it had less room than the log keeps.

@@ -130,6 +130,10 @@ The game also showed that a larger payment was forgotten together with the small
 
 **What it cost.** A date is up to five bytes longer, a recounted payment five and a `Voided` about eight. A checkpoint holds up to 32 gaps. An heir keeps two more records for each duplicate that a census finds, and for each of its own void payments.
 
+**An independent attempt to break it** ran real processes with a period of 20 s. Reused IDs cost what they should amid cuts, elections, a late fence and outages of the steward. With outages of a payer, one new use in 300 accounts was free, which was not explained.
+It found two faults of wrong clocks. If a payer comes back from an outage with its clock slow by a 25th of the period, the whole outage is in doubt, and new uses are free (also shown with a period of 127 s).
+And if a payer comes back with its clock slow by the outage, charges, and is restarted with the right time, a retry is paid for twice. Its gaps then add up, and not by chance. No site was suspended with its monotonic clock.
+
 ## Full disks before a fence
 
 **How it showed.** Two sites charged an ID while their steward was cut off, their disks filled a day later, and the steward was then fenced. The duplicate was neither returned nor listed.
@@ -140,6 +144,9 @@ The game also showed that a larger payment was forgotten together with the small
 
 **Tests.** `LateDuplicatesTest.soItIsThoughItsPayersDisksFilledMeanwhile` was expected to fail, and passes unchanged. `ReusedIdsInAnyOrderTest` now fills the survivors' disks too. It costs one more number for each lane in a checkpoint.
 
+**An independent attempt to break it** found that this fix had no effect on real processes. A node blanks the outbox's records that name no ID on record (`Unsettled.about`), which the ledger's tests leave out.
+With disks that were full for 4 s, ten duplicates of ten stayed paid twice, and none without that. By reading, a new use of the ID also hides the forgotten one.
+
 ## What cannot be cured
 
 A site charges an ID in a cut, and is suspended. Take two histories. In the first it pays, sleeps for 30 hours, and wakes with its wall clock right. In the second it sleeps first, wakes with its wall clock as it left it, pays, and then has that clock set right.
@@ -147,6 +154,9 @@ Every site sees the same events at the same readings of all its clocks. Another 
 So no design can be right in both, and ours takes it for a retry (`anIdCountsAgainThoughItsFirstPayerWasThenSuspended…`, expected to fail). The two uses then cost the larger amount, as they would within one period.
 
 The same holds for two outages around a payment, if the wall clock may be wrong by days. There we believe the wall clock, but only if it accounts for the lost time to within two steps. It misleads us only if it jumps during an election by just the time that was lost elsewhere.
+
+**An independent attempt to break it** could not refute the argument for a site that is cut off from all others. It does not cover one that still reaches a running site, whose clock shows when it was away.
+On real processes a new use was free in such a case too, after an outage from which the payer came back with a slow clock.
 
 ## What remains
 

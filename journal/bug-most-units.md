@@ -24,3 +24,6 @@ At first the purchases that had been held were then told `overloaded`, since the
 A member then named only one large account, and left the rest to the census. Until that ended, the new site asked before every sale, so in a partition every account's minted purchases there were `unavailable`.
 Naming them all at once cures that, and the census no longer has a part in it. `andInACutDuringTheJoinThoughAnotherAccountIsLarge` fails without it.
 It cost one kind of message, and a table of the large accounts in place of a column of each holding.
+
+**An independent attempt to break it** after that change found nothing, by reading or on real processes. A site joined a cluster with 1,300 nearly full accounts, was cut off during its census, and was restarted in the cut.
+No purchase took an account over the limit, and a small account's 60 purchases in the cut all got a yes.

@@ -18,3 +18,6 @@ So the steward then asks every site where the account's IDs end in its bulk lane
 `SilencesInAnyOrderTest` looks for wrong refusals, and now also sends IDs again with other units. It was not run on real processes.
 
 **What it cost.** A column of each book, two kinds of message, and a change of the ledger's rules and checkpoint. Such a refusal waits until every site has been heard up to twice, and once more for an audit.
+
+**An independent attempt to break it** found nothing, by reading or in 8,000 calls on real processes, while sites were cut off in turn for 100 to 450 ms each.
+The game's check is as strict as before while units do not vary. When they do, it counts an ID's largest amount from its first attempt at any amount, which is lax. It also passes if each amount counts only from its own first attempt.

@@ -12,3 +12,6 @@ The budget is there to protect a site that is short of capacity, and such a site
 
 **What it cost.** A site that gives some verdicts, and tells the calls of many accounts `unavailable`, now gets up to three attempts for each of those.
 A client that gets no verdict at all, or whose failing calls are all one account's, is still held to the budget. To it, that looks just like the overload that the budget is for.
+
+**An independent attempt to break it** was by reading only, and found no wrong answer: a free retry still waits until the attempt before it can no longer count.
+A site that is well also says `unavailable` when a far steward is overloaded, so that steward can now get up to three attempts for each call. That was not measured.
