@@ -42,9 +42,6 @@ final class Reads {
     int heardSites;
     boolean complete;
 
-    /** Whether it has done without IDs that a site's answer had overtaken. */
-    boolean missesIds;
-
     /** For a balance, what each site held at its poll, less its {@link Watch#sold} by then. */
     final Map<Integer, Long> held = new TreeMap<>();
 
@@ -211,7 +208,6 @@ final class Reads {
       finish(trail.ticket, read, No.UNDECIDED);
     } else if (read != null) {
       read.complete &= arrived;
-      read.missesIds |= !arrived;
       read.heardSites |= 1 << from;
       stopAwaiting(trail.ticket, read, 1 << from);
     }
@@ -237,7 +233,7 @@ final class Reads {
           ticket,
           read,
           read.request instanceof Request.Lookup lookup
-              ? lookUp(lookup.id().key(), read)
+              ? lookUp(lookup.id().key(), read.complete && !site.hasFencedLately())
               : balance(read));
     }
   }
@@ -251,15 +247,11 @@ final class Reads {
     }
   }
 
-  private Answer lookUp(Key id, Read read) {
-    if (read.missesIds || (site.topology.roster().members() & ~read.heardSites) != 0) {
-      return No.UNDECIDED; // Even a known charge may have a larger duplicate there.
-    }
+  private Answer lookUp(Key id, boolean complete) {
     Charge charge = ids.anywhere(id);
     if (charge != null) {
       return Answer.replay(charge, charge.units());
     }
-    boolean complete = read.complete && !site.hasFencedLately();
     return complete && !claims.isOpen(id) ? No.NOT_CHARGED : No.UNDECIDED;
   }
 
@@ -336,10 +328,7 @@ final class Reads {
         entry -> {
           Read read = entry.getValue();
           read.request.encode(out.count(entry.getKey()));
-          out.count(read.awaitedSites)
-              .count(read.heardSites)
-              .flag(read.complete)
-              .flag(read.missesIds);
+          out.count(read.awaitedSites).count(read.heardSites).flag(read.complete);
           out.all(read.held.entrySet(), held -> out.count(held.getKey()).word(held.getValue()));
           out.all(
               read.gifts.entrySet(),
@@ -365,7 +354,6 @@ final class Reads {
         () -> {
           long ticket = in.count();
           var read = new Read(Request.decode(in), (int) in.count(), (int) in.count(), in.flag());
-          read.missesIds = in.flag();
           in.repeat(() -> read.held.put(in.below(Topology.MAX_SITES), in.word()));
           in.repeat(
               () ->

@@ -374,17 +374,16 @@ final class Redemptions {
     return attempt != null && attempt.stale;
   }
 
-  /** What this site alone knows of an ID. Another site may have charged an own ID more. */
+  /** What this site alone knows of an ID. */
   Answer lookUp(Request.Lookup lookup) {
     RequestId id = lookup.id();
-    if (!id.minted()) {
-      return No.UNDECIDED;
-    }
     Charge charge = ids.charge(id);
     if (charge != null) {
       return Answer.replay(charge, charge.units());
     }
-    if (parkedById.containsKey(id.key()) || recentRefusals.expects(id.key(), site.nowMillis)) {
+    if (!id.minted()
+        || parkedById.containsKey(id.key())
+        || recentRefusals.expects(id.key(), site.nowMillis)) {
       return No.UNDECIDED;
     }
     recentRefusals.addLookup(lookup.account(), id.key(), site.nowMillis);

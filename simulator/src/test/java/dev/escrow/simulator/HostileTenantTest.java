@@ -20,7 +20,7 @@ class HostileTenantTest {
   /** From sin to the steward, on to its second witness at gru and back to sin, with the commits. */
   private static final int THREE_HOPS_MILLIS = 354;
 
-  private static final int PURCHASE_MILLIS = THREE_HOPS_MILLIS + 3 * GATHERING_MILLIS;
+  private static final int PURCHASE_MILLIS = THREE_HOPS_MILLIS + 2 * GATHERING_MILLIS;
   private static final int LOCAL_MILLIS = 20;
 
   private final Story story = new Story(3, "iad", "sin", "gru");

@@ -14,6 +14,24 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Right answers that come late: see journal/bug-late-near-faults.md. */
 class LateAfterFaultsTest {
   @Test
+  @ExpectedToFail(
+      value = "any reply, however late, makes a witness count as prompt again",
+      withExceptions = AssertionError.class)
+  void aLaggingWitnessMakesNoPurchaseLate() {
+    var story = new Story(1, "iad", "ord", "sin", "dub");
+    story.cluster.setSyncDelay(story.leader("ord"), 250_000_000);
+    List<Story.Asked> purchases = new ArrayList<>();
+    for (int i = 0; i < 50; i++) {
+      purchases.add(story.buy("sin", story.ownId(), 1));
+      story.pass(100);
+    }
+    story.pass(3000);
+
+    assertThat(purchases.subList(20, 50).stream().map(Story.Asked::tookMillis))
+        .allMatch(millis -> millis <= 500);
+  }
+
+  @Test
   void aSiteFarFromTheHeirIsRefusedInTimeAfterAFence() {
     var story = new Story(1, "fra", "gru", "sin");
     story.cluster.site(0).getFirst().stop(true);
