@@ -392,19 +392,28 @@ class LedgerTest {
 
   @Test
   void accountsThatDoNotExistLeaveNothingBehind() {
-    for (int n = 0; n < 3000; n++) {
+    int[] before = imageBytesAfterAskingFor(0, 3);
+    int[] after = imageBytesAfterAskingFor(3, 3003);
+
+    for (int site = 0; site < 3; site++) {
+      assertThat(after[site] - before[site]).as("growth of the counters").isLessThan(40);
+    }
+  }
+
+  private int[] imageBytesAfterAskingFor(int firstGhost, int endGhost) {
+    for (int n = firstGhost; n < endGhost; n++) {
       Request ghost = new Request.Redeem(Sites.key("ghost-" + n), own("job-" + n), 1);
       assertThat(sites.settle(n % 3, ghost)).isEqualTo(No.INSUFFICIENT);
     }
     sites.elapse(RecentRefusals.KEEP_MILLIS + 1);
+    int[] bytes = new int[3];
     for (int site = 0; site < 3; site++) {
       Image image = sites.ledger(site).image();
-      int bytes = 0;
       for (byte[] block; (block = image.next()) != null; ) {
-        bytes += block.length;
+        bytes[site] += block.length;
       }
-      assertThat(bytes).isLessThan(500);
     }
+    return bytes;
   }
 
   @Test
