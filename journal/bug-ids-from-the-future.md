@@ -26,6 +26,9 @@ So a retry replays, and a fresh ID is new. The store already dropped whole files
 
 **What it cost.** All the IDs of the spared seconds keep their disk space and their filters until the true time has come. A site spares at most four periods' worth, and gives them up if its disks are full. A ledger's checkpoint has changed.
 
+**An independent attempt to break it** ran sparing on real processes, under a period of 10 s. A site whose clock was two days ahead took 20 redemptions and 20 purchases, had its clock put right 35 s later, and was restarted. All 40 replayed, then and when every clock was set to their time, and a fresh ID got a yes.
+By reading, it found no fault in the store's merges, and could not refute the second argument below: a filter would make such refusals rarer, but not end them.
+
 ## What no design can cure
 Each has a test that is expected to fail.
 - Under a period shorter than a caller's clock is slow, its fresh ID is byte for byte one that a right clock minted before the period, which must be `expired`. The same holds if most sites' clocks are fast

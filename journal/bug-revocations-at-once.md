@@ -7,3 +7,5 @@
 **The fix.** They hold a lock on the folder from before they read until they have written (`SecretFiles.whileLocked`). `EditsAtOnceIT` shows it.
 
 **What it cost.** An empty file, `.escrow.lock`, stays in the folder.
+
+**An independent attempt to break it** twice ran six revocations, a rotation and an `init` at once, as real processes. The file kept all twelve revocations and both new keys. By reading, the first `init --site` still writes `cluster.json` before it takes the lock.

@@ -53,6 +53,8 @@ A connection may hold a note up, so it disproves no cut. But while a majority of
 
 **What it cost.** A node whose loop has been stuck for a second opens one connection a second to each node of its site, and to 3 to 15 of each other site. The peers' port accepts a third kind of connection.
 
+**An independent attempt to break it** stopped only the loop's thread of a real site of one node for 20 s, with TLS and with UDP blocked. All 52 calls that needed that site were told `unavailable`, and none `cut_off`. When the whole process was stopped, `cut_off` came after 10.3 s. The larger groups of listeners were only read.
+
 ## What no design can cure
 This has a story in `SlownessIsNoCutTest` that is expected to fail.
 - **A longer jump in delay.** Take two histories: in one every route to a site is cut at some moment, and in the other each gains a delay D. Until D and the one-way delay have passed, a site receives exactly the same in both.

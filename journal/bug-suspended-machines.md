@@ -19,6 +19,9 @@ Only a call that awaits a decision is tried again on the door's word. A node tha
 
 **An option that lost.** A jump of the wall clock is simpler to notice. But a hypervisor may stop both clocks, and the contract lets no step of a wall clock change an answer.
 
+**An independent attempt to break it** stopped a real follower that held a call, and held both of its clocks back with a preloaded library. In nine tries in which the leader ran on, or was killed after the caller had hung up, nothing was charged after the refusal.
+In two where the caller's first connection stayed open, and the leader was paused just after the top-up, the old call got a yes. That caller was still waiting, so it proves no fault, but the suspension seems to have gone unseen. Once the woken node hung, which was not explained and may have been the library's doing.
+
 ## What remains
 If a whole site is suspended, its ledger's clock stands still too, and only the deciding site's can show the gap. That clock is its leader's, so a change of leader there leaves nothing to compare.
 `FinalRefusalsTest.norIfThatSiteHasChangedItsLeaderMeanwhile` shows it, and is expected to fail. Packets could carry their ledger's time, which we have not built.
