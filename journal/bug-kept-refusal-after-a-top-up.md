@@ -56,7 +56,7 @@ An independent tester found three more on real processes, none of which needed a
 `RefusalsTest.aKeptRefusalEndsWithAHealThatLeavesAPartition`, `.andWithOneBetweenTwoPartitions` and `.aKeptRefusalIsNotGivenToARetryForUnitsThatAreInReach` failed before.
 
 **An independent attempt to break it** ran 360 stories on four real sites in a cut, under added delays and lost packets: a refusal, then a top-up or fewer units, then a retry. No retry for fewer units was refused, nor one after a neighbour's short silence. Heals were only read, and the changed tests are as strict as before.
-But 5 of 248 retries after a top-up were told `cut_off`, all with the steward cut off. That needs no kept refusal: a new ID got it in 6 of 24 tries when the purchase had been forwarded and a third site spent it, and in none of 48 others. By reading, the forwarder says yes while the seller still withholds the units from borrowers (`Ledger.lend`).
+But 5 of 248 retries after a top-up were told `cut_off`, all in runs where one of the two stewards was cut off. That needs no kept refusal: a new ID got it in 6 of 24 tries when the purchase had been forwarded and a third site spent it, and in none of 48 others. By reading, the forwarder says yes while the seller still withholds the units from borrowers (`Ledger.lend`).
 
 ## What all this costs
 Four new messages, a few bytes in each packet of a partition, and a changed checkpoint. A repeated refusal waits for up to about 100 ms, and a purchase's yes for up to 115 ms and any added delay.
