@@ -26,3 +26,6 @@ The simulator's `RightsConserved` now counts a credit in the entry that brings i
 In a partition, an account that may be near the most units gets no credit, as it can buy nothing. A checkpoint has one more table, and a `Bequest` one more figure.
 
 **What no design can cure.** A credit that a steward acknowledges while it is cut off from every other site is lost if that steward is destroyed before the heal, [like a purchase](bug-what-only-a-lost-site-knew.md).
+
+**An independent attempt to break it** reran both of the first cases on real processes, and they hold. It also gave partial credits while the heir and another site were cut off, then lost the steward and later its heir, and repeated a credit after each fence.
+Each counted once, and a full credit restored exactly what had been bought. The race for the most units and the leases were only read.

@@ -27,3 +27,6 @@ The duplicate is still listed in the write-off, and not returned, in these cases
 
 Having the steward wait for its heir's confirmation would not end the first case, since the steward can be lost with that confirmation on its way. It would also stop all returns while the heir is cut off.
 Returning each duplicate to its payer, and not to the pool, might end it. That adds a recall to every request that a duplicate must cover, and was not built.
+
+**An independent attempt to break it** killed a steward on real processes, charged ten IDs at each of three survivors, and fenced it. Every duplicate was returned. But if the payers' leaders were killed and restarted before the fence, none was (3 of 3 runs), and all were in the write-off, as before the fix.
+By reading, a new leader doubts the cut for a moment, and `Streams.withholdFrom` released a lane as soon as its site was not cut off, though it was not up. The changed tests were read, and are at least as strict as the old ones.

@@ -14,3 +14,6 @@ A new site's clock begins at its founding, so the heir keeps the true age of an 
 
 **What remains.** The IDs leave at 4,000 a second, oldest first, so that the heir's callers are not held up. If the steward is lost before one has left, that ID is [new again](bug-what-only-a-lost-site-knew.md), and its first charge is not in the write-off.
 An ID from before the heir's founding that is retried there is then replayed until a period after that founding.
+
+**An independent attempt to break it** reran both of the first cases on real processes, and they hold. It found a third that does not (2 of 2 runs). An heir charges an ID as a holder, inherits the account, and is lost too after that census has ended.
+The retry is charged again, and the first charge is in no write-off, since `PastPayments` has only what a site charged as the account's steward. An ID that it charged after inheriting was replayed.

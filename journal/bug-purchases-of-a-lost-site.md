@@ -86,3 +86,7 @@ Each purchase costs one more `Attest`, its reply, and up to two copies that are 
 And a far second witness made purchases in a partition miss their limits in six cases of `WaitingInAPartitionTest`. So there it is waited for only if two sites are within 75 ms of the seller.
 
 **What remains.** Three losses can still take a purchase (`soDoesOneWhoseThreeSitesAreAllLost`, expected to fail). So can two, in such a burst or partition, or while every third site is silent or overdue.
+
+**An independent attempt to break it** used real processes, one node to a site. A forwarded purchase and a minted one each outlived two sites that were killed at its yes. Among 12 connected sites 240 purchases took at most 358 ms, and among gru, jnb and syd alone up to 487.
+With one of the 12 down, 153 of 154 were answered in 200 ms (one took 210 on full cores), and each `unavailable` was a yes at its retry. It found one regression: while a second witness's syncs took 250 ms, 35 to 41 of 50 forwarded purchases took 500 to 750 ms,
+against none before the fix, because any reply, however old, ends a witness's being overdue. The raised limits of the two simulator tests are this fix's cost, and the old ones were not wrong for one witness. `HostileTenantTest` also passed with its old 30 ms for the flood, in place of 45.

@@ -37,3 +37,5 @@ Every site's row for an account grows by a column for each site that has spent o
 
 **What remains.** The spending of the last two sweeps is still written off, as that of the last one is after a single loss. A local yes waits for no other site, so no design can make that nothing.
 If both sites are lost within seconds of a sweep, a duplicate of those seconds can be listed although it was returned.
+
+**An independent attempt to break it** only read the sweep for a steward and its heir, and its tests, and found no fault. No run waited the ten minutes.
