@@ -25,3 +25,7 @@ Setting rights aside from later local requests was considered and dropped: every
 
 **The cost.** A request that used to be refused wrongly takes a second round trip, and the loser of a race takes a third, where it took one. Their callers are told `unavailable` meanwhile, unless they ask to wait.
 While a neighbour is silent, a request that needs it is `unavailable` until it answers or is proven cut. An insistent round can move more rights than are needed. `Borrow`, `Gift` and the ledger's image have changed, and a `Gift` is up to 17 bytes longer for each site that its sender has exchanged rights with.
+
+**A forwarded top-up could not be spent at once.** Another independent tester found that, with the steward cut off, a third site was told `cut_off` right after such a top-up's yes, in 6 tries of 24.
+The forwarder gives the yes before the seller hears of the witnesses, and until then the seller withheld the units from borrowers. It now lends them as soon as the forwarder has its answer.
+`WaitingInAPartitionTest.aForwardedTopUpCanBeSpentAtAThirdSiteRightAfterItsYes` failed before. It costs nothing that we know of.

@@ -24,3 +24,6 @@ The seller had not waited for a site that it already took for silent, and the st
 
 **An independent attempt to break it** ran those two cases on real processes, and also saw the first fix fail when the seller's leader was killed 350 ms into the cut (3 of 3). After the second fix, the pause (0 of 3) and the growing delay (0 of 4) gave no wrong answer. The kill was not run again.
 It then found one more. Where the seller reached the steward only by a detour with 2 s of delay, and paused for 650 ms as the cut began, it did not wait, and the steward said `insufficient` in 2 runs of 4. By reading, the pause makes it forget its round trip, and beacons report only the straight link's.
+The round trip is now kept across a pause (`norIfItPausesOnASlowDetour`, which failed before).
+
+**What is open.** A leader that is elected as the cut begins still knows only the straight link's round trip, so on a slow detour it does not wait (`norIfItsLeaderDiesOnASlowDetour`, which is expected to fail). Beacons that also reported a detour's round trip should cure that. We have not tried it.

@@ -160,6 +160,9 @@ final class Purchases {
     if (waiting == null) {
       site.answer(ticket, answer);
     } else if (isForwarded(request) && !awaitsSteward(waiting) && !awaitsLeases(waiting)) {
+      if (waiting.steward != Topology.NOBODY) {
+        stopAwaitingSteward(waiting); // Its caller may have the yes before this site hears so.
+      }
       int forwarder = 1 << request.madeAt();
       waiting.forwarders |= areEnough(waiting, waiting.copiedAt | forwarder) ? 0 : forwarder;
       askWitness(waiting, request.madeAt(), Lane.URGENT);

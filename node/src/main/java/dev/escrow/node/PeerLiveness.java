@@ -152,11 +152,19 @@ final class PeerLiveness {
   private boolean watched;
   private boolean blocked;
 
-  PeerLiveness(Lookout lookout, int self, int site, long rttNanos, View inherited, long nowNanos) {
+  PeerLiveness(
+      Lookout lookout,
+      int self,
+      int site,
+      long rttNanos,
+      long roundTripNanos,
+      View inherited,
+      long nowNanos) {
     this.lookout = lookout;
     this.self = self;
     this.site = site;
     this.rttNanos = rttNanos;
+    this.roundTripNanos = roundTripNanos;
     brokeNanos = heardNanos = heardDirectNanos = echoedNanos = nowNanos - LONG_AGO_NANOS;
     workedOutNanos = workedInNanos = reachedNanos = echoedNanos;
     if (site != self && inherited.up(site)) {
@@ -201,6 +209,10 @@ final class PeerLiveness {
   /** How long ago the latest packet was sent that it is known to have got. */
   long echoAgeNanos(long nowNanos) {
     return nowNanos - echoedNanos;
+  }
+
+  long roundTripNanos() {
+    return roundTripNanos;
   }
 
   boolean wasReachedAfter(long nanos) {

@@ -51,15 +51,18 @@ final class Reachability {
     this.lookout = lookout;
     brokeNanos = nowNanos - Millis.toNanos(LONGEST_CALM_MILLIS);
     peers = new PeerLiveness[topology.size()];
-    startOver(inherited, nowNanos);
+    Arrays.setAll(peers, site -> newRow(site, 0, inherited, nowNanos));
+    update(nowNanos);
   }
 
   void startOver(View inherited, long nowNanos) {
-    Arrays.setAll(
-        peers,
-        site ->
-            new PeerLiveness(lookout, self, site, rttNanos(NO_RELAY, site), inherited, nowNanos));
+    Arrays.setAll(peers, site -> newRow(site, peers[site].roundTripNanos(), inherited, nowNanos));
     update(nowNanos);
+  }
+
+  private PeerLiveness newRow(int site, long roundTripNanos, View inherited, long nowNanos) {
+    return new PeerLiveness(
+        lookout, self, site, rttNanos(NO_RELAY, site), roundTripNanos, inherited, nowNanos);
   }
 
   void brief(Encoder out, long nowNanos) {

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A site that is cut off from the steward acknowledges minted purchases without it. By then the
@@ -62,6 +63,38 @@ class UnawareStewardTest {
   }
 
   @Test
+  void norIfItPausesOnASlowDetour() {
+    cutTheStewardOffOnASlowDetour();
+    List<NodeRef> sellers =
+        List.of(story.leader("sin"), story.follower("sin", 1), story.follower("sin", 2));
+    sellers.forEach(node -> story.cluster.setPaused(node, true));
+    story.pass(650);
+    sellers.forEach(node -> story.cluster.setPaused(node, false));
+
+    assertNoRefusalOfABoughtUnit();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a new leader learns only the straight link's round trip",
+      withExceptions = AssertionError.class)
+  void norIfItsLeaderDiesOnASlowDetour() {
+    cutTheStewardOffOnASlowDetour();
+    story.cutPower(story.leader("sin"));
+    story.pass(600);
+
+    assertNoRefusalOfABoughtUnit();
+  }
+
+  private void cutTheStewardOffOnASlowDetour() {
+    story.cutOneWay("iad", "sin");
+    story.cutOneWay("sin", "iad");
+    story.pass(3_000);
+    slowTheWayToTheSteward();
+    story.cutOneWay("iad", "fra");
+  }
+
+  @Test
   void norIfTheDelayIsStillGrowing() {
     story.buy("iad", story.ownId(), 10).answer();
     story.pass(2_000);
@@ -105,8 +138,9 @@ class UnawareStewardTest {
       }
     }
 
-    assertThat(later.stream().map(Asked::answer))
-        .doesNotContain("insufficient")
-        .contains("cut_off");
+    if (later.stream().map(Asked::answer).noneMatch("cut_off"::equals)) {
+      throw new IllegalStateException("the purchase or the refusal never came");
+    }
+    assertThat(later.stream().map(Asked::answer)).doesNotContain("insufficient");
   }
 }

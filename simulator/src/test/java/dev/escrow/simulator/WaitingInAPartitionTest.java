@@ -13,6 +13,7 @@ import dev.escrow.world.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +23,30 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WaitingInAPartitionTest {
   /** The steward is iad. It is 121 ms from gru and back, and 236 ms from sin. */
   private final Story story = new Story(3, "iad", "gru", "sin", "jnb");
+
+  /** See journal/bug-cut-off-with-enough-in-reach.md. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ord", "gru", "dub"})
+  void aForwardedTopUpCanBeSpentAtAThirdSiteRightAfterItsYes(String seller) {
+    List<String> inReach = List.of("ord", "gru", "dub", "fra");
+    var story = new Story(1, "iad", "ord", "gru", "dub", "fra");
+    story.isolate("iad");
+    story.pass(3000);
+    List<String> answers = new ArrayList<>();
+    for (String forwarder : inReach) {
+      for (String spender : inReach) {
+        if (Stream.of(seller, forwarder, spender).distinct().count() == 3) {
+          Call topUp = Call.purchase(ACCOUNT, story.mintedId(seller), 5000);
+          story.ask(story.leader(forwarder), topUp.awaitingDecision()).gets("yes", 2000);
+          Call job = Call.redeem(ACCOUNT, story.ownId(), 5000);
+          answers.add(story.ask(story.leader(spender), job.awaitingDecision()).answer());
+          story.pass(1000);
+        }
+      }
+    }
+
+    assertThat(answers).containsOnly("yes");
+  }
 
   @Test
   void aStewardThatRepliesWithin150MsIsWaitedFor() {
