@@ -18,6 +18,11 @@ A charge does not count as withheld if a first heir was told of any of its site'
 **What failed.** The withheld charges were first sent to the heir in a pass of their own, ahead of the recount, so that no pairing was needed. The second pass broke the limits of both `RecountTest`s and of `LostSiteTest`'s slow link.
 A first version of the pairing remembered only one duplicate that waited for a withheld charge, and so missed one of three payers in a game of `CensusInAnyOrderTest`. It now counts those of the largest amount.
 
+## A change of leader
+
+**Open.** An independent tester restarted the payers' leaders between the loss and its fence, and no duplicate was returned. A new leader doubts an inherited cut for a moment, so the log calls the lost steward silent, and any view but a cut releases the lane.
+`WithheldChargesTest.aDuplicateReturnsThoughItsPayersHaveChangedTheirLeaders` is expected to fail.
+
 ## What remains
 
 The duplicate is still listed in the write-off, and not returned, in these cases. The first has a test that is expected to fail, `AdmittedLedgerLimitsTest.soIsOneThatBothChargeBeforeTheyHaveNoticedTheLoss`.

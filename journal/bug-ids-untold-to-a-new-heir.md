@@ -17,3 +17,9 @@ An ID from before the heir's founding that is retried there is then replayed unt
 
 **An independent attempt to break it** reran both of the first cases on real processes, and they hold. It found a third that does not (2 of 2 runs). An heir charges an ID as a holder, inherits the account, and is lost too after that census has ended.
 The retry is charged again, and the first charge is in no write-off, since `PastPayments` has only what a site charged as the account's steward. An ID that it charged after inheriting was replayed.
+
+## IDs from before an inheritance
+
+**Open.** An independent tester charged an own ID at an account's heir, fenced the steward, and after that census had ended fenced the heir too. The retry was charged again, and the first charge was in no write-off.
+A site spools an ID only if it is the account's steward as it charges it, so the heir passes on the spending without the ID. By reading, the same holds for the IDs that the first steward had told it of.
+No fix was tried. An heir could spool both kinds, and retell them when it inherits. `SurvivorsKnowledgeTest.anIdThatAnHeirChargedBeforeItInheritedOutlivesIt` is expected to fail.

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An heir returns a duplicate that the lost steward cannot have returned, and no other. */
 class WithheldChargesTest {
@@ -85,6 +86,24 @@ class WithheldChargesTest {
     List.of(WEST, EAST).forEach(payer -> sites.deliver(payer, STEWARD, Lane.BULK));
     lose(STEWARD);
     beginToFence(STEWARD);
+
+    assertThat(cost()).isEqualTo(5);
+  }
+
+  /** A new leader doubts for a moment that the steward is cut off, and calls it silent. */
+  @Test
+  @ExpectedToFail(
+      value = "A view in which the steward is silent releases what was withheld",
+      withExceptions = AssertionError.class)
+  void aDuplicateReturnsThoughItsPayersHaveChangedTheirLeaders() {
+    lose(STEWARD);
+    for (int payer : List.of(WEST, EAST)) {
+      Answer paid = sites.send(payer, new Request.Redeem(ACME, own("job"), 5)).answer;
+      Invariants.check(paid instanceof Answer.Yes, "it has the rights");
+      sites.see(payer, lost, 0);
+      sites.see(payer, lost, lost);
+    }
+    Invariants.check(sites.send(EAST, new Request.Fence(STEWARD, true)).isYes(), "it is fenced");
 
     assertThat(cost()).isEqualTo(5);
   }
