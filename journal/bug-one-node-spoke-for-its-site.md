@@ -1,11 +1,15 @@
 # The library let one faulty node speak for its site
 
-An independent tester found two cases on real processes.
+An independent tester found these cases on real processes.
 
 **A node that had missed a new key** made 5 of 30 fresh clients return a final `unauthenticated`. A client took the first objection for the site's, if it had heard no other node yet.
 It now dials all the nodes, and gives up only if most of them object, or if the rest have all failed (`Router.siteObjects`).
 `DispatcherTest.oneNodeThatLacksTheKeyDoesNotSpeakForItsSite` failed before.
 The cost is that a wrong token is reported a round trip later, or up to 3 s later if half of the nodes or more are silent.
+
+**The same node still spoke for its site as an outage ended**, in 20 of 48 calls of a later independent test, because the other nodes' failures from the outage still counted.
+A failure now counts only if its stream was opened after the node began to object. `DispatcherTest.norDoesItAsAnOutageEnds` failed before.
+The cost is that, while half of the nodes or more are down, a wrong token is first reported only after they have been dialled again: up to about a second later, or 3 s more if they are silent.
 
 **A follower that had just lost its link to the leader** held calls for 2.3 s, at a site of nine nodes. The follower still said that it was ready, so each retry went back to it.
 A retry now has the client pass over the front that left its call undecided, for a second (`Router.avoid`). Only one front is avoided at a time, so a partition, in which all of them say `unavailable`, cannot crowd the calls on to one.

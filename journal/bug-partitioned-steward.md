@@ -19,3 +19,7 @@ A helper that finds the steward silent for a moment leaves its rights to be reca
 A request at the connected site for more than it can gather is still `unavailable` until the heal (`BorrowingTest.aConnectedSiteRefusesTooMuchThoughItsStewardIsPartitioned`).
 It may not be told `cut_off`. And `insufficient` needs the steward to have heard from every site: the missed one may have sold units, or charged this ID or a duplicate, and rights may be caught on their way between the two.
 Nothing that the asker can collect releases those. For the same reason the account has no complete balance there, and no lookup of an own ID. The cure is to let a stream pass through more than one relay, so that the steward is not partitioned at all. That has not been attempted.
+
+An independent tester also found that an errand can pass on `cut_off` without proof, which breaks P23 (11 of 12 accounts on real processes; `BorrowingTest.soDoesOneBesideAnotherSitesHopelessErrand`).
+If another site's errand takes the far rights after the steward has counted, this one gets no gift and hears that nothing is left, although those rights are now in the steward's reach. The refusal is then kept for that ID. No units are lost.
+A possible cure, not yet attempted, is to pass the refusal on only after two rounds, with an ask between them, in which the far sites' sums of gifts are the same.

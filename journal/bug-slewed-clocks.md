@@ -14,3 +14,7 @@ and a follower asks for a new reading before it forwards anything if its last is
 
 **What it cost.** An idle stream carries five probes a second, not one. The first call after 200 ms of quiet at a follower takes one more round trip inside the site.
 An attempt on an idle stream can lose 45 ms of its time to enter the log. A test had required that to be 2 ms at most, which holds only for clocks that are never slewed, and now requires the new bound.
+
+**What is left.** That cost is a regression for library calls with a timeout under about 45 ms: on an idle stream they often arrive already expired, and are `unavailable` in a healthy cluster. Nothing is charged wrongly.
+An independent tester saw 19 of 72 calls fail at 30 ms and 28 of 72 at 20 ms, and none at 50 or 100 ms. Before the fix, 0 and 1 of 36 failed. `DispatcherTest.aShortTimeoutIsEnoughOnAnIdleStream` shows it, and is expected to fail.
+A possible cure, not yet attempted, is to probe first, as a follower does, when the bound's lag is a large part of the attempt's time.

@@ -149,6 +149,32 @@ class BorrowingTest {
     assertThat(all.answer).isInstanceOf(Yes.class);
   }
 
+  /** Both askers reach every site but a fifth. Returns what the four hold together. */
+  private long loseAFifthSiteAndCutTheStewardFromFar() {
+    int lost = 4;
+    sites = fundedSites(5, 50);
+    sites.isolate(lost);
+    sites.see(STEWARD, 0, 1 << FAR | 1 << lost);
+    sites.see(FAR, 0, 1 << STEWARD | 1 << lost);
+    return 4_000 - held(lost);
+  }
+
+  @Test
+  void aLoneErrandGathersAllThatIsInReach() {
+    long inReach = loseAFifthSiteAndCutTheStewardFromFar();
+    assertThat(sites.settle(WEST, job(inReach))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an errand takes an empty far site for proof, though a rival has just emptied it",
+      withExceptions = AssertionError.class)
+  void soDoesOneBesideAnotherSitesHopelessErrand() {
+    long inReach = loseAFifthSiteAndCutTheStewardFromFar();
+    sites.send(EAST, job(99_999));
+    assertThat(sites.settle(WEST, job(inReach))).isInstanceOf(Yes.class);
+  }
+
   @Test
   void aHelperKeepsItsRightsIfItCannotReachTheSteward() {
     sites = fundedSites(4, 400);

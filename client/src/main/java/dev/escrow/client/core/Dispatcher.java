@@ -317,7 +317,7 @@ public final class Dispatcher {
         return;
       }
       var refusal = new Reply.Problem(why.code(), lastFailure);
-      boolean siteObjects = router.siteObjects();
+      boolean siteObjects = turnedAway && router.siteObjects(link);
       for (Attempt attempt : open.all()) {
         boolean hopeless = attempt.link == null ? siteObjects : attempt.link == link;
         if (turnedAway && hopeless && !attempt.isSent()) {

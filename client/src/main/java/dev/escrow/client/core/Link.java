@@ -64,6 +64,8 @@ final class Link {
   private long reopenDelayNanos = MIN_REOPEN_NANOS;
   private boolean failed;
   private Reply.@Nullable Problem ending;
+  private long endedStreamOpenedNanos;
+  private long firstObjectionNanos;
   private boolean everLost;
   private long lostNanos;
 
@@ -93,9 +95,12 @@ final class Link {
     return failed;
   }
 
-  /** Whether a stream has ended since the node last spoke. A mere stall may be a slow start. */
-  boolean hasEnded() {
-    return ending != null;
+  /**
+   * Whether a stream that was opened after the other node began to object has ended, with no word
+   * since. A mere stall may be a slow start, and an older failure may be from a past outage.
+   */
+  boolean hasEndedSinceObjectionOf(Link other) {
+    return ending != null && endedStreamOpenedNanos - other.firstObjectionNanos >= 0;
   }
 
   /** Whether the last stream ended with an objection, such as to the token. */
@@ -207,6 +212,7 @@ final class Link {
 
   private final class Stream implements Connector.Listener {
     final Connection connection = connector.connect(node, this);
+    final long openedNanos = timers.nanos();
     @Nullable NodeHint hint;
     @Nullable NodeClock clock;
     boolean awaited = true;
@@ -256,7 +262,11 @@ final class Link {
       }
       noteLoss();
       close();
+      if (!objects()) {
+        firstObjectionNanos = timers.nanos(); // It is read only if this ending is an objection.
+      }
       ending = why;
+      endedStreamOpenedNanos = openedNanos;
       failedNanos = timers.nanos();
       reopenAtNanos = failedNanos + reopenDelayNanos;
       reopenDelayNanos = Math.min(2 * reopenDelayNanos, MAX_REOPEN_NANOS);

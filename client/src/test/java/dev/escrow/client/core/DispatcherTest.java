@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DispatcherTest {
   private final FakeSite site = new FakeSite(7);
@@ -188,6 +189,19 @@ class DispatcherTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a call is dated by a bound that lags by a fifth of the time since the last probe",
+      withExceptions = AssertionError.class)
+  void aShortTimeoutIsEnoughOnAnIdleStream() {
+    site.runMillis(1000);
+    for (int quietMillis = 50; quietMillis <= 250; quietMillis += 10) {
+      attempt(ANY_NODE, 20);
+      site.runMillis(quietMillis);
+    }
+    assertThat(outcomes).containsOnly("yes at 0");
+  }
+
+  @Test
   void aSlowAttemptIsStillAnsweredAfterManyQuickOnes() {
     site.runMillis(100);
     attempt(1, 100);
@@ -235,6 +249,33 @@ class DispatcherTest {
     others.forEach(FakeSite.FakeNode::resume);
     site.runMillis(1500);
     assertThat(outcomes).singleElement().asString().startsWith("yes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+  void norDoesItAsAnOutageEnds(int stale) {
+    site.nodes.forEach(FakeSite.FakeNode::kill);
+    attempt(ANY_NODE, 10_000);
+    site.runMillis(2500);
+    site.nodes.forEach(FakeSite.FakeNode::restart);
+    site.node(stale).turnsAway = new Reply.Problem(Code.UNAUTHENTICATED, "who?");
+    List<FakeSite.FakeNode> others = new ArrayList<>(site.nodes);
+    others.remove(stale);
+    others.forEach(FakeSite.FakeNode::pause); // They are slow to shake hands.
+    site.runMillis(600);
+    others.forEach(FakeSite.FakeNode::resume);
+    site.runMillis(1500);
+    assertThat(outcomes).singleElement().asString().startsWith("yes");
+  }
+
+  @Test
+  void aWrongTokenIsAnAnswerFromTheOnlyNodeThatIsBackAfterAnOutage() {
+    site.nodes.forEach(FakeSite.FakeNode::kill);
+    attempt(ANY_NODE, 10_000);
+    site.runMillis(2500);
+    site.node(1).turnsAway = new Reply.Problem(Code.UNAUTHENTICATED, "who?");
+    site.runMillis(1500);
+    assertThat(outcomes).singleElement().asString().startsWith("unauthenticated");
   }
 
   @Test
