@@ -8,6 +8,7 @@
 - *The first refusal came about 900 ms into a silence,* although a call that comes after a cut's first second may wait 200 ms. The ledger still learns of the cut then, and starts to borrow.
   But the leader holds its refusals until 1,170 ms after the last packet left that crossed straight. If another comes meanwhile, they become `unavailable` (`Ticketing`).
   A call that is owed that refusal waits for it for up to 172 ms and a tick, at a follower too (`Attempts.hold`).
+  `BenchIT` has since seen one more answer after 206 ms, in one of its runs on a machine that was crowded with other work. A call that comes just after the first second has about 30 ms to spare.
   At first we allowed 186 ms, which held calls that were not owed it yet, and `BenchIT` saw one answered after 204 ms (`SlownessIsNoCutTest.aCallThatIsNotYetOwed…`). After a detour or an election the cut's beginning is only estimated, so they are held for up to 150 ms, and until 1,090 ms after that estimate.
 
 **An option that lost.** Declaring the cut itself later is simpler. But borrowing then starts later too, and 12 of 300 seeds had a late answer that is no proven limit, against 10.
