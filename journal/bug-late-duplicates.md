@@ -144,22 +144,49 @@ And if a payer comes back with its clock slow by the outage, charges, and is res
 
 **Tests.** `LateDuplicatesTest.soItIsThoughItsPayersDisksFilledMeanwhile` was expected to fail, and passes unchanged. `ReusedIdsInAnyOrderTest` now fills the survivors' disks too. It costs one more number for each lane in a checkpoint.
 
+**That fix at first did nothing on real nodes,** as an independent tester found. A node blanks the outbox's records that name no ID on record before they enter the log, and the core's test harness skipped that step.
+The rule is now the census's own (`Census.abridge`), the node and the harness both call it, and it keeps withheld charges and the dates among them. A later use of the ID by the same payer also hid the forgotten one, and no longer does.
+`andThoughOneOfThemHasUsedTheIdAgainSince` failed before, and `andThoughItsReportsShareTheirRecordsWithNoDate` fails under the old rule. The cost is that a census recounts all of a forgotten backlog that was withheld, unless the disks are full.
+
+## A wall clock that is out around an outage
+
+**How it showed.** An independent tester found two faults on real processes. A payer that came back from an outage with its clock an hour slow made a new use free.
+And a payer whose clock was slow between two restarts had a retry paid for twice. To judge by the earlier code, the `Timeline` brought in both: that code allowed for just the unexplained time, and placed no outage after a payment if another had preceded it.
+
+**The cause.** A payer's outages were placed around a date only if they added up to its lost time to within two steps, which an hour's error exceeds. And if they did add up, they were believed, though the sum says nothing of the clock's error between them.
+
+**The fix.** The sum may be out by two hours more, which is a tolerable error at each end, and the payment's bounds widen by as much as it is. After a restart, the upper bound allows two hours in any case.
+Under a period shorter than a day, the allowance is a twelfth of the period.
+
+**Tests.** `andIfThatPayerComesBackWithItsWallClockAnHourOut` and `aLateRetryIsPaidForOnceThoughAClockIsAnHourSlow…` failed before. The cost is that a new use can count as a retry for up to two hours longer, if its first payer restarted on both sides of its payment.
+
+**An attempt that failed.** Never placing an outage after a payment if a restart preceded it cures the retry for errors of any size. But new uses are then free although every clock is right, and `ReusedIdsInAnyOrderTest` fails for outages of one site.
+
 **An independent attempt to break it** found that this fix had no effect on real processes. A node blanks the outbox's records that name no ID on record (`Unsettled.about`), which the ledger's tests leave out.
 With disks that were full for 4 s, ten duplicates of ten stayed paid twice, and none without that. By reading, a new use of the ID also hides the forgotten one.
 
 ## What cannot be cured
 
-A site charges an ID in a cut, and is suspended. Take two histories. In the first it pays, sleeps for 30 hours, and wakes with its wall clock right. In the second it sleeps first, wakes with its wall clock as it left it, pays, and then has that clock set right.
+A site charges an ID while it is cut off from every running site, and is suspended. Take two histories. In the first it pays, sleeps for 30 hours, and wakes with its wall clock right. In the second it sleeps first, wakes with its wall clock as it left it, pays, and then has that clock set right.
 Every site sees the same events at the same readings of all its clocks. Another site then charges the ID. That is a new use in the first history, and a retry in the second, where the contract says that a wrong clock never drops an ID early.
 So no design can be right in both, and ours takes it for a retry (`anIdCountsAgainThoughItsFirstPayerWasThenSuspended…`, expected to fail). The two uses then cost the larger amount, as they would within one period.
 
-The same holds for two outages around a payment, if the wall clock may be wrong by days. There we believe the wall clock, but only if it accounts for the lost time to within two steps. It misleads us only if it jumps during an election by just the time that was lost elsewhere.
+The argument needs a payer that no running site can see between its payment and its suspension. It proves nothing about one that some site can see.
+
+Outages of such a payer have twin histories too. In the first it restarts at once, pays, and is off for 30 hours, with its clock always right. In the second it is off for 30 hours, comes back with its clock as it left it, pays, and restarts at once with the clock set right.
+A suspension that stops the wall clock can stand for that first outage. Another site's charge just before the last restart is a new use in the first history and a retry in the second, so no design is right in both.
+That does not say which to get wrong. We believe the wall clock, so that no rights are made while all clocks are right. The retry is then paid for twice, against the contract's word that a wrong clock drops no ID early (`soIsAPromptOneThoughThatClockWasSlowByOverAPeriod`, expected to fail).
+This is no coincidence: it happens whenever a machine resumes with its old time and has that corrected across a restart. A smaller error, of over two hours, does the same to a retry that comes within that error of the period's end.
 
 **An independent attempt to break it** could not refute the argument for a site that is cut off from all others. It does not cover one that still reaches a running site, whose clock shows when it was away.
 On real processes a new use was free in such a case too, after an outage from which the payer came back with a slow clock.
 
 ## What remains
 
+- If a payer's wall clock is out by over two hours in the length of an outage, or a twelfth of a shorter period, the whole outage is in doubt, and a new use can count as a retry (`orFiveHoursSlow`, expected to fail).
+  A wider allowance would believe more clocks that were set forward, and so charge more retries twice.
+- So it can if the payer was suspended, even though a third site saw when (`anIdCountsAgainThoughItsFirstPayerWasThenSuspendedInSightOfAThirdSite`, expected to fail). That site's clock could place the lost time, but the steward is not told of it.
+- A census leaves out most forgotten charges while the payer's disks are full (`andThoughThoseDisksAreStillFullInTheCensus`, expected to fail), since it has no room to send a whole backlog to every member.
 - If a steward and a payer are both off in one cut, the steward's gap is borne out only by a third site. A backlog that comes before that site's date is judged in doubt, so a new use can count as a retry (`andIfItsStewardAndItsFirstPayer…`, expected to fail).
   Letting the two wall clocks bear each other out would drop IDs early when all sites restart with one wrong time.
 - If both are *suspended* in one cut, neither knows of any gap until a third site speaks, and a retry that is judged before then can be paid for twice (`aRetryIsPaidForOnceThoughItsSiteAndItsSteward…`, expected to fail).

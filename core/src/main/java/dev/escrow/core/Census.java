@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -350,6 +351,20 @@ final class Census {
     return new Unsettled(next.fencedSite, outbox.frame(next.record, RECOUNT_BYTES));
   }
 
+  /**
+   * A withheld charge is recounted though its ID has been forgotten, by the date before it. Full
+   * disks have no room for a whole backlog of those.
+   */
+  Unsettled abridge(Unsettled records, Predicate<Key> isOnRecord, boolean disksFull) {
+    long withheld = site.streams.outbox(records.fencedSite(), records.frame().lane()).sendableEnd();
+    return records.keeping(
+        (number, message) ->
+            (message instanceof Payment payment && isOnRecord.test(payment.id()))
+                || (number >= withheld
+                    && (message instanceof Message.Dated
+                        || (message instanceof Message.Charged && !disksFull))));
+  }
+
   private long longestBulkLane() {
     Roster roster = site.topology.roster();
     return IntStream.range(0, roster.size())
@@ -407,24 +422,35 @@ final class Census {
 
   private void recount(Payment payment, boolean wasWithheld) {
     List<RequestIds.Use> known = ids.paidHere(payment.id());
-    List<RequestIds.Use> uses = known.isEmpty() && wasWithheld ? useInOutbox(payment) : known;
+    RequestIds.Use inOutbox = wasWithheld ? useInOutbox(payment) : null;
+    List<RequestIds.Use> uses =
+        inOutbox != null && known.stream().allMatch(use -> isLaterUse(use, inOutbox))
+            ? List.of(inOutbox)
+            : known;
     boolean withheld = wasWithheld && uses.size() == 1 && predatesFence(uses.getFirst());
     uses.forEach(ours -> tellMembers(recounted(payment, ours, withheld), ours));
+  }
+
+  /** A site's uses of an ID are a period apart, and each has its own report. */
+  private boolean isLaterUse(RequestIds.Use use, RequestIds.Use than) {
+    long apartSeconds = use.made().earliestSecond() - than.made().latestSecond();
+    return apartSeconds > site.clocks.retentionSeconds() / 2
+        && ids.haveBeenForgotten(than.made().earliestSecond());
   }
 
   /**
    * Full disks make a site forget its IDs, but a withheld charge is still in its outbox. One that
    * lost time has blurred is left out, since it might be listed as a duplicate of another use.
    */
-  private List<RequestIds.Use> useInOutbox(Payment payment) {
+  private RequestIds.@Nullable Use useInOutbox(Payment payment) {
     long stepSeconds = site.clocks.stepSeconds();
     long second = datedMillis / 1000;
     long earliest = site.timeline.earliest(second);
     long latest = site.timeline.latest(Math.min(second + stepSeconds + 1, site.nowSecond()));
     var made = new Clocks.Made(earliest, latest);
     return latest - earliest > 3 * stepSeconds
-        ? List.of()
-        : List.of(new RequestIds.Use(site.self, payment.units(), made, second));
+        ? null
+        : new RequestIds.Use(site.self, payment.units(), made, second);
   }
 
   /**

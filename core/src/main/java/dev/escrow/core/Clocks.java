@@ -423,23 +423,43 @@ final class Clocks {
   }
 
   /**
-   * Whether the peer's outages before and after a date account for all the time that its clock has
-   * lost since the reading. If not, it was suspended or its wall clock is wrong, and the time may
-   * have been lost on either side of the date.
+   * The time that the peer's clock has lost since a date's reading, less what its outages before
+   * and after that date account for by its wall clock.
+   */
+  private long unexplainedSeconds(Peer peer, Dated date) {
+    long lostSinceSeconds = (peer.newestDate.lostMillis() - date.lostMillis()) / 1000;
+    return countedBack(peer, date.millis()) - lostSinceSeconds - date.offSeconds() - date.second();
+  }
+
+  /** How far two tolerable errors put an outage's length out, and less under a short period. */
+  private long toleratedSeconds() {
+    return Math.min(2 * WALL_ERROR_MILLIS / 1000, retentionSeconds / 12);
+  }
+
+  /**
+   * Whether those outages account for the lost time, but for a tolerable error at either end. If
+   * not, the peer was suspended or its wall clock is far out, and the time may have been lost on
+   * either side of the date.
    */
   private boolean isPlaced(Peer peer, Dated date) {
-    long lostSinceSeconds = (peer.newestDate.lostMillis() - date.lostMillis()) / 1000;
-    long unexplained =
-        countedBack(peer, date.millis()) - lostSinceSeconds - date.offSeconds() - date.second();
+    long unexplained = unexplainedSeconds(peer, date);
     return !follows(date, peer.newestDate)
-        && unexplained >= -stepSeconds()
-        && unexplained <= 2 * stepSeconds();
+        && unexplained >= -stepSeconds() - toleratedSeconds()
+        && unexplained <= 2 * stepSeconds() + toleratedSeconds();
+  }
+
+  /** By how much either outage may be shorter than the wall clock says, beyond a step. */
+  private long overstatedSeconds(Peer peer, Dated date) {
+    return Math.max(0, -unexplainedSeconds(peer, date) - stepSeconds());
   }
 
   /** The first moment at which what follows the date can have happened. */
   private long earliestAfter(Peer peer, Dated date) {
-    boolean wasOff = date.offSeconds() > stepSeconds() && isPlaced(peer, date);
-    return date.second() + (wasOff ? date.offSeconds() - stepSeconds() : 0);
+    long offSeconds = date.offSeconds() - stepSeconds();
+    if (offSeconds <= 0 || !isPlaced(peer, date)) {
+      return date.second();
+    }
+    return date.second() + Math.max(0, offSeconds - overstatedSeconds(peer, date));
   }
 
   /** The last, if the peer's next date follows within a step of its clock. */
@@ -449,7 +469,11 @@ final class Clocks {
     }
     long second = countedBack(peer, date.millis());
     if (isPlaced(peer, date)) {
-      second -= Math.max(0, peer.newestDate.lostMillis() - date.lostMillis()) / 1000;
+      // A wall clock that was slow at the date moves time from the outage before it to those after.
+      boolean wasOff = date.steadySinceMillis() > date.millis() - date.elapsedMillis();
+      long doubtSeconds = Math.max(overstatedSeconds(peer, date), wasOff ? toleratedSeconds() : 0);
+      long lostSinceSeconds = (peer.newestDate.lostMillis() - date.lostMillis()) / 1000;
+      second -= Math.max(0, lostSinceSeconds - doubtSeconds);
     }
     return Math.clamp(second + stepSeconds() + 1, 0, timeline.now());
   }

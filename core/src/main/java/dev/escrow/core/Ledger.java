@@ -70,6 +70,7 @@ import dev.escrow.core.bytes.Encoder;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -692,6 +693,11 @@ public final class Ledger {
   /** What the next entry should carry for a census to go on, if anything. */
   public @Nullable Unsettled nextUnsettled(boolean disksFull) {
     return stopped() ? null : census.nextUnsettled(disksFull);
+  }
+
+  /** Those records, with the ones left blank that the census can do without. */
+  public Unsettled abridge(Unsettled records, Predicate<Key> isOnRecord, boolean disksFull) {
+    return census.abridge(records, isOnRecord, disksFull);
   }
 
   /** Whether this site has sales or duplicates to tell its heir of that are in no stream yet. */

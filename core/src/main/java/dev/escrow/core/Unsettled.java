@@ -2,8 +2,10 @@ package dev.escrow.core;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /**
  * Some records of an outbox for a fenced site, whose payments a {@link Census} must recount. They
@@ -12,12 +14,15 @@ import java.util.Set;
  */
 public record Unsettled(int fencedSite, Frame frame) {
   /**
-   * These records, with those left blank that name none of the IDs. Most of a long cut's IDs have
-   * been forgotten, and need no room in the log.
+   * These records, with those left blank that hold no message that is needed, given its record's
+   * number. The others need no room in the log.
    */
-  public Unsettled about(Set<Key> ids) {
-    List<byte[]> records =
-        frame.records().stream().map(record -> names(record, ids) ? record : new byte[0]).toList();
+  Unsettled keeping(BiPredicate<Long, Message> isNeeded) {
+    List<byte[]> records = new ArrayList<>();
+    for (byte[] record : frame.records()) {
+      long number = frame.first() + records.size();
+      records.add(holds(record, message -> isNeeded.test(number, message)) ? record : new byte[0]);
+    }
     return new Unsettled(
         fencedSite,
         new Frame(frame.from(), frame.lane(), frame.first(), records, frame.checksum()));
@@ -32,12 +37,9 @@ public record Unsettled(int fencedSite, Frame frame) {
         new Frame(frame.from(), frame.lane(), frame.first(), records, frame.checksum()));
   }
 
-  private static boolean names(byte[] record, Set<Key> ids) {
+  private static boolean holds(byte[] record, Predicate<Message> wanted) {
     boolean[] found = {false};
-    MessageCodec.skim(
-        record,
-        message ->
-            found[0] |= message instanceof Message.Payment payment && ids.contains(payment.id()));
+    MessageCodec.skim(record, message -> found[0] |= wanted.test(message));
     return found[0];
   }
 

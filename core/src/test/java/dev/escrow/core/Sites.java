@@ -28,6 +28,10 @@ final class Sites {
 
   Topology topology;
   long wallMillis = EPOCH_MILLIS;
+
+  /** How far each site's wall clock is ahead. */
+  final long[] wallErrorMillis = new long[Topology.MAX_SITES];
+
   boolean disksFull;
 
   /** The sites whose disks are full even if the others' are not, a bit each. */
@@ -89,7 +93,7 @@ final class Sites {
         .apply(
             new Entry(
                 0,
-                wallMillis,
+                wallMillis + wallErrorMillis[site],
                 views.get(site),
                 true,
                 Objections.News.NONE,
@@ -359,7 +363,7 @@ final class Sites {
     Entry entry =
         new Entry(
             elapsedMillis,
-            wallMillis,
+            wallMillis + wallErrorMillis[site],
             views.get(site),
             false,
             Objections.News.NONE,
@@ -370,8 +374,14 @@ final class Sites {
             full,
             null,
             Map.of(),
-            ledger(site).nextUnsettled(full),
+            nextUnsettled(site, full),
             confirmations);
     ledger(site).apply(Entry.decode(new Decoder(entry.encode(new Encoder()).take())));
+  }
+
+  /** As on a node, only the records that the census has use for enter the log. */
+  private @Nullable Unsettled nextUnsettled(int site, boolean full) {
+    Unsettled next = ledger(site).nextUnsettled(full);
+    return next == null ? null : ledger(site).abridge(next, id -> remembers(site, id), full);
   }
 }

@@ -35,19 +35,19 @@ final class RecountLookups {
     Unsettled next = underWay ? null : ledger.nextUnsettled(disksFull);
     if (next != null) {
       underWay = true;
-      lookUp(next, sparingly);
+      lookUp(next, disksFull, sparingly);
     }
   }
 
-  private void lookUp(Unsettled next, boolean sparingly) {
+  private void lookUp(Unsettled next, boolean disksFull, boolean sparingly) {
     IdPrefetch.lookUp(
         store,
         EntryIds.of(next),
         found -> {
           Findings charged = found.findings().get(IdKind.REDEMPTION.ordinal());
-          Unsettled part = next.about(charged.charges().keySet());
+          Unsettled part = ledger.abridge(next, charged.charges()::containsKey, disksFull);
           if (sparingly && part.frame().bytes() > 0) {
-            lookUp(part.untilFirstIds(), false);
+            lookUp(part.untilFirstIds(), disksFull, false);
           } else {
             ready = new Part(part, found);
             onReady.run();
