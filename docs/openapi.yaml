@@ -239,7 +239,7 @@ paths:
       summary: Let the node that is called found its site, or start it although no other site has vouched for it.
       description: >-
         Takes the role `admin`, for all accounts. It needs no leader, so send it to every node of
-        the site that is up. It holds until the called node may vote. The call is refused unless the
+        the site that is up. It holds for 3 s, so repeat it until the site has a leader. The call is refused unless the
         called node's cluster file gives its site the very same nodes.
       parameters:
         - {name: site, in: path, required: true, schema: {type: string}, description: The called node's site.}

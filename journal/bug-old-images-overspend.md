@@ -75,8 +75,8 @@ The cost is one command for each new site. An image whose start-up scripts pass 
 An independent tester found that a fenced site which was left running vouched for old images. It is told of no changes, and neither it nor images from before the fence know of the fence.
 
 A fence takes a majority of the sites. So a site now vouches only under a **lease**: a majority of the sites, itself included, must have echoed a packet that its leader sent in the last 3 s.
-A site that changes its members does without a fenced one only 4 s after it has learned of the fence. A leader whose wall clock jumps ahead drops the lease, since its machine may have been suspended.
-A site that an operator has just started has the lease too, so that one command still starts all sites. Without a lease a site still logs changes, and still tells old images that they are outdated.
+A site that changes its members does without a fenced one only 4 s after it has learned that a majority of the sites has logged the fence. A leader whose wall clock jumps ahead drops the lease, since its machine may have been suspended.
+A site that an operator has confirmed in the last 3 s has the lease too, so that one command still starts all sites. Without a lease a site still logs changes, and still tells old images that they are outdated.
 
 `VouchingTest.oldImagesDoNotStartOnTheWordOfAFencedSite`, `.norOnThatOfOneThatWasFencedAMomentAgo` and `.norOnThatOfOneThatWasSuspendedMeanwhile` fail without that.
 
@@ -87,7 +87,33 @@ whether the asker lost power as they were cut off, or lived on, fenced them, gre
 **What cannot be cured.** `--as-minority` is an operator's word that most sites are gone. If they run on, they see just what they see when the minority has lost power, and so do its old images.
 A design that refuses these images refuses every site that loses power, however well connected (`VouchingTest.norOnThatOfAMajorityThatAMinorityHasFenced`).
 
-The lease trusts that a machine is not suspended with both of its clocks, and that the news of a fence reaches a site of that majority within a second or so. It also fails if an operator confirms the nodes of a fenced site.
+The lease trusts that a machine is not suspended with both of its clocks.
+
+## Leases that outlived a fence
+
+An independent tester overspent twice more on real processes, by 297 units each time.
+
+**A confirmation never lapsed.** An operator confirmed a site that had a dead node, gave up, and fenced it. When that node was switched on, the site started on the old word, dated its lease from the start, and vouched for old images.
+A node now takes an operator's word for 3 s, by whichever of its clocks has run further, both for its own roll call and as its lease. The command repeats the word while it waits.
+`VouchingTest.norOnThatOfOneWhoseNodesWereConfirmedBeforeItsFence` and `OldImagesTest.anOperatorsWordDoesNotStartItLongAfterwards` failed before.
+
+**Two ordinary fences left a fenced majority.** One of three sites fenced a second just as it lost the third, which never heard of that. It was then a majority of the two that were left, and fenced the third as well.
+A further fence now waits until a majority of the roster from before the present census, or every member, has logged the earlier ones, as their census markers show (`Census.fencesAreKnown`).
+It is `unavailable` while the sites in reach would be enough, and otherwise takes `--as-minority`. `FenceTest.aSecondFenceIsRefusedIfNoMajorityHasHeardOfTheFirst`, `.aSecondFenceWaitsOnlyUntilAMajorityHasHeardOfTheFirst`
+and `VouchingTest.aSiteWhoseFenceNobodyHasHeardOfIsNoMajorityForTheNext` failed before.
+
+The 4 s that an edit waits for a fenced site had the same fault: they ran from the fence, while a site that had not heard of it still renewed the lease. They now begin once the fence is known in that sense
+(`VouchingTest.oldImagesDoNotStartOnTheWordOfASiteWhoseFenceWasLongUnknown`, which fails without that).
+
+**The cost.** A command that has ended starts nothing, so an operator who then starts a node or declares it lost must give it again. A second fence can wait for a round trip, and so can a large edit after a fence.
+If sites keep being lost before a census ends, the fence that follows the loss of most of them takes `--as-minority`. The ledger's decisions change, and no encoding does.
+
+**What is left.** Both of these are open for want of a fix, and neither has been shown to be incurable.
+
+- A node dates the word from its arrival. So one that reaches a fenced site still gives it a lease, whether it was held up on its way, or comes from a command that was left running or given by mistake (`VouchingTest.norIfTheConfirmationArrivesAfterTheFence`).
+  A challenge from the node, which the command echoes, would cure the delay.
+- A first fence takes effect at once. So two sites that do not know of each other's fence can each fence another, and those two can be a majority that holds a lease (`FenceTest.twoFencesAtOnceDoNotFenceAMajority` shows the two fences).
+  The cure is to have a majority agree to each fence before it takes effect.
 
 **An independent attempt to break it** made a retired machine's image spend 297 units beyond the 900 in two ways, each twice on real processes, with fenced sites left running and no `--as-minority`.
 A site that was confirmed while it waited for a node, and was then fenced, vouched once that node came back, since an operator's lease is dated from the start and not from the command.

@@ -42,12 +42,13 @@ final class ConfirmNodesCommand implements Callable<Integer> {
             .findFirst()
             .orElseThrow(
                 () -> new IllegalArgumentException("the cluster file has no site " + site));
-    String names = String.join(",", listed.markedNodeNames());
+    String path = "/v1/sites/" + site + "/nodes/" + String.join(",", listed.markedNodeNames());
     operator.findNodes();
-    if (operator.callEach(site, "PUT", "/v1/sites/" + site + "/nodes/" + names).isEmpty()) {
+    if (operator.callEach(site, "PUT", path).isEmpty()) {
       throw new Operator.Undecided("no node of " + site + " answers");
     }
-    election.awaitLeader(operator, site);
+    // A node takes the word for only a few seconds.
+    election.awaitLeader(operator, site, () -> operator.callEach(site, "PUT", path));
     System.out.println(site + " has a leader.");
     return Exit.YES;
   }

@@ -156,6 +156,27 @@ final class Census {
     return site.topology.roster().fenced() & ~writtenOff;
   }
 
+  /**
+   * Whether every member has logged this site's fences, or a majority of the roster from before
+   * them has. Until then the fenced sites may be part of a majority that knows of none.
+   *
+   * @param assumed members that are to count as having logged them
+   */
+  boolean fencesAreKnown(int assumed) {
+    if (missedSites() == 0) {
+      return true;
+    }
+    Roster roster = site.topology.roster();
+    int aware = assumed;
+    for (int member = 0; member < roster.size(); member++) {
+      Step step = steps[member];
+      if (roster.has(member) && step != null && step.roster().fenced() == roster.fenced()) {
+        aware |= 1 << member;
+      }
+    }
+    return aware == roster.members() || new Roster(roster.size(), writtenOff).isMajority(aware);
+  }
+
   private boolean followsASecondLoss() {
     return missedSites() != 0 && Integer.bitCount(site.topology.roster().fenced()) > 1;
   }
@@ -195,8 +216,11 @@ final class Census {
       site.censusRound = step.round();
       call();
     }
-    // The bulk lane's copy of a call may come after later markers.
-    if (step.stage() != Stage.CALLED) {
+    // The bulk lane's copy of a call may come after later markers, so only its fences are news.
+    Step last = steps[from];
+    if (step.stage() != Stage.CALLED
+        || last == null
+        || (step.roster().fenced() & ~last.roster().fenced()) != 0) {
       steps[from] = step;
     }
   }

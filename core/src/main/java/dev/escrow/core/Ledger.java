@@ -368,8 +368,16 @@ public final class Ledger {
     if (!order.asMinority() && !roster.isMajority(site.upSites())) {
       return Answer.No.NO_MAJORITY;
     }
+    if (!order.asMinority() && !fencesAreKnown()) {
+      return census.fencesAreKnown(site.upSites()) ? Answer.No.UNDECIDED : Answer.No.NO_MAJORITY;
+    }
     hearOf(roster.fencing(other));
     return new Answer.Yes(0, site.self, false);
+  }
+
+  /** See {@link Census#fencesAreKnown}. */
+  public boolean fencesAreKnown() {
+    return census.fencesAreKnown(/* assumed= */ 0);
   }
 
   /** Takes in news of sites that have joined or are fenced. The census spreads it. */

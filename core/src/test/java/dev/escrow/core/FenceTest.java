@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each story begins with 100 units: 25 at each site, and 25 in the steward's pool. */
 class FenceTest {
@@ -457,6 +458,50 @@ class FenceTest {
     assertThat(sites.send(WEST, new Request.Fence(HEIR, false)).answer).isEqualTo(No.NO_MAJORITY);
     assertThat(sites.ledger(WEST).topology().roster().fenced()).isZero();
     assertThat(sites.send(WEST, new Request.Fence(HEIR, true)).isYes()).isTrue();
+  }
+
+  /** By their own roster, the two others would be a majority. */
+  @Test
+  void aSecondFenceIsRefusedIfNoMajorityHasHeardOfTheFirst() {
+    sites.isolate(WEST);
+    assertThat(sites.send(STEWARD, new Request.Fence(WEST, false)).isYes()).isTrue();
+    sites.isolate(STEWARD);
+
+    assertThat(sites.send(STEWARD, new Request.Fence(HEIR, false)).answer)
+        .isEqualTo(No.NO_MAJORITY);
+    assertThat(sites.send(STEWARD, new Request.Fence(HEIR, true)).isYes()).isTrue();
+  }
+
+  /** The census cannot begin while the second lost site is a member. */
+  @Test
+  void aSecondFenceWaitsOnlyUntilAMajorityHasHeardOfTheFirst() {
+    Sites five = new Sites(5, 50, new EvenSplit());
+    List.of(0, 1, 2).forEach(site -> five.see(site, 0b11000, 0b11000));
+    assertThat(five.send(0, new Request.Fence(4, false)).isYes()).isTrue();
+    assertThat(five.send(0, new Request.Fence(3, false)).answer).isEqualTo(No.UNDECIDED);
+
+    for (int other : List.of(1, 2)) {
+      five.deliver(0, other, Lane.URGENT);
+      five.deliver(other, 0, Lane.URGENT);
+    }
+
+    assertThat(five.send(0, new Request.Fence(3, false)).isYes()).isTrue();
+  }
+
+  /** Those two could go on as a majority, and vouch for old images. */
+  @Test
+  @ExpectedToFail(
+      value = "Two sites can each fence another before either has heard of the other's fence",
+      withExceptions = AssertionError.class)
+  void twoFencesAtOnceDoNotFenceAMajority() {
+    Sites four = new Sites(4, 50, new EvenSplit());
+    four.see(2, 1 << 0, 1 << 0);
+    four.see(3, 1 << 1, 1 << 1);
+
+    Pending first = four.send(2, new Request.Fence(0, false));
+    Pending second = four.send(3, new Request.Fence(1, false));
+
+    assertThat(first.isYes() && second.isYes()).isFalse();
   }
 
   @Test

@@ -216,7 +216,8 @@ class RacesTest {
     }
     for (int fenced = 0; fenced < fences; fenced++) {
       sites.cutOff((2 << fenced) - 1);
-      sites.send(WEST + random.nextInt(3), new Request.Fence(fenced, false));
+      // An ordinary second fence would wait for the news of the first.
+      sites.send(WEST + random.nextInt(3), new Request.Fence(fenced, fenced > 0));
       for (int steps = random.nextInt(150); steps > 0; steps--) {
         int site = fenced + 1 + random.nextInt(4 - fenced);
         if (random.nextInt(25) == 0) {

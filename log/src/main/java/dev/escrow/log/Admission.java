@@ -115,7 +115,9 @@ final class Admission {
   /** When this node first asked each leader for that. */
   private final Map<Integer, Integer> askedTicks = new TreeMap<>();
 
-  /** The nodes that an operator has said that the site is meant to have, until this is proven. */
+  /**
+   * The nodes that an operator has last said that the site is meant to have, until it is proven.
+   */
   private Members confirmed = Members.NONE;
 
   /**
@@ -240,9 +242,6 @@ final class Admission {
 
   private void prove() {
     proven = true;
-    if (confirmed.size() > 0) {
-      vouching.noteConfirmed();
-    }
     confirmed = Members.NONE;
     mark.set();
   }
@@ -320,7 +319,8 @@ final class Admission {
 
   /**
    * Takes an operator's word that the site is meant to have these nodes. If the cluster file
-   * agrees, the roll call asks every one of them, and so finds any later members.
+   * agrees, the roll call asks every one of them, and so finds any later members. The word lapses
+   * unless it is repeated, since the site may go on to change its members or to be fenced.
    *
    * @return the reason if that is refused
    */
@@ -328,7 +328,10 @@ final class Admission {
     if (!members.equals(wanted)) {
       return Optional.of("its cluster file lists other nodes");
     }
-    confirmed = proven ? Members.NONE : members;
+    if (!proven) {
+      confirmed = members;
+      vouching.noteConfirmed();
+    }
     return Optional.empty();
   }
 
@@ -550,7 +553,7 @@ final class Admission {
   }
 
   private boolean takesOperatorsWord(Attendance attendance) {
-    if (confirmed.size() == 0 || !confirmed.equals(wanted)) {
+    if (confirmed.size() == 0 || !confirmed.equals(wanted) || !vouching.wasJustConfirmed()) {
       return false;
     }
     Members later =

@@ -11,6 +11,9 @@ public interface OtherSites {
   /** The other sites that are fenced, by the same entries. */
   List<Integer> fenced();
 
+  /** Whether so many sites have logged those fences that no fenced site can renew its lease. */
+  boolean haveHeardOfFences();
+
   /**
    * Whether this node leads, and a majority of the sites have heard from it within that time. If
    * so, no other majority had fenced its site before then.

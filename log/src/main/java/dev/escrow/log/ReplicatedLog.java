@@ -93,7 +93,7 @@ public interface ReplicatedLog {
 
   /**
    * Lets this node's roll call do without another site's word, since an operator says that these
-   * are the nodes that the site is now meant to have. That ends once this node may vote.
+   * are the nodes that the site is now meant to have. That lapses after 3 s unless it is repeated.
    *
    * @return the reason if that is refused
    */

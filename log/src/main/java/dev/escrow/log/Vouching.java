@@ -1,5 +1,7 @@
 package dev.escrow.log;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.escrow.core.Topology;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -43,7 +45,7 @@ final class Vouching {
 
   private static final long LEASE_NANOS = 3_000_000_000L;
 
-  /** The rest is for clocks that drift, and for the news of the fence to reach the other sites. */
+  /** The rest is for clocks that drift. */
   private static final long OUTWAIT_LEASE_NANOS = LEASE_NANOS + 1_000_000_000L;
 
   /** What the other sites have said of a roll call's best log. */
@@ -95,11 +97,12 @@ final class Vouching {
   /** The runs that were known to be alive before the present question was first asked. */
   private final Map<Integer, Long> askedFor = new HashMap<>();
 
-  /** When this process first knew of each fence. */
+  /** When this process first knew that no majority would renew each fenced site's lease. */
   private final Map<Integer, Long> fencedNanos = new HashMap<>();
 
-  /** When this node last started on an operator's word. */
+  // When this node was last given an operator's word while it waited, by each of its clocks.
   private long confirmedNanos;
+  private long confirmedWallMillis;
 
   private long number;
   private boolean answered;
@@ -122,6 +125,13 @@ final class Vouching {
   /** An operator confirms no fenced site, so this one may vouch for others that have lost power. */
   void noteConfirmed() {
     confirmedNanos = host.loop().nanos();
+    confirmedWallMillis = host.loop().wallMillis();
+  }
+
+  /** An operator's word lasts as long as a lease. Only the wall clock shows a suspension. */
+  boolean wasJustConfirmed() {
+    return host.loop().nanos() - confirmedNanos < LEASE_NANOS
+        && host.loop().wallMillis() - confirmedWallMillis < NANOSECONDS.toMillis(LEASE_NANOS);
   }
 
   /**
@@ -225,7 +235,9 @@ final class Vouching {
   /** A leader logs the questions that have come, in one batch at a time. */
   void tick(@Nullable Leadership leadership) {
     ticks++;
-    others.fenced().forEach(site -> fencedNanos.putIfAbsent(site, host.loop().nanos()));
+    if (others.haveHeardOfFences()) {
+      others.fenced().forEach(site -> fencedNanos.putIfAbsent(site, host.loop().nanos()));
+    }
     if (leadership == null || leadership.term() != loggedAt.term()) {
       beingLogged.clear();
     } else if (replica.committed().reaches(loggedAt)) {
@@ -258,8 +270,7 @@ final class Vouching {
   }
 
   private boolean holdsLease() {
-    return host.loop().nanos() - confirmedNanos < LEASE_NANOS
-        || others.reachedMostWithin(LEASE_NANOS);
+    return wasJustConfirmed() || others.reachedMostWithin(LEASE_NANOS);
   }
 
   private void send(NodeId to, Note note) {

@@ -16,6 +16,11 @@ final class NoOtherSites implements OtherSites {
   }
 
   @Override
+  public boolean haveHeardOfFences() {
+    return true;
+  }
+
+  @Override
   public boolean reachedMostWithin(long nanos) {
     return true;
   }

@@ -258,6 +258,22 @@ class OldImagesTest {
     site.awaitRecovery();
   }
 
+  /** The site may have had other members since, and the last node may be an old image. */
+  @Test
+  void anOperatorsWordDoesNotStartItLongAfterwards() {
+    Site site = Site.running(12, 3);
+    site.attended = false;
+    site.losePower(site.founders);
+    site.start(Site.range(0, 2));
+    List.of(0, 1)
+        .forEach(node -> assertThat(site.log(node).confirmMembers(site.founders)).isEmpty());
+    site.runMillis(4000);
+
+    site.machine(2).start();
+
+    assertThat(comesToVote(site, site.founders)).isFalse();
+  }
+
   /** Its nodes see just what those of {@link #norDoesItStartWithTheHelpOfARetiredMachine} see. */
   @Test
   @ExpectedToFail(

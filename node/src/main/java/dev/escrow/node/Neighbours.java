@@ -41,6 +41,11 @@ final class Neighbours implements OtherSites {
   }
 
   @Override
+  public boolean haveHeardOfFences() {
+    return node.ledger().fencesAreKnown();
+  }
+
+  @Override
   public boolean reachedMostWithin(long nanos) {
     Roster roster = node.ledger().topology().roster();
     Leader leader = node.leader();

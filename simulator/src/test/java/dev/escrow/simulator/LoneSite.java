@@ -241,7 +241,15 @@ final class LoneSite {
     running.put(host.self().number(), new Running(node, host.loop()));
     host.loop().execute(node::start);
     // No other site can vouch for this one after a loss of power, so an operator does.
-    host.loop().execute(() -> confirmNodes(node));
+    host.loop().execute(() -> keepConfirming(node, host.loop()));
+  }
+
+  /** The command repeats its word while it waits. */
+  private void keepConfirming(Node node, Loop loop) {
+    if (!node.serving()) {
+      confirmNodes(node);
+      loop.schedule(1_000_000_000, () -> keepConfirming(node, loop));
+    }
   }
 
   private void confirmNodes(Node node) {

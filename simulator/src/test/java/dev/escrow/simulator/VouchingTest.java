@@ -305,6 +305,87 @@ class VouchingTest {
     assertThat(rig.world.runUntil(() -> serves(FRA), Duration.ofSeconds(3))).isFalse();
   }
 
+  /** The operator gave up on the site while one of its nodes was dead, and fenced it. */
+  @Test
+  void norOnThatOfOneWhoseNodesWereConfirmedBeforeItsFence() {
+    List<MemoryDisk.Snapshot> images = rig.images(FRA);
+    Wires.Fault cut = cut(SJC);
+    restartMachines(SJC);
+    rig.machine(SJC, 4).losePower();
+    rig.pass(3000);
+    confirmSanJose(4);
+    fence(IAD, false, "sjc");
+    growToSeven();
+    awaitSeven();
+
+    cut(IAD);
+    goBackTo(images);
+    cut.heal();
+    rig.machine(SJC, 4).start();
+
+    assertThat(rig.world.runUntil(() -> hasLed(FRA), Duration.ofSeconds(3))).isFalse();
+  }
+
+  /** The call was held up on its way, or the operator has overlooked the fence. */
+  @Test
+  @ExpectedToFail(
+      value = "A confirmation that reaches a fenced site gives it a lease",
+      withExceptions = AssertionError.class)
+  void norIfTheConfirmationArrivesAfterTheFence() {
+    List<MemoryDisk.Snapshot> images = rig.images(FRA);
+    Wires.Fault cut =
+        rig.world.wires().filter((from, to, _, _) -> (from.site() == SJC) != (to.site() == SJC));
+    restartMachines(SJC);
+    rig.pass(3000);
+    fence(IAD, false, "sjc");
+    growToSeven();
+    awaitSeven();
+
+    cut(IAD);
+    goBackTo(images);
+    cut.heal();
+    confirmSanJose(5);
+
+    assertThat(rig.world.runUntil(() -> hasLed(FRA), Duration.ofSeconds(3))).isFalse();
+  }
+
+  /** Iad goes on to fence sjc, but fra and sjc are a majority that has heard of neither fence. */
+  @Test
+  void aSiteWhoseFenceNobodyHasHeardOfIsNoMajorityForTheNext() {
+    cut(SJC);
+    rig.pass(3000);
+    cut(IAD);
+    fence(IAD, false, "sjc");
+    rig.pass(3000);
+
+    fence(IAD, false, "fra");
+
+    assertThat(rig.node(IAD, rig.leader(IAD)).ledger().topology().roster().fenced())
+        .isEqualTo(1 << SJC);
+  }
+
+  /** Iad hears of the edit and the fence at once, and has kept up sjc's lease until then. */
+  @Test
+  void oldImagesDoNotStartOnTheWordOfASiteWhoseFenceWasLongUnknown() {
+    List<MemoryDisk.Snapshot> images = rig.images(FRA);
+    Wires.Fault cutOfSanJose = cut(SJC);
+    rig.pass(3000);
+    Wires.Fault cutOfFrankfurt = cut(FRA);
+    fence(FRA, false, "sjc");
+    cutOfSanJose.heal();
+    growToSeven();
+    rig.pass(6000);
+    cutOfSanJose = cut(SJC);
+    cutOfFrankfurt.heal();
+    awaitSeven();
+
+    cut(IAD);
+    goBackTo(images);
+    cutOfSanJose.heal();
+
+    assertThat(rig.world.runUntil(() -> hasLed(FRA), Duration.ofSeconds(3))).isFalse();
+  }
+
   /** They see just what they would if the site had lost power as the cut began. */
   @Test
   @ExpectedToFail(
@@ -432,6 +513,18 @@ class VouchingTest {
       rig.machine(site, leader)
           .execute(() -> rig.node(site, leader).orders().fence(name, asMinority, _ -> {}));
       rig.pass(100);
+    }
+  }
+
+  private void confirmSanJose(int running) {
+    for (int node = 0; node < running; node++) {
+      rig.node(SJC, node)
+          .orders()
+          .confirmMembers(Set.of(0, 1, 2, 3, 4))
+          .ifPresent(
+              refusal -> {
+                throw new IllegalStateException(refusal);
+              });
     }
   }
 
