@@ -20,8 +20,9 @@ A first version of the pairing remembered only one duplicate that waited for a w
 
 ## A change of leader
 
-**Open.** An independent tester restarted the payers' leaders between the loss and its fence, and no duplicate was returned. A new leader doubts an inherited cut for a moment, so the log calls the lost steward silent, and any view but a cut releases the lane.
-`WithheldChargesTest.aDuplicateReturnsThoughItsPayersHaveChangedTheirLeaders` is expected to fail.
+An independent tester restarted the payers' leaders between the loss and its fence, and no duplicate was returned. A new leader doubts an inherited cut for a moment, so the log calls the lost steward silent, and any view but a cut released the lane.
+Now a lane is released only when its site is up. `WithheldChargesTest.aDuplicateReturnsThoughItsPayersHaveChangedTheirLeaders` failed before.
+The cost is that after a heal the IDs of the cut wait until the log calls the site up, and not merely silent. This fix was not run on real processes.
 
 ## What remains
 

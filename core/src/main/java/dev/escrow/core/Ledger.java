@@ -346,7 +346,7 @@ public final class Ledger {
       subscriptions.onHeal();
     }
     site.view = view;
-    site.streams.withholdFrom(view.cut());
+    site.streams.withholdFrom(view);
     steward.catchUpWith(absent & site.upSites());
     redemptions.viewChanged();
     purchases.reviewSoon();

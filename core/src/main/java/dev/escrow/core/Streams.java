@@ -63,12 +63,15 @@ public final class Streams {
     heldYeses.keySet().removeIf(roster::isFenced);
   }
 
-  /** Withholds the bulk lanes to these sites, and releases those to the other members. */
-  void withholdFrom(int cutOff) {
+  /**
+   * Withholds the bulk lanes to the sites that are cut off, and releases those to the members that
+   * are up. Silence changes nothing, since a new leader takes an old cut for that at first.
+   */
+  void withholdFrom(View view) {
     for (int other = 0; other < roster.size(); other++) {
-      if ((cutOff >> other & 1) != 0) {
+      if (view.of(other) == Reach.CUT) {
         outbox(other, Lane.BULK).withhold();
-      } else if (roster.has(other)) {
+      } else if (roster.has(other) && view.up(other)) {
         outbox(other, Lane.BULK).release();
       }
     }

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An heir returns a duplicate that the lost steward cannot have returned, and no other. */
 class WithheldChargesTest {
@@ -92,9 +91,6 @@ class WithheldChargesTest {
 
   /** A new leader doubts for a moment that the steward is cut off, and calls it silent. */
   @Test
-  @ExpectedToFail(
-      value = "A view in which the steward is silent releases what was withheld",
-      withExceptions = AssertionError.class)
   void aDuplicateReturnsThoughItsPayersHaveChangedTheirLeaders() {
     lose(STEWARD);
     for (int payer : List.of(WEST, EAST)) {
