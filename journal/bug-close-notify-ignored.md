@@ -9,3 +9,5 @@
 **Test.** `VanishedCallersTest.aCloseNotifyOnAnOpenSocketIsAHangUp` failed before. On real processes, the tester's case now charges nothing.
 
 **Cost.** The node now closes such a connection once it has sent the answers that it owes.
+
+**An independent attempt to break it** reran the case on real processes, and had aiohttp, httpx, requests, curl and Node time out over TLS at a paused node. None was charged.

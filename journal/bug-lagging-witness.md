@@ -6,3 +6,7 @@ Before [a purchase waited for two other sites](bug-what-only-a-lost-site-knew.md
 **The cause.** A witness is passed over while it leaves a request unanswered for too long. But any reply ends that, however old its request (`Witnesses.onReply`), so under a steady flow a lagging witness is nearly never passed over.
 
 **It is open,** and we have not tried a fix. Each purchase could be timed by itself, and ask the next site once its own request is overdue. `LateAfterFaultsTest.aLaggingWitnessMakesNoPurchaseLate` is expected to fail.
+
+**A sibling, which is fixed.** Seed 291 has only sjc, gru and jnb, where the three hops by way of a second witness take 385 ms. With no fault, a purchase that was sent at two sites took 548 ms, so `SimulationTest` failed.
+Asking the earlier witness again for a second forwarder did not cure it. A seller now makes do with one witness if any forwarder's three hops would take over 375 ms (`Witnesses.twoFitInTime`).
+That costs the second copy in such a cluster. In `wan-12.json` with every site up, the longest three hops take 366 ms.

@@ -7,3 +7,5 @@
 **Fix.** `EscrowClient` bounds every timeout between zero and a hundred years. That costs nothing.
 
 **Test.** `EscrowClientTest.noTimeoutIsTooLongOrTooShort` failed before.
+
+**An independent attempt to break it** gave the library the longest durations, zero and a negative one, on real processes. Each got a `Reply`.

@@ -26,6 +26,12 @@ A stale HTTP attempt is `unavailable` once its response's nine bytes are used up
 | Probe with `100 Continue` | Some clients and proxies mishandle an interim response that they did not ask for, or limit their number |
 | Probe at each try of a long wait | We built this first. The nine bytes were gone in 2 s |
 
+**An independent attempt to break it** used real processes. curl, requests, httpx, aiohttp, Node, Java's two clients, Python's gRPC, nginx and HAProxy called a paused node, all but Java's over TLS too. Every caller that waited got its yes, and pipelines of up to 500 calls came back intact.
+Of those that gave up, only HAProxy's were charged: with its defaults, which `option abortonclose` cures, and in TCP mode when it makes the TLS connection itself.
+It found one regression. While a far site's clock is slewed by a twelfth, a `Prefer: wait` call is decided 3 to 4 s after a heal, where it took 0.3 s. By reading, each try keeps the old date, and `OtherClock` takes the slew since then for a suspension.
+The changed tests keep their assertions on Linux, and the old `WithoutEpollTest` required a yes from silence, which was wrong. But an unanswered ping is now enough for `aCancellationBehindMoreThanOneTripReadsCounts` to pass.
+The argument below holds for a caller that gives up before its verdict is due. It does not cover a call that a paused node has held for over 500 ms, as in HAProxy's case. That call is late already, and could be told `unavailable`.
+
 ## What cannot be cured
 A caller may give up while a proxy keeps its connection to the node open. Or it may keep its own socket open, with nothing said, or with only a TLS `close_notify` that the network has lost. The probe is then answered for a caller that has gone.
 The nodes receive just what they would if that caller were still waiting, and somebody else had looked its ID up. The contract requires a verdict in that case, and no charge in this one, so no design keeps both promises.

@@ -14,3 +14,5 @@ The cost is that, while half of the nodes or more are down, a wrong token is fir
 **A follower that had just lost its link to the leader** held calls for 2.3 s, at a site of nine nodes. The follower still said that it was ready, so each retry went back to it.
 A retry now has the client pass over the front that left its call undecided, for a second (`Router.avoid`). Only one front is avoided at a time, so a partition, in which all of them say `unavailable`, cannot crowd the calls on to one.
 `LargeSiteTest.aRetryAvoidsTheFrontThatLeftItsCallUndecided` failed before. The cost is that the other fronts carry that one's share meanwhile.
+
+**An independent attempt to break it** found the second case, on real processes. After its fix, 48 calls of 48 got their yes. The choice of a front for a retry was only read.

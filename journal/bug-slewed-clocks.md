@@ -18,3 +18,7 @@ An attempt on an idle stream can lose 45 ms of its time to enter the log. A test
 **What is left.** That cost is a regression for library calls with a timeout under about 45 ms: on an idle stream they often arrive already expired, and are `unavailable` in a healthy cluster. Nothing is charged wrongly.
 An independent tester saw 19 of 72 calls fail at 30 ms and 28 of 72 at 20 ms, and none at 50 or 100 ms. Before the fix, 0 and 1 of 36 failed. `DispatcherTest.aShortTimeoutIsEnoughOnAnIdleStream` shows it, and is expected to fail.
 A possible cure, not yet attempted, is to probe first, as a follower does, when the bound's lag is a large part of the attempt's time.
+
+**An independent attempt to break it** reran both cases on real processes, and they hold. It found that calls between sites still allow for no slew under 50 ms (`RemoteCalls`, `OtherClock`).
+With the deciding site's clock fast by a twelfth and the sender paused for half a second, an ID that was told 404 within 25 ms of its attempt was then charged, in 8 rounds of 60, and in none of 30 without the slew.
+The changed test is looser, though the old bound cannot be kept with slewed clocks and rare probes. That shows in a healthy cluster: on idle streams, 29 of 108 calls with a timeout of 30 ms were `unavailable`, against none of 36 before. Timeouts of 50 ms were unharmed.

@@ -9,3 +9,5 @@
 **Test.** `VanishedCallersTest.aCallOnAStreamIsNotWaitedForInTheLastFifthOfItsTimeout` failed before.
 
 **Cost.** A stale attempt that is asked about so late is `unavailable`. For the library's first attempt that is after 200 ms instead of 250, and its retry has twice as long.
+
+**An independent attempt to break it**, by reading only, found nothing.

@@ -15,6 +15,9 @@ final class Witnesses {
   /** In a partition a caller is owed an answer in 200 ms, and may have used half to get here. */
   private static final int NEAR_MILLIS = 75;
 
+  /** The travel that leaves room, in the promised 500 ms, for four commits and their batching. */
+  private static final int THREE_HOPS_MILLIS = 375;
+
   private final Site site;
   private final long[] askedMillis = new long[Topology.MAX_SITES];
 
@@ -34,7 +37,7 @@ final class Witnesses {
   /** Whether a caller can wait for two witnesses, which in a partition must both be near. */
   boolean twoFitInTime() {
     if (!site.partitioned()) {
-      return true;
+      return everyForwarderFitsInTime();
     }
     int near = 0;
     for (int rest = prompt(); rest != 0; rest &= rest - 1) {
@@ -42,6 +45,25 @@ final class Witnesses {
       near += site.topology.rttMillis(site.self, other) <= NEAR_MILLIS ? 1 : 0;
     }
     return near >= 2;
+  }
+
+  /**
+   * A forwarded purchase goes from its caller's site to this one, to the nearest other, and back.
+   */
+  private boolean everyForwarderFitsInTime() {
+    int others = site.upSites() & ~(1 << site.self);
+    for (int rest = others; rest != 0; rest &= rest - 1) {
+      int forwarder = Integer.numberOfTrailingZeros(rest);
+      int witness = site.nearestUp(others & ~(1 << forwarder));
+      if (witness != Topology.NOBODY
+          && site.topology.rttMillis(forwarder, site.self)
+                  + site.topology.rttMillis(site.self, witness)
+                  + site.topology.rttMillis(witness, forwarder)
+              > 2 * THREE_HOPS_MILLIS) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void await(int sites) {
