@@ -29,3 +29,5 @@ In a partition, an account that may be near the most units gets no credit, as it
 
 **An independent attempt to break it** reran both of the first cases on real processes, and they hold. It also gave partial credits while the heir and another site were cut off, then lost the steward and later its heir, and repeated a credit after each fence.
 Each counted once, and a full credit restored exactly what had been bought. The race for the most units and the leases were only read.
+
+**An independent attempt to break it** found nothing on real processes. Six accounts had no credit, a part, two parts, all, all and then spent, or a credit given while two other sites were cut off and just before the steward died. Then the steward was fenced, a site joined, and two more sites were lost. `purchased` never moved, a repeat added nothing, and `credit --all` left each customer exactly whole.

@@ -29,3 +29,6 @@ While a neighbour is silent, a request that needs it is `unavailable` until it a
 **A forwarded top-up could not be spent at once.** Another independent tester found that, with the steward cut off, a third site was told `cut_off` right after such a top-up's yes, in 6 tries of 24.
 The forwarder gives the yes before the seller hears of the witnesses, and until then the seller withheld the units from borrowers. It now lends them as soon as the forwarder has its answer.
 `WaitingInAPartitionTest.aForwardedTopUpCanBeSpentAtAThirdSiteRightAfterItsYes` failed before. It costs nothing that we know of.
+
+**An independent attempt to break it** found no wrong refusal on real processes: of two or three racers, one won in 12 of 12 races, and a hopeless rival starved nobody. A neighbour without a majority, or one that waited to be vouched for, did not put off the verdict. One whose disks hung did, for all 8 s that were watched, since it counts as up.
+But the loser's extra rounds break P34: in all 12 races its retry after 500 ms was still `unavailable`, and only the next had the verdict.

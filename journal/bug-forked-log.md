@@ -19,3 +19,6 @@
 Two true disks beside one forked disk wait for the operator (`ForksTest.twoTrueDisksOfThreeServeBesideAFork`, which is expected to fail). Letting the majority go on was considered and not built. The nodes see just the same when one true disk has been put back beside two forked ones, and that majority would spend the site's rights again. Another site can sometimes tell the branches apart, but not in a cut.
 
 By reading, a fork goes unnoticed if one branch has had 16 leaders beyond the index at which the other ends. A true node can also append a fork's entries if both branches have the same term where it ends and the leader's answers are all lost for half a second.
+
+**An independent attempt to break it** put two true disks beside a forked one on real processes. After 3 changes of leader on the fork, every node raised the alarm. After 22, none did, in 2 of 2 runs: the forked node won elections and committed nothing, as before the fix. In one run of each kind that disk was then emptied and the nodes confirmed, and the site had all its yeses.
+By reading, such a fork's checkpoint would pass for a true one too. That was not tried.

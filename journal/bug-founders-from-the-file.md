@@ -11,3 +11,5 @@
 **The cost.** A byte in each leader's first entry and in checkpoints.
 
 **What it cannot do.** A new site that is cut off has only its own file to go by. If that copy calls it a founder, it sells as one, so the guide still says to send it no callers before the others have restarted with the same file.
+
+**An independent attempt to break it** reran the first case on real processes. The old site refused a file that added a site without `founders`, and the new site restarted once the figure was filled in. By reading, a figure that is too low cannot be corrected once a leader has logged it. No harm from that was shown.

@@ -9,3 +9,5 @@
 **The tests.** `SlipsInAddingASiteTest.aFollowerThatMissedItsRestartKnowsTheNewSite`, `.andAsLeaderItCallsNoChargedIdInvalid` and `.norDoesOneThatWasUnpluggedWhileTheSiteJoined`. All failed before.
 
 **The cost.** The names are in each leader's first entry and in checkpoints. An ID for a site that does not exist gets `unavailable` instead of `invalid` at a node that has no leader.
+
+**An independent attempt to break it** reran the first case on real processes, where the follower replayed the new site's charge and named that site. Reading the change found nothing more.

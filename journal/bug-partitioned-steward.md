@@ -23,3 +23,6 @@ Nothing that the asker can collect releases those. For the same reason the accou
 An independent tester also found that an errand can pass on `cut_off` without proof, which breaks P23 (11 of 12 accounts on real processes; `BorrowingTest.soDoesOneBesideAnotherSitesHopelessErrand`).
 If another site's errand takes the far rights after the steward has counted, this one gets no gift and hears that nothing is left, although those rights are now in the steward's reach. The refusal is then kept for that ID. No units are lost.
 A possible cure, not yet attempted, is to pass the refusal on only after two rounds, with an ask between them, in which the far sites' sums of gifts are the same.
+
+**An independent attempt to break it** found a wrong `cut_off` on real processes. A fifth site was dead, and both middle sites of the chain ran an errand at once, one for 1,153 of the 1,203 units and one for far too many. The second took the far site's rights, and the first took the empty reply for proof, on 11 of 12 accounts. Its retry was refused too, while a new ID was served. Without the rival, 12 of 12 were served. `Errand.answered` does not look at what the far site has given to others. That is open.
+About 1,800 random calls among five sites, in 12 random sets of cut links, left every balance exact and spendable after the heal, and stopped no node.

@@ -10,3 +10,5 @@ An independent tester found these by reading. Each test failed before its fix.
 
 **What they cost.** If a stranger has taken over a lost site's address, the operator must order the fence over HTTP, as the refusal explains.
 An ID that itself begins and ends with a quote must be escaped in the file of payments, as in the header.
+
+**An independent attempt to break it** found nothing. On real processes, a name with `--all` was refused, and so was the fence of a serving site with a revoked certificate, until its node was stopped. The change to `reopen` was only read.
