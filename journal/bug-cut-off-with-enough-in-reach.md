@@ -32,3 +32,8 @@ The forwarder gives the yes before the seller hears of the witnesses, and until 
 
 **An independent attempt to break it** found no wrong refusal on real processes: of two or three racers, one won in 12 of 12 races, and a hopeless rival starved nobody. A neighbour without a majority, or one that waited to be vouched for, did not put off the verdict. One whose disks hung did, for all 8 s that were watched, since it counts as up.
 But the loser's extra rounds break P34: in all 12 races its retry after 500 ms was still `unavailable`, and only the next had the verdict.
+
+## What is left
+
+That lateness is open (`TimeBoundsTest.theLoserOfARaceWithoutTheStewardGetsItsVerdictOnItsFirstRetry`). A site could keep its rights from later sites in the first round too, which would save the loser one round trip.
+We did not build that, since a stream of hopeless requests at one site would then make every borrower at the later ones wait for two.

@@ -1,14 +1,20 @@
-# In a cut, a lookup states the smaller of an ID's two charges
+# In a cut, a lookup stated the smaller of an ID's two charges
 
 **How it showed.** An independent tester cut off one site on real processes, and had one own ID told yes for 50 units there and for 3 elsewhere. A later lookup said 200 with 3 units. After the heal it said 50.
 
 **Whether it is a bug.** It is. P51 says that a lookup gives "200 with what the ID was charged" and otherwise 503, and the contract says that such an ID costs the larger amount. Both yeses came before the lookup, so 3 was a true receipt but not what the ID was charged.
 The check already counts the same answer as `lookup_too_low` when the sites are connected. It excuses it in a partition, which P51 does not, and no promise asks for a 200 there.
 
-**The cause.** The steward replays any charge that it knows, though its poll has missed a site, or IDs that are still in a backlog. A site without its steward replays its own record.
+**The cause.** The steward replayed any charge that it knew, though its poll had missed a site, or IDs that were still in a backlog. A site without its steward replayed its own record.
 
-**A fix that we undid.** We had the lookup of an own ID say 200 only once the steward had every member's reply, and the IDs sent before it (`b1865044`). Nothing less will do: whether or not a site out of reach has charged the ID more, the others see the same.
-Both tests then passed. But every lookup of an own ID was `unavailable` for as long as any one site was down, or a steward's disks were full, which breaks P68.
-That stall hits every caller, while the bug needs one who sends an ID with two amounts, and still gives it a true receipt. So **the bug is open**, and the books are exact after the heal either way.
+**A first fix that we undid.** The lookup of an own ID said 200 only once the steward had every member's reply, and all the account's IDs that were sent before it (`b1865044`).
+A steward whose disks are full takes in no IDs, so it then answered no lookup of such an account, which breaks P68.
 
-**The tests** are `ReadsTest.aLookupInACutDoesNotStateTheSmallerOfTwoCharges` and `.norDoesOneWhileTheLargerIsInABacklog`. Both are expected to fail.
+**The fix.** Each reply to the poll now says what that site has charged the ID. The steward states its own record if every member has replied, and no site whose IDs it has done without has a larger charge.
+So a backlog or full disks hold up only the lookup of an ID whose cost they hide. A site without its steward says `unavailable`.
+
+**The tests** are `ReadsTest.aLookupInACutDoesNotStateTheSmallerOfTwoCharges` and `.norDoesOneWhileTheLargerIsInABacklog`, which both failed before, and `.aBacklogDoesNotHoldUpTheLookupOfAnIdThatItDoesNotChange`, which guards P68.
+
+**The cost is in availability.** While any site is out of reach, until the heal or its fence, every lookup of an own ID gets 503. Before, that was so only for the IDs that the sites in reach had not charged.
+No design can do better without a wrong answer: the sites in reach see the same whether or not the other has charged the ID more, and it may have, since it must serve from its own rights. The contract gives 503 "if that cannot be known now".
+A caller can still retry the redemption, which replays its yes, and the lookup of a minted ID needs only the site that it names. Each lookup also costs every site one read of its IDs.

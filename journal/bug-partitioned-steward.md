@@ -7,7 +7,7 @@ On each account that iad stewarded, a redemption at fra that needed gru's rights
 The tester also saw from the code that gru, asked by fra to help, put its rights in its outbox for a steward that it could not reach. A test confirmed that they were stranded until the heal.
 
 **The fix.** The steward's `cut_off` names the sites that it missed. If the asker reaches any of those, it runs an `Errand`: it borrows what was lacking from them, and asks the steward again, behind the report of the gifts.
-It passes the refusal on only if no gift has come since it asked and those sites have nothing left. The steward still decides, so an ID is never paid for in two ways. A site that does not reach the steward now ignores a call for help.
+It passes the refusal on only [with proof](#two-errands-at-once). The steward still decides, so an ID is never paid for in two ways. A site that does not reach the steward now ignores a call for help.
 
 **The tests.** `BorrowingTest.aConnectedSiteFetchesWhatItsStewardCannotReach`, `.soDoesAPartitionedOneWhichRefusesOnlyWhatIsOutOfReach` and `.aHelperKeepsItsRightsIfItCannotReachTheSteward` all failed before.
 
@@ -20,9 +20,20 @@ A request at the connected site for more than it can gather is still `unavailabl
 It may not be told `cut_off`. And `insufficient` needs the steward to have heard from every site: the missed one may have sold units, or charged this ID or a duplicate, and rights may be caught on their way between the two.
 Nothing that the asker can collect releases those. For the same reason the account has no complete balance there, and no lookup of an own ID. The cure is to let a stream pass through more than one relay, so that the steward is not partitioned at all. That has not been attempted.
 
-An independent tester also found that an errand can pass on `cut_off` without proof, which breaks P23 (11 of 12 accounts on real processes; `BorrowingTest.soDoesOneBesideAnotherSitesHopelessErrand`).
-If another site's errand takes the far rights after the steward has counted, this one gets no gift and hears that nothing is left, although those rights are now in the steward's reach. The refusal is then kept for that ID. No units are lost.
-A possible cure, not yet attempted, is to pass the refusal on only after two rounds, with an ask between them, in which the far sites' sums of gifts are the same.
+## Two errands at once
 
-**An independent attempt to break it** found a wrong `cut_off` on real processes. A fifth site was dead, and both middle sites of the chain ran an errand at once, one for 1,153 of the 1,203 units and one for far too many. The second took the far site's rights, and the first took the empty reply for proof, on 11 of 12 accounts. Its retry was refused too, while a new ID was served. Without the rival, 12 of 12 were served. `Errand.answered` does not look at what the far site has given to others. That is open.
+An independent tester found that an errand could pass on `cut_off` without proof, which breaks P23 (11 of 12 accounts on real processes).
+If another site's errand took the far rights after the steward had counted, this one got no gift and heard that nothing was left, although those rights were now in the steward's reach.
+
+**The fix.** A round now asks every site in reach for its `Stock`, and bounds the units that the steward's count can have left out: those at the missed sites, those on their way between two sites, and those that have come here since the ask.
+A gift that another site has received is left out too, if its report had not reached the steward. So a `Stock` says where that report ends in its lane, and the refusal says how far the steward had read each lane.
+The refusal is passed on only if the bound is less than what was lacking. Otherwise the site asks again.
+
+**An option that lost** was to compare the far sites' sums of gifts in two rounds. A gift, or its report, that is slower than both rounds would still be missed.
+
+**The tests** are `BorrowingTest.soDoesOneBesideAnotherSitesHopelessErrand`, which failed before, and `.inAnyOrderAnErrandIsRefusedOnlyForTooMuch`, which plays 3,000 random orders with one lagging link, and fails without the comparison of lanes.
+
+**The cost.** An errand's round waits for every site in reach, not only for the missed ones. A steward's `cut_off` is a few bytes longer for each site, and a `Gift` a few in all.
+
+**An independent attempt to break it** found a wrong `cut_off` on real processes. A fifth site was dead, and both middle sites of the chain ran an errand at once, one for 1,153 of the 1,203 units and one for far too many. The second took the far site's rights, and the first took the empty reply for proof, on 11 of 12 accounts. Its retry was refused too, while a new ID was served. Without the rival, 12 of 12 were served. That is the bug of this section.
 About 1,800 random calls among five sites, in 12 random sets of cut links, left every balance exact and spendable after the heal, and stopped no node.

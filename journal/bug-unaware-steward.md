@@ -26,4 +26,6 @@ The seller had not waited for a site that it already took for silent, and the st
 It then found one more. Where the seller reached the steward only by a detour with 2 s of delay, and paused for 650 ms as the cut began, it did not wait, and the steward said `insufficient` in 2 runs of 4. By reading, the pause makes it forget its round trip, and beacons report only the straight link's.
 The round trip is now kept across a pause (`norIfItPausesOnASlowDetour`, which failed before).
 
-**What is open.** A leader that is elected as the cut begins still knows only the straight link's round trip, so on a slow detour it does not wait (`norIfItsLeaderDiesOnASlowDetour`, which is expected to fail). Beacons that also reported a detour's round trip should cure that. We have not tried it.
+**A new leader on a slow detour** knew only the straight link's round trip, so it did not wait either (`norIfItsLeaderDiesOnASlowDetour`, which failed before).
+The log's view now lists the sites whose round trips take over 420 ms by any route, with the longest of them (`View.SlowRoutes`), and a leader that has timed none of its own goes by that.
+Beacons could have carried it too, but a node that has just started, or one of sixty, may have seen none. It costs a byte in each entry, and an entry whenever a slow round trip changes by 100 ms.

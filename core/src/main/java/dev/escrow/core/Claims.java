@@ -248,9 +248,11 @@ final class Claims {
   }
 
   void refuse(Claim claim, No reason, long lacking) {
-    int missed = site.view.cut();
+    boolean counted = reason == No.CUT_OFF;
+    int missed = counted ? site.view.cut() : 0;
+    List<Long> cursors = counted ? site.streams.urgentCursors() : List.of();
     claim.askers.forEach(
-        asker -> tell(claim, asker, new Refuse(asker.ticket(), reason, lacking, missed)));
+        asker -> tell(claim, asker, new Refuse(asker.ticket(), reason, lacking, missed, cursors)));
     close(claim);
   }
 

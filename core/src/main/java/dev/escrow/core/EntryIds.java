@@ -77,6 +77,8 @@ public final class EntryIds {
       redemptions.add(ask.id());
     } else if (message instanceof Message.Voided payment) {
       redemptions.add(payment.id());
+    } else if (message instanceof Message.Poll poll && poll.id() != null) {
+      redemptions.add(poll.id());
     } else if (message instanceof Message.Preview preview) {
       redemptions.add(preview.id());
     } else if (message instanceof Message.Inquiry inquiry) {

@@ -1,5 +1,6 @@
 package dev.escrow.core;
 
+import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.Map;
@@ -8,24 +9,22 @@ import java.util.TreeMap;
 /**
  * One account's requests that the steward has refused because it is cut off from sites that this
  * one reaches. This site borrows from those, in one round at a time, and asks the steward again.
+ *
+ * <p>Another site's errand may take the same rights, so a round asks every site in reach for its
+ * {@link Stock}. That shows how many units the steward's count can have left out.
  */
 final class Errand {
-  /** What each request of the open round lacked at the steward, by ticket. */
-  final Map<Long, Long> sent = new TreeMap<>();
+  /** The steward's refusal of each request of the open round, by ticket. */
+  final Map<Long, Refuse> sent = new TreeMap<>();
 
   /** The same for those that wait for the next round. */
-  final Map<Long, Long> waiting = new TreeMap<>();
+  final Map<Long, Refuse> waiting = new TreeMap<>();
 
-  /** The sites that the steward has missed, a bit each. */
-  int sites;
+  private final Map<Integer, Stock> stocks = new TreeMap<>();
+  private long round;
 
-  long round;
-
-  /** The sites that have yet to answer the round. */
+  /** The sites that have yet to answer the round, a bit each. */
   int awaited;
-
-  /** Whether one that has answered has rights left. */
-  boolean moreToCome;
 
   boolean has(long ticket) {
     return sent.containsKey(ticket) || waiting.containsKey(ticket);
@@ -36,37 +35,66 @@ final class Errand {
     waiting.remove(ticket);
   }
 
-  /** Begins a round for those that wait, and returns what they lack. */
-  long open(long newRound) {
+  /** Begins a round among these sites for the requests that wait. */
+  void open(long newRound, int sites) {
     round = newRound;
     awaited = sites;
-    moreToCome = false;
+    stocks.clear();
     sent.putAll(waiting);
     waiting.clear();
-    return sent.values().stream().reduce(0L, Units::addWants);
+  }
+
+  /** What the requests of the open round lacked at the steward. */
+  long lacking() {
+    return sent.values().stream().map(Refuse::lacking).reduce(0L, Units::addWants);
+  }
+
+  /** The sites that the steward missed for any of them, a bit each. */
+  int missed() {
+    return sent.values().stream().mapToInt(Refuse::missed).reduce(0, (a, b) -> a | b);
   }
 
   void answered(int giver, Message.Gift gift) {
     if (gift.round() == round) {
       awaited &= ~(1 << giver);
-      moreToCome |= gift.left().units() > 0;
+      stocks.put(giver, gift.left());
     }
   }
 
+  /**
+   * At most how many units are in reach that the refusal did not count, apart from the gifts that
+   * have come here since the ask. They are at the missed sites, or on their way between two sites.
+   * There is no bound if another site has had a gift of which the steward had not yet read.
+   */
+  long uncounted(Refuse refusal, int self, Stock own) {
+    Map<Integer, Stock> all = new TreeMap<>(stocks);
+    all.put(self, own);
+    long units = Stock.total(all) - own.units();
+    for (var other : stocks.entrySet()) {
+      if ((refusal.missed() >> other.getKey() & 1) == 0) {
+        if (other.getValue().reportsEnd() > refusal.cursorOf(other.getKey())) {
+          return Units.PLENTY;
+        }
+        units -= other.getValue().units();
+      }
+    }
+    return units;
+  }
+
   void save(Encoder out) {
-    out.count(sites).count(round).count(awaited).flag(moreToCome);
-    out.all(sent.entrySet(), each -> out.count(each.getKey()).count(each.getValue()));
-    out.all(waiting.entrySet(), each -> out.count(each.getKey()).count(each.getValue()));
+    out.count(round).count(awaited);
+    out.all(stocks.entrySet(), each -> each.getValue().encode(out.count(each.getKey())));
+    out.all(sent.values(), refusal -> refusal.encode(out));
+    out.all(waiting.values(), refusal -> refusal.encode(out));
   }
 
   static Errand load(Decoder in) {
     Errand errand = new Errand();
-    errand.sites = (int) in.count();
     errand.round = in.count();
     errand.awaited = (int) in.count();
-    errand.moreToCome = in.flag();
-    in.repeat(() -> errand.sent.put(in.count(), in.count()));
-    in.repeat(() -> errand.waiting.put(in.count(), in.count()));
+    in.repeat(() -> errand.stocks.put(in.below(Topology.MAX_SITES), Stock.decode(in)));
+    in.all(() -> Refuse.decode(in)).forEach(each -> errand.sent.put(each.ticket(), each));
+    in.all(() -> Refuse.decode(in)).forEach(each -> errand.waiting.put(each.ticket(), each));
     return errand;
   }
 }

@@ -10,15 +10,31 @@ import java.util.List;
  * counted and its receiver has not is on its way, and a balance lists that under the giver.
  */
 final class Gifts {
-  /** Only accounts that have had a gift have a row, of two columns for each site. */
+  private static final int REPORTS_END = 0;
+
+  /** From here on there are two columns for each site. */
+  private static final int SUMS = 1;
+
+  /** Only accounts that have had a gift have a row. */
   final Table table = new Table();
 
   void gave(Key account, int to, long units) {
-    add(account, 2 * to, units);
+    add(account, SUMS + 2 * to, units);
   }
 
   void got(Key account, int from, long units) {
-    add(account, 2 * from + 1, units);
+    add(account, SUMS + 2 * from + 1, units);
+  }
+
+  /**
+   * The steward knows of every gift that has come here once it has read the urgent lane this far.
+   */
+  long reportsEnd(Key account) {
+    return table.findOrBlank(account).get(REPORTS_END);
+  }
+
+  void reportedBy(Key account, long urgentEnd) {
+    table.findOrAdd(account).set(REPORTS_END, urgentEnd);
   }
 
   /** All that has come from any site. It may wrap round. */
@@ -36,8 +52,10 @@ final class Gifts {
     Row row = table.findOrBlank(account);
     List<Exchange> all = new ArrayList<>();
     for (int other = 0; other < sites; other++) {
-      if (row.get(2 * other) != 0 || row.get(2 * other + 1) != 0) {
-        all.add(new Exchange(other, row.get(2 * other), row.get(2 * other + 1)));
+      long gave = row.get(SUMS + 2 * other);
+      long got = row.get(SUMS + 2 * other + 1);
+      if (gave != 0 || got != 0) {
+        all.add(new Exchange(other, gave, got));
       }
     }
     return all;

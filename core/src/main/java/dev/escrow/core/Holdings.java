@@ -150,6 +150,7 @@ final class Holdings {
             site.topology.stewardOf(account),
             new Holding(account, row.get(HELD), row.get(SOLD), row.get(SPENT)));
       }
+      noteGiftsReported(account);
     }
     return row;
   }
@@ -295,6 +296,14 @@ final class Holdings {
   void reportDeferred(Key account) {
     open(account).set(DEFERRED, 0);
     report(account);
+    noteGiftsReported(account);
+  }
+
+  private void noteGiftsReported(Key account) {
+    if (gifts.received(account, site.topology.size()) != 0) {
+      int steward = site.topology.stewardOf(account);
+      gifts.reportedBy(account, steward == site.self ? 0 : site.streams.urgentEnd(steward));
+    }
   }
 
   private static @Nullable Report takeReport(Key account, Row row) {
@@ -481,7 +490,12 @@ final class Holdings {
   }
 
   Stock stock(Key account, long units) {
-    return new Stock(units, site.uncutSites(), gifts.of(account, site.topology.size()));
+    boolean deferred = table.findOrBlank(account).get(DEFERRED) != 0;
+    return new Stock(
+        units,
+        site.uncutSites(),
+        gifts.of(account, site.topology.size()),
+        deferred ? Long.MAX_VALUE : gifts.reportsEnd(account));
   }
 
   void onGift(int giver, Gift gift) {
@@ -492,8 +506,10 @@ final class Holdings {
       // The steward recalls only from sites that it knows to hold something.
       if (gift.count() != 0) {
         handIn(gift.account(), new Gifted(gift.account(), gift.count(), gift.units()));
+        noteGiftsReported(gift.account());
       } else if (!defer(gift.account())) {
         report(gift.account());
+        noteGiftsReported(gift.account());
       }
     }
   }

@@ -226,8 +226,10 @@ public final class Ledger {
     redemptionIds.advance(entry.disksFull());
     purchaseIds.advance(entry.disksFull());
     View view = viewOf(entry.view());
-    if (wasAway || !view.equals(site.view)) {
+    if (wasAway || !view.steersLike(site.view)) {
       changeView(view, wasAway ? ~(1 << site.self) : site.view.notUp());
+    } else {
+      site.view = view;
     }
     site.clocks.tell(entry.disksFull() ? redemptionIds.keptFor() : 0);
     site.listings.announce();

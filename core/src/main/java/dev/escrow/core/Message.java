@@ -81,8 +81,10 @@ sealed interface Message {
    * its rights.
    *
    * @param undecided whether the holder may yet charge the ID that the poll asked about
+   * @param charged the units for which it has that ID on record, or 0
    */
-  record Polled(long ticket, long bulkEnd, long held, boolean undecided, List<Exchange> gifts)
+  record Polled(
+      long ticket, long bulkEnd, long held, boolean undecided, long charged, List<Exchange> gifts)
       implements Message {
     /** The holder's {@link Gifts} to one other site and from it. */
     record Exchange(int site, long gave, long got) {
@@ -394,10 +396,32 @@ sealed interface Message {
   /**
    * @param lacking of a {@code CUT_OFF}, at least how many more units it would have taken
    * @param missed of a {@code CUT_OFF}, the sites whose rights were not counted, a bit each
+   * @param cursors of a {@code CUT_OFF}, how far the steward had read each site's urgent lane
    */
-  record Refuse(long ticket, Answer.No reason, long lacking, int missed) implements Message {
+  record Refuse(long ticket, Answer.No reason, long lacking, int missed, List<Long> cursors)
+      implements Message {
     Refuse(long ticket, Answer.No reason) {
-      this(ticket, reason, 0, 0);
+      this(ticket, reason, 0, 0, List.of());
+    }
+
+    long cursorOf(int site) {
+      return site < cursors.size() ? cursors.get(site) : 0;
+    }
+
+    void encode(Encoder out) {
+      out.count(ticket).count(reason.ordinal());
+      if (reason == Answer.No.CUT_OFF) {
+        out.count(lacking).count(missed).all(cursors, out::count);
+      }
+    }
+
+    static Refuse decode(Decoder in) {
+      long ticket = in.count();
+      Answer.No reason = in.oneOf(Answer.No.ALL);
+      return reason == Answer.No.CUT_OFF
+          ? new Refuse(
+              ticket, reason, in.count(), in.below(1 << Topology.MAX_SITES), in.all(in::count))
+          : new Refuse(ticket, reason);
     }
   }
 

@@ -167,6 +167,7 @@ final class MessageCodec {
               .count(m.bulkEnd())
               .count(m.held())
               .flag(m.undecided())
+              .count(m.charged())
               .all(m.gifts(), each -> each.encode(out));
       case Pong _ -> out.tag(9);
       case Lend m -> begin(10, m).count(m.units());
@@ -176,12 +177,7 @@ final class MessageCodec {
       }
       case Release m -> begin(12, m);
       case Grant m -> out.tag(13).count(m.ticket()).count(m.site()).flag(m.open());
-      case Refuse m -> {
-        out.tag(14).count(m.ticket()).count(m.reason().ordinal());
-        if (m.reason() == Answer.No.CUT_OFF) {
-          out.count(m.lacking()).count(m.missed());
-        }
-      }
+      case Refuse m -> m.encode(out.tag(14));
       case Heard m -> m.id().encode(out.tag(15));
       case Poll m -> m.encode(begin(16, m));
       case Ping _ -> out.tag(17);
@@ -424,19 +420,14 @@ final class MessageCodec {
               in.count(),
               in.count(),
               in.flag(),
+              in.count(),
               in.all(() -> Polled.Exchange.decode(in)));
       case 9 -> new Pong();
       case 10 -> new Lend(named(account), in.count());
       case 11 -> new Recall(named(account), in.count());
       case 12 -> new Release(named(account));
       case 13 -> new Grant(in.count(), in.below(Topology.MAX_SITES), in.flag());
-      case 14 -> {
-        long ticket = in.count();
-        Answer.No reason = in.oneOf(Answer.No.ALL);
-        yield reason == Answer.No.CUT_OFF
-            ? new Refuse(ticket, reason, in.count(), in.below(1 << Topology.MAX_SITES))
-            : new Refuse(ticket, reason);
-      }
+      case 14 -> Refuse.decode(in);
       case 15 -> new Heard(Key.decode(in));
       case 16 -> Poll.decode(named(account), in);
       case 17 -> new Ping();

@@ -22,6 +22,9 @@ import java.util.TreeMap;
  * then reflects every yes that was given before the read began. A read is in no hurry, so it sits
  * out a silence, and does without a site only once that is cut off. It also waits a while for the
  * account's IDs that the site's answer has overtaken.
+ *
+ * <p>An own ID costs the largest amount that any site has charged it. So a lookup states a charge
+ * only if every member has answered, and none has a larger one that is still on its way.
  */
 final class Reads {
   private static final int MAX_POLLING = 100_000;
@@ -34,13 +37,16 @@ final class Reads {
   private static final long TRAIL_MILLIS = 1_000;
 
   /** A site has answered the read's poll, ahead of IDs that it had sent before. */
-  private record Trail(long ticket, long bulkEnd, long sinceMillis) {}
+  private record Trail(long ticket, long bulkEnd, long charged, long sinceMillis) {}
 
   private static final class Read {
     final Request request;
     int awaitedSites;
     int heardSites;
     boolean complete;
+
+    /** For a lookup, the ID's largest charge at the sites whose IDs it has done without. */
+    long untoldUnits;
 
     /** For a balance, what each site held at its poll, less its {@link Watch#sold} by then. */
     final Map<Integer, Long> held = new TreeMap<>();
@@ -156,6 +162,7 @@ final class Reads {
 
   void onPoll(int from, Poll poll, boolean undecided) {
     holdings.report(poll.account());
+    Charge charge = poll.id() == null ? null : ids.charge(RequestId.own(poll.id()));
     site.send(
         from,
         new Polled(
@@ -163,6 +170,7 @@ final class Reads {
             holdings.bulkEndFor(poll.account(), from),
             holdings.held(poll.account()),
             undecided,
+            charge == null ? 0 : charge.units(),
             holdings.gifts.of(poll.account(), site.topology.size())));
   }
 
@@ -173,7 +181,7 @@ final class Reads {
       read.gifts.put(from, polled.gifts());
       read.complete &= !polled.undecided();
     }
-    var trail = new Trail(polled.ticket(), polled.bulkEnd(), site.nowMillis);
+    var trail = new Trail(polled.ticket(), polled.bulkEnd(), polled.charged(), site.nowMillis);
     if (!end(from, trail, /* disksFull= */ false)) {
       trails.computeIfAbsent(from, _ -> new ArrayDeque<>()).add(trail);
     }
@@ -208,6 +216,7 @@ final class Reads {
       finish(trail.ticket, read, No.UNDECIDED);
     } else if (read != null) {
       read.complete &= arrived;
+      read.untoldUnits = Math.max(read.untoldUnits, arrived ? 0 : trail.charged);
       read.heardSites |= 1 << from;
       stopAwaiting(trail.ticket, read, 1 << from);
     }
@@ -233,7 +242,7 @@ final class Reads {
           ticket,
           read,
           read.request instanceof Request.Lookup lookup
-              ? lookUp(lookup.id().key(), read.complete && !site.hasFencedLately())
+              ? lookUp(lookup.id().key(), read)
               : balance(read));
     }
   }
@@ -247,11 +256,17 @@ final class Reads {
     }
   }
 
-  private Answer lookUp(Key id, boolean complete) {
+  private Answer lookUp(Key id, Read read) {
     Charge charge = ids.anywhere(id);
     if (charge != null) {
-      return Answer.replay(charge, charge.units());
+      boolean heardAll =
+          (site.topology.roster().members() & ~read.heardSites) == 0
+              && !(site.listings.hasAnnouncedANewSite() && site.mayMissANewSitesRights());
+      return heardAll && charge.units() >= read.untoldUnits
+          ? Answer.replay(charge, charge.units())
+          : No.UNDECIDED;
     }
+    boolean complete = read.complete && !site.hasFencedLately();
     return complete && !claims.isOpen(id) ? No.NOT_CHARGED : No.UNDECIDED;
   }
 
@@ -329,6 +344,7 @@ final class Reads {
           Read read = entry.getValue();
           read.request.encode(out.count(entry.getKey()));
           out.count(read.awaitedSites).count(read.heardSites).flag(read.complete);
+          out.count(read.untoldUnits);
           out.all(read.held.entrySet(), held -> out.count(held.getKey()).word(held.getValue()));
           out.all(
               read.gifts.entrySet(),
@@ -346,7 +362,11 @@ final class Reads {
             out.count(entry.getKey())
                 .all(
                     entry.getValue(),
-                    t -> out.count(t.ticket).count(t.bulkEnd).count(t.sinceMillis)));
+                    t ->
+                        out.count(t.ticket)
+                            .count(t.bulkEnd)
+                            .count(t.charged)
+                            .count(t.sinceMillis)));
   }
 
   void load(Decoder in) {
@@ -354,6 +374,7 @@ final class Reads {
         () -> {
           long ticket = in.count();
           var read = new Read(Request.decode(in), (int) in.count(), (int) in.count(), in.flag());
+          read.untoldUnits = in.count();
           in.repeat(() -> read.held.put(in.below(Topology.MAX_SITES), in.word()));
           in.repeat(
               () ->
@@ -371,6 +392,7 @@ final class Reads {
         () ->
             trails.put(
                 in.below(Topology.MAX_SITES),
-                new ArrayDeque<>(in.all(() -> new Trail(in.count(), in.count(), in.count())))));
+                new ArrayDeque<>(
+                    in.all(() -> new Trail(in.count(), in.count(), in.count(), in.count())))));
   }
 }

@@ -374,16 +374,17 @@ final class Redemptions {
     return attempt != null && attempt.stale;
   }
 
-  /** What this site alone knows of an ID. */
+  /** What this site alone knows of an ID. Another site may have charged an own ID more. */
   Answer lookUp(Request.Lookup lookup) {
     RequestId id = lookup.id();
+    if (!id.minted()) {
+      return No.UNDECIDED;
+    }
     Charge charge = ids.charge(id);
     if (charge != null) {
       return Answer.replay(charge, charge.units());
     }
-    if (!id.minted()
-        || parkedById.containsKey(id.key())
-        || recentRefusals.expects(id.key(), site.nowMillis)) {
+    if (parkedById.containsKey(id.key()) || recentRefusals.expects(id.key(), site.nowMillis)) {
       return No.UNDECIDED;
     }
     recentRefusals.addLookup(lookup.account(), id.key(), site.nowMillis);
@@ -529,11 +530,9 @@ final class Redemptions {
     Redeem request = attempt.request;
     boolean doubted = asks.mayRestOnDeclinedGrant(attempt.ticket, request.account());
     asks.close(attempt.ticket, request);
-    int beyond = refusal.missed() & peers();
-    if (beyond != 0 && ids.charge(request.id()) == null) {
+    if ((refusal.missed() & peers()) != 0 && ids.charge(request.id()) == null) {
       Errand errand = errands.computeIfAbsent(request.account(), _ -> new Errand());
-      errand.sites |= beyond;
-      errand.waiting.put(attempt.ticket, refusal.lacking());
+      errand.waiting.put(attempt.ticket, refusal);
       changedErrands.add(request.account());
     } else {
       boolean unfounded = refusal.reason() == No.INSUFFICIENT && doubted;
@@ -563,13 +562,17 @@ final class Redemptions {
     if (errand.awaited != 0) {
       return;
     }
+    Stock own = holdings.stock(account, holdings.held(account));
     for (long ticket : List.copyOf(errand.sent.keySet())) {
-      Long lacking = errand.sent.remove(ticket);
-      if (lacking == null) {
+      Refuse refusal = errand.sent.remove(ticket);
+      if (refusal == null) {
         continue; // It has shared the refusal of an attempt with the same ID.
       }
       Attempt attempt = requireNonNull(parked.get(ticket));
-      if (!errand.moreToCome && attempt.received == received(account)) {
+      long cameSince = received(account) - attempt.received;
+      long lacking =
+          refusal.lacking() - Math.max(0, cameSince + errand.uncounted(refusal, site.self, own));
+      if (lacking > 0) {
         passOn(attempt, No.CUT_OFF, lacking);
       } else if (isOverdue(attempt)
           || recentRefusals.anySince(attempt.request, attempt.sinceMillis)) {
@@ -581,8 +584,11 @@ final class Redemptions {
     if (errand.waiting.isEmpty()) {
       errands.remove(account);
     } else {
-      long lacking = errand.open(++lastRound);
-      site.sendToAll(errand.sites, new Borrow(account, lastRound, lacking, true, false));
+      errand.open(++lastRound, peers());
+      int missed = errand.missed();
+      site.sendToAll(
+          peers() & missed, new Borrow(account, lastRound, errand.lacking(), true, false));
+      site.sendToAll(peers() & ~missed, new Borrow(account, lastRound, 0, false, false));
       run(account, errand); // Those sites may all have been cut off meanwhile.
     }
   }
@@ -758,7 +764,6 @@ final class Redemptions {
     }
     errands.forEach(
         (account, errand) -> {
-          errand.sites &= peers();
           errand.awaited &= peers();
           changedErrands.add(account);
         });

@@ -12,8 +12,9 @@ import java.util.Map;
  * @param units the rights that it holds and is free to give
  * @param reach the sites that its gifts can get to, a bit each
  * @param gifts its {@link Gifts} so far
+ * @param reportsEnd see {@link Gifts#reportsEnd}
  */
-record Stock(long units, int reach, List<Exchange> gifts) {
+record Stock(long units, int reach, List<Exchange> gifts, long reportsEnd) {
   /**
    * At most how many units these sites have together, counting those on their way between them. A
    * gift leaves a site's rights plus its gifts given, less its gifts received, as they were. So the
@@ -43,11 +44,14 @@ record Stock(long units, int reach, List<Exchange> gifts) {
   }
 
   void encode(Encoder out) {
-    out.count(units).count(reach).all(gifts, each -> each.encode(out));
+    out.count(units).count(reach).all(gifts, each -> each.encode(out)).count(reportsEnd);
   }
 
   static Stock decode(Decoder in) {
     return new Stock(
-        in.count(), in.below(1 << Topology.MAX_SITES), in.all(() -> Exchange.decode(in)));
+        in.count(),
+        in.below(1 << Topology.MAX_SITES),
+        in.all(() -> Exchange.decode(in)),
+        in.count());
   }
 }

@@ -11,6 +11,7 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * This site's ends of the streams between sites.
@@ -234,6 +235,17 @@ public final class Streams {
   long bulkEnd(int to) {
     seal(index(to, Lane.BULK));
     return outbox(to, Lane.BULK).newsEnd();
+  }
+
+  /** The cursor that the site will have once it has applied every urgent message so far. */
+  long urgentEnd(int to) {
+    boolean recordIsOpen = codecs[index(to, Lane.URGENT)].size() > 0;
+    return outbox(to, Lane.URGENT).end() + (recordIsOpen ? 1 : 0);
+  }
+
+  /** How many of each site's urgent records have been applied here. */
+  List<Long> urgentCursors() {
+    return IntStream.range(0, roster.size()).mapToObj(from -> cursor(from, Lane.URGENT)).toList();
   }
 
   /** A steward and the holder at its own site talk like any others, only at once. */

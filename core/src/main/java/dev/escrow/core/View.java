@@ -11,13 +11,29 @@ import dev.escrow.core.bytes.Encoder;
  * @param blocked those to which only connections do now. The ledger just keeps these two for the
  *     next leader, which could not find them out during a cut.
  * @param unaware those cut off that may still be reading packets from before the cut
+ * @param slow kept for the next leader too, which may have to declare a cut before it has timed a
+ *     round trip
  */
-public record View(int notUp, int cut, int watched, int blocked, int unaware) {
+public record View(int notUp, int cut, int watched, int blocked, int unaware, SlowRoutes slow) {
+  /**
+   * The sites that would notice a cut late, since their round trips are long.
+   *
+   * @param millis the longest of those round trips
+   */
+  public record SlowRoutes(int sites, long millis) {
+    public static final SlowRoutes NONE = new SlowRoutes(0, 0);
+
+    /** At most how long a round trip to the site takes if it is one of these, and otherwise 0. */
+    public long millisTo(int site) {
+      return (sites >> site & 1) * millis;
+    }
+  }
+
   public static final View CONNECTED = new View(0, 0, 0, 0);
 
   /** A view in which every site that is cut off has had time to notice. */
   public View(int notUp, int cut, int watched, int blocked) {
-    this(notUp, cut, watched, blocked, 0);
+    this(notUp, cut, watched, blocked, 0, SlowRoutes.NONE);
   }
 
   /** Whether the site is cut off, and no longer takes this one to be in reach. */
@@ -43,15 +59,36 @@ public record View(int notUp, int cut, int watched, int blocked, int unaware) {
         (cut & sites) | cutOff,
         watched,
         blocked,
-        unaware & sites & ~cutOff);
+        unaware & sites & ~cutOff,
+        slow);
+  }
+
+  /** Whether the two differ in nothing but their slow routes, on which no waiting depends. */
+  boolean steersLike(View other) {
+    return equals(
+        new View(other.notUp, other.cut, other.watched, other.blocked, other.unaware, slow));
   }
 
   void encode(Encoder out) {
-    out.count(notUp).count(cut).count(watched).count(blocked).count(unaware);
+    out.count(notUp).count(cut).count(watched).count(blocked).count(unaware).count(slow.sites);
+    if (slow.sites != 0) {
+      out.count(slow.millis);
+    }
   }
 
   static View decode(Decoder in) {
     int sets = 1 << Topology.MAX_SITES;
-    return new View(in.below(sets), in.below(sets), in.below(sets), in.below(sets), in.below(sets));
+    return new View(
+        in.below(sets),
+        in.below(sets),
+        in.below(sets),
+        in.below(sets),
+        in.below(sets),
+        decodeSlow(in));
+  }
+
+  private static SlowRoutes decodeSlow(Decoder in) {
+    int sites = in.below(1 << Topology.MAX_SITES);
+    return sites == 0 ? SlowRoutes.NONE : new SlowRoutes(sites, in.count());
   }
 }

@@ -166,13 +166,43 @@ class BorrowingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an errand takes an empty far site for proof, though a rival has just emptied it",
-      withExceptions = AssertionError.class)
   void soDoesOneBesideAnotherSitesHopelessErrand() {
     long inReach = loseAFifthSiteAndCutTheStewardFromFar();
     sites.send(EAST, job(99_999));
     assertThat(sites.settle(WEST, job(inReach))).isInstanceOf(Yes.class);
+  }
+
+  /** Any gift, and any report of one, may be overtaken. */
+  @Test
+  void inAnyOrderAnErrandIsRefusedOnlyForTooMuch() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var random = new SplittableRandom(seed);
+      long inReach = loseAFifthSiteAndCutTheStewardFromFar();
+      long beyondReach = 4_000 - inReach;
+      List<Long> amounts = new ArrayList<>();
+      List<Pending> calls = new ArrayList<>();
+      int lagging = random.nextInt(16);
+      for (int step = 0; step < 300; step++) {
+        int dice = random.nextInt(100);
+        int link = random.nextInt(16);
+        if (dice < 2) {
+          amounts.add(dice == 0 ? 99_999 : inReach - random.nextInt(800));
+          calls.add(sites.send(random.nextBoolean() ? EAST : WEST, job(amounts.getLast())));
+        } else if (dice == 2) {
+          sites.reload(link / 4);
+        } else if (link != lagging && link / 4 != link % 4) {
+          sites.deliver(link / 4, link % 4, Lane.URGENT, 0);
+        }
+      }
+      sites.runUntilQuiet();
+      long left = sites.heldEverywhere(ACME) - beyondReach;
+      for (int call = 0; call < calls.size(); call++) {
+        if (!calls.get(call).isYes()) {
+          assertThat(calls.get(call).answer).as("seed %d", seed).isEqualTo(No.CUT_OFF);
+          assertThat(amounts.get(call)).as("seed %d", seed).isGreaterThan(left);
+        }
+      }
+    }
   }
 
   @Test

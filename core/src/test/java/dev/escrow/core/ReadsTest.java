@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A complete read shows every earlier yes, and nothing that was not asked for. */
 class ReadsTest {
@@ -46,9 +45,6 @@ class ReadsTest {
 
   /** See journal/bug-lookup-of-the-smaller-charge.md. */
   @Test
-  @ExpectedToFail(
-      value = "a lookup states the largest charge that it can reach",
-      withExceptions = AssertionError.class)
   void aLookupInACutDoesNotStateTheSmallerOfTwoCharges() {
     var sites = new Sites(3, 250, new EvenSplit());
     sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
@@ -67,9 +63,6 @@ class ReadsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a lookup states the largest charge that it can reach",
-      withExceptions = AssertionError.class)
   void norDoesOneWhileTheLargerIsInABacklog() {
     var sites = new Sites(3, 250, new EvenSplit());
     sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
@@ -80,6 +73,21 @@ class ReadsTest {
     sites.runUntilQuiet(List.of(Lane.URGENT));
     sites.elapse(1_000);
     assertThat(lookup.answer).isEqualTo(Answer.No.UNDECIDED);
+  }
+
+  @Test
+  void aBacklogDoesNotHoldUpTheLookupOfAnIdThatItDoesNotChange() {
+    var sites = new Sites(3, 250, new EvenSplit());
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
+    sites.settle(EAST, new Request.Redeem(ACME, own("job"), 50));
+    sites.send(WEST, new Request.Redeem(ACME, own("job"), 3));
+    sites.send(WEST, new Request.Redeem(ACME, own("other"), 70));
+
+    Pending lookup = sites.send(STEWARD, new Request.Lookup(ACME, own("job")));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    sites.reload(STEWARD);
+    sites.elapse(1_000);
+    assertThat(lookup.answer).isEqualTo(new Answer.Yes(50, EAST, true));
   }
 
   @Test

@@ -176,7 +176,12 @@ final class Leader {
   private View allSilent() {
     View proposed = sightings.proposed();
     return new View(
-        ~(1 << self), proposed.cut(), proposed.watched(), proposed.blocked(), proposed.unaware());
+        ~(1 << self),
+        proposed.cut(),
+        proposed.watched(),
+        proposed.blocked(),
+        proposed.unaware(),
+        proposed.slow());
   }
 
   Links links() {

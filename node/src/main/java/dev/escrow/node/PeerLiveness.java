@@ -89,6 +89,9 @@ final class PeerLiveness {
   private final int self;
   private final long rttNanos;
 
+  /** How long an earlier leader's round trips took, if they were slow. */
+  private final long inheritedTripNanos;
+
   /** Whom it hears, by its latest packet. */
   Hearing says = Hearing.NONE;
 
@@ -165,6 +168,7 @@ final class PeerLiveness {
     this.site = site;
     this.rttNanos = rttNanos;
     this.roundTripNanos = roundTripNanos;
+    inheritedTripNanos = Millis.toNanos(inherited.slow().millisTo(site));
     brokeNanos = heardNanos = heardDirectNanos = echoedNanos = nowNanos - LONG_AGO_NANOS;
     workedOutNanos = workedInNanos = reachedNanos = echoedNanos;
     if (site != self && inherited.up(site)) {
@@ -351,8 +355,17 @@ final class PeerLiveness {
   /** Over a slow route it sees the silence, or hears of it from us, up to a round trip late. */
   private long awareNanos(long nowNanos) {
     long tripNanos =
-        roundTripNanos > 0 ? roundTripNanos : rttNanos + lookout.reportedSlowerNanos(site);
+        roundTripNanos > 0
+            ? roundTripNanos
+            : Math.max(inheritedTripNanos, rttNanos + lookout.reportedSlowerNanos(site));
     return nowNanos + tripNanos - PROMPT_ROUND_TRIP_NANOS;
+  }
+
+  /** Its round trip, if a later leader would have to wait for it after a cut, and otherwise 0. */
+  long slowTripNanos(long nowNanos) {
+    long tripNanos = roundTripNanos > 0 ? roundTripNanos : inheritedTripNanos;
+    boolean knowsItIsCut = awareNanos.isPresent() && !mayBeUnaware(nowNanos);
+    return tripNanos > PROMPT_ROUND_TRIP_NANOS && !knowsItIsCut ? tripNanos : 0;
   }
 
   /** Whether, though cut off, it may still take this site to be in reach. */

@@ -25,6 +25,9 @@ final class Reachability {
   /** A break that is this old no longer matters. */
   static final int LONGEST_CALM_MILLIS = 2_500;
 
+  /** A slow round trip is rounded up to this, so that its jitter seldom needs an entry. */
+  private static final long TRIP_STEP_MILLIS = 100;
+
   private final Topology topology;
   private final int self;
   private final PeerLiveness[] peers;
@@ -113,7 +116,20 @@ final class Reachability {
             cut,
             sitesWhere(PeerLiveness::isWatched),
             sitesWhere(PeerLiveness::isBlocked),
-            cut & sitesWhere(peer -> peer.mayBeUnaware(nowNanos)));
+            cut & sitesWhere(peer -> peer.mayBeUnaware(nowNanos)),
+            slowRoutes(nowNanos));
+  }
+
+  private View.SlowRoutes slowRoutes(long nowNanos) {
+    int sites = 0;
+    long longestNanos = 0;
+    for (PeerLiveness peer : peers) {
+      long tripNanos = peer.slowTripNanos(nowNanos);
+      sites |= tripNanos > 0 ? 1 << peer.site : 0;
+      longestNanos = Math.max(longestNanos, tripNanos);
+    }
+    return new View.SlowRoutes(
+        sites, Math.ceilDiv(longestNanos, Millis.toNanos(TRIP_STEP_MILLIS)) * TRIP_STEP_MILLIS);
   }
 
   private int sitesWhere(Predicate<PeerLiveness> test) {

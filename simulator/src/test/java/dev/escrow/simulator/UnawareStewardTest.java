@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A site that is cut off from the steward acknowledges minted purchases without it. By then the
@@ -75,9 +74,6 @@ class UnawareStewardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a new leader learns only the straight link's round trip",
-      withExceptions = AssertionError.class)
   void norIfItsLeaderDiesOnASlowDetour() {
     cutTheStewardOffOnASlowDetour();
     story.cutPower(story.leader("sin"));
