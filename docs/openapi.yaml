@@ -265,7 +265,8 @@ paths:
       summary: What was written off with fenced sites, and how much of it has been credited.
       description: >-
         Takes the role `read`, for all accounts. It covers the accounts that this node's site
-        stewards, so ask every site, once its status no longer says `counting`.
+        stewards, so ask every site, until its pages name every fence and no longer say `counting`.
+        A node that cannot catch up with its site within 2 s answers 503.
       parameters:
         - $ref: "#/components/parameters/From"
       responses:
@@ -619,7 +620,7 @@ components:
         application/json:
           schema:
             type: object
-            required: [accounts, parts, lost_books, suspended]
+            required: [accounts, parts, lost_books, suspended, fenced, counting]
             additionalProperties: false
             properties:
               accounts:
@@ -650,6 +651,11 @@ components:
                 type: array
                 items: {type: string}
                 description: First stewards whose accounts take no new own-ID purchase until they are reopened at this site.
+              fenced:
+                type: array
+                items: {type: string}
+                description: The sites whose fences this site has heard of.
+              counting: {type: boolean, description: This site has yet to work out what was lost with them.}
               next: {type: integer, description: Absent from the last page.}
               heir: {type: string, description: The site that would take over as steward.}
     Text:

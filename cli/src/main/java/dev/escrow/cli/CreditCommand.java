@@ -78,7 +78,7 @@ final class CreditCommand implements Callable<Integer> {
       throw new Operator.Undecided("the books are still being counted; run this again later");
     }
     String asked = status.path("site").asText();
-    Operator.Survey survey = operator.survey(Operator.members(status), "/v1/losses");
+    Operator.Survey survey = operator.losses(status);
     if (candidates != null) {
       return listUnknown(candidates, survey.lostBooks());
     }

@@ -79,12 +79,13 @@ final class FenceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     Map<String, JsonNode> statuses = operator.open();
-    boolean alive = statuses.remove(site) != null;
+    boolean ready = statuses.remove(site) != null;
     if (statuses.isEmpty()) {
       throw new Operator.Undecided("no other site has a node that is ready");
     }
     List<String> witnesses = List.copyOf(statuses.keySet());
     boolean fenced = statuses.values().stream().anyMatch(s -> Operator.fenced(s).contains(site));
+    boolean alive = ready || (!fenced && operator.answers(site));
     boolean inDoubt = !alive && !fenced && !operator.untrustedNodes(site).isEmpty();
     if (resolve.dryRun) {
       if (inDoubt) {
@@ -94,16 +95,19 @@ final class FenceCommand implements Callable<Integer> {
     }
     if (alive) {
       // It could go on selling and spending, and may be the side of a cut that should live.
-      throw new IllegalArgumentException(site + " is still serving; stop its nodes first");
+      throw new IllegalArgumentException(
+          site
+              + (ready ? " is still serving" : " still answers, and may serve again")
+              + "; stop its nodes first");
     }
     if (inDoubt) {
       throw new IllegalArgumentException(doubt());
     }
     operator.call(witnesses.getFirst(), "PUT", orderPath(), "");
     JsonNode settled = awaitSettled(witnesses.getFirst());
-    Operator.Survey survey = operator.survey(Operator.members(settled), "/v1/losses");
+    Operator.Survey survey = operator.losses(settled);
     var report = new LossReport(survey.losses().values(), survey.lostBooks());
-    Set<String> suspended = operator.suspended(Operator.members(settled)).keySet();
+    Set<String> suspended = operator.suspended(settled).keySet();
     output.print(
         report.json().put("fenced", site).putPOJO("suspended", suspended),
         "%s is fenced.%n%s%nTo give them back at your own cost, see ./escrow credit --help%s"
@@ -125,7 +129,7 @@ final class FenceCommand implements Callable<Integer> {
   }
 
   private int rehearse(List<String> witnesses, boolean alive) throws InterruptedException {
-    Operator.Survey survey = operator.survey(witnesses, "/v1/sites/" + site + "/holdings");
+    Operator.Survey survey = operator.holdings(witnesses, site);
     var report = new LossReport(survey.losses().values(), survey.lostBooks());
     var text = new StringBuilder(report.text("last held at " + site));
     text.append(", as heard at ").append(String.join(", ", witnesses));
@@ -138,7 +142,7 @@ final class FenceCommand implements Callable<Integer> {
     }
     if (alive) {
       text.append(
-          "%n%s is still serving, and cannot be fenced until it is stopped.".formatted(site));
+          "%n%s is still running, and cannot be fenced until it is stopped.".formatted(site));
     }
     output.print(
         report.json().put("heir", survey.heir()).put("serving", alive),

@@ -34,6 +34,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -44,6 +45,7 @@ final class Operator {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration PATIENCE = Duration.ofSeconds(4);
   private static final int ROUNDS = 3;
+  private static final String LOSSES = "/v1/losses";
 
   @Option(names = "--dir", paramLabel = "DIR", description = "The demo's folder (default: .demo).")
   Path dir = DemoCommand.DEFAULT_DIR;
@@ -138,7 +140,7 @@ final class Operator {
   }
 
   /** The members of the cluster, as one node sees them. */
-  static List<String> members(JsonNode status) {
+  private static List<String> members(JsonNode status) {
     return status.path("reach").propertyStream().map(Map.Entry::getKey).toList();
   }
 
@@ -163,8 +165,44 @@ final class Operator {
     return nodesBySite.getOrDefault(site, List.of()).stream().filter(untrusted::contains).toList();
   }
 
+  /** Whether any node answers for the site. One that is not ready may serve again at any time. */
+  boolean answers(String site) throws InterruptedException {
+    return nodesBySite.containsKey(site) && !callEach(site, "GET", "/v1/status").isEmpty();
+  }
+
+  /** What was written off with the sites that this status calls fenced. */
+  Survey losses(JsonNode status) throws InterruptedException {
+    return survey(
+        members(status),
+        LOSSES,
+        page -> hasSameFences(page, status) && !page.path("counting").asBoolean());
+  }
+
+  /** What these sites last heard that another held. */
+  Survey holdings(List<String> witnesses, String site) throws InterruptedException {
+    return survey(witnesses, "/v1/sites/" + site + "/holdings", _ -> true);
+  }
+
+  private static boolean hasSameFences(JsonNode page, JsonNode status) {
+    return Set.copyOf(fenced(page)).equals(Set.copyOf(fenced(status)));
+  }
+
+  /** News of a fence, and the end of its census, reach the sites at different moments. */
+  private JsonNode currentPage(String site, String path, Predicate<JsonNode> isCurrent)
+      throws InterruptedException {
+    for (int round = 0; round < ROUNDS; round++) {
+      JsonNode page = call(site, "GET", path, "");
+      if (isCurrent.test(page)) {
+        return page;
+      }
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+    throw new Undecided("the books at " + site + " are still being counted; run this again later");
+  }
+
   /** Asks each site for every page. A page means the same at every node of a site. */
-  Survey survey(List<String> sites, String path) throws InterruptedException {
+  private Survey survey(List<String> sites, String path, Predicate<JsonNode> isCurrent)
+      throws InterruptedException {
     SortedMap<String, Loss> losses = new TreeMap<>();
     Set<String> lostBooks = new TreeSet<>();
     Map<String, String> namesByKey = new HashMap<>();
@@ -172,7 +210,7 @@ final class Operator {
     String heir = null;
     for (String site : sites) {
       for (long from = 0; from != Loss.Page.END; ) {
-        JsonNode page = call(site, "GET", path + "?from=" + from, "");
+        JsonNode page = currentPage(site, path + "?from=" + from, isCurrent);
         for (JsonNode account : page.path("accounts")) {
           Loss loss = JSON.convertValue(account, Loss.class);
           losses.put(loss.account(), loss);
@@ -201,10 +239,10 @@ final class Operator {
   /**
    * The first stewards whose accounts are suspended, each with the site that has taken them over.
    */
-  Map<String, String> suspended(List<String> members) throws InterruptedException {
+  Map<String, String> suspended(JsonNode status) throws InterruptedException {
     Map<String, String> heirs = new TreeMap<>();
-    for (String member : members) {
-      call(member, "GET", "/v1/losses", "")
+    for (String member : members(status)) {
+      currentPage(member, LOSSES, page -> hasSameFences(page, status))
           .path("suspended")
           .forEach(firstSteward -> heirs.put(firstSteward.asText(), member));
     }

@@ -73,7 +73,7 @@ final class ReopenCommand implements Callable<Integer> {
         operator.open().values().stream()
             .findFirst()
             .orElseThrow(() -> new Operator.Undecided("no node is ready"));
-    Map<String, String> heirs = operator.suspended(Operator.members(status));
+    Map<String, String> heirs = operator.suspended(status);
     List<Comparison> comparisons = compareAll(payments, heirs);
     List<Comparison> unmatched =
         comparisons.stream().filter(payment -> payment.credited != payment.units).toList();

@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One scripted node lists a loss for an account of each of two first stewards. */
 class CreditCommandTest {
@@ -25,6 +27,7 @@ class CreditCommandTest {
   private final String ofFra;
   private final List<String> credited = new CopyOnWriteArrayList<>();
   private volatile String lostBooks = "[]";
+  private volatile String census = "";
   private volatile int listedAsCredited;
 
   CreditCommandTest(@TempDir Path dir) throws IOException {
@@ -91,6 +94,17 @@ class CreditCommandTest {
     assertThat(credited).containsExactly(ofFra);
   }
 
+  /** See journal/bug-stale-losses.md. */
+  @ParameterizedTest
+  @ValueSource(strings = {"\"counting\": true", "\"fenced\": [\"sin\"]"})
+  void aPageThatDisagreesWithTheStatusAboutAFenceIsNotBelieved(String field) {
+    census = ", " + field;
+
+    assertThat(run("credit --all --dir DIR")).isEqualTo(Exit.UNDECIDED);
+
+    assertThat(credited).isEmpty();
+  }
+
   private String accountOf(String steward) {
     var operator = new Operator();
     operator.dir = dir;
@@ -109,8 +123,8 @@ class CreditCommandTest {
         switch (path) {
           case "/v1/status" -> "{\"ready\": true, \"site\": \"iad\", \"reach\": {\"iad\": \"up\"}}";
           case "/v1/losses" ->
-              "{\"accounts\": [%s, %s], \"lost_books\": %s}"
-                  .formatted(loss.formatted(ofIad), loss.formatted(ofFra), lostBooks);
+              "{\"accounts\": [%s, %s], \"lost_books\": %s%s}"
+                  .formatted(loss.formatted(ofIad), loss.formatted(ofFra), lostBooks, census);
           default -> {
             credited.add(path.replace("/v1/accounts/", "").replace("/credit", ""));
             yield "{\"units\": 7}";

@@ -71,6 +71,28 @@ class FenceCommandTest {
     assertThat(orders).isEmpty();
   }
 
+  /** See journal/bug-fence-of-a-waiting-site.md. */
+  @Test
+  void norIsOneWhoseNodeAnswersButIsNotReady() throws IOException {
+    HttpServer waiting =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    waiting.createContext("/", exchange -> reply(exchange, "{\"ready\": false}"));
+    waiting.start();
+    Path demo = dir.resolve("demo.json");
+    Files.writeString(
+        demo,
+        Files.readString(demo)
+            .replaceFirst("https:[^\"]*", "http://127.0.0.1:" + waiting.getAddress().getPort()));
+    try {
+      assertThat(run("fence fra --for-ever --dir DIR")).isEqualTo(Exit.BAD_INPUT);
+    } finally {
+      waiting.stop(0);
+    }
+
+    assertThat(errors.toString()).contains("may serve again");
+    assertThat(orders).isEmpty();
+  }
+
   @Test
   void itIsFencedOnceItHasStopped() {
     fra.stop(0);
@@ -113,6 +135,10 @@ class FenceCommandTest {
     String body =
         "{\"ready\": true, \"reach\": {\"iad\": \"up\"}, \"fenced\": [%s]}"
             .formatted(orders.isEmpty() ? "" : "\"fra\"");
+    reply(exchange, body);
+  }
+
+  private static void reply(HttpExchange exchange, String body) throws IOException {
     try (exchange) {
       exchange.sendResponseHeaders(200, 0);
       exchange.getResponseBody().write(body.getBytes(UTF_8));

@@ -251,6 +251,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean shortOfDisk() {
+    return syncer.shortOfDisk();
+  }
+
+  @Override
   public void handOver(Runnable done) {
     if (leadership == null) {
       host.loop().execute(done);

@@ -65,6 +65,9 @@ public interface ReplicatedLog {
    */
   boolean ready();
 
+  /** Whether this node takes no entries for lack of space, and so counts for no commit. */
+  boolean shortOfDisk();
+
   /** Gives up the lead if this node has it, and calls {@code done} when it no longer does. */
   void handOver(Runnable done);
 

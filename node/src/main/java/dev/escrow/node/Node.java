@@ -83,6 +83,7 @@ public final class Node {
   private final Interregnum interregnum;
   private final Ticker ticker;
   private final Alarm clockAlarm;
+  private final Barriers barriers;
   private final Switchboard switchboard;
   private final Counters counters = new Counters();
   private final OtherClock ledgerClock = new OtherClock();
@@ -137,6 +138,7 @@ public final class Node {
     spokesman = new Spokesman(host, lookout, couriers, log::members);
     interregnum = new Interregnum(loop);
     clockAlarm = new Alarm(loop);
+    barriers = new Barriers(loop);
     ticker = new Ticker(loop, counters, this::tick);
     switchboard =
         new Switchboard(
@@ -200,7 +202,7 @@ public final class Node {
 
   /** What only an operator may ask. */
   public Orders orders() {
-    return new NodeOrders(this, log, loop, translator);
+    return new NodeOrders(this, log, loop, translator, barriers);
   }
 
   /** For any thread. */
@@ -326,7 +328,7 @@ public final class Node {
           "the request IDs have outgrown this node's memory, so as leader it reads its disk too often and callers wait; add memory, to one node at a time (see `escrow size`)");
     }
     return new NodeStatus(
-        serving() && hasBeacons && hadLeaderWithin(UNREADY_AFTER_NANOS),
+        serving() && hasBeacons && !log.shortOfDisk() && hadLeaderWithin(UNREADY_AFTER_NANOS),
         log.leader(),
         log.term(),
         progress,
@@ -576,6 +578,7 @@ public final class Node {
     @Override
     public void applying(long number, Entry entry) {
       observer.applying(number, entry);
+      barriers.applying(entry);
     }
 
     @Override

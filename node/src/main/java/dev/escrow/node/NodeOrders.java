@@ -2,6 +2,7 @@ package dev.escrow.node;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
+import dev.escrow.core.Loss;
 import dev.escrow.core.Request;
 import dev.escrow.core.Topology;
 import dev.escrow.host.Loop;
@@ -14,7 +15,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Puts an operator's orders through the log, and answers questions from this node's replica. */
-record NodeOrders(Node node, ReplicatedLog log, Loop loop, Translator translator)
+record NodeOrders(Node node, ReplicatedLog log, Loop loop, Translator translator, Barriers barriers)
     implements Orders {
   private static final long PATIENCE_NANOS = Millis.toNanos(2_000);
 
@@ -75,8 +76,18 @@ record NodeOrders(Node node, ReplicatedLog log, Loop loop, Translator translator
   }
 
   @Override
+  public void catchUp(Consumer<Boolean> done) {
+    submit(new Submission.Valid(barriers.open(PATIENCE_NANOS, done)), _ -> {});
+  }
+
+  @Override
   public Survey writtenOff(long from) {
-    return new Survey(node.ledger().writtenOff(from), null, lostBooks(), suspended());
+    return survey(node.ledger().writtenOff(from), null);
+  }
+
+  private Survey survey(Loss.Page page, @Nullable String heir) {
+    NodeStatus status = node.status();
+    return new Survey(page, heir, lostBooks(), suspended(), status.fenced(), status.counting());
   }
 
   private List<String> suspended() {
@@ -98,10 +109,8 @@ record NodeOrders(Node node, ReplicatedLog log, Loop loop, Translator translator
       return null;
     }
     int heir = topology.isSteward(holder) ? topology.heirOf(holder) : Topology.NOBODY;
-    return new Survey(
+    return survey(
         node.ledger().lastHeldAt(holder, from),
-        heir == Topology.NOBODY ? null : translator.name(heir),
-        lostBooks(),
-        suspended());
+        heir == Topology.NOBODY ? null : translator.name(heir));
   }
 }

@@ -19,9 +19,16 @@ public interface Orders {
    * @param heir who would take over from the site in question, if that is a steward
    * @param lostBooks the first stewards whose accounts this site took over without their books
    * @param suspended those whose accounts take no new own-ID purchase until they are reopened here
+   * @param fenced the sites whose fences this site has heard of
+   * @param counting whether it has yet to work out what was lost with them
    */
   record Survey(
-      Loss.Page page, @Nullable String heir, List<String> lostBooks, List<String> suspended) {}
+      Loss.Page page,
+      @Nullable String heir,
+      List<String> lostBooks,
+      List<String> suspended,
+      List<String> fenced,
+      boolean counting) {}
 
   /** Gives up on a site for ever. It must be cut off from this one, and most sites must not be. */
   void fence(String site, boolean asMinority, Consumer<Reply> done);
@@ -54,6 +61,12 @@ public interface Orders {
    * @return the reason if that is refused
    */
   Optional<String> confirmMembers(Set<Integer> members);
+
+  /**
+   * Tells whether this node's replica has caught up with all that its site had done by this call.
+   * The two surveys below read that replica.
+   */
+  void catchUp(Consumer<Boolean> done);
 
   Survey writtenOff(long from);
 

@@ -169,17 +169,22 @@ public final class ScriptedNode implements Backend, Orders {
   }
 
   @Override
+  public void catchUp(Consumer<Boolean> done) {
+    done.accept(true);
+  }
+
+  @Override
   public Survey writtenOff(long from) {
     var part = new Loss.Part(new Key(1, 2), "globex", 5);
     var page = new Loss.Page(List.of(new Loss("acme", 30, 10)), List.of(part), from + 1);
-    return new Survey(page, null, List.of("sin"), List.of("sin"));
+    return new Survey(page, null, List.of("sin"), List.of("sin"), List.of("sin"), false);
   }
 
   @Override
   public @Nullable Survey lastHeldAt(String site, long from) {
     return site.equals("invalid")
         ? null
-        : new Survey(writtenOff(from).page(), "iad", List.of(), List.of());
+        : new Survey(writtenOff(from).page(), "iad", List.of(), List.of(), List.of(), false);
   }
 
   @Override

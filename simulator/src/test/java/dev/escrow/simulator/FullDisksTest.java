@@ -130,6 +130,21 @@ class FullDisksTest {
     fill(site);
   }
 
+  /** See journal/bug-stale-losses.md. It counts for no commit, and its replica stands still. */
+  @Test
+  void aFollowerThatTakesNoEntriesIsNotReadyUntilItHasRoom() {
+    LoneSite site = siteWithSmallDisks(1, List.of());
+    int full = (site.leader() + 1) % 5;
+    site.disk(full).setCapacity(site.disk(full).usedBytes());
+    assertThat(burst(site, 2000)).containsOnly(CHARGED);
+    site.pass(2000);
+    assertThat(site.members()).filteredOn(node -> !site.isReady(node)).containsExactly(full);
+
+    site.disk(full).setCapacity(1L << 40);
+    site.pass(5000);
+    assertThat(site.members()).allMatch(site::isReady);
+  }
+
   @Test
   void aStewardThatOtherSitesFillLeavesTheirIdsWithThemUntilItHasRoom() {
     Story story = storyWithSmallDisks("iad");

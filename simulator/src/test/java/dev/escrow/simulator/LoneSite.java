@@ -97,6 +97,10 @@ final class LoneSite {
     return machine(number).isUp() && run(number).node().serving();
   }
 
+  boolean isReady(int number) {
+    return run(number).node().status().ready();
+  }
+
   List<String> alarms(int number) {
     return run(number).node().status().alarms();
   }

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
+import dev.escrow.client.core.Connector;
+import dev.escrow.client.core.Dispatcher;
+import dev.escrow.client.core.Retrier;
+import dev.escrow.client.core.Timers;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Topology;
 import dev.escrow.host.Network.Channel;
@@ -198,6 +202,31 @@ final class Story {
     return asked;
   }
 
+  Retrier library(String site) {
+    var nodes = cluster.site(leader(site).site());
+    Timers timers =
+        new Timers() {
+          @Override
+          public long nanos() {
+            return world.nanos();
+          }
+
+          @Override
+          public long wallMillis() {
+            return world.wallMillis();
+          }
+
+          @Override
+          public void schedule(long delayNanos, Runnable task) {
+            world.schedule(delayNanos, task);
+          }
+        };
+    Connector connector =
+        (node, stream) -> new ClientStream(world, nodes.get(node), stream, 500_000);
+    var dispatcher = new Dispatcher(site, nodes.size(), connector, timers, world.splitRandom());
+    return new Retrier(dispatcher, timers, world.splitRandom());
+  }
+
   Ledger ledger(String site) {
     return leadingNode(site).ledger();
   }
@@ -222,7 +251,7 @@ final class Story {
     return node(leader(site));
   }
 
-  private Node node(NodeRef at) {
+  Node node(NodeRef at) {
     return requireNonNull(cluster.site(at.site()).get(at.node()).running()).node();
   }
 

@@ -38,6 +38,7 @@ public final class Dispatcher {
       new Reply.Problem(
           Code.OVERLOADED, "the site is behind with its calls, so this one was not sent");
 
+  private final String site;
   private final Timers timers;
   private final List<Link> links = new ArrayList<>();
   private final Router router;
@@ -56,6 +57,7 @@ public final class Dispatcher {
   /** Starts connecting at once. The nodes are best listed in the order of the cluster file. */
   public Dispatcher(
       String site, int nodeCount, Connector connector, Timers timers, RandomGenerator random) {
+    this.site = site;
     this.timers = timers;
     this.nextFlushNanos = timers.nanos();
     this.open = new OpenAttempts(timers, this::expire);
@@ -65,6 +67,10 @@ public final class Dispatcher {
     }
     this.router = new Router(links, timers, random.nextInt(nodeCount));
     timers.schedule(TICK_NANOS, this::tick);
+  }
+
+  String site() {
+    return site;
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
 import java.util.EnumSet;
 import java.util.OptionalInt;
@@ -23,6 +24,9 @@ import java.util.random.RandomGenerator;
  */
 public final class Retrier {
   private static final long FIRST_WRITE_NANOS = MILLISECONDS.toNanos(250);
+
+  /** The log that such a call must enter may be at a far site, whose clock is known only late. */
+  private static final long FIRST_FORWARDED_WRITE_NANOS = MILLISECONDS.toNanos(500);
 
   /** Longer than a node takes over a call that is in the log. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(700);
@@ -99,6 +103,18 @@ public final class Retrier {
     }
   }
 
+  private long firstAttemptNanos(Call call) {
+    if (!call.writes()) {
+      return FIRST_READ_NANOS;
+    }
+    MintedId minted = MintedId.parse(call.id());
+    boolean mayBeForwarded =
+        minted == null
+            ? call.kind() == Call.Kind.PURCHASE
+            : !minted.site().equals(dispatcher.site());
+    return mayBeForwarded ? FIRST_FORWARDED_WRITE_NANOS : FIRST_WRITE_NANOS;
+  }
+
   /** One call, across its attempts. */
   private final class Effort implements AttemptListener {
     private final long number = nextNumber++;
@@ -121,7 +137,7 @@ public final class Retrier {
       this.call = call;
       this.deadlineNanos = deadlineNanos;
       this.done = done;
-      this.attemptNanos = call.writes() ? FIRST_WRITE_NANOS : FIRST_READ_NANOS;
+      this.attemptNanos = firstAttemptNanos(call);
     }
 
     void attempt() {

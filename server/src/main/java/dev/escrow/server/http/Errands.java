@@ -26,6 +26,9 @@ final class Errands {
   /** A page of a survey names some thousands of accounts. */
   private static final int PAGE_BYTES = 1 << 20;
 
+  private static final Reply.Problem BEHIND =
+      new Reply.Problem(Code.UNAVAILABLE, "this node may be behind its site; ask another");
+
   private Errands() {}
 
   static Errand fence(String site, boolean asMinority) {
@@ -125,12 +128,21 @@ final class Errands {
     return new Errand() {
       @Override
       public void run(Orders orders, Consumer<Supplier<FullHttpResponse>> respond) {
-        Orders.Survey survey = null;
-        if (query.matches("(from=[0-9]{1,18})?")) {
-          long from = query.isEmpty() ? 0 : Long.parseLong(query.substring("from=".length()));
-          survey = site == null ? orders.writtenOff(from) : orders.lastHeldAt(site, from);
+        if (!query.matches("(from=[0-9]{1,18})?")) {
+          respond.accept(surveyed(null));
+          return;
         }
-        respond.accept(surveyed(survey));
+        long from = query.isEmpty() ? 0 : Long.parseLong(query.substring("from=".length()));
+        orders.catchUp(
+            caughtUp -> {
+              if (caughtUp) {
+                respond.accept(
+                    surveyed(
+                        site == null ? orders.writtenOff(from) : orders.lastHeldAt(site, from)));
+              } else {
+                respond.accept(() -> Responses.problem(BEHIND));
+              }
+            });
       }
 
       @Override

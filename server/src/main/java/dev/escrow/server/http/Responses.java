@@ -120,6 +120,8 @@ final class Responses {
           out.writeEndArray();
           out.writeObjectField("lost_books", survey.lostBooks());
           out.writeObjectField("suspended", survey.suspended());
+          out.writeObjectField("fenced", survey.fenced());
+          out.writeBooleanField("counting", survey.counting());
           if (survey.page().next() != Loss.Page.END) {
             out.writeNumberField("next", survey.page().next());
           }

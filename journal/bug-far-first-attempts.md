@@ -1,0 +1,12 @@
+# The library's first attempt could never reach a far site in time
+
+**How it showed.** An independent tester made one call at a time at each of the 12 sites, on real processes and with no fault. 60 of 288 purchases under own IDs took 520 to 720 ms, which breaks P29. Single attempts with a long timeout were all in time.
+
+**The cause.** The library gave a first attempt 250 ms to enter the log. A purchase under an own ID enters the steward's log, and a minted ID that of the site which it names.
+Its deadline is put on a lower bound of that site's clock, which lags by one way, and the trip takes the other. So with a round trip of over about 210 ms the first attempt had always expired, and the retry cost a second round trip.
+
+**The fix.** The first attempt of a call that another site may have to decide gets 500 ms, which is all the time that its answer has.
+
+**The test** is `FarPurchasesTest`.
+
+**The cost.** If such an attempt is lost, as when a leader fails, its retry leaves after 500 ms instead of 250. Redemptions that the caller's own site decides are as before.
