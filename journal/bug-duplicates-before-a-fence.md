@@ -24,12 +24,16 @@ An independent tester restarted the payers' leaders between the loss and its fen
 Now a lane is released only when its site is up. `WithheldChargesTest.aDuplicateReturnsThoughItsPayersHaveChangedTheirLeaders` failed before.
 The cost is that after a heal the IDs of the cut wait until the log calls the site up, and not merely silent. This fix was not run on real processes.
 
+## A retry during the census
+
+A random seed failed with "the rights at no site came to…". An ID was charged just before its steward's loss was noticed, and again at another site during the census. The heir's inquiry would have returned the duplicate,
+but the first charge's recount overtook the reply, and only listed it. Now the heir notes each inquiry that it makes in a census, and a recount of that ID does the reply's work first (`Claims.recount`).
+`LateDuplicatesTest.aRetryInACensusIsReturnedAndNotJustListed` was expected to fail, and passes unchanged. The cost is one more record at the heir for each own ID that is new to it during a census.
+
 ## What remains
 
-The duplicate is still listed in the write-off, and not returned, in these cases. The first two have tests that are expected to fail. The first's is `AdmittedLedgerLimitsTest.soIsOneThatBothChargeBeforeTheyHaveNoticedTheLoss`.
+The duplicate is still listed in the write-off, and not returned, in these cases. The first has a test that is expected to fail, `AdmittedLedgerLimitsTest.soIsOneThatBothChargeBeforeTheyHaveNoticedTheLoss`.
 - Both reports were free to leave: they were made before their sites noticed the loss, which takes about a second, or in a cut that healed before the loss. To the survivors that is the same history as one in which the steward read both, returned the duplicate to its pool, and was lost with that pool.
-- One report was free to leave, the retry was charged during the census, and the first charge's recount reached the heir before the reply to its inquiry (`LateDuplicatesTest.aRetryInACensusIsReturnedAndNotJustListed`, expected to fail).
-  The reply would have returned the duplicate, but the recount only lists it. A random seed found this, and `LossesBounded` rightly fails such a run with "the rights at no site came to…". A cure must let the recount tell that the payment on record was made after the fence.
 - The census's dates leave it open whether the two charges were a retention period apart. That was so in 6 of 1,000 games in which sites join and the clocks jump by days.
 - A first heir that had heard of the payments is lost too, a payer has used the ID in two periods, or three sites charged it with different amounts.
 

@@ -506,7 +506,8 @@ final class Claims {
 
   /**
    * A payment that is older than the records here may be one that the steward had made void. A
-   * withheld one can have been booked only since the fence.
+   * withheld one can have been booked only since the fence. One that has overtaken the reply to an
+   * inquiry does that reply's work first.
    */
   private void recount(Book book, int payer, Recounted payment, Dating dating) {
     long bookedSecond = dating.made().latestSecond();
@@ -515,6 +516,10 @@ final class Claims {
     }
     if (ids.haveBeenForgotten(bookedSecond)) {
       return;
+    }
+    if (payer != site.self) {
+      ids.inquiredSince(payment.id())
+          .ifPresent(second -> onFound(book, payment.asReply(payer, second), dating.made()));
     }
     boolean isFirst = ids.anywhere(payment.id(), 0) == null;
     long voided = 0;

@@ -74,6 +74,9 @@ final class Inquiries {
    */
   long inquire(Key account, Key id, long lapsedSecond) {
     sendToMembers(new Inquiry(account, id, lapsedSecond));
+    if (site.counting) {
+      ids.markInquired(id, lapsedSecond); // A recount may overtake the reply.
+    }
     return openRound();
   }
 

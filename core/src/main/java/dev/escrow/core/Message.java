@@ -134,7 +134,11 @@ sealed interface Message {
    * @param withheld whether it is a charge of which no lost site can have heard: see {@link
    *     Refunds}
    */
-  record Recounted(Key account, Key id, long units, Age age, boolean withheld) implements Payment {}
+  record Recounted(Key account, Key id, long units, Age age, boolean withheld) implements Payment {
+    Found asReply(int payer, long lapsedSecond) {
+      return new Found(account, id, payer, units, age, 0, lapsedSecond);
+    }
+  }
 
   /**
    * The reply to an {@link Inquiry} from a site that knows of a payment.

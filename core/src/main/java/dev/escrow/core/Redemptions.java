@@ -425,6 +425,9 @@ final class Redemptions {
     boolean replayed = !isNew || !grant.open();
     if (!replayed && lost != Topology.NOBODY) {
       holdings.takeFromLostSteward(request, lost);
+      if (!request.id().minted() && site.topology.stewardOf(request.account()) == site.self) {
+        ids.markPaidBeforeFence(attempt.id()); // Or an inquiry could return a sharer's payment.
+      }
     } else if (!replayed) {
       holdings.take(request, new Confirm(grant.ticket()));
     } else if (grant.open()) {

@@ -10,6 +10,7 @@ import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -748,6 +749,17 @@ final class RequestIds {
     return charges.get(paidBeforeFenceKey(id)) != null;
   }
 
+  void markInquired(Key id, long lapsedSecond) {
+    charges.put(
+        inquiredKey(id), new Charge(1 + Math.max(0, lapsedSecond), site.self, site.nowSecond()));
+  }
+
+  /** The {@link Message.Inquiry#lapsedSecond} of the last inquiry about the ID in a census. */
+  OptionalLong inquiredSince(Key id) {
+    Charge note = charges.get(inquiredKey(id));
+    return note == null ? OptionalLong.empty() : OptionalLong.of(note.units() - 1);
+  }
+
   // The notes beside an ID's record have the keys of payers that cannot exist.
 
   static Key soleCopyKey(Key id) {
@@ -772,6 +784,10 @@ final class RequestIds {
 
   private static Key unreturnedKey(Key id) {
     return payerKey(id, Topology.MAX_SITES + 4);
+  }
+
+  static Key inquiredKey(Key id) {
+    return payerKey(id, Topology.MAX_SITES + 5);
   }
 
   private static Key refundKey(Key id, int payer) {
