@@ -30,15 +30,27 @@ A random seed failed with "the rights at no site came to…". An ID was charged 
 but the first charge's recount overtook the reply, and only listed it. Now the heir notes each inquiry that it makes in a census, and a recount of that ID does the reply's work first (`Claims.recount`).
 `LateDuplicatesTest.aRetryInACensusIsReturnedAndNotJustListed` was expected to fail, and passes unchanged. The cost is one more record at the heir for each own ID that is new to it during a census.
 
+## Reports that were free to leave
+
+**How it showed.** Two sites charged an ID in the second before they noticed their steward's loss. To the survivors that was the same history as one in which the steward read both reports, returned the duplicate to its pool and spent it. So the heir could only list it.
+
+**Fix.** A steward no longer keeps a duplicate's units. It lends them at once to the payer whose report came second, behind a `Read`, which says how far it has read every lane (`Returns`). So it can spend them only after a survivor has logged that message.
+After a fence the members tell each other the furthest `Read`, ahead of their markers. A charge beyond that has given the lost steward nothing to spend, and pays for a refund as a withheld one does. An heir passes its own returns on in the same way.
+
+**Tests.** `AdmittedLedgerLimitsTest.soIsOneThatBothChargeBeforeTheyHaveNoticedTheLoss` was expected to fail, and passes unchanged. `WithheldChargesTest` tries each subset of the reports and loans that can have arrived, and the loss of the payer that got the loan.
+
+**Cost.** A request that only a returned duplicate can cover waits for a recall from that payer, which is one more round trip unless it overlaps with another recall. Each duplicate costs a loan, and each record of reports that holds one a `Read` of up to about 100 bytes.
+
+**What lost.** Having the steward wait for its heir's confirmation would stop all returns while the heir is cut off.
+
+**A fault that the changed timing brought out.** In a game of `CensusInAnyOrderTest`, a site took a grant a second time, two days after the first. That payment is void, but a late report of the first use was matched with it, and so was not returned. `Payments.useOf` now prefers a use whose payment counts.
+
 ## What remains
 
-The duplicate is still listed in the write-off, and not returned, in these cases. The first has a test that is expected to fail, `AdmittedLedgerLimitsTest.soIsOneThatBothChargeBeforeTheyHaveNoticedTheLoss`.
-- Both reports were free to leave: they were made before their sites noticed the loss, which takes about a second, or in a cut that healed before the loss. To the survivors that is the same history as one in which the steward read both, returned the duplicate to its pool, and was lost with that pool.
+A duplicate that the steward had returned is a loan like any other. If the heir was told of it and the loan itself was lost with the steward, it is in the write-off.
+A duplicate is also listed there, and not returned, in these cases.
 - The census's dates leave it open whether the two charges were a retention period apart. That was so in 6 of 1,000 games in which sites join and the clocks jump by days.
 - A first heir that had heard of the payments is lost too, a payer has used the ID in two periods, or three sites charged it with different amounts.
-
-Having the steward wait for its heir's confirmation would not end the first case, since the steward can be lost with that confirmation on its way. It would also stop all returns while the heir is cut off.
-Returning each duplicate to its payer, and not to the pool, might end it. That adds a recall to every request that a duplicate must cover, and was not built.
 
 **An independent attempt to break it** killed a steward on real processes, charged ten IDs at each of three survivors, and fenced it. Every duplicate was returned. But if the payers' leaders were killed and restarted before the fence, none was (3 of 3 runs), and all were in the write-off, as before the fix.
 By reading, a new leader doubts the cut for a moment, and `Streams.withholdFrom` released a lane as soon as its site was not cut off, though it was not up. The changed tests were read, and are at least as strict as the old ones.

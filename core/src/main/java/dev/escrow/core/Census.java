@@ -188,6 +188,7 @@ final class Census {
 
   void begin() {
     call();
+    site.returns.tellMembersOf(missedSites());
     // At once, so that a new site's few sales reach their stewards ahead of its first pong.
     for (int row = 0; row < Math.min(holdings.table.size(), BATCH); row++) {
       holdings.open(holdings.table.key(row));
@@ -434,7 +435,8 @@ final class Census {
           if (message instanceof Message.Dated date) {
             datedMillis = date.millis();
           } else if (message instanceof Payment payment) {
-            recount(payment, wasWithheld(next, number, payment));
+            boolean unreturned = isUnreturned(next, number, payment);
+            recount(payment, unreturned && number >= outbox.sendableEnd(), unreturned);
           }
         }
       }
@@ -444,15 +446,18 @@ final class Census {
     return nextToRecount() == null;
   }
 
-  private void recount(Payment payment, boolean wasWithheld) {
+  private void recount(Payment payment, boolean wasWithheld, boolean unreturned) {
     List<RequestIds.Use> known = ids.paidHere(payment.id());
     RequestIds.Use inOutbox = wasWithheld ? useInOutbox(payment) : null;
     List<RequestIds.Use> uses =
         inOutbox != null && known.stream().allMatch(use -> isLaterUse(use, inOutbox))
             ? List.of(inOutbox)
             : known;
-    boolean withheld = wasWithheld && uses.size() == 1 && predatesFence(uses.getFirst());
-    uses.forEach(ours -> tellMembers(recounted(payment, ours, withheld), ours));
+    boolean isThatUse = uses.size() == 1 && predatesFence(uses.getFirst());
+    for (RequestIds.Use ours : uses) {
+      tellMembers(
+          recounted(payment, ours, isThatUse && wasWithheld, isThatUse && unreturned), ours);
+    }
   }
 
   /** A site's uses of an ID are a period apart, and each has its own report. */
@@ -481,10 +486,10 @@ final class Census {
    * A grant may have been shared, so only a charge counts. An heir that is lost too may have been
    * told of that, and have returned its duplicate.
    */
-  private boolean wasWithheld(Place place, long record, Payment payment) {
+  private boolean isUnreturned(Place place, long record, Payment payment) {
     int lostHeirs = site.topology.roster().fenced() & ~(1 << place.fencedSite);
     return payment instanceof Message.Charged
-        && record >= site.streams.outbox(place.fencedSite, place.lane).sendableEnd()
+        && record >= site.returns.readBy(place.fencedSite, place.lane)
         && (site.heirsTold & lostHeirs) == 0;
   }
 
@@ -521,15 +526,19 @@ final class Census {
       for (RequestIds.Use ours : ids.paidHere(payment.id())) {
         if (ours.made().latestSecond() >= lapsedSecond) {
           site.heirsTold |= 1 << heir;
-          site.streams.send(heir, Lane.URGENT, recounted(payment, ours, /* withheld= */ false));
+          site.streams.send(
+              heir,
+              Lane.URGENT,
+              recounted(payment, ours, /* withheld= */ false, /* unreturned= */ false));
         }
       }
     }
   }
 
-  private Recounted recounted(Payment payment, RequestIds.Use ours, boolean withheld) {
+  private Recounted recounted(
+      Payment payment, RequestIds.Use ours, boolean withheld, boolean unreturned) {
     Age age = site.clocks.ageOf(ours);
-    return new Recounted(payment.account(), payment.id(), ours.units(), age, withheld);
+    return new Recounted(payment.account(), payment.id(), ours.units(), age, withheld, unreturned);
   }
 
   private void inheritIfDue(Key account) {

@@ -416,6 +416,7 @@ final class Claims {
     inquireAbout(from, charged);
     long extra = paidTwice(from, charged, site.clocks.arrival(from));
     book.charge(charged.units() - extra, charged.units());
+    site.returns.passOn(book, from, extra);
     return extra > 0;
   }
 
@@ -431,6 +432,7 @@ final class Claims {
     if (grant != null && grant.beyondPayments() > 0) {
       // It repeats a payment that seemed too far from the ask to be of the same use.
       book.charge(-grant.beyondPayments(), 0);
+      site.returns.passOn(book, from, grant.beyondPayments());
       cover(grant, grant.beyondPayments());
     }
     long fromForfeit = Math.min(uncovered, forfeited.getOrDefault(taken.id(), 0L));
@@ -483,8 +485,16 @@ final class Claims {
         && !payments.isKnown(payment.payer(), payment, payment.age(), dating)
         && !ids.wasPaidBeforeFence(id)) {
       ids.markPaidBeforeFence(id);
-      book.charge(-paidTwice(payment.payer(), payment, dating), 0);
+      int laterPayer = payerOnRecord(id);
+      long extra = paidTwice(payment.payer(), payment, dating);
+      book.charge(-extra, 0);
+      site.returns.passOn(book, laterPayer, extra);
     }
+  }
+
+  private int payerOnRecord(Key id) {
+    Charge counted = ids.anywhere(id, 0);
+    return counted == null ? site.self : counted.site();
   }
 
   /**
@@ -499,7 +509,12 @@ final class Claims {
     if (stewards != null && stewards.made().latestSecond() >= dating.lapsedSecond()) {
       var theirs =
           new Recounted(
-              book.account, payment.id(), stewards.units(), new Age(0, Age.UNBOUNDED), false);
+              book.account,
+              payment.id(),
+              stewards.units(),
+              new Age(0, Age.UNBOUNDED),
+              false,
+              false);
       recount(book, stewards.payer(), theirs, site.clocks.datingOf(stewards.made()));
     }
   }
@@ -517,11 +532,12 @@ final class Claims {
     if (ids.haveBeenForgotten(bookedSecond)) {
       return;
     }
-    if (payer != site.self) {
+    if (payer != site.self && (isOpen(payment.id()) || ids.anywhere(payment.id(), 0) != null)) {
       ids.inquiredSince(payment.id())
           .ifPresent(second -> onFound(book, payment.asReply(payer, second), dating.made()));
     }
     boolean isFirst = ids.anywhere(payment.id(), 0) == null;
+    int otherPayer = payerOnRecord(payment.id());
     long voided = 0;
     if (!payments.isKnown(payer, payment, payment.age(), dating)) {
       ids.markPaidBeforeFence(payment.id());
@@ -529,9 +545,11 @@ final class Claims {
     }
     book.moveCeiling(voided);
     if (!isFirst || voided > 0) {
-      book.row.add(Book.POOL, refunds.onRecounted(payer, payment, dating.made(), voided));
-    } else if (payment.withheld()) {
-      ids.markWithheld(payment.id(), payer, payment.units());
+      long refund = refunds.onRecounted(payer, payment, dating.made(), voided);
+      book.row.add(Book.POOL, refund);
+      site.returns.passOn(book, otherPayer, refund);
+    } else if (payment.unreturned()) {
+      ids.markUnreturnedCharge(payment.id(), payer, payment.units());
     }
   }
 

@@ -65,7 +65,6 @@ public final class EntryIds {
           new Note(
               payment.id(), RequestIds.voidedInCensusKey(payment.id(), from, payment.units())));
       redemptions.add(RequestIds.paidByStewardKey(payment.id()));
-      redemptions.add(RequestIds.inquiredKey(payment.id()));
     } else if (message instanceof Message.Found payment) {
       redemptions.add(RequestIds.payerKey(payment.id(), payment.payer()));
       redemptions.add(

@@ -277,6 +277,7 @@ public final class Ledger {
     estates.copies.flush();
     site.streams.sealAll();
     estates.copies.endEntry();
+    site.returns.endEntry();
     site.congestion.endEntry();
     site.backpressure.endEntry();
   }
@@ -506,6 +507,7 @@ public final class Ledger {
       case Message.Audit m -> holdings.onAudit(from, m);
       case Message.Audited m -> steward.onAudited(from, m);
       case Lend m -> holdings.onLend(m);
+      case Message.Read m -> site.returns.onRead(m);
       case Recall m -> holdings.onRecall(from, m);
       case Race m -> race(m.account());
       case Drain m -> drain(m.account());
@@ -793,6 +795,7 @@ public final class Ledger {
     Arrays.stream(departedBySite).forEach(out::bits);
     site.listings.save(out);
     site.clocks.save(out);
+    site.returns.save(out);
     previews.save(out);
     headroom.save(out);
     census.save(out);
@@ -852,6 +855,7 @@ public final class Ledger {
     Arrays.setAll(departedBySite, _ -> in.bits());
     site.listings.load(in);
     site.clocks.load(in);
+    site.returns.load(in);
     previews.load(in);
     headroom.load(in);
     census.load(in);

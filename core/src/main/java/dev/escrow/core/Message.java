@@ -3,6 +3,7 @@ package dev.escrow.core;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,10 +132,12 @@ sealed interface Message {
    * A payment that a lost steward had not {@link Settled}. Every member is told, and one that has
    * paid for the same ID tells the heir so in the same words.
    *
-   * @param withheld whether it is a charge of which no lost site can have heard: see {@link
-   *     Refunds}
+   * @param withheld whether it is a charge of which no lost site can have heard
+   * @param unreturned whether it is a charge for which no lost site has given anything back that
+   *     could be spent: see {@link Refunds}
    */
-  record Recounted(Key account, Key id, long units, Age age, boolean withheld) implements Payment {
+  record Recounted(Key account, Key id, long units, Age age, boolean withheld, boolean unreturned)
+      implements Payment {
     Found asReply(int payer, long lapsedSecond) {
       return new Found(account, id, payer, units, age, 0, lapsedSecond);
     }
@@ -370,6 +373,32 @@ sealed interface Message {
   // From a steward to a holder.
 
   record Lend(Key account, long units) implements About, Leisurely {}
+
+  /**
+   * The steward has returned a duplicate, and had then read so many records of each site's lanes.
+   * If it is fenced, the members tell each other the same: see {@link Returns}.
+   */
+  record Read(int steward, List<Long> cursors) implements Leisurely {
+    long cursor(int index) {
+      return index < cursors.size() ? cursors.get(index) : 0;
+    }
+
+    Read furthest(Read other) {
+      return new Read(
+          steward,
+          IntStream.range(0, Math.max(cursors.size(), other.cursors.size()))
+              .mapToObj(index -> Math.max(cursor(index), other.cursor(index)))
+              .toList());
+    }
+
+    void encode(Encoder out) {
+      out.count(steward).all(cursors, out::count);
+    }
+
+    static Read decode(Decoder in) {
+      return new Read(in.below(Topology.MAX_SITES), in.all(in::count));
+    }
+  }
 
   record Recall(Key account, long units) implements About {}
 

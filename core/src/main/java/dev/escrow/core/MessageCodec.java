@@ -210,7 +210,7 @@ final class MessageCodec {
       case Recounted m -> {
         m.id().encode(begin(CENSUS, m).tag(2).count(m.units()));
         m.age().encode(out);
-        out.flag(m.withheld());
+        out.count((m.withheld() ? 1 : 0) | (m.unreturned() ? 2 : 0));
       }
       case Restated m -> out.tag(CENSUS).tag(3).count(m.heir()).count(m.firstStewards());
       case Voided m -> m.encode(begin(CENSUS, m).tag(4));
@@ -258,6 +258,7 @@ final class MessageCodec {
               .count(m.holder())
               .count(m.purchased())
               .count(m.intended());
+      case Message.Read m -> m.encode(out.tag(RARE).tag(33));
       case Message.Undated _ -> out.tag(RARE).tag(30);
       case Previewed m -> out.tag(RARE).tag(3).count(m.millis());
       case Message.Drain m -> begin(RARE, m).tag(7);
@@ -457,7 +458,10 @@ final class MessageCodec {
       case 1 -> new Holding(named(account), in.count(), in.count(), in.count());
       case 2 -> {
         long units = Units.decodePositive(in);
-        yield new Recounted(named(account), Key.decode(in), units, Age.decode(in), in.flag());
+        Key id = Key.decode(in);
+        Age age = Age.decode(in);
+        int flags = in.below(4);
+        yield new Recounted(named(account), id, units, age, (flags & 1) != 0, (flags & 2) != 0);
       }
       case 3 -> new Restated(in.below(Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES));
       case 4 -> Voided.decode(named(account), in);
@@ -494,6 +498,7 @@ final class MessageCodec {
       case 2 -> new Message.Preview(Key.decode(in), Dated.decode(in));
       case 3 -> new Previewed(in.count());
       case 30 -> new Message.Undated();
+      case 33 -> Message.Read.decode(in);
       case 4 -> new Intent(named(account), in.count());
       case 26 -> new Message.Large(named(account), in.flag());
       case 5 -> new Intents(named(account), in.below(Topology.MAX_SITES), in.count(), in.count());

@@ -1,5 +1,8 @@
 package dev.escrow.core;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.escrow.core.Clocks.Dating;
 import dev.escrow.core.Clocks.Made;
 import dev.escrow.core.Message.Payment;
@@ -50,7 +53,7 @@ final class Payments {
       }
     }
     var widest = new Dating(dating.made(), lapsedSecond);
-    return ids.useCounting(payment, 1 << payer, widest) != null
+    return ids.useCounting(payment.id(), payment.units(), 1 << payer, widest) != null
         || (payment instanceof Message.Recounted && ids.wasVoidedInCensus(payment, payer, widest))
         || ids.wasVoidedBySteward(
             payment.id(), payer, payment.units(), dating.lapsedSecond(), age.payersSecond());
@@ -101,7 +104,14 @@ final class Payments {
 
   /** A site tells a census of its uses in any order, but never pays twice for one. */
   private Key useOf(int payer, Payment payment, Dating dating) {
-    Key use = ids.useCounting(payment, ~(1 << payer), dating);
+    int others = ~(1 << payer);
+    Key use = ids.useCounting(payment.id(), payment.units(), others, dating);
+    if (use != null
+        && isVoid(use, requireNonNull(ids.anywhere(use, 0)), payment, dating.lapsedSecond())) {
+      // A grant that is taken a period late is void, and the use that it repeats may count.
+      Key earlier = ids.useCounting(RequestIds.earlierKey(use), payment.units(), others, dating);
+      return requireNonNullElse(earlier, use);
+    }
     if (use != null) {
       return use;
     }

@@ -7,10 +7,10 @@ import dev.escrow.core.Message.Recounted;
  * Decides which of the duplicates that a census finds can go back to the pool.
  *
  * <p>A lost steward may have returned and spent all but the largest of an ID's payments that it had
- * heard of. But it has returned nothing for a charge that its payer's {@link Outbox} withheld. So
- * each withheld charge pays for one of the ID's {@linkplain Payments void} payments, up to its own
- * units, and only once. What is left always covers the largest payment, whichever are paired and in
- * whatever order their news comes.
+ * read when it last {@linkplain Returns passed a duplicate on} to a site that received it. But it
+ * has nothing to spend for any later charge. So each of those pays for one of the ID's {@linkplain
+ * Payments void} payments, up to its own units, and only once. What is left always covers the
+ * largest payment, whichever are paired and in whatever order their news comes.
  */
 final class Refunds {
   /** The largest void payments for an ID that a census has found and not returned, all equal. */
@@ -44,12 +44,12 @@ final class Refunds {
    */
   long onRecounted(int payer, Recounted payment, Made made, long voided) {
     Key id = payment.id();
-    if ((voided == 0 && !payment.withheld()) || !ids.isSurelyOfPresentUse(id, made)) {
+    if ((voided == 0 && !payment.unreturned()) || !ids.isSurelyOfPresentUse(id, made)) {
       return 0;
     }
     Unreturned before = ids.unreturned(id);
     Unreturned left = before.and(voided);
-    Charge waiting = ids.withheld(id);
+    Charge waiting = ids.unreturnedCharge(id);
     if (waiting != null && ids.hasPaidForRefund(id, waiting.site())) {
       waiting = null;
     }
@@ -60,12 +60,12 @@ final class Refunds {
       left = left.lessOne();
       waiting = null;
     }
-    if (payment.withheld() && left.count > 0 && !ids.hasPaidForRefund(id, payer)) {
+    if (payment.unreturned() && left.count > 0 && !ids.hasPaidForRefund(id, payer)) {
       ids.markPaidForRefund(id, payer);
       refund += Math.min(left.units, payment.units());
       left = left.lessOne();
-    } else if (payment.withheld() && waiting == null) {
-      ids.markWithheld(id, payer, payment.units());
+    } else if (payment.unreturned() && waiting == null) {
+      ids.markUnreturnedCharge(id, payer, payment.units());
     }
     if (!left.equals(before)) {
       ids.setUnreturned(id, left);

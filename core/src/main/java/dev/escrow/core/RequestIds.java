@@ -296,7 +296,7 @@ final class RequestIds {
     replace(id, units, payer);
     if (wasPaidBeforeFence(id)) {
       // No refund may pair the payments of two uses.
-      markWithheld(id, site.self, 0);
+      markUnreturnedCharge(id, site.self, 0);
       setUnreturned(id, Refunds.Unreturned.NONE);
     }
     if (charges.get(laterKey(id)) != null) {
@@ -353,12 +353,12 @@ final class RequestIds {
    * The use for which one of these sites' payments counts, if it has this one's amount and a date
    * that fits. Dates that are in doubt may fit several uses, and only the amount tells those apart.
    */
-  @Nullable Key useCounting(Message.Payment payment, int payers, Dating dating) {
-    Key use = payment.id();
+  @Nullable Key useCounting(Key newest, long units, int payers, Dating dating) {
+    Key use = newest;
     for (Charge first; (first = charges.get(use)) != null; use = earlierKey(use)) {
       Charge later = laterCharge(use, first);
       Charge counted = requireNonNullElse(later, first);
-      if (counted.units() == payment.units()
+      if (counted.units() == units
           && (payers >> counted.site() & 1) != 0
           && mayBeOfOneUse(made(later == null ? use : laterKey(use), counted), dating)) {
         return use;
@@ -698,20 +698,20 @@ final class RequestIds {
 
   /** Notes that an heir has booked a payment for the ID that was made under a lost steward. */
   void markPaidBeforeFence(Key id) {
-    Charge withheld = withheld(id);
-    if (withheld == null) {
-      markWithheld(id, site.self, 0);
+    Charge waiting = unreturnedCharge(id);
+    if (waiting == null) {
+      markUnreturnedCharge(id, site.self, 0);
     } else {
-      markWithheld(id, withheld.site(), withheld.units());
+      markUnreturnedCharge(id, waiting.site(), waiting.units());
     }
   }
 
-  /** The same for a withheld charge, which the note names: see {@link Refunds}. */
-  void markWithheld(Key id, int payer, long units) {
+  /** The same for a charge that may pay for a refund, which the note names: see {@link Refunds}. */
+  void markUnreturnedCharge(Key id, int payer, long units) {
     charges.put(paidBeforeFenceKey(id), new Charge(1 + units, payer, site.nowSecond()));
   }
 
-  @Nullable Charge withheld(Key id) {
+  @Nullable Charge unreturnedCharge(Key id) {
     return noteOnPresentUse(id, paidBeforeFenceKey(id));
   }
 
@@ -786,7 +786,7 @@ final class RequestIds {
     return payerKey(id, Topology.MAX_SITES + 4);
   }
 
-  static Key inquiredKey(Key id) {
+  private static Key inquiredKey(Key id) {
     return payerKey(id, Topology.MAX_SITES + 5);
   }
 
@@ -798,9 +798,9 @@ final class RequestIds {
     return payerKey(id, Topology.MAX_SITES + 3);
   }
 
-  /** The keys that {@link Refunds} looks up for an ID that is on record. */
+  /** The keys that decide the refund for a recounted ID that is on record. */
   static List<Key> keysOfRefund(Key id) {
-    return List.of(paidBeforeFenceKey(id), unreturnedKey(id));
+    return List.of(paidBeforeFenceKey(id), unreturnedKey(id), inquiredKey(id));
   }
 
   /** The keys that are usually looked up once an ID's first charge has been found. */

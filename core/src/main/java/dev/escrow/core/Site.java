@@ -13,6 +13,7 @@ final class Site {
   final Backpressure backpressure;
   final Listings listings;
   final Timeline timeline = new Timeline(this);
+  final Returns returns = new Returns(this);
   final Clocks clocks;
   final RunningDigest digest;
 

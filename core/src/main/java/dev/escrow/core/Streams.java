@@ -116,6 +116,11 @@ public final class Streams {
     return cursors[index(from, lane)];
   }
 
+  /** All of the cursors, in the order of their {@link #index}. */
+  List<Long> cursors() {
+    return Arrays.stream(cursors, 0, 2 * roster.size()).boxed().toList();
+  }
+
   /**
    * How many of the site's urgent records have been applied here and ask for no more waiting. A yes
    * for a purchase that was forwarded there may be passed on once this covers its {@link
@@ -305,7 +310,7 @@ public final class Streams {
     }
   }
 
-  private static int index(int site, Lane lane) {
+  static int index(int site, Lane lane) {
     return 2 * site + lane.ordinal();
   }
 

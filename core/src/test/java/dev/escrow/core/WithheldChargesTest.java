@@ -4,10 +4,12 @@ import static dev.escrow.core.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An heir returns a duplicate that the lost steward cannot have returned, and no other. */
@@ -72,6 +74,60 @@ class WithheldChargesTest {
     lose(STEWARD);
     charge(third, 5);
     beginToFence(STEWARD);
+
+    assertThat(cost()).isEqualTo(5);
+  }
+
+  /** Each bit of the choice lets one more lane through before the loss. */
+  @ParameterizedTest
+  @MethodSource("choices")
+  void aDuplicateReturnsOnceWhateverTheStewardHadReadOrSent(int choice) {
+    charge(WEST, 5);
+    charge(EAST, 7);
+    List<Integer> payers = choice % 2 == 0 ? List.of(WEST, EAST) : List.of(EAST, WEST);
+    int bit = 1;
+    for (int payer : payers) {
+      if ((choice >> bit++ & 1) != 0) {
+        sites.deliver(payer, STEWARD, Lane.BULK);
+      }
+    }
+    for (int payer : payers) {
+      if ((choice >> bit++ & 1) != 0) {
+        sites.deliver(STEWARD, payer, Lane.URGENT);
+        sites.reload(payer);
+      }
+    }
+    lose(STEWARD);
+    beginToFence(STEWARD);
+
+    assertThat(cost()).isEqualTo(7);
+    assertThat(sites.ledger(HEIR).writtenOff(0).losses().getFirst().units())
+        .isEqualTo(sites.ledger(STEWARD).held(ACME));
+  }
+
+  static IntStream choices() {
+    return IntStream.range(0, 1 << 5);
+  }
+
+  /** Only the payer that is lost too had been sent the duplicate, or told how much was read. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+  void whatALostPayerWasSentIsNotReturnedAgain(int trips) {
+    for (int payer : List.of(SOUTH, WEST)) {
+      charge(payer, 5);
+      sites.deliver(payer, STEWARD, Lane.BULK);
+    }
+    sites.deliver(STEWARD, WEST, Lane.URGENT);
+    lose(STEWARD);
+    beginToFence(STEWARD);
+    sites.deliver(EAST, HEIR, Lane.URGENT);
+    charge(HEIR, 5);
+    for (int trip = 0; trip < trips; trip++) {
+      Lane.ALL.forEach(lane -> sites.deliver(HEIR, WEST, lane));
+      Lane.ALL.forEach(lane -> sites.deliver(WEST, HEIR, lane));
+    }
+    lose(WEST);
+    beginToFence(WEST);
 
     assertThat(cost()).isEqualTo(5);
   }
