@@ -472,8 +472,8 @@ final class Census {
    * lost time has blurred is left out, since it might be listed as a duplicate of another use.
    */
   private RequestIds.@Nullable Use useInOutbox(Payment payment) {
-    long stepSeconds = site.clocks.stepSeconds();
     long second = datedMillis / 1000;
+    long stepSeconds = site.clocks.stepSecondsAt(second);
     long earliest = site.timeline.earliest(second);
     long latest = site.timeline.latest(Math.min(second + stepSeconds + 1, site.nowSecond()));
     var made = new Clocks.Made(earliest, latest);

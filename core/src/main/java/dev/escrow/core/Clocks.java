@@ -109,6 +109,11 @@ final class Clocks {
   private final Peer[] peers = new Peer[Topology.MAX_SITES];
   private long retentionSeconds;
   private long toldRetentionSeconds;
+
+  // The longest period that has given way to a shorter one, and when any last did.
+  private long formerRetentionSeconds;
+  private long shortenedSecond = -1;
+
   private long stepMillis;
   private long toldMillis;
 
@@ -129,7 +134,7 @@ final class Clocks {
   private long agreedWallMillis;
   private boolean farAhead;
   private boolean disksFull;
-  private boolean lostTime;
+  private boolean mustDate;
   private Lane arrivingLane = Lane.URGENT;
 
   /**
@@ -151,6 +156,20 @@ final class Clocks {
 
   long stepSeconds() {
     return retentionSeconds / STEPS_PER_RETENTION + 1;
+  }
+
+  /** The step that was in force when a record of that second was made, or a longer one. */
+  long stepSecondsAt(long second) {
+    return retentionSecondsAt(second) / STEPS_PER_RETENTION + 1;
+  }
+
+  private long retentionSecondsAt(long second) {
+    return Math.max(retentionSeconds, second <= shortenedSecond ? formerRetentionSeconds : 0);
+  }
+
+  /** What follows the date in its lane happened within so long of it, by its sender's clock. */
+  private long stepAfter(Dated date) {
+    return date.equals(Dated.NEVER) ? stepSecondsAt(0) : date.stepSeconds();
   }
 
   long wallMillis() {
@@ -187,7 +206,7 @@ final class Clocks {
     if (gapSeconds > 0) {
       timeline.interrupt(gapSeconds, gapSeconds > stepSeconds());
     }
-    lostTime = true;
+    mustDate = true;
   }
 
   /** Whether the ledger's clock has lost no time since it showed this. */
@@ -202,6 +221,7 @@ final class Clocks {
     long own = site.topology.retentionSeconds();
     long[] walls = new long[Integer.bitCount(others()) + 1];
     walls[0] = wallMillis;
+    long before = retentionSeconds;
     retentionSeconds = own;
     for (int rest = others(), count = 1; rest != 0; rest &= rest - 1) {
       Peer peer = peers[Integer.numberOfTrailingZeros(rest)];
@@ -211,6 +231,11 @@ final class Clocks {
       }
       retentionSeconds = Math.max(retentionSeconds, peer.retentionSeconds);
       walls[count++] = site.nowMillis + peer.wallLeadMillis;
+    }
+    mustDate |= retentionSeconds > before; // The last dates promise the next within a shorter step.
+    if (retentionSeconds < before) {
+      formerRetentionSeconds = Math.max(formerRetentionSeconds, before);
+      shortenedSecond = site.nowSecond();
     }
     Arrays.sort(walls);
     long median = walls[(walls.length - 1) / 2];
@@ -254,7 +279,7 @@ final class Clocks {
               sendClock(other, (wantsPreviewFrom >> other & 1) != 0);
             }
           });
-    } else if (lostTime) {
+    } else if (mustDate) {
       forEachOther(this::date);
     } else if (site.nowMillis - toldMillis >= READING_MILLIS) {
       toldMillis = site.nowMillis;
@@ -265,7 +290,7 @@ final class Clocks {
             }
           });
     }
-    lostTime = false;
+    mustDate = false;
   }
 
   private void sendClock(int to, boolean wantsPreview) {
@@ -282,6 +307,7 @@ final class Clocks {
             elapsedMillis,
             peer.heardMillis < 0 ? 0 : (lostMillis - peer.heardLostMillis) / 1000,
             site.nowMillis,
+            stepSeconds(),
             steadySinceMillis,
             lostMillis,
             site.nowMillis < behindUntilMillis);
@@ -364,9 +390,10 @@ final class Clocks {
     }
     peer.retentionSeconds = clock.retentionSeconds();
     // The peer's newest date, and else its last reading, shows whether this one was held up.
-    long runMillis = peer.newestDate.millis() - peer.dates[Lane.URGENT.ordinal()].millis();
+    Dated last = peer.dates[Lane.URGENT.ordinal()];
+    long runMillis = peer.newestDate.millis() - last.millis();
     long readingMillis =
-        clock.millis() + (peer.withholds ? 0 : Math.max(0, runMillis - 1000 * stepSeconds()));
+        clock.millis() + (peer.withholds ? 0 : Math.max(0, runMillis - 1000 * stepAfter(last)));
     long ageMillis = site.nowMillis - peer.heardMillis - (readingMillis - peer.readingMillis);
     boolean heldUp = ageMillis > 1000 * stepSeconds();
     if (!heldUp) {
@@ -475,7 +502,7 @@ final class Clocks {
       long lostSinceSeconds = (peer.newestDate.lostMillis() - date.lostMillis()) / 1000;
       second -= Math.max(0, lostSinceSeconds - doubtSeconds);
     }
-    return Math.clamp(second + stepSeconds() + 1, 0, timeline.now());
+    return Math.clamp(second + stepAfter(date) + 1, 0, timeline.now());
   }
 
   /** What precedes the result was more than so many seconds old at the peer's date. */
@@ -545,7 +572,7 @@ final class Clocks {
       return Age.UNBOUNDED;
     }
     Dated date = arriving ? peer.dates[arrivingLane.ordinal()] : peer.newestDate;
-    return date.millis() / 1000 + 2 * stepSeconds();
+    return date.millis() / 1000 + 2 * stepAfter(date);
   }
 
   /** When a record's payment was made, if the record alone must tell. */
@@ -555,7 +582,8 @@ final class Clocks {
       return new Made(0, latestSecond);
     }
     boolean prompt = record.second() > peers[record.site()].lateUntilSecond;
-    long lateSeconds = prompt ? 2 * stepSeconds() : undatedSeconds();
+    long lateSeconds =
+        prompt ? 2 * stepSecondsAt(record.second()) : undatedSecondsAt(record.second());
     return new Made(Math.max(0, timeline.earliest(record.second()) - lateSeconds), latestSecond);
   }
 
@@ -566,6 +594,11 @@ final class Clocks {
   /** A report that is later than this needs a note of its date beside its record. */
   long undatedSeconds() {
     return retentionSeconds / 8 + 2 * stepSeconds();
+  }
+
+  /** How late a report may have been whose record is of that second, and has no such note. */
+  long undatedSecondsAt(long second) {
+    return retentionSecondsAt(second) / 8 + 2 * stepSecondsAt(second);
   }
 
   /** All that waited in the site's bulk lane has been compared with the records of that moment. */
@@ -648,6 +681,7 @@ final class Clocks {
 
   void save(Encoder out) {
     out.count(retentionSeconds).count(toldRetentionSeconds).count(stepMillis).count(toldMillis);
+    out.count(formerRetentionSeconds).signed(shortenedSecond);
     timeline.save(out.count(steadySinceMillis).count(lostMillis).signed(wallMillis));
     out.count(behindUntilMillis).signed(trustedLeadMillis).signed(trustedMillis);
     for (int other = 0; other < site.topology.size(); other++) {
@@ -673,6 +707,8 @@ final class Clocks {
     toldRetentionSeconds = in.count();
     stepMillis = in.count();
     toldMillis = in.count();
+    formerRetentionSeconds = in.count();
+    shortenedSecond = in.signed();
     steadySinceMillis = in.count();
     lostMillis = in.count();
     wallMillis = in.signed();

@@ -521,6 +521,7 @@ sealed interface Message {
    * What follows in this lane happened at least so long after the receiver's clock had that
    * reading, and less than a step after the sender's showed {@code millis}.
    *
+   * @param stepSeconds that step, since the retention period may change before this is read
    * @param offSeconds the sender has also been off for so long since the reading, by its wall clock
    * @param steadySinceMillis the sender's clock has lost no time since then
    * @param lostMillis all the time that it is known to have lost, going by the wall clock
@@ -532,14 +533,15 @@ sealed interface Message {
       long elapsedMillis,
       long offSeconds,
       long millis,
+      long stepSeconds,
       long steadySinceMillis,
       long lostMillis,
       boolean behind)
       implements Leisurely {
-    static final Dated NEVER = new Dated(0, 0, 0, 0, 0, 0, false);
+    static final Dated NEVER = new Dated(0, 0, 0, 0, 0, 0, 0, false);
 
     /** When encoded, for as long as the clocks show less than a century. */
-    static final int MAX_BYTES = 36;
+    static final int MAX_BYTES = 40;
 
     /** The moment of the receiver's timeline, or an earlier one. */
     long second() {
@@ -548,12 +550,19 @@ sealed interface Message {
 
     void encode(Encoder out) {
       out.count(readingMillis).count(elapsedMillis).count(offSeconds).count(millis);
-      out.count(steadySinceMillis).count(lostMillis).flag(behind);
+      out.count(stepSeconds).count(steadySinceMillis).count(lostMillis).flag(behind);
     }
 
     static Dated decode(Decoder in) {
       return new Dated(
-          in.count(), in.count(), in.count(), in.count(), in.count(), in.count(), in.flag());
+          in.count(),
+          in.count(),
+          in.count(),
+          in.count(),
+          in.count(),
+          in.count(),
+          in.count(),
+          in.flag());
     }
 
     /** For a checkpoint, which has room for many dates that never came. */

@@ -691,7 +691,8 @@ final class RequestIds {
   }
 
   private Made madeBySteward(Key key, Charge record) {
-    long earliestSecond = Math.max(0, timeline.earliest(record.second()) - clocks.undatedSeconds());
+    long earliestSecond =
+        Math.max(0, timeline.earliest(record.second()) - clocks.undatedSecondsAt(record.second()));
     return requireNonNullElse(
         notedDate(key, record), new Made(earliestSecond, timeline.latest(record.second())));
   }

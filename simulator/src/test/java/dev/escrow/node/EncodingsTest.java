@@ -40,14 +40,14 @@ class EncodingsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "core.Entry, core.Entry, decode, Rules.VERSION, df667c6e",
+    "core.Entry, core.Entry, decode, Rules.VERSION, 940a4ced",
     "core.Request, core.Request, decode, Rules.VERSION, e68efbc5",
     "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
-    "core.Message, core.MessageCodec, skim, Rules.VERSION, 6afab64",
+    "core.Message, core.MessageCodec, skim, Rules.VERSION, aaf36e4c",
     "store.Findings, store.Findings, decode, Rules.VERSION, 85b9ea7e",
     "log.Message, log.Wire, decode, Wire.VERSION, 877a6c9d",
     "log.Content, log.Content, read, Wire.VERSION, 8f7938ca",
-    "node.Packet, node.Packet, decode, Formats.VERSION, 2fd24eab",
+    "node.Packet, node.Packet, decode, Formats.VERSION, 41c29b07",
     "node.Packet$Envelope, node.Packet$Envelope, decode, Formats.VERSION, 85e9913f",
     "node.Beacon, node.Beacon, decode, Formats.VERSION, a91df40e",
     "node.Forwarded, node.Forwarded, decode, Formats.VERSION, ee128cd",

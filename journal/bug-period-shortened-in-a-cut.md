@@ -1,0 +1,14 @@
+# Shortening the retention period in a cut made fresh IDs look old
+
+**How it showed.** An independent tester cut a site off on real processes, charged five own IDs on both sides, shortened `retention_s` from a day to 40 s at every node, and healed the cut.
+Seventeen seconds after their yeses the IDs had cost twice, for good, and the lookup of one that only the cut-off site had charged said 404.
+
+**Cause.** A site [dates its lanes](bug-late-duplicates.md) once in each step, which is a 64th of the period, and its steward takes a payment to be at most a step later than its date.
+The steward used its present step for that. The news of the shorter period overtook the backlog, so each payment in it was dated up to 22 minutes too early.
+In the same way, a record without a note of its date was taken to be at most about a seventh of the *present* period late.
+
+**Fix.** A date carries its own step, and a site dates its lanes afresh when its period grows. A ledger remembers when its period was last shortened, and judges the records from before then by the longest period that it has had (`Clocks`).
+
+**Tests.** `LateDuplicatesTest.aRetryIsPaidForOnceThoughThePeriodIsShortenedInItsCut` and `soItIsIfItsFirstReportHadComeLateBeforeThat` failed before.
+
+**Cost.** A date is two bytes longer. An ID that was charged under the longer period can count as a retry for one of its steps longer than the new period says.
