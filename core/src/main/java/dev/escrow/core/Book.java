@@ -203,6 +203,16 @@ public final class Book {
   void charge(long extraCost, long paid) {
     check(row.get(POOL) + paid >= extraCost, "the steward pays only what it has");
     moveCeiling(-extraCost);
-    row.add(POOL, paid - extraCost);
+    if (paid > extraCost) {
+      giveBack(paid - extraCost);
+    } else {
+      row.add(POOL, paid - extraCost);
+    }
+  }
+
+  /** Puts units that had counted as spent back in the pool. */
+  void giveBack(long units) {
+    row.add(POOL, units);
+    site.noteGivenBack(account, units);
   }
 }

@@ -21,6 +21,9 @@ final class CatchUps {
   /** For each site, a time before which it acknowledged no purchase that is unknown here. */
   private final long[] knownMillis = new long[Topology.MAX_SITES];
 
+  /** For each site, where its IDs ended in the bulk lane at its last pong. */
+  private final long[] backlogEnds = new long[Topology.MAX_SITES];
+
   CatchUps(Site site) {
     this.site = site;
   }
@@ -33,7 +36,8 @@ final class CatchUps {
     }
   }
 
-  void onPong(int from) {
+  void onPong(int from, long bulkEnd) {
+    backlogEnds[from] = bulkEnd;
     if (!pings.get(from).isEmpty()) {
       knownMillis[from] = pings.get(from).remove();
     }
@@ -62,6 +66,18 @@ final class CatchUps {
     return site.view.notUp() == 0;
   }
 
+  /** Whether a site in reach may have a backlog of IDs from when it was not. */
+  boolean awaitABacklog() {
+    for (int rest = site.uncutSites() & ~(1 << site.self); rest != 0; rest &= rest - 1) {
+      int other = Integer.numberOfTrailingZeros(rest);
+      if (!pings.get(other).isEmpty()
+          || site.streams.cursor(other, Lane.BULK) < backlogEnds[other]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether every purchase that had been acknowledged by then is known. */
   boolean cover(long millis) {
     for (int other = 0; other < site.topology.size(); other++) {
@@ -74,13 +90,14 @@ final class CatchUps {
 
   void save(Encoder out) {
     for (int other = 0; other < site.topology.size(); other++) {
-      out.count(knownMillis[other]).all(pings.get(other), out::count);
+      out.count(knownMillis[other]).count(backlogEnds[other]).all(pings.get(other), out::count);
     }
   }
 
   void load(Decoder in) {
     for (int other = 0; other < site.topology.size(); other++) {
       knownMillis[other] = in.count();
+      backlogEnds[other] = in.count();
       pings.get(other).addAll(in.all(in::count));
     }
   }

@@ -546,7 +546,7 @@ final class Claims {
     book.moveCeiling(voided);
     if (!isFirst || voided > 0) {
       long refund = refunds.onRecounted(payer, payment, dating.made(), voided);
-      book.row.add(Book.POOL, refund);
+      book.giveBack(refund);
       site.returns.passOn(book, otherPayer, refund);
     } else if (payment.unreturned()) {
       ids.markUnreturnedCharge(payment.id(), payer, payment.units());

@@ -138,7 +138,7 @@ final class Deferrals {
 
   private void pongIfDone(int to) {
     for (; owedPongs[to] > 0 && !waitFor(to); owedPongs[to]--) {
-      site.send(to, new Pong());
+      site.send(to, new Pong(site.streams.bulkEnd(to)));
     }
   }
 

@@ -270,6 +270,7 @@ public final class Ledger {
         steward.reviewInherited();
       }
       steward.flush();
+      site.takeGivenBack().forEach(subscriptions::announce);
       inquiries.flush();
     } while (receiveFromSelf());
     redemptions.endEntry();
@@ -503,7 +504,7 @@ public final class Ledger {
         steward.onSold(from, m, "");
         reads.onSold(from, m.account(), m.units());
       }
-      case Pong _ -> steward.onPong(from);
+      case Pong m -> steward.onPong(from, m);
       case Message.Audit m -> holdings.onAudit(from, m);
       case Message.Audited m -> steward.onAudited(from, m);
       case Lend m -> holdings.onLend(m);

@@ -99,7 +99,8 @@ sealed interface Message {
     }
   }
 
-  record Pong() implements Message {}
+  /** The reply to a {@link Ping}: the sender's IDs so far end at this cursor of the bulk lane. */
+  record Pong(long bulkEnd) implements Message {}
 
   /** The reply to {@link Audit}: the account's IDs so far end at this cursor of the bulk lane. */
   record Audited(Key account, long millis, long bulkEnd) implements About {}

@@ -169,7 +169,7 @@ final class MessageCodec {
               .flag(m.undecided())
               .count(m.charged())
               .all(m.gifts(), each -> each.encode(out));
-      case Pong _ -> out.tag(9);
+      case Pong m -> out.tag(9).count(m.bulkEnd());
       case Lend m -> begin(10, m).count(m.units());
       case Recall m -> {
         unanswered.add(m);
@@ -423,7 +423,7 @@ final class MessageCodec {
               in.flag(),
               in.count(),
               in.all(() -> Polled.Exchange.decode(in)));
-      case 9 -> new Pong();
+      case 9 -> new Pong(in.count());
       case 10 -> new Lend(named(account), in.count());
       case 11 -> new Recall(named(account), in.count());
       case 12 -> new Release(named(account));

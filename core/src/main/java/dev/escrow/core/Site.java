@@ -1,5 +1,7 @@
 package dev.escrow.core;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.IntToLongFunction;
 
 /** What the parts of one ledger share: where they are, what time it is, and who can be reached. */
@@ -25,6 +27,9 @@ final class Site {
   Topology topology;
 
   View view = View.CONNECTED;
+
+  /** This lasts only until the end of an entry. */
+  private Map<Key, Long> givenBack = new LinkedHashMap<>();
 
   /** Whether a {@link Census} is under way. */
   boolean counting;
@@ -182,6 +187,22 @@ final class Site {
   void transfer(int to, Message.About message, long units) {
     send(to, message);
     countTransfer(to, message.account(), units);
+  }
+
+  void noteGivenBack(Key account, long units) {
+    if (units > 0) {
+      givenBack.merge(account, units, Units::addWants);
+    }
+  }
+
+  /** The units that have come back to each pool here. Like top-ups, they can end a refusal. */
+  Map<Key, Long> takeGivenBack() {
+    if (givenBack.isEmpty()) {
+      return Map.of();
+    }
+    Map<Key, Long> taken = givenBack;
+    givenBack = new LinkedHashMap<>();
+    return taken;
   }
 
   void countTransfer(int to, Key account, long units) {

@@ -303,8 +303,8 @@ final class Steward {
     notes.setWords(placement.notes(site.topology.size()));
   }
 
-  void onPong(int from) {
-    catchUps.onPong(from);
+  void onPong(int from, Message.Pong pong) {
+    catchUps.onPong(from, pong.bulkEnd());
     if (catchUps.areComplete()) {
       reviewAll();
     }
@@ -413,7 +413,7 @@ final class Steward {
             continue;
           }
         }
-        No refusal = refusal(claim, notCut);
+        No refusal = refusal(claim, book, notCut);
         if (refusal != null) {
           claims.refuse(claim, refusal, Math.max(0, claim.units - notCut));
           continue;
@@ -493,11 +493,16 @@ final class Steward {
     }
   }
 
-  private @Nullable No refusal(Claim claim, long notCut) {
-    if (site.partitioned() && claim.units > notCut) {
+  private @Nullable No refusal(Claim claim, Book book, long notCut) {
+    if (site.partitioned() && claim.units > notCut && claim.units - notCut > mayComeBack(book)) {
       return No.CUT_OFF;
     }
     return site.nowMillis - claim.dueMillis > MAX_WAIT_MILLIS ? No.UNDECIDED : null;
+  }
+
+  /** Spending that has been reported ahead of a backlog of its IDs may prove to be duplicates. */
+  private long mayComeBack(Book book) {
+    return catchUps.awaitABacklog() ? book.ceiling() - book.rights() : 0;
   }
 
   private boolean awaitsConfirmation(Claim claim, long ceiling) {

@@ -1,0 +1,93 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Answer.Yes;
+import dev.escrow.core.Sites.Pending;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * One site is down, and two others charge the same job of 100 units. See
+ * journal/bug-cut-off-behind-a-duplicate.md.
+ */
+class ReturnedUnitsTest {
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+  private static final int WEST = 2;
+  private static final int DOWN = 3;
+  private static final Key ACME = Sites.key("acme");
+
+  private final Sites sites = new Sites(4, 50, new EvenSplit());
+  private final long inReach;
+
+  ReturnedUnitsTest() {
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 4_000, STEWARD));
+    inReach = 4_000 - sites.ledger(DOWN).held(ACME) - 100;
+    sites.isolate(DOWN);
+    sites.settle(EAST, job("twice", 100));
+    sites.elapse(5_000);
+    sites.runUntilQuiet();
+  }
+
+  private static Request job(String id, long units) {
+    return new Request.Redeem(ACME, own(id), units);
+  }
+
+  private void chargeItAgainInACutThatHeals() {
+    sites.cutOff(1 << WEST | 1 << DOWN);
+    sites.settle(WEST, job("twice", 100));
+    sites.isolate(DOWN);
+  }
+
+  @Test
+  void aRequestThatOnlyTheDuplicateCoversWaitsForTheBacklog() {
+    chargeItAgainInACutThatHeals();
+    Pending all = sites.send(EAST, job("all", inReach));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    sites.reload(STEWARD);
+    sites.elapse(500);
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    assertThat(all.answer).isNull();
+
+    sites.runUntilQuiet();
+    assertThat(all.answer).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void oneThatNoDuplicateCouldCoverDoesNot() {
+    chargeItAgainInACutThatHeals();
+    Pending tooMuch = sites.send(EAST, job("too much", inReach + 1));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+
+    assertThat(tooMuch.answer).isEqualTo(No.CUT_OFF);
+  }
+
+  /** Its answer is late, so a refusal would be kept for its retry. */
+  private Pending askJustBehindADuplicate() {
+    sites.send(WEST, job("twice", 100));
+    Pending all = sites.send(EAST, job("all", inReach));
+    sites.elapse(100);
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    sites.runUntilQuiet();
+    return all;
+  }
+
+  @Test
+  void noRefusalIsKeptOnceADuplicateHasComeBack() {
+    askJustBehindADuplicate();
+
+    assertThat(sites.settle(EAST, job("all", inReach))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a steward waits only for the IDs of a site that has been out of reach",
+      withExceptions = AssertionError.class)
+  void aRequestWaitsForADuplicateThatNoCutHasHeldUp() {
+    assertThat(askJustBehindADuplicate().answer).isNotEqualTo(No.CUT_OFF);
+  }
+}

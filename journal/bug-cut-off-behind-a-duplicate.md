@@ -1,0 +1,20 @@
+# `cut_off` for units that a duplicate's return would cover
+
+**How it showed.** An independent tester kept one site down on real processes, cut off another, had one job charged on both sides, and healed that cut.
+For as long as the cut's backlog took to cross, a request that needed the duplicate's units was told `cut_off`, where the contract says `unavailable`. Its retries were then refused for up to a minute after the units were back. That breaks P23 and P26.
+
+**The cause** had two parts.
+- A holder's report of its spending overtakes the IDs. A partitioned steward refused by the reports alone, whereas a connected one goes by the ceiling, which falls only with the IDs.
+- A kept refusal ended only with a top-up, a heal or enough local rights. Units that came back to the pool were announced to nobody.
+
+**The fix.** A `Pong`, which a site sends whenever it has been out of reach, now says where its IDs end. Until the steward has read that far, it adds the spending whose IDs it lacks to what may be in reach, and a request within that sum waits.
+And all units that come back to a pool, from a duplicate, a withdrawn grant or a census, are announced like a top-up.
+
+**The tests** are `ReturnedUnitsTest.aRequestThatOnlyTheDuplicateCoversWaitsForTheBacklog` and `.noRefusalIsKeptOnceADuplicateHasComeBack`, which both failed before.
+
+**The cost.** Such a request is `unavailable` until the backlog has crossed, and for a round trip after any site in reach was silent. In a partition, each entry that returns units to an account sends a message to the other sites.
+
+## What is left
+
+A duplicate whose ID is on its way with no absence, which takes about 100 ms more than its report unless the steward is overloaded or its disks are full, still leads to one `cut_off` (`.aRequestWaitsForADuplicateThatNoCutHasHeldUp`). The retry is served.
+The steward could ask every site in reach where the account's IDs end, as `Audits` does. But a site that is cut off has usually reported spending whose IDs have not come, so every refusal on a busy account would then wait for a round trip for the whole cut. We have not built that.
