@@ -12,14 +12,13 @@ A new site's clock begins at its founding, so the heir keeps the true age of an 
 
 **Cost.** About 17 more bytes on each of a steward's disks for each own ID that its own site charges, for a retention period, even in a cluster of one site. A new heir is sent as much again, and stores the IDs. The format of checkpoints has changed.
 
-**What remains.** The IDs leave at 4,000 a second, oldest first, so that the heir's callers are not held up. If the steward is lost before one has left, that ID is [new again](bug-what-only-a-lost-site-knew.md), and its first charge is not in the write-off.
-An ID from before the heir's founding that is retried there is then replayed until a period after that founding.
+**Since then** that resending has become part of [keeping each ID at three sites](bug-ids-lost-with-two-sites.md). So a steward that is lost before it has told a new heir no longer takes its IDs with it, if there was a third site.
+An ID from before the heir's founding that is retried there is replayed until a period after that founding.
 
 **An independent attempt to break it** reran both of the first cases on real processes, and they hold. It found a third that does not (2 of 2 runs). An heir charges an ID as a holder, inherits the account, and is lost too after that census has ended.
 The retry is charged again, and the first charge is in no write-off, since `PastPayments` has only what a site charged as the account's steward. An ID that it charged after inheriting was replayed.
 
 ## IDs from before an inheritance
 
-**Open.** An independent tester charged an own ID at an account's heir, fenced the steward, and after that census had ended fenced the heir too. The retry was charged again, and the first charge was in no write-off.
-A site spools an ID only if it is the account's steward as it charges it, so the heir passes on the spending without the ID. By reading, the same holds for the IDs that the first steward had told it of.
-No fix was tried. An heir could spool both kinds, and retell them when it inherits. `SurvivorsKnowledgeTest.anIdThatAnHeirChargedBeforeItInheritedOutlivesIt` is expected to fail.
+An independent tester charged an own ID at an account's heir, fenced the steward, and after that census had ended fenced the heir too. The retry was charged again, and the first charge was in no write-off.
+A site spooled an ID only if it was the account's steward as it charged it, so the heir passed on the spending without the ID. That is [fixed](bug-ids-lost-with-two-sites.md).

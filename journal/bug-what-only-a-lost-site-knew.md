@@ -21,7 +21,7 @@ from the retry of one that was credited and spent. A yes may credit it twice, wh
 | Skip the suspension if the steward was connected until it died | The survivors cannot tell a site that died from one that was cut off and died later |
 | Let a steward that is alone credit no own-ID purchase | It would end the third fault, and the first for own IDs. But the deciding site would then leave its own callers undecided in every cut, which the contract forbids, to guard against a loss that may never come |
 
-**Two losses** can likewise take a holder's IDs with its steward, or a steward's IDs with its heir. That is [not impossible to cure](#what-two-losses-take-needlessly). A purchase [goes to every site](bug-purchases-of-a-lost-site.md#two-losses), so it is lost only with all that it has reached.
+**Two losses** could likewise take a holder's IDs with its steward, or a steward's IDs with its heir. That is [cured](bug-ids-lost-with-two-sites.md). A purchase [goes to every site](bug-purchases-of-a-lost-site.md#two-losses), so it is lost only with all that it has reached.
 The first argument holds for any group of sites: one that is cut off from the rest must say yes, and can leave no copy outside.
 `aPurchaseOutlivesItsSellerAndItsWitness` has two sites that are cut off from all others from before the purchase until their end, and is expected to fail.
 
@@ -34,16 +34,8 @@ That is [cured](racers.md#when-the-steward-is-lost): the loser's site now carrie
 
 ## What two losses take needlessly
 
-**An independent attempt to break it** could not refute the argument for a group of sites that is cut off. But the argument does not cover sites that were connected, so these three cases are open. Each has a test in `SurvivorsKnowledgeTest` that is expected to fail.
+**An independent attempt to break it** could not refute the argument for a group of sites that is cut off. But the argument does not cover sites that were connected, and it found three such cases. The two that concern redemptions' IDs are [fixed](bug-ids-lost-with-two-sites.md). The third has a test in `SurvivorsKnowledgeTest` that is expected to fail.
 
 | Case | What would cure it, and has not been built |
 |---|---|
 | A seller and [both of its witnesses](bug-purchases-of-a-lost-site.md#a-second-witness) are destroyed after the yes, and before a copy has reached a fourth site. The copies take the bulk lane, so after a cut that can be minutes | The yes could wait for every site in reach. Each purchase would then take the longest round trip, and every change of leader anywhere would hold up all sales |
-| A holder is lost with its steward, and the own IDs that it charged are new again | The steward could pass every ID on to its heir, which doubles what stewards store. Three losses would still take them |
-| A steward is lost with its heir, and so are its own IDs | Every site could be told of those, as it is of purchases |
-
-**A third copy of each own ID was tried.** Each payer also sent `Paid` to a site that would not otherwise hear of the ID: a holder to the steward's heir, and a steward to one more site. `aHoldersIdOutlivesItAndItsSteward` and `aStewardsIdOutlivesItAndItsHeir` then passed. It was not kept, for two reasons.
-- A site keeps one such record for each ID, so a holder's copy hid the steward's own payment, and after a single loss a duplicate stayed paid twice. Two stories failed for that. A record for each payer would mend it, at a lookup for each lost site in every inquiry.
-- It adds a message and a stored record to every own ID, at the heirs, which [already miss a limit](bug-ids-after-a-stewards-fence.md) with their stewards' IDs alone. `RecoveryTest` ran out of a 3.8 GB heap in which it had passed before, so its waits were not measured.
-
-No design saves the IDs of the last moments, since a local yes waits for no other site. The older ones remain open. [What the two sites had spent](bug-write-off-of-spent-units.md#a-steward-and-its-heir) is no longer written off, so a retry that is charged again is not made good by a credit.

@@ -9,6 +9,11 @@
   <artifactId>escrow-simulator</artifactId>
   <description>The shipped nodes and client on simulated machines.</description>
 
+  <properties>
+    <!-- The simulated disks are in the heap, and RecoveryTest's hold over 3 GB. -->
+    <argLine>-XX:MaxRAMPercentage=40</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.escrow</groupId>

@@ -111,7 +111,7 @@ final class Asks {
     for (int rest = site.upSites() & ~(1 << heir); rest != 0; rest &= rest - 1) {
       int member = Integer.numberOfTrailingZeros(rest);
       if (site.topology.tooFarToRecall(site.self, heir, member)) {
-        site.send(member, new Message.Probe(account, id));
+        site.send(member, new Message.Probe(account, id, site.missingSites()));
       }
     }
   }

@@ -519,9 +519,13 @@ final class Census {
    */
   void onRecounted(int from, Recounted payment) {
     int heir = site.topology.stewardOf(payment.account());
+    boolean isOfThisRound = reached(site.self, site.topology.roster(), Stage.COUNTED);
+    if (heir != site.self && isOfThisRound) {
+      recountCopies(from, payment, heir);
+    }
     if (heir == site.self) {
       steward.onRecounted(from, payment);
-    } else if (from != site.self && reached(site.self, site.topology.roster(), Stage.COUNTED)) {
+    } else if (from != site.self && isOfThisRound) {
       long lapsedSecond = site.clocks.arrival(from, payment.age()).lapsedSecond();
       for (RequestIds.Use ours : ids.paidHere(payment.id())) {
         if (ours.made().latestSecond() >= lapsedSecond) {
@@ -535,10 +539,30 @@ final class Census {
     }
   }
 
+  /** A keeper speaks for the lost sites that had paid for the same ID. */
+  private void recountCopies(int from, Recounted payment, int heir) {
+    for (RequestIds.Use copy : ids.copiesOf(payment.id(), payment.lost())) {
+      if (copy.made().latestSecond() >= site.clocks.arrival(from, payment.age()).lapsedSecond()) {
+        Age age = site.clocks.ageOf(copy);
+        site.send(
+            heir,
+            new Message.RecountedFor(
+                payment.account(), payment.id(), copy.payer(), copy.units(), age));
+      }
+    }
+  }
+
   private Recounted recounted(
       Payment payment, RequestIds.Use ours, boolean withheld, boolean unreturned) {
     Age age = site.clocks.ageOf(ours);
-    return new Recounted(payment.account(), payment.id(), ours.units(), age, withheld, unreturned);
+    return new Recounted(
+        payment.account(),
+        payment.id(),
+        ours.units(),
+        age,
+        withheld,
+        unreturned,
+        site.topology.roster().fenced());
   }
 
   private void inheritIfDue(Key account) {

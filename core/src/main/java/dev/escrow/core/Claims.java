@@ -59,6 +59,7 @@ final class Claims {
   private final RequestIds ids;
   private final Payments payments;
   private final Inquiries inquiries;
+  private final Keepers keepers;
   private final Refunds refunds;
   private final Map<Key, Claim> byId = new LinkedHashMap<>();
 
@@ -73,11 +74,12 @@ final class Claims {
   /** The units of each ID's {@linkplain #forfeit forfeited} grant, until the census has ended. */
   private final Map<Key, Long> forfeited = new LinkedHashMap<>();
 
-  Claims(Site site, RequestIds ids, Payments payments, Inquiries inquiries) {
+  Claims(Site site, RequestIds ids, Payments payments, Inquiries inquiries, Keepers keepers) {
     this.site = site;
     this.ids = ids;
     this.payments = payments;
     this.inquiries = inquiries;
+    this.keepers = keepers;
     refunds = new Refunds(ids);
   }
 
@@ -505,18 +507,23 @@ final class Claims {
   void onRecounted(Book book, int from, Recounted payment) {
     Dating dating = site.clocks.arrival(from, payment.age());
     recount(book, from, payment, dating);
-    RequestIds.Use stewards = ids.paidByLostSteward(payment.id());
-    if (stewards != null && stewards.made().latestSecond() >= dating.lapsedSecond()) {
-      var theirs =
-          new Recounted(
-              book.account,
-              payment.id(),
-              stewards.units(),
-              new Age(0, Age.UNBOUNDED),
-              false,
-              false);
-      recount(book, stewards.payer(), theirs, site.clocks.datingOf(stewards.made()));
+    for (RequestIds.Use copy : ids.copiesOf(payment.id(), payment.lost())) {
+      Made made = copy.made();
+      if (made.latestSecond() >= dating.lapsedSecond()) {
+        recountLost(
+            book,
+            payment.id(),
+            copy.payer(),
+            copy.units(),
+            made.latestSecond() < 0 ? new Made(0, 0) : made);
+      }
     }
+  }
+
+  /** The same for a payment whose own site is lost. */
+  void recountLost(Book book, Key id, int payer, long units, Made made) {
+    var theirs = new Recounted(book.account, id, units, new Age(0, Age.UNBOUNDED), false, false, 0);
+    recount(book, payer, theirs, site.clocks.datingOf(made));
   }
 
   /**
@@ -555,6 +562,9 @@ final class Claims {
 
   /** How much of a payment had been paid already. Those who wait for its ID are answered. */
   private long paidTwice(int payer, Payment payment, Dating dating) {
+    if (payment instanceof Charged || payment instanceof Taken) {
+      keepers.onHeardOf(payment.id(), payment.units(), payer, site.self, dating.made());
+    }
     long voided = payments.add(payer, payment, dating);
     Claim claim = payment instanceof Taken taken ? grantOf(payer, taken) : null;
     if (claim == null) {

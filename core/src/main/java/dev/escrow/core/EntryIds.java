@@ -46,6 +46,7 @@ public final class EntryIds {
   public static EntryIds of(Unsettled unsettled) {
     var ids = new EntryIds(List.of(unsettled.frame()), List.of());
     ids.recounted.addAll(ids.redemptions); // An heir's own payments reach it in the same entry.
+    ids.recounted.forEach(id -> ids.addCopies(id, 1 << unsettled.fencedSite()));
     return ids;
   }
 
@@ -64,7 +65,7 @@ public final class EntryIds {
       notes.add(
           new Note(
               payment.id(), RequestIds.voidedInCensusKey(payment.id(), from, payment.units())));
-      redemptions.add(RequestIds.paidByStewardKey(payment.id()));
+      addCopies(payment.id(), payment.lost());
     } else if (message instanceof Message.Found payment) {
       redemptions.add(RequestIds.payerKey(payment.id(), payment.payer()));
       redemptions.add(
@@ -83,10 +84,20 @@ public final class EntryIds {
       redemptions.add(preview.id());
     } else if (message instanceof Message.Inquiry inquiry) {
       redemptions.add(inquiry.id());
-      redemptions.add(RequestIds.paidByStewardKey(inquiry.id()));
+      addCopies(inquiry.id(), inquiry.missing());
     } else if (message instanceof Message.Probe probe) {
       redemptions.add(probe.id());
-      redemptions.add(RequestIds.paidByStewardKey(probe.id()));
+      addCopies(probe.id(), probe.missing());
+    } else if (message instanceof Message.IdCopy copy && copy.again()) {
+      addCopies(copy.id(), 1 << copy.payer());
+    } else if (message instanceof Message.RecountedFor payment) {
+      redemptions.add(payment.id());
+    }
+  }
+
+  private void addCopies(Key id, int payers) {
+    for (int rest = payers; rest != 0; rest &= rest - 1) {
+      redemptions.add(RequestIds.copyKey(id, Integer.numberOfTrailingZeros(rest)));
     }
   }
 

@@ -4,7 +4,6 @@ import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Bequest.Totals;
 import dev.escrow.core.Message.Copy;
 import dev.escrow.core.Message.Holding;
-import dev.escrow.core.Message.Paid;
 import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Sale;
@@ -375,11 +374,6 @@ final class Estates {
         steward,
         Lane.BULK,
         new Bequest(name.account(), false, 0, 0, ofLostSites, credited, name.text()));
-  }
-
-  void onPaid(int steward, Paid payment) {
-    Clocks.Made made = site.clocks.madeAtTheirs(steward, payment.second());
-    redemptionIds.rememberPaidBySteward(payment.id(), payment.units(), steward, made);
   }
 
   void onBequest(Bequest bequest) {

@@ -80,6 +80,7 @@ final class Holdings {
   private final Placement placement;
   private final Claims claims;
   private final OwnPayments ownPayments;
+  private final Keepers keepers;
   private final Deferrals deferrals;
 
   /** What is still owed on each pledge that the steward has not released, oldest first. */
@@ -88,9 +89,15 @@ final class Holdings {
   private final Sweep sweep;
 
   Holdings(
-      Site site, Placement placement, Claims claims, OwnPayments ownPayments, Deferrals deferrals) {
+      Site site,
+      Placement placement,
+      Claims claims,
+      OwnPayments ownPayments,
+      Keepers keepers,
+      Deferrals deferrals) {
     this.deferrals = deferrals;
     this.ownPayments = ownPayments;
+    this.keepers = keepers;
     this.claims = claims;
     this.site = site;
     this.placement = placement;
@@ -193,7 +200,12 @@ final class Holdings {
     row.add(SPENT, request.units());
     row.set(UNTALLIED, 1);
     sweep.schedule();
-    if (!request.id().minted() && site.topology.stewardOf(request.account()) == site.self) {
+    if (request.id().minted()) {
+      return;
+    }
+    int steward = site.topology.stewardOf(request.account());
+    keepers.onPaidHere(request.id().key(), request.units(), steward);
+    if (steward == site.self) {
       ownPayments.add(new Paid(request.id().key(), request.units(), site.nowSecond()));
     }
   }

@@ -73,7 +73,7 @@ final class Inquiries {
    * round.
    */
   long inquire(Key account, Key id, long lapsedSecond) {
-    sendToMembers(new Inquiry(account, id, lapsedSecond));
+    sendToMembers(new Inquiry(account, id, lapsedSecond, site.missingSites()));
     if (site.counting) {
       ids.markInquired(id, lapsedSecond); // A recount may overtake the reply.
     }
@@ -90,7 +90,8 @@ final class Inquiries {
   void inquireForLookup(Key account, Key id) {
     if (site.inheritedLately(account) && ids.anywhere(id) == null) {
       long lapsedSecond = site.clocks.lapsedFor(site.self, Lane.URGENT);
-      site.sendToAll(site.uncutSites(), new Inquiry(account, id, lapsedSecond));
+      site.sendToAll(
+          site.uncutSites(), new Inquiry(account, id, lapsedSecond, site.missingSites()));
     }
   }
 
@@ -214,16 +215,15 @@ final class Inquiries {
   // As a member.
 
   /**
-   * A payment of any age is told of, since the heir judges that. The heir and the witnesses answer
-   * for the lost steward, which had told them of its own payments.
+   * A payment of any age is told of, since the heir judges that. {@link Keepers} answer for the
+   * payers that the heir misses.
    */
   void onInquiry(int heir, Inquiry inquiry) {
-    RequestIds.Use stewards = ids.paidByLostSteward(inquiry.id());
-    if (stewards != null
-        && (heir != site.self
-            || !ids.wasPaidByLostStewardBefore(inquiry.id(), inquiry.lapsedSecond()))) {
-      var age = new Age(site.clocks.ageOf(stewards).leastSeconds(), Age.UNBOUNDED);
-      reply(heir, inquiry, stewards.payer(), stewards.units(), age, 0);
+    for (RequestIds.Use copy : ids.copiesOf(inquiry.id(), inquiry.missing())) {
+      // The reply's date cannot precede the heir's first moment, as the copy's may.
+      if (heir != site.self || copy.made().latestSecond() >= inquiry.lapsedSecond()) {
+        reply(heir, inquiry, copy.payer(), copy.units(), site.clocks.ageOf(copy), 0);
+      }
     }
     List<RequestIds.Use> uses = heir == site.self ? List.of() : ids.paidHere(inquiry.id());
     for (RequestIds.Use ours : uses) {
@@ -234,7 +234,8 @@ final class Inquiries {
   }
 
   void onProbe(int asker, Probe probe) {
-    if (ids.paidHere(probe.id()).isEmpty() && ids.paidByLostSteward(probe.id()) == null) {
+    if (ids.paidHere(probe.id()).isEmpty()
+        && ids.copiesOf(probe.id(), probe.missing() | site.missingSites()).isEmpty()) {
       int heir = site.topology.stewardOf(probe.account());
       site.send(heir, new Unpaid(probe.id()));
       site.rushIfFar(heir, site.topology.helpMillis(asker, heir, site.self));

@@ -97,6 +97,7 @@ public final class Ledger {
   private final Subscriptions subscriptions;
   private final Purchases purchases;
   private final Inquiries inquiries;
+  private final Keepers keepers;
   private final Claims claims;
   private final Steward steward;
   private final Reads reads;
@@ -124,18 +125,19 @@ public final class Ledger {
     purchaseIds = new RequestIds(site, IdKind.PURCHASE, shelf);
     Bequests bequests = new Bequests(site, shelf.spool(Streams.SPOOLS + 1));
     inquiries = new Inquiries(site, redemptionIds);
-    var past =
-        new PastPayments(
-            site, redemptionIds, shelf.spool(Streams.SPOOLS + 3 + 2 * Topology.MAX_SITES));
-    var ownPayments = new OwnPayments(site, shelf.spool(Streams.SPOOLS + 2), past);
+    int idSpools = Streams.SPOOLS + 3 + 2 * Topology.MAX_SITES;
+    keepers = new Keepers(site, redemptionIds, shelf.spool(idSpools), shelf.spool(idSpools + 1));
+    var ownPayments = new OwnPayments(site, shelf.spool(Streams.SPOOLS + 2));
     deferrals = new Deferrals(site, shelf, Streams.SPOOLS + 3);
     Names names = new Names(shelf.spool(Streams.SPOOLS));
     var copies = new Copies(site, deferrals, shelf, Streams.SPOOLS + 3 + Topology.MAX_SITES);
     estates =
         new Estates(
             site, redemptionIds, purchaseIds, names, bequests, ownPayments, deferrals, copies);
-    claims = new Claims(site, redemptionIds, new Payments(site, redemptionIds, estates), inquiries);
-    holdings = new Holdings(site, placement, claims, ownPayments, deferrals);
+    claims =
+        new Claims(
+            site, redemptionIds, new Payments(site, redemptionIds, estates), inquiries, keepers);
+    holdings = new Holdings(site, placement, claims, ownPayments, keepers, deferrals);
     steward = new Steward(site, books, placement, claims, estates);
     asks = new Asks(site, holdings);
     suspensions = new Suspensions(site, purchaseIds);
@@ -239,6 +241,7 @@ public final class Ledger {
     previews.advance();
     estates.bequests.beginEntry();
     estates.ownPayments.beginEntry();
+    keepers.beginEntry();
     deferrals.release(holdings::reportDeferred);
     census.advance(entry.unsettled());
     if (site.strict) {
@@ -275,6 +278,7 @@ public final class Ledger {
     } while (receiveFromSelf());
     redemptions.endEntry();
     estates.ownPayments.flush();
+    keepers.flush();
     estates.copies.flush();
     site.streams.sealAll();
     estates.copies.endEntry();
@@ -408,6 +412,9 @@ public final class Ledger {
         steward.giveUpOn(other);
       }
     }
+    if (lost != 0) {
+      keepers.onFence();
+    }
     if (roster.size() > before.size()) {
       reads.onJoined(roster.members() & ~before.members());
     }
@@ -419,7 +426,6 @@ public final class Ledger {
     site.streams.follow(roster);
     steward.fitNotesToRoster();
     estates.bequests.followRoster();
-    estates.ownPayments.followRoster();
   }
 
   /** A read that another site should decide gets the best that this site can do without it. */
@@ -563,7 +569,9 @@ public final class Ledger {
       case Settled m -> estates.onSettled(m);
       case Restated m -> estates.onRestated(m);
       case Recounted m -> census.onRecounted(from, m);
-      case Paid m -> estates.onPaid(from, m);
+      case Paid m -> keepers.onPaid(from, m);
+      case Message.IdCopy m -> keepers.onCopy(from, m);
+      case Message.RecountedFor m -> steward.onRecountedFor(from, m);
       case Inquiry m -> inquiries.onInquiry(from, m);
       case Found m -> inquiries.onFound(from, m, steward::onFound);
       case Probe m -> inquiries.onProbe(from, m);
@@ -669,6 +677,7 @@ public final class Ledger {
             || site.counting
             || deferrals.areDue()
             || estates.ownPayments.areDue()
+            || keepers.wantsTicks()
             || estates.bequests.areDue())
         && !stopped();
   }
@@ -817,6 +826,7 @@ public final class Ledger {
     subscriptions.save(out);
     purchases.save(out);
     inquiries.save(out);
+    keepers.save(out);
     claims.save(out);
     steward.save(out);
     reads.save(out);
@@ -877,6 +887,7 @@ public final class Ledger {
     subscriptions.load(in);
     purchases.load(in);
     inquiries.load(in);
+    keepers.load(in);
     claims.load(in);
     steward.load(in);
     reads.load(in);

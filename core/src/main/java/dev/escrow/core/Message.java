@@ -136,13 +136,19 @@ sealed interface Message {
    * @param withheld whether it is a charge of which no lost site can have heard
    * @param unreturned whether it is a charge for which no lost site has given anything back that
    *     could be spent: see {@link Refunds}
+   * @param lost the fenced sites, a bit each, whose payments {@link Keepers} should look for
    */
-  record Recounted(Key account, Key id, long units, Age age, boolean withheld, boolean unreturned)
+  record Recounted(
+      Key account, Key id, long units, Age age, boolean withheld, boolean unreturned, int lost)
       implements Payment {
     Found asReply(int payer, long lapsedSecond) {
       return new Found(account, id, payer, units, age, 0, lapsedSecond);
     }
   }
+
+  /** A keeper's reply to {@link Recounted}: that lost site had paid for the same ID. */
+  record RecountedFor(Key account, Key id, int payer, long units, Age age)
+      implements About, Leisurely {}
 
   /**
    * The reply to an {@link Inquiry} from a site that knows of a payment.
@@ -486,8 +492,9 @@ sealed interface Message {
    * A lost steward's heir asks who has paid for an own ID: see {@link Inquiries}.
    *
    * @param lapsedSecond on the heir's timeline. Its records from then on have no payment for the ID
+   * @param missing the sites that may never answer, a bit each, for which {@link Keepers} should
    */
-  record Inquiry(Key account, Key id, long lapsedSecond) implements About, Leisurely {}
+  record Inquiry(Key account, Key id, long lapsedSecond, int missing) implements About, Leisurely {}
 
   /** Ends a round of inquiries. */
   record Inquired(long round) implements Message {}
@@ -505,6 +512,40 @@ sealed interface Message {
 
   /** Tells a new site of such an account, and whether it is the last that the sender knows. */
   record Large(Key account, boolean last) implements About {}
+
+  /**
+   * A payment for an own ID, for the receiver to keep: see {@link Keepers}.
+   *
+   * @param steward the site that its payer took for the account's steward
+   * @param ageSeconds it was made at least so long ago
+   * @param again whether the receiver may have it already
+   */
+  record IdCopy(Key id, long units, int payer, int steward, long ageSeconds, boolean again)
+      implements Leisurely {
+    /** It keeps only the bits of the ID that a {@link Shelf} tells keys apart by. */
+    public IdCopy {
+      id = id.shortened();
+    }
+
+    IdCopy olderBy(long seconds) {
+      return new IdCopy(id, units, payer, steward, ageSeconds + seconds, again);
+    }
+
+    void encode(Encoder out) {
+      out.word(id.high()).checksum((int) id.low()).count(units);
+      out.count(payer).count(steward).count(ageSeconds);
+    }
+
+    static IdCopy decode(Decoder in, boolean again) {
+      return new IdCopy(
+          new Key(in.word(), in.checksum()),
+          Units.decodePositive(in),
+          in.below(Topology.MAX_SITES),
+          in.below(Topology.MAX_SITES),
+          in.count(),
+          again);
+    }
+  }
 
   /** Says nothing, but is remembered: see {@link Site#leaveTrace}. */
   record Trace() implements Leisurely {}
@@ -610,7 +651,7 @@ sealed interface Message {
   /**
    * The sender has asked an heir to pay for this own ID, and an {@link Inquiry} would come late.
    */
-  record Probe(Key account, Key id) implements About {}
+  record Probe(Key account, Key id, int missing) implements About {}
 
   /**
    * In a partition: a caller at the sender wants this ID of the receiver's, so a refusal should be

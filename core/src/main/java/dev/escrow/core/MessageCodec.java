@@ -210,8 +210,13 @@ final class MessageCodec {
       case Recounted m -> {
         m.id().encode(begin(CENSUS, m).tag(2).count(m.units()));
         m.age().encode(out);
-        out.count((m.withheld() ? 1 : 0) | (m.unreturned() ? 2 : 0));
+        out.count((m.withheld() ? 1 : 0) | (m.unreturned() ? 2 : 0)).count(m.lost());
       }
+      case Message.RecountedFor m -> {
+        m.id().encode(begin(CENSUS, m).tag(32).count(m.units()));
+        m.age().encode(out.count(m.payer()));
+      }
+      case Message.IdCopy m -> m.encode(out.tag(CENSUS).tag(m.again() ? 31 : 30));
       case Restated m -> out.tag(CENSUS).tag(3).count(m.heir()).count(m.firstStewards());
       case Voided m -> m.encode(begin(CENSUS, m).tag(4));
       case Settled m ->
@@ -228,9 +233,10 @@ final class MessageCodec {
       case Gifted m -> begin(CENSUS, m).tag(8).count(m.count()).signed(m.change());
       case Copy m -> m.encode(begin(CENSUS, m.latest()).tag(9));
       case Paid m -> m.encode(out.tag(CENSUS).tag(12));
-      case Inquiry m -> m.id().encode(begin(CENSUS, m).tag(13).signed(m.lapsedSecond()));
+      case Inquiry m ->
+          m.id().encode(begin(CENSUS, m).tag(13).signed(m.lapsedSecond()).count(m.missing()));
       case Found m -> m.encode(begin(CENSUS, m).tag(14));
-      case Probe m -> m.id().encode(begin(CENSUS, m).tag(7));
+      case Probe m -> m.id().encode(begin(CENSUS, m).tag(7).count(m.missing()));
       case Unpaid m -> m.id().encode(out.tag(CENSUS).tag(17));
       case Inquired m -> out.tag(CENSUS).tag(15).count(m.round());
       case Answered m -> out.tag(CENSUS).tag(16).count(m.round());
@@ -461,7 +467,8 @@ final class MessageCodec {
         Key id = Key.decode(in);
         Age age = Age.decode(in);
         int flags = in.below(4);
-        yield new Recounted(named(account), id, units, age, (flags & 1) != 0, (flags & 2) != 0);
+        yield new Recounted(
+            named(account), id, units, age, (flags & 1) != 0, (flags & 2) != 0, decodeSites(in));
       }
       case 3 -> new Restated(in.below(Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES));
       case 4 -> Voided.decode(named(account), in);
@@ -469,7 +476,10 @@ final class MessageCodec {
           new Settled(
               in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Listed(in.below(Topology.MAX_SITES + 1));
-      case 7 -> new Probe(named(account), Key.decode(in));
+      case 7 -> {
+        int missing = decodeSites(in);
+        yield new Probe(named(account), Key.decode(in), missing);
+      }
       case 8 -> new Gifted(named(account), in.count(), in.signed());
       case 9 -> Copy.decode(named(account), in);
       case 10 -> Sale.decode(named(account), in);
@@ -481,14 +491,27 @@ final class MessageCodec {
       case 12 -> Paid.decode(in);
       case 13 -> {
         long lapsedSecond = in.signed();
-        yield new Inquiry(named(account), Key.decode(in), lapsedSecond);
+        int missing = decodeSites(in);
+        yield new Inquiry(named(account), Key.decode(in), lapsedSecond, missing);
       }
       case 14 -> Found.decode(named(account), in);
       case 15 -> new Inquired(in.count());
       case 16 -> new Answered(in.count());
       case 17 -> new Unpaid(Key.decode(in));
+      case 30 -> Message.IdCopy.decode(in, /* again= */ false);
+      case 31 -> Message.IdCopy.decode(in, /* again= */ true);
+      case 32 -> {
+        long units = Units.decodePositive(in);
+        Key id = Key.decode(in);
+        yield new Message.RecountedFor(
+            named(account), id, in.below(Topology.MAX_SITES), units, Age.decode(in));
+      }
       default -> throw new MalformedException("unknown kind of message in a census");
     };
+  }
+
+  private static int decodeSites(Decoder in) {
+    return in.below(1 << Topology.MAX_SITES);
   }
 
   private static Message decodeRare(@Nullable Key account, Decoder in) {

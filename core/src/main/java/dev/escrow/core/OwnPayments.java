@@ -15,9 +15,6 @@ import java.util.stream.IntStream;
  * keeps them, and answers the heir's {@link Inquiries} from them. So does the next witness, for the
  * IDs that the last one has not confirmed. The totals wait for the heir, so an ID that is lost
  * after all is still in the write-off.
- *
- * <p>A new heir is told of the {@link PastPayments} too, once the census that made it heir has
- * ended.
  */
 final class OwnPayments {
   private static final int CATCH_UP_PER_MILLI = 4;
@@ -33,8 +30,6 @@ final class OwnPayments {
 
   private final Site site;
   private final Shelf.Spool waiting;
-  private final PastPayments past;
-  private int lastHeir;
   private long releasedMillis;
 
   /** No large backlog is let through before this. */
@@ -48,25 +43,12 @@ final class OwnPayments {
   private final long[] soleStart = new long[Topology.MAX_SITES];
   private final long[] soleEnd = new long[Topology.MAX_SITES];
 
-  OwnPayments(Site site, Shelf.Spool waiting, PastPayments past) {
+  OwnPayments(Site site, Shelf.Spool waiting) {
     this.site = site;
     this.waiting = waiting;
-    this.past = past;
-    lastHeir = site.topology.heirOf(site.self);
-  }
-
-  void followRoster() {
-    int heir = site.topology.heirOf(site.self);
-    if (heir != lastHeir) {
-      lastHeir = heir;
-      past.beginRetelling();
-    }
   }
 
   void add(Message news) {
-    if (news instanceof Paid payment) {
-      past.add(payment);
-    }
     int heir = site.topology.heirOf(site.self);
     if (heir == Topology.NOBODY) {
       return;
@@ -115,25 +97,11 @@ final class OwnPayments {
         sendIdsIn(waiting.read(witnessed));
       }
     }
-    past.forgetEnded();
-    if (most > 0 && mayRetell()) {
-      site.clocks.date(lastHeir); // Their ages count from the lane's date, which a new site lacks.
-      past.retell(most, payment -> send(lastHeir, payment));
-    }
     releasedMillis = site.nowMillis;
-  }
-
-  /** A census has the links first. */
-  private boolean mayRetell() {
-    return past.areBeingRetold()
-        && !site.counting
-        && lastHeir != Topology.NOBODY
-        && site.view.up(lastHeir);
   }
 
   /** Sends on the IDs that lie in the outboxes for sites that are not up. */
   void flush() {
-    past.seal();
     for (int rest = strandedAt(); rest != 0; rest &= rest - 1) {
       int away = Integer.numberOfTrailingZeros(rest);
       var _ = site.streams.bulkEnd(away); // That seals this entry's record.
@@ -174,7 +142,7 @@ final class OwnPayments {
 
   /** Whether some could be sent on, if there were an entry. */
   boolean areDue() {
-    return waitsForHeirInReach() || waitsForWitnessInReach() || strandedAt() != 0 || mayRetell();
+    return waitsForHeirInReach() || waitsForWitnessInReach() || strandedAt() != 0;
   }
 
   private boolean waitsForHeirInReach() {
@@ -203,7 +171,6 @@ final class OwnPayments {
   }
 
   void save(Encoder out) {
-    past.save(out);
     out.count(releasedMillis).count(resumeMillis).count(witnessed).count(unwitnessedEnd);
     out.all(
         IntStream.range(0, soleEnd.length).filter(other -> soleEnd[other] > 0).boxed().toList(),
@@ -211,7 +178,6 @@ final class OwnPayments {
   }
 
   void load(Decoder in) {
-    past.load(in);
     releasedMillis = in.count();
     resumeMillis = in.count();
     witnessed = in.count();

@@ -1,14 +1,15 @@
 package dev.escrow.core;
 
-import dev.escrow.core.Message.Paid;
+import dev.escrow.core.Message.IdCopy;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * The own IDs that a steward has paid for, in order, for as long as they may be retried. A new heir
- * must be told of them all, and the {@link Shelf}'s charges cannot be listed.
+ * Payments for own IDs, in the order in which this site learnt of them, for as long as they may be
+ * retried. {@link Keepers} must list them, which the {@link Shelf}'s charges do not allow.
  */
 final class PastPayments {
   private static final int RECORD_BYTES = 1 << 10;
@@ -21,12 +22,10 @@ final class PastPayments {
   private final Shelf.Spool records;
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
 
-  /** It lasts only until the end of an entry. */
+  /** It lasts only until the end of an entry, and begins with the second that its ages are of. */
   private final Encoder unsealed = new Encoder();
 
-  // The records that are yet to be told again.
-  private long next;
-  private long end;
+  private long unsealedSecond;
 
   PastPayments(Site site, RequestIds ids, Shelf.Spool records) {
     this.site = site;
@@ -34,11 +33,15 @@ final class PastPayments {
     this.records = records;
   }
 
-  void add(Paid payment) {
-    payment.encode(unsealed);
-    if (unsealed.size() >= RECORD_BYTES) {
+  void add(IdCopy payment) {
+    if (unsealed.size() >= RECORD_BYTES || unsealedSecond != site.nowSecond()) {
       seal();
     }
+    if (unsealed.size() == 0) {
+      unsealedSecond = site.nowSecond();
+      unsealed.count(unsealedSecond);
+    }
+    payment.encode(unsealed);
   }
 
   void seal() {
@@ -59,36 +62,33 @@ final class PastPayments {
   void forgetEnded() {
     while (!marks.isEmpty() && ids.haveEnded(marks.getFirst().second)) {
       records.trim(marks.removeFirst().end);
-      next = Math.max(next, records.start());
     }
   }
 
-  void beginRetelling() {
-    seal();
-    next = records.start();
-    end = records.end();
+  long start() {
+    return records.start();
   }
 
-  boolean areBeingRetold() {
-    return next < end;
+  long end() {
+    return records.end();
   }
 
-  /** Tells of whole records, oldest first, until it has told of at least so many payments. */
-  void retell(long payments, Consumer<Paid> listener) {
-    for (long left = payments; left > 0 && next < end; ) {
-      for (Decoder in = new Decoder(records.read(next++)); in.hasMore(); left--) {
-        listener.accept(Paid.decode(in));
-      }
+  /** The payments of one record, with their present ages. */
+  List<IdCopy> read(long record, boolean again) {
+    Decoder in = new Decoder(records.read(record));
+    long sinceSeconds = site.timeline.leastAge(site.timeline.latest(in.count()));
+    List<IdCopy> payments = new ArrayList<>();
+    while (in.hasMore()) {
+      payments.add(IdCopy.decode(in, again).olderBy(sinceSeconds));
     }
+    return payments;
   }
 
   void save(Encoder out) {
-    out.count(next).count(end).all(marks, mark -> out.count(mark.second).count(mark.end));
+    out.all(marks, mark -> out.count(mark.second).count(mark.end));
   }
 
   void load(Decoder in) {
-    next = in.count();
-    end = in.count();
     marks.addAll(in.all(() -> new Mark(in.count(), in.count())));
   }
 }

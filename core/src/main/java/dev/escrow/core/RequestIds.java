@@ -92,6 +92,9 @@ final class RequestIds {
   /** When a steward's own payment last came so late that it needed a note of its date. */
   private long stewardsDatedSecond = -1;
 
+  /** The sites of whose payments there have ever been copies here, a bit each. */
+  private int copiedPayers;
+
   RequestIds(Site site, IdKind kind, Shelf shelf) {
     this.site = site;
     this.kind = kind;
@@ -649,12 +652,7 @@ final class RequestIds {
     return note != null && note.units() == 1;
   }
 
-  /** A steward's own payments are kept apart, since they count here only after its fence. */
-  void rememberPaidBySteward(Key id, long units, int steward, Made made) {
-    rememberTold(paidByStewardKey(id), units, steward, made);
-  }
-
-  /** Keeps the latest payment that a steward has told of under that key. */
+  /** Keeps the latest payment that another site has told of under that key. */
   private void rememberTold(Key key, long units, int payer, Made made) {
     if (timeline.now() - made.earliestSecond() > clocks.undatedSeconds()) {
       stewardsDatedSecond = site.nowSecond();
@@ -672,29 +670,49 @@ final class RequestIds {
     }
   }
 
-  /** The last use of the ID that a lost steward told this site of, however old. */
-  @Nullable Use paidByLostSteward(Key id) {
-    Key key = paidByStewardKey(id);
-    Charge payment = charges.get(key);
-    if (payment == null || !site.topology.roster().isFenced(payment.site())) {
-      return null;
-    }
-    Made made = madeBySteward(key, payment);
-    made = made.latestSecond() < 0 ? new Made(0, 0) : made;
-    return new Use(payment.site(), payment.units(), made, 0);
-  }
-
-  /** Whether that use precedes the moment. Unlike its {@link Use}, both may precede this site. */
-  boolean wasPaidByLostStewardBefore(Key id, long moment) {
-    Key key = paidByStewardKey(id);
-    return madeBySteward(key, requireNonNull(charges.get(key))).latestSecond() < moment;
-  }
-
   private Made madeBySteward(Key key, Charge record) {
     long earliestSecond =
         Math.max(0, timeline.earliest(record.second()) - clocks.undatedSecondsAt(record.second()));
     return requireNonNullElse(
         notedDate(key, record), new Made(earliestSecond, timeline.latest(record.second())));
+  }
+
+  /**
+   * Keeps a copy of another site's payment apart, since it counts only after its steward's fence.
+   * The record's key has the payer, and the record names the steward.
+   */
+  void rememberCopy(Key id, long units, int payer, int steward, Made made) {
+    copiedPayers |= 1 << payer;
+    rememberTold(copyKey(id, payer), units, steward, made);
+  }
+
+  /** Whether there is a copy of the use that was made by that moment, or of a later one. */
+  boolean hasCopy(Message.IdCopy copy, long moment) {
+    Key key = copyKey(copy.id(), copy.payer());
+    Charge known = charges.get(key);
+    return known != null
+        && known.units() == copy.units()
+        && madeBySteward(key, known).latestSecond() >= moment - retentionSeconds() / 2;
+  }
+
+  /**
+   * The last payments that these sites made under stewards that are lost, however old. A steward
+   * that lives books its holders' payments itself, and could return a duplicate twice if it were
+   * told of them here too.
+   */
+  List<Use> copiesOf(Key id, int payers) {
+    List<Use> uses = new ArrayList<>(0);
+    for (int rest = payers & copiedPayers; rest != 0; rest &= rest - 1) {
+      int payer = Integer.numberOfTrailingZeros(rest);
+      Key key = copyKey(id, payer);
+      Charge copy = charges.get(key);
+      if (copy != null && site.topology.roster().isFenced(copy.site())) {
+        Made made = madeBySteward(key, copy);
+        long earliestSecond = Math.min(made.earliestSecond(), made.latestSecond());
+        uses.add(new Use(payer, copy.units(), new Made(earliestSecond, made.latestSecond()), 0));
+      }
+    }
+    return uses;
   }
 
   /** Notes that an heir has booked a payment for the ID that was made under a lost steward. */
@@ -767,8 +785,8 @@ final class RequestIds {
     return payerKey(id, Topology.MAX_SITES);
   }
 
-  static Key paidByStewardKey(Key id) {
-    return payerKey(id.shortened(), Topology.MAX_SITES + 1);
+  static Key copyKey(Key id, int payer) {
+    return payerKey(new Key(id.high(), id.low() + 2).shortened(), payer);
   }
 
   static Key paidBeforeFenceKey(Key id) {
@@ -836,6 +854,7 @@ final class RequestIds {
     openMark.save(out.all(marks, mark -> mark.save(out)));
     forgottenMintedMillis.save(out);
     early.save(out.flag(markIsEarly));
+    out.count(copiedPayers);
   }
 
   void load(Decoder in) {
@@ -848,5 +867,6 @@ final class RequestIds {
     forgottenMintedMillis.load(in);
     markIsEarly = in.flag();
     early.load(in);
+    copiedPayers = (int) in.count();
   }
 }

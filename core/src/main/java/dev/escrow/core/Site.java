@@ -84,7 +84,12 @@ final class Site {
     return topology.roster().members() & ~view.notUp();
   }
 
-  /** Those and the silent ones. */
+  /** The sites that are fenced or cut off. */
+  int missingSites() {
+    return topology.roster().fenced() | view.cut();
+  }
+
+  /** The sites that are up or silent. */
   int uncutSites() {
     return topology.roster().members() & ~view.cut();
   }

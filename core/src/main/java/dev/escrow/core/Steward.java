@@ -191,6 +191,13 @@ final class Steward {
     reviewLine(charged.account());
   }
 
+  void onRecountedFor(int keeper, Message.RecountedFor payment) {
+    Clocks.Made made = site.clocks.arrival(keeper, payment.age()).made();
+    claims.recountLost(
+        open(payment.account()), payment.id(), payment.payer(), payment.units(), made);
+    reviewLine(payment.account());
+  }
+
   void onFound(Found payment, Clocks.Made made) {
     claims.onFound(open(payment.account()), payment, made);
     changed.add(payment.account());

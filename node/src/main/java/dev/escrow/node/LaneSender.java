@@ -138,6 +138,11 @@ final class LaneSender {
     window.startOver();
   }
 
+  /** A trickle may have opened the window wider than the link can bear. */
+  void expectBacklog() {
+    window.startOver();
+  }
+
   void rewind() {
     next = taken;
     inFlight.clear();

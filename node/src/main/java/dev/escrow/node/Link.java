@@ -154,6 +154,7 @@ final class Link {
   private long followersBeaconNanos;
   private long connectionNanos;
   private long idsDueNanos;
+  private int members;
 
   /** When the link was last silent or stalled, or the site last missed packets. */
   private long troubleNanos;
@@ -335,6 +336,10 @@ final class Link {
     }
     if (home.stopped.getAsBoolean()) {
       return;
+    }
+    if (members != home.streams.members()) {
+      members = home.streams.members();
+      bulk.expectBacklog(); // That of the census.
     }
     pacer.sent();
     owesReceipt = false;

@@ -43,7 +43,7 @@ class EncodingsTest {
     "core.Entry, core.Entry, decode, Rules.VERSION, 940a4ced",
     "core.Request, core.Request, decode, Rules.VERSION, e68efbc5",
     "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
-    "core.Message, core.MessageCodec, skim, Rules.VERSION, c2210e3",
+    "core.Message, core.MessageCodec, skim, Rules.VERSION, d9941858",
     "store.Findings, store.Findings, decode, Rules.VERSION, 85b9ea7e",
     "log.Message, log.Wire, decode, Wire.VERSION, 877a6c9d",
     "log.Content, log.Content, read, Wire.VERSION, 8f7938ca",

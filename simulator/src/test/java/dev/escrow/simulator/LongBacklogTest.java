@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class LongBacklogTest {
   private static final int FILES = 1000;
   private static final int FEW = 100;
+  private static final int OWN_IDS_SPOOL = 123;
 
   private final Story story =
       new Story(
@@ -88,8 +89,11 @@ class LongBacklogTest {
     assertThat(disk.namesUsedOnLoop() - before).isLessThan(FEW);
   }
 
+  /** Those of all spools but the list of this site's own IDs, which stays for their period. */
   private long backlogFiles() {
-    return disk.pathsUnder("store/").stream().filter(path -> path.contains("spool")).count();
+    return disk.pathsUnder("store/").stream()
+        .filter(path -> path.contains("spool") && !path.contains("spool" + OWN_IDS_SPOOL + "-"))
+        .count();
   }
 
   private List<String> checkpoints() {

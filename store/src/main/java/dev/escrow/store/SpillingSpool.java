@@ -184,7 +184,7 @@ final class SpillingSpool implements Shelf.Spool {
     spilling = true;
     List<byte[]> records = firstRecords(tail, maxTailBytes());
     long first = tailStart();
-    FrameFile file = workspace.create("spool");
+    FrameFile file = workspace.create("spool" + spoolNumber);
     workspace.compute(
         () -> pack(records, first, file),
         packed ->
@@ -200,7 +200,7 @@ final class SpillingSpool implements Shelf.Spool {
 
   /** Takes in all the records of the spill that it overtakes, whose file then goes unused. */
   private void spillInHaste() {
-    FrameFile file = workspace.create("spool");
+    FrameFile file = workspace.create("spool" + spoolNumber);
     Span packed = pack(firstRecords(tail, maxTailBytes()), tailStart(), file);
     if (file.finishInHaste()) {
       replaceTail(packed);
