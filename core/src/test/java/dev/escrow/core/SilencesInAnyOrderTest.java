@@ -184,7 +184,10 @@ class SilencesInAnyOrderTest {
           .anyMatch(moment -> leastBalance(moment, refused.id) < refused.units);
     }
 
-    /** A purchase counts from its yes on, and another ID's charge from its first attempt. */
+    /**
+     * A purchase counts from its yes on, and another ID's charge from its first attempt for those
+     * units.
+     */
     private long leastBalance(int moment, String id) {
       Map<String, Long> changes = new HashMap<>();
       yeses()
@@ -192,7 +195,11 @@ class SilencesInAnyOrderTest {
           .forEach(call -> changes.put(call.id, call.units));
       yeses()
           .filter(call -> !call.buys && !call.id.equals(id))
-          .filter(call -> calls.stream().anyMatch(o -> o.id.equals(call.id) && o.sent <= moment))
+          .filter(
+              call ->
+                  calls.stream()
+                      .anyMatch(
+                          o -> o.id.equals(call.id) && o.units == call.units && o.sent <= moment))
           .forEach(call -> changes.merge(call.id, -call.units, Math::min));
       return changes.values().stream().mapToLong(units -> units).sum();
     }

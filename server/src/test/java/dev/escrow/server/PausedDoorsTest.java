@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -156,7 +157,14 @@ class PausedDoorsTest {
       Runnable resume = server.pauseDoors();
       grpc.pad(16 << 20);
       grpc.reset(stream);
-      Thread.startVirtualThread(grpc::flush);
+      // It answers any ping, so that only the cancellation can show that it has gone.
+      Thread.startVirtualThread(
+          new FutureTask<>(
+              () -> {
+                grpc.flush();
+                grpc.answerPing();
+                return null;
+              }));
       var waiting = server.node.confirmWaiting(call);
       Thread.sleep(PAUSE_MILLIS);
       resume.run();
