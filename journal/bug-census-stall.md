@@ -38,13 +38,28 @@ None of this was run on real processes.
 **A census at level 4.** It still waited a retention period for such a member, however little was asked of it. That member now takes 4 KiB of each lane a second during a census, up to 4 MiB of the bulk lane for each leader, since IDs stay on the disks.
 It recounts a kilobyte a second, in which forgotten IDs take almost no room. `aCensusEndsSoonThoughAMemberHasNoRoomForIt` fails without that.
 
-**What remains.** That is about 50 live IDs a second, so a large backlog, or the reports of a busy cluster, still hold the census up (`soDoesOneThatHasManyLiveIdsToRecount`, expected to fail).
+That was about 50 live IDs a second, so a large backlog still held the census up, [until the log was shortened](#a-short-log-in-a-census).
 Recounting 16 KiB at a time, as at the other levels, was tried, and the first part took one of the test's disks below its reserve. A pace that follows the free bytes would do better on large disks, but followers report only their level.
 
 **A second independent attempt to break it** looked at that test's disks. The census took the fullest node of three below its reserve, where it stayed after the site had recovered, since a node that takes no entries forgets no IDs.
 Such a node now asks the leader every 30 s for its checkpoint, and replaces its own if that makes room, as a node that was away does (`Following`, `CatchUp`). It counts as an empty disk until it has caught up.
-`aNodeBelowItsReserveRejoinsOnceItsSiteHasForgottenTheIdsThatFillIt` fails without that. It was not run on real processes. A census can still take a node below its reserve until then, since the level goes by the best majority.
+`aNodeBelowItsReserveRejoinsOnceItsSiteHasForgottenTheIdsThatFillIt` fails without that. It was not run on real processes. A census could still take a node below its reserve until then, since the level goes by the best majority.
 
 **A pace that follows the free bytes was tried.** Each follower at level 4 reported its room beyond a quarter of a margin, and ten times a second the leader let the census take a 32nd of the least. It did not help the test, and was not kept.
 The three disks there have about 50, 180 and 250 KB beyond their reserves, and the log alone swings by more than 150 KB between two trims, while 60,000 IDs need over a megabyte of it. So the least room was always zero.
 A cure needs the log to be trimmed far more often at that level. The same run showed the fullest node falling below its reserve in one burst, in which about 80 records were recounted within a second, probably because a checkpoint had lifted the majority to level 3, which has no pace.
+
+## A short log in a census
+
+**Cause.** A recount leaves nothing on its own site's disks but log. That log was trimmed in steps as large as all the room that the last level has, so no pace could be both safe and quick.
+
+**Fix.** A node that is at level 3 or 4 in a census, or leads a majority that is, takes a checkpoint at once. Until the census ends it keeps an eighth of its usual log, and saves that much more often (`Checkpoints.keepLogShort`).
+The leader recounts, and takes the bulk lane, only while no checkpoint is due or under way (`Drafts.watchSpace`). So the checkpoints set the pace, and the free bytes need not be known.
+
+**Tests.** `TightDisksTest.soDoesOneThatHasManyLiveIdsToRecount` was expected to fail. Its census of 60,000 IDs now takes about ten seconds, and the test also requires every disk to keep its reserve throughout.
+That failed while level 3 still had no pace. `soDoesOneThatMustCompareThemWithItsOwn` has a full site that only receives the recount.
+
+**Cost.** In such a census a node saves up to eight times as many checkpoints, and a follower that falls behind needs a copy of one sooner. A census at level 3 is slower than it was. No format changed. It was not run on real processes.
+
+**What remains.** A steward stores the IDs that it takes in, and an heir every one that is recounted. No trimming gives that room back, so at level 4 such a site still takes only a trickle (`soDoesOneWhoseHeirMustTakeThemIn`, expected to fail).
+An heir could store only the IDs that a second site has paid for too. That was not tried.

@@ -20,3 +20,9 @@ A node below its reserve now drops the log that its latest checkpoint covers. It
 **An independent attempt to break it** sent a cut's backlog to a real steward of one node, with a period of 20 s. On disks of 72 and 104 MiB it reached the last level, and had not recovered four minutes later, in one run each.
 By reading, a node keeps 64 MiB of log however small its disk, so the previews use up margins that no checkpoint gives back. On a disk of 900 MiB, mostly filled by other files, it stayed at the second level, and had not taken the backlog in by then either.
 That run shows little, since it had less room than the log keeps.
+
+## A log that fits a small disk
+
+The reading was right. The margins shrank with the disk and the log did not, so the simulator showed the same on a disk of 72 MiB: the log alone held the steward at the last level.
+A node now shortens its log at its start, to a third of the margin that its disk allows (`RaftLog.Settings.fittedTo`). `TightDisksTest.aStewardOnAVerySmallDiskRecoversFromTheBacklogOfACut` fails without that.
+It changes nothing on a disk of 832 MiB or more. A smaller one saves checkpoints more often. It was not run on real processes.

@@ -706,6 +706,11 @@ public final class Ledger {
     return site.counting;
   }
 
+  /** Whether this site is the steward of any accounts, and so stores the IDs that it is told of. */
+  public boolean isSteward() {
+    return site.topology.isSteward(site.self);
+  }
+
   /** Whether this steward keeps IDs only for sites that are in reach, and may yet repeat them. */
   public boolean keepsIdsForSitesInReach() {
     int sites = redemptionIds.keptFor();

@@ -70,7 +70,10 @@ final class Checkpoints {
   private static final int REFRESH_EVERY_TICKS = 12 * 3600 * 40;
 
   /** The log on disk grows to about this many intervals before a checkpoint trims it. */
-  private static final int INTERVALS_PER_MARGIN = 3;
+  static final int INTERVALS_PER_MARGIN = 3;
+
+  /** A log that is kept short has intervals so many times smaller. */
+  private static final int SHORTENING = 8;
 
   /** The archived log is at most these shares of the checkpoint, and of the surplus space. */
   private static final int CHECKPOINT_PER_ARCHIVE = 8;
@@ -107,6 +110,7 @@ final class Checkpoints {
   private long imageBytes;
   private boolean filling;
   private boolean inDoubt;
+  private boolean keepsLogShort;
 
   Checkpoints(
       Host host,
@@ -231,6 +235,23 @@ final class Checkpoints {
         segments.fileBytes() - maxIntervalBytes, 0, INTERVALS_PER_MARGIN * maxIntervalBytes);
   }
 
+  /** Once begun, that lasts as long as the need, or the room that it makes would end it. */
+  void keepLogShort(boolean isNeeded, boolean isNearlyFull) {
+    if (isNeeded && isNearlyFull && !keepsLogShort) {
+      bytesUntilDue = 0;
+    }
+    keepsLogShort = isNeeded && (keepsLogShort || isNearlyFull);
+  }
+
+  boolean isTrimmed() {
+    return keepsLogShort && bytesUntilDue > 0 && !filling;
+  }
+
+  /** The most log between two checkpoints, but for chance, and the least that is kept. */
+  private long intervalBytes() {
+    return keepsLogShort ? maxIntervalBytes / SHORTENING : maxIntervalBytes;
+  }
+
   void tick(long freeMargins, boolean roomToSave) {
     long now = ++ticks;
     boolean loanEnded =
@@ -260,7 +281,8 @@ final class Checkpoints {
    * saved no checkpoint either, it would stay there.
    */
   private boolean mayUseTheReserve() {
-    return trimmableBytes() > 0 && host.disk().freeBytes() - imageBytes >= reserveBytes / 2;
+    return segments.fileBytes() > intervalBytes()
+        && host.disk().freeBytes() - imageBytes >= reserveBytes / 2;
   }
 
   private boolean machineHasShrunk() {
@@ -339,7 +361,7 @@ final class Checkpoints {
   private void postpone() {
     imageBytes = machine.imageBytes();
     long bytes =
-        Math.min(maxIntervalBytes, Math.clamp(imageBytes / 2, MIN_INTERVAL_BYTES, REPLAY_BYTES));
+        Math.min(intervalBytes(), Math.clamp(imageBytes / 2, MIN_INTERVAL_BYTES, REPLAY_BYTES));
     bytesUntilDue = bytes + host.loop().random().nextLong(bytes / 2 + 1);
   }
 
@@ -449,7 +471,7 @@ final class Checkpoints {
       kept.add(loan.checkpoint().number());
       trimIndex = Math.min(trimIndex, loan.afterIndex());
     }
-    List<String> log = segments.releaseThrough(trimIndex, maxIntervalBytes, archiveBytes());
+    List<String> log = segments.releaseThrough(trimIndex, intervalBytes(), archiveBytes());
     long lastBegun = lastNumber;
     LongPredicate unused = number -> number <= lastBegun && !kept.contains(number);
     deleteInBackground(() -> Stream.concat(log.stream(), filesOf(unused)).toList());

@@ -68,9 +68,21 @@ public final class RaftLog implements ReplicatedLog {
       long checkpointBytes, int segmentBytes, long reserveBytes, long archiveBytes) {
     public static final Settings DEFAULT = new Settings(64 << 20, 8 << 20, 64 << 20, 4L << 30);
 
+    private static final long LEAST_FITTED_BYTES = 128 << 10;
+
     public Settings checkpointingEvery(long bytes) {
       return new Settings(
           bytes, (int) Math.min(bytes / 8, segmentBytes), reserveBytes, archiveBytes);
+    }
+
+    /**
+     * The same with a shorter log, if a disk of this size is too small for the usual margins. The
+     * log would otherwise use up margins that no checkpoint gives back.
+     */
+    public Settings fittedTo(long diskBytes) {
+      long marginBytes = (diskBytes - reserveBytes) / DiskSpace.MARGINS;
+      long bytes = Math.max(marginBytes / Checkpoints.INTERVALS_PER_MARGIN, LEAST_FITTED_BYTES);
+      return bytes < checkpointBytes ? checkpointingEvery(bytes) : this;
     }
 
     /** The free space with which a node is sure to take entries until it has saved a checkpoint. */
@@ -194,6 +206,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public boolean paused() {
     return leadership != null && (leadership.paused() || !awaitingHandOver.isEmpty());
+  }
+
+  @Override
+  public boolean isTrimmed() {
+    return checkpoints.isTrimmed();
   }
 
   @Override
@@ -590,6 +607,10 @@ public final class RaftLog implements ReplicatedLog {
     rivals.tick();
     admission.tick();
     catchUp.tick();
+    checkpoints.keepLogShort(
+        machine.cannotWaitForSpace(),
+        !syncer.space().isBetterThan(DiskSpace.CRITICAL)
+            || !majoritySpace().isBetterThan(DiskSpace.CRITICAL));
     checkpoints.tick(syncer.freeMargins(), !syncer.shortOfDisk());
     if (leadership == null) {
       elections.tick();

@@ -34,6 +34,12 @@ public interface ReplicatedLog {
   long marginBytes();
 
   /**
+   * Whether this node keeps its log {@linkplain StateMachine#cannotWaitForSpace short}, and no
+   * checkpoint is due or under way. Entries that are made only then never pile up on the disk.
+   */
+  boolean isTrimmed();
+
+  /**
    * For each member, the latest {@link StateMachine#summary} heard in this term, or no bytes if
    * there is none. Only a node that {@link #leads} may ask, and it has heard from a majority.
    */

@@ -52,6 +52,12 @@ public interface StateMachine {
   boolean congested();
 
   /**
+   * Whether it has work that must go through the log however full the disks are. A node that is
+   * nearly out of space then keeps its log as short as it can.
+   */
+  boolean cannotWaitForSpace();
+
+  /**
    * Replaces the state with a checkpoint, this node's or a copy of another's, or with the empty
    * state if there is no folder. It is called before the first entry, and never while a checkpoint
    * is being saved. It must work on a full disk. The folder stays until a later checkpoint has been

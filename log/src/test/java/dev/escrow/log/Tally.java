@@ -124,6 +124,11 @@ final class Tally implements StateMachine {
   }
 
   @Override
+  public boolean cannotWaitForSpace() {
+    return false;
+  }
+
+  @Override
   public boolean congested() {
     return congested;
   }

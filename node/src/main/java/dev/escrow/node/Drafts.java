@@ -45,6 +45,12 @@ final class Drafts {
    */
   private static final int RECOUNT_TRICKLE_BYTES = 1 << 10;
 
+  /** While the log is trimmed, it may recount this share of a margin at each tick. */
+  private static final int RECOUNTS_PER_MARGIN = 128;
+
+  /** With so much to spend, a part need not stop at its first IDs. */
+  private static final int WHOLE_PART_BYTES = 16 << 10;
+
   /** The IDs of the bulk lane stay on the disks, so a leader lets only about 4 MiB trickle in. */
   private static final int MAX_BULK_TRICKLES = 1_000;
 
@@ -150,10 +156,11 @@ final class Drafts {
     inbox.applied(draft.frames);
     if (draft.unsettled != null) {
       recount.applied();
-      recountableBytes -= space == DiskSpace.EXHAUSTED ? draft.unsettled.frame().wireBytes() : 0;
+      recountableBytes -= isNearlyFull() ? draft.unsettled.frame().wireBytes() : 0;
     }
-    if (space != DiskSpace.EXHAUSTED || recountableBytes > 0) {
-      recount.lookAhead(disksAreFull(), /* sparingly= */ space == DiskSpace.EXHAUSTED);
+    if (!isNearlyFull() || recountableBytes > 0) {
+      recount.lookAhead(
+          disksAreFull(), /* sparingly= */ isNearlyFull() && recountableBytes < WHOLE_PART_BYTES);
     }
   }
 
@@ -195,17 +202,18 @@ final class Drafts {
    * <p>The last of the space is kept for what frees space. A census needs both lanes, and its end
    * drops a fenced site's outboxes. A steward needs the urgent lane in order to forget IDs. Even
    * the last level must hear of a fence and of the others' dates, and serve a census, but only as
-   * fast as checkpoints surely trim the log.
+   * fast as checkpoints surely trim the log. What leaves nothing else behind goes as fast as they
+   * do: a recount, and the bulk lane at a site that stewards no account.
    */
-  void watchSpace(DiskSpace majoritySpace, long marginBytes) {
+  void watchSpace(DiskSpace majoritySpace, long marginBytes, boolean logIsTrimmed) {
     space = majoritySpace;
     inbox.openWindows(Math.max(1, marginBytes / WINDOWS_PER_MARGIN));
     boolean counting = ledger.isCounting();
     boolean freesSpace =
         space == DiskSpace.CRITICAL
             && (counting || ledger.keepsIdsForSitesInReach() || inbox.holdsAMarker());
-    inbox.setPaused(
-        Lane.BULK, !space.isBetterThan(counting ? DiskSpace.EXHAUSTED : DiskSpace.VERY_LOW));
+    DiskSpace shutsBulk = logIsTrimmed ? DiskSpace.EXHAUSTED : DiskSpace.CRITICAL;
+    inbox.setPaused(Lane.BULK, !space.isBetterThan(counting ? shutsBulk : DiskSpace.VERY_LOW));
     inbox.setPaused(Lane.URGENT, !space.isBetterThan(DiskSpace.CRITICAL) && !freesSpace);
     if (space == DiskSpace.EXHAUSTED && loop.nanos() - trickledNanos >= TRICKLE_NANOS) {
       trickledNanos = loop.nanos();
@@ -217,7 +225,14 @@ final class Drafts {
       }
       recountableBytes = Math.min(recountableBytes, 0) + RECOUNT_TRICKLE_BYTES;
     }
-    if (!space.isBetterThan(DiskSpace.CRITICAL)) {
+    if (isNearlyFull() && counting && logIsTrimmed) {
+      recountableBytes =
+          Math.max(recountableBytes, (int) Math.min(marginBytes / RECOUNTS_PER_MARGIN, 1 << 20));
+      if (!ledger.isSteward()) {
+        inbox.trickle(Lane.BULK);
+      }
+    }
+    if (isNearlyFull()) {
       for (ArrayDeque<Attempt> queue : List.of(fresh, overdue)) {
         List<Attempt> turnedAway = queue.stream().filter(this::lacksSpaceFor).toList();
         queue.removeIf(this::lacksSpaceFor);
@@ -226,9 +241,13 @@ final class Drafts {
     }
   }
 
+  private boolean isNearlyFull() {
+    return !space.isBetterThan(DiskSpace.CRITICAL);
+  }
+
   /** A fence is taken, since it drops the lost site's outboxes, which may have filled the disks. */
   private boolean lacksSpaceFor(Attempt attempt) {
-    return !space.isBetterThan(DiskSpace.CRITICAL) && !(attempt.request instanceof Request.Fence);
+    return isNearlyFull() && !(attempt.request instanceof Request.Fence);
   }
 
   void forgetExpired() {

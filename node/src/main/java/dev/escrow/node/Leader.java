@@ -316,7 +316,7 @@ final class Leader {
     if (view().cut() != 0) {
       drafts.expectBacklog();
     }
-    drafts.watchSpace(log.majoritySpace(), log.marginBytes());
+    drafts.watchSpace(log.majoritySpace(), log.marginBytes(), log.isTrimmed());
     replicas.tick(now);
     handOverIfLookupIsSlow(now);
     stale.tick(now);

@@ -116,11 +116,12 @@ public final class Node {
     loop = host.loop();
     site = host.self().site();
     translator = new Translator(cluster);
+    RaftLog.Settings logSettings = settings.log().fittedTo(host.disk().totalBytes());
     store =
         new Store(
             host,
             settings.store(),
-            () -> settings.log().roomToSaveBytes(ledger().imageBytes()),
+            () -> logSettings.roomToSaveBytes(ledger().imageBytes()),
             this::askLeave);
     var neighbours = new Neighbours(this, site, this::refuses);
     log =
@@ -129,7 +130,7 @@ public final class Node {
             new LinkedHashSet<>(cluster.listed(site)),
             new Replica(),
             neighbours,
-            settings.log());
+            logSettings);
     recent = new RecentCharges(loop.nanos());
     attempts = new Attempts(loop, this::admit);
     forwarding = new Forwarding(host, log, attempts, ledgerClock, this::admit, this::leader);
@@ -681,6 +682,11 @@ public final class Node {
     @Override
     public long promisedBytes() {
       return store.promisedBytes();
+    }
+
+    @Override
+    public boolean cannotWaitForSpace() {
+      return ledger().isCounting();
     }
 
     @Override
