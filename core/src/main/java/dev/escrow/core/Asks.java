@@ -192,6 +192,10 @@ final class Asks {
     return raced.containsKey(account) || byAccount.containsKey(account);
   }
 
+  boolean areAnyBound() {
+    return !bound.isEmpty();
+  }
+
   boolean isBound(long ticket) {
     return bound.contains(ticket);
   }

@@ -316,7 +316,8 @@ final class Redemptions {
   }
 
   private boolean isBound(Key id) {
-    return parkedById.getOrDefault(id, List.of()).stream().anyMatch(a -> asks.isBound(a.ticket));
+    return asks.areAnyBound()
+        && parkedById.getOrDefault(id, List.of()).stream().anyMatch(a -> asks.isBound(a.ticket));
   }
 
   private @Nullable Answer answerLocally(Attempt attempt, boolean maySpend) {
