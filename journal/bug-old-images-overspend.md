@@ -76,7 +76,7 @@ An independent tester found that a fenced site which was left running vouched fo
 
 A fence takes a majority of the sites. So a site now vouches only under a **lease**: a majority of the sites, itself included, must have echoed a packet that its leader sent in the last 3 s.
 A site that changes its members does without a fenced one only 4 s after it has learned that a majority of the sites has logged the fence. A leader whose wall clock jumps ahead drops the lease, since its machine may have been suspended.
-A site that an operator has confirmed in the last 3 s has the lease too, so that one command still starts all sites. Without a lease a site still logs changes, and still tells old images that they are outdated.
+Without a lease a site still logs changes, and still tells old images that they are outdated.
 
 `VouchingTest.oldImagesDoNotStartOnTheWordOfAFencedSite`, `.norOnThatOfOneThatWasFencedAMomentAgo` and `.norOnThatOfOneThatWasSuspendedMeanwhile` fail without that.
 
@@ -94,7 +94,7 @@ The lease trusts that a machine is not suspended with both of its clocks.
 An independent tester overspent twice more on real processes, by 297 units each time.
 
 **A confirmation never lapsed.** An operator confirmed a site that had a dead node, gave up, and fenced it. When that node was switched on, the site started on the old word, dated its lease from the start, and vouched for old images.
-A node now takes an operator's word for 3 s, by whichever of its clocks has run further, both for its own roll call and as its lease. The command repeats the word while it waits.
+A node now takes an operator's word for 3 s, by whichever of its clocks has run further, for its own roll call. The command repeats the word while it waits.
 `VouchingTest.norOnThatOfOneWhoseNodesWereConfirmedBeforeItsFence` and `OldImagesTest.anOperatorsWordDoesNotStartItLongAfterwards` failed before.
 
 **Two ordinary fences left a fenced majority.** One of three sites fenced a second just as it lost the third, which never heard of that. It was then a majority of the two that were left, and fenced the third as well.
@@ -108,10 +108,8 @@ The 4 s that an edit waits for a fenced site had the same fault: they ran from t
 **The cost.** A command that has ended starts nothing, so an operator who then starts a node or declares it lost must give it again. A second fence can wait for a round trip, and so can a large edit after a fence.
 If sites keep being lost before a census ends, the fence that follows the loss of most of them takes `--as-minority`. The ledger's decisions change, and no encoding does.
 
-**What is left.** Both of these are open for want of a fix, and neither has been shown to be incurable.
+**What is left.** This is open for want of a fix, and has not been shown to be incurable.
 
-- A node dates the word from its arrival. So one that reaches a fenced site still gives it a lease, whether it was held up on its way, or comes from a command that was left running or given by mistake (`VouchingTest.norIfTheConfirmationArrivesAfterTheFence`).
-  A challenge from the node, which the command echoes, would cure the delay.
 - A first fence takes effect at once. So two sites that do not know of each other's fence can each fence another, and those two can be a majority that holds a lease (`FenceTest.twoFencesAtOnceDoNotFenceAMajority` shows the two fences).
   The cure is to have a majority agree to each fence before it takes effect.
 
@@ -120,6 +118,22 @@ A site that was confirmed while it waited for a node, and was then fenced, vouch
 And a site that fenced one of two others just after losing its link to the second, and then fenced that one, left a majority that knew of no fence. With no confirmation, or with the cut 2 s after the first fence, the image waited.
 One command started three sites that had lost power, also with syncs of 200 ms. The first of two connected sites waited after a loss of power, and so did one of two on the larger side of a cut.
 The argument for the first of those waits rests on this design's rule that one half may fence the other: if that took `--as-minority`, each half could vouch for the other.
+
+## A confirmation after a fence
+
+A review found that an operator's word also gave the confirmed site a lease, so that one site could start all the others. A word that reached a fenced site, because it was held up, left running or given by mistake,
+therefore let that site vouch for old images. A challenge that the command echoes would have cured only the delay. The word now gives no lease, and starts only the site that it names.
+`VouchingTest.norIfTheConfirmationArrivesAfterTheFence` failed before.
+
+**The cost.** When every site has lost power, the operator must confirm a majority of them, and not just one. `confirm-nodes` now takes several sites, so that is still one command.
+`whenEverySiteLosesPowerOneCommandStartsThemAll` asked for the very lease that was unsafe, so it has become `whenEverySiteLosesPowerConfirmingMostOfThemStartsThemAll`, with the same time limit.
+
+An independent check found two smaller faults in the command's use.
+
+- **The word lapsed while the command ran.** It repeated the word to all nodes together, between looks at their status, so one hung node spaced the repeats 8 s apart.
+  Each node now has a loop of its own (`ConfirmNodesCommandTest.aHungNodeDoesNotKeepTheWordFromTheOthers`).
+- **A false alarm blamed a full disk** between the word and the election. That is what a node says when it has long waited and lacks nobody's answer. It now says so only 5 s after its roll call last got something that it had lacked
+  (`OldImagesTest.noAlarmComesBetweenTheEndOfALongWaitAndTheElection`, which also shows it for a node that answers late).
 
 ## An edit that goes back
 

@@ -1,7 +1,11 @@
 package dev.escrow.cli;
 
 import dev.escrow.server.config.ClusterFile;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -17,9 +21,9 @@ import picocli.CommandLine.Parameters;
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
-      Exit.YES + ":the site has a leader",
+      Exit.YES + ":each site has a leader",
       Exit.BAD_INPUT + ":bad input or token, or a node's cluster file differs",
-      Exit.UNDECIDED + ":the site is still waiting"
+      Exit.UNDECIDED + ":a site is still waiting"
     },
     footer = {
       "",
@@ -28,28 +32,54 @@ import picocli.CommandLine.Parameters;
     })
 @SuppressWarnings("NullAway.Init") // picocli fills in what is required.
 final class ConfirmNodesCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "SITE", description = "The site that waits.")
-  String site;
+  @Parameters(paramLabel = "SITE", arity = "1..*", description = "The sites that wait.")
+  List<String> sites;
 
   @Mixin Election election = new Election();
   @Mixin Operator operator = new Operator();
 
   @Override
   public Integer call() throws InterruptedException {
+    ClusterFile file = operator.clusterFile();
+    List<Callable<String>> confirmations = new ArrayList<>();
+    for (String site : sites) {
+      String path = pathFor(site, file);
+      confirmations.add(() -> confirm(site, path));
+    }
+    operator.findNodes();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<String>> outcomes = threads.invokeAll(confirmations);
+      outcomes.stream()
+          .filter(outcome -> outcome.state() == Future.State.SUCCESS)
+          .forEach(outcome -> System.out.println(outcome.resultNow()));
+      outcomes.forEach(Operator::throwIfRefused);
+    }
+    return Exit.YES;
+  }
+
+  private static String pathFor(String site, ClusterFile file) {
     ClusterFile.Site listed =
-        operator.clusterFile().sites().stream()
+        file.sites().stream()
             .filter(each -> each.name().equals(site))
             .findFirst()
             .orElseThrow(
                 () -> new IllegalArgumentException("the cluster file has no site " + site));
-    String path = "/v1/sites/" + site + "/nodes/" + String.join(",", listed.markedNodeNames());
-    operator.findNodes();
-    if (operator.callEach(site, "PUT", path).isEmpty()) {
-      throw new Operator.Undecided("no node of " + site + " answers");
+    return "/v1/sites/" + site + "/nodes/" + String.join(",", listed.markedNodeNames());
+  }
+
+  private String confirm(String site, String path) throws InterruptedException {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        // A node takes the word for only a few seconds.
+        List<Future<?>> loops = operator.repeatToEach(threads, site, "PUT", path);
+        if (operator.callEach(site, "PUT", path).isEmpty()) {
+          throw new Operator.Undecided("no node of " + site + " answers");
+        }
+        election.awaitLeader(operator, site, () -> loops.forEach(Operator::throwIfRefused));
+      } finally {
+        threads.shutdownNow();
+      }
     }
-    // A node takes the word for only a few seconds.
-    election.awaitLeader(operator, site, () -> operator.callEach(site, "PUT", path));
-    System.out.println(site + " has a leader.");
-    return Exit.YES;
+    return site + " has a leader.";
   }
 }

@@ -15,16 +15,11 @@ final class Election {
       description = "How long to wait for the site to elect a leader (default: 15).")
   long waitSeconds = 15;
 
-  /** What is done between two looks at the site. */
-  interface Reminder {
-    void send() throws InterruptedException;
-  }
-
   void awaitLeader(Operator operator, String site) throws InterruptedException {
     awaitLeader(operator, site, () -> {});
   }
 
-  void awaitLeader(Operator operator, String site, Reminder reminder) throws InterruptedException {
+  void awaitLeader(Operator operator, String site, Runnable betweenLooks) throws InterruptedException {
     long limitNanos = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
     List<JsonNode> statuses;
     do {
@@ -33,7 +28,7 @@ final class Election {
       if (statuses.stream().anyMatch(status -> status.path("leads").asBoolean())) {
         return;
       }
-      reminder.send();
+      betweenLooks.run();
     } while (System.nanoTime() - limitNanos < 0);
     List<String> alarms =
         statuses.stream()

@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
@@ -44,6 +45,7 @@ import picocli.CommandLine.Option;
 final class Operator {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration PATIENCE = Duration.ofSeconds(4);
+  private static final Duration REPEAT_GAP = Duration.ofMillis(250);
   private static final int ROUNDS = 3;
   private static final String LOSSES = "/v1/losses";
 
@@ -282,14 +284,39 @@ final class Operator {
     List<JsonNode> answers = new ArrayList<>();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Future<Optional<JsonNode>> call : threads.invokeAll(calls)) {
-        if (call.state() == Future.State.FAILED
-            && call.exceptionNow() instanceof RuntimeException refusal) {
-          throw refusal;
-        }
+        throwIfRefused(call);
         call.resultNow().ifPresent(answers::add);
       }
     }
     return answers;
+  }
+
+  /**
+   * Sends the request to each of a site's nodes again and again, so that no node waits for another.
+   *
+   * @return the loops, which end only with a refusal or when they are interrupted
+   */
+  List<Future<?>> repeatToEach(ExecutorService threads, String site, String method, String path) {
+    List<Future<?>> loops = new ArrayList<>();
+    for (URI node : nodes(site)) {
+      loops.add(threads.submit(() -> repeat(node, method, path)));
+    }
+    return loops;
+  }
+
+  private Void repeat(URI node, String method, String path) throws InterruptedException {
+    while (true) {
+      var _ = ask(node, method, path, "");
+      Thread.sleep(REPEAT_GAP);
+    }
+  }
+
+  /** Passes on what a finished call has thrown. */
+  static void throwIfRefused(Future<?> call) {
+    if (call.state() == Future.State.FAILED
+        && call.exceptionNow() instanceof RuntimeException refusal) {
+      throw refusal;
+    }
   }
 
   private List<URI> nodes(String site) {

@@ -6,6 +6,7 @@ import dev.escrow.log.Message.Present;
 import dev.escrow.log.Message.RollCall;
 import dev.escrow.log.ReplicatedLog.Restriction;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -64,6 +65,9 @@ final class Admission {
 
   /** A node that has not answered for this long is shown to operators as silent. */
   private static final int SILENT_TICKS = 40;
+
+  /** A roll call that lacks nothing more is followed by an election within this time. */
+  private static final int ELECTION_TICKS = 200;
 
   private static final int NO_TERM = 0;
 
@@ -137,6 +141,9 @@ final class Admission {
 
   private int ticks;
   private int begunTick;
+
+  /** When the roll call last got something that it had lacked. */
+  private int progressTick;
 
   Admission(
       Peers peers,
@@ -354,7 +361,13 @@ final class Admission {
   }
 
   /** Why the roll call has not succeeded, for operators. */
-  ReplicatedLog.Obstacle obstacle() {
+  Optional<ReplicatedLog.Obstacle> obstacle() {
+    var nobody = new ReplicatedLog.Obstacle.Silence(List.of());
+    return Optional.of(likeliestObstacle())
+        .filter(obstacle -> !obstacle.equals(nobody) || ticks - progressTick >= ELECTION_TICKS);
+  }
+
+  private ReplicatedLog.Obstacle likeliestObstacle() {
     Attendance recent = attendance(recentAnswers());
     if (objection != null) {
       return new ReplicatedLog.Obstacle.Objection(objection);
@@ -413,6 +426,9 @@ final class Admission {
     }
     if (answer.hearsRival()) {
       rivals.noteOwnRival();
+    }
+    if (!heardLately(from)) {
+      progressTick = ticks;
     }
     latest.put(from, new Heard(answer, ticks));
     // A node that starts after a declaration may have the best log, so it must learn of it too.
@@ -532,6 +548,7 @@ final class Admission {
     Position best = attendance.best().last();
     if (floor == null) {
       floor = best;
+      progressTick = ticks;
       listener.spendVotesThrough(attendance.highestTerm());
     } else if (floor.reaches(best)) {
       floor = best;

@@ -364,7 +364,7 @@ public final class RaftLog implements ReplicatedLog {
     int quietTicks = admission.awaitsWord() ? EXPLAIN_DOUBT_AFTER_TICKS : EXPLAIN_WAIT_AFTER_TICKS;
     return loading || waitingTicks < quietTicks
         ? Optional.empty()
-        : Optional.of(admission.obstacle());
+        : admission.obstacle();
   }
 
   private Optional<Obstacle> obstacleToChange() {

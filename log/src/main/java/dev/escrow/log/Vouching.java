@@ -31,8 +31,9 @@ import org.slf4j.LoggerFactory;
  * comes from a deposed leader, nor from a site that is itself waiting and may be old images too.
  *
  * <p>A fenced site is told of no changes, and may not know that it is fenced. So a site vouches
- * only under a lease, which it has from a majority of the sites or from an operator. A site that
- * changes its members does without a fenced one only when that lease has run out.
+ * only under a lease from a majority of the sites. An operator's word is no substitute, since it
+ * may reach a site after its fence. A site that changes its members does without a fenced one only
+ * when that lease has run out.
  *
  * <p>A question that stays unanswered is also sent by {@link Detours}.
  */
@@ -122,7 +123,6 @@ final class Vouching {
     confirmedNanos = host.loop().nanos() - LEASE_NANOS;
   }
 
-  /** An operator confirms no fenced site, so this one may vouch for others that have lost power. */
   void noteConfirmed() {
     confirmedNanos = host.loop().nanos();
     confirmedWallMillis = host.loop().wallMillis();
@@ -265,12 +265,8 @@ final class Vouching {
     Note note = question.note();
     Position known =
         replica.committedMembership().heard().getOrDefault(note.asker().site(), Position.ORIGIN);
-    Kind kind = holdsLease() ? Kind.WORD : Kind.DOUBT;
+    Kind kind = others.reachedMostWithin(LEASE_NANOS) ? Kind.WORD : Kind.DOUBT;
     send(question.courier(), new Note(kind, note.asker(), note.number(), known));
-  }
-
-  private boolean holdsLease() {
-    return wasJustConfirmed() || others.reachedMostWithin(LEASE_NANOS);
   }
 
   private void send(NodeId to, Note note) {

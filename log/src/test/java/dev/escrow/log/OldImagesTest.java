@@ -9,6 +9,7 @@ import dev.escrow.log.ReplicatedLog.Obstacle.Unfounded;
 import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.NodeFailedException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -256,6 +257,23 @@ class OldImagesTest {
         node -> assertThat(site.log(node).confirmMembers(site.founders)).isEmpty());
 
     site.awaitRecovery();
+  }
+
+  /** With no node to name, the alarm would blame a full disk. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noAlarmComesBetweenTheEndOfALongWaitAndTheElection(boolean awaitsNode) {
+    Site site = Site.running(12, 3);
+    site.attended = awaitsNode;
+    site.losePower(site.founders);
+    site.start(Site.range(0, awaitsNode ? 2 : 3));
+    site.runMillis(11_000);
+
+    site.attended = true;
+    site.start(Site.range(awaitsNode ? 2 : 3, 3));
+
+    site.awaitRecovery(
+        () -> assertThat(site.log(0).obstacle()).isNotEqualTo(Optional.of(new Silence(List.of()))));
   }
 
   /** The site may have had other members since, and the last node may be an old image. */

@@ -110,14 +110,15 @@ class VouchingTest {
     assertThat(serves(FRA)).isTrue();
   }
 
-  /** Each of them could be old images, so none vouches for another until one has started. */
+  /** Each of them could be old images, so none vouches for another until most have started. */
   @Test
-  void whenEverySiteLosesPowerOneCommandStartsThemAll() {
+  void whenEverySiteLosesPowerConfirmingMostOfThemStartsThemAll() {
     List.of(IAD, FRA, SJC).forEach(this::restartMachines);
     rig.pass(3000);
     assertThat(List.of(IAD, FRA, SJC)).noneMatch(this::serves);
 
     for (int node : FOUNDERS) {
+      assertThat(rig.node(IAD, node).orders().confirmMembers(Set.copyOf(FOUNDERS))).isEmpty();
       assertThat(rig.node(FRA, node).orders().confirmMembers(Set.copyOf(FOUNDERS))).isEmpty();
     }
     rig.pass(2000);
@@ -328,9 +329,6 @@ class VouchingTest {
 
   /** The call was held up on its way, or the operator has overlooked the fence. */
   @Test
-  @ExpectedToFail(
-      value = "A confirmation that reaches a fenced site gives it a lease",
-      withExceptions = AssertionError.class)
   void norIfTheConfirmationArrivesAfterTheFence() {
     List<MemoryDisk.Snapshot> images = rig.images(FRA);
     Wires.Fault cut =
