@@ -4,7 +4,7 @@
 
 **The cause.** Raft ranks logs by their last term and index, because committed entries are the same everywhere. That ends when a majority goes back to old copies and runs on, and nothing noticed. The two branches can even use the same terms, so that equal positions hold different entries.
 
-**The fix.** A leader's first entry now names its run, which is partly random. Each replica keeps the last 16 such entries that it has committed, in its checkpoints too (`Lineage`). Two logs have forked if different leaders wrote the last index that both have committed. Answers to a roll call carry the lineage, and it is checked in three places.
+**The fix.** A leader's first entry now names its run, which is partly random. Each replica keeps all such entries that it has committed, in its checkpoints too (`Lineage`). Two logs have forked if different leaders wrote the last index that both have committed. Answers to a roll call carry an excerpt of the lineage, and it is checked in three places.
 
 - A roll call that shows a fork admits nobody, and the alarm names both groups of nodes.
 - A node that has started follows a leader only once that one has answered with a lineage that fits. It waits half a second at most for an answer, since the leader may be in reach only by way of a relay.
@@ -17,8 +17,19 @@
 ## What is left
 
 Two true disks beside one forked disk wait for the operator (`ForksTest.twoTrueDisksOfThreeServeBesideAFork`, which is expected to fail). Letting the majority go on was considered and not built. The nodes see just the same when one true disk has been put back beside two forked ones, and that majority would spend the site's rights again. Another site can sometimes tell the branches apart, but not in a cut.
+That holds for any design that does not trust clocks. Both branches begin with a start from the same disks, and differ only in which of them ran first, which no disk records.
+Nor is either safe to drop: each may hold answers that callers were given, and only the operator can compare those with other records. So the site waits, and says which disks differ.
 
-By reading, a fork goes unnoticed if one branch has had 16 leaders beyond the index at which the other ends. A true node can also append a fork's entries if both branches have the same term where it ends and the leader's answers are all lost for half a second.
+By reading, a true node can append a fork's entries if both branches have the same term where it ends and the leader's answers are all lost for half a second.
 
 **An independent attempt to break it** put two true disks beside a forked one on real processes. After 3 changes of leader on the fork, every node raised the alarm. After 22, none did, in 2 of 2 runs: the forked node won elections and committed nothing, as before the fix. In one run of each kind that disk was then emptied and the nodes confirmed, and the site had all its yeses.
-By reading, such a fork's checkpoint would pass for a true one too. That was not tried.
+
+## A fork that has had many leaders
+
+That attempt worked because a replica kept only its last 16 leaders, and took a log that ended before those for its own. In the simulator such a fork's checkpoint also overwrote a true disk.
+
+A replica now keeps up to 65,536 leaders. A roll call says how far the caller's log is committed, and each answer carries 16 leaders that include the one at that index, so answers are no longer than before.
+Beyond 65,536, a disk that ends among the dropped leaders is taken for a fork, so it is never overwritten, and an operator must empty it.
+
+`ForksTest.aForkIsNamedThoughItHasHadManyLeadersSinceTheTrueLogsEnd`, `.theOnlyTrueDiskOutlivesSuchAFork` and `.itCopiesNoCheckpointOfSuchAFork` failed before.
+The cost is about 15 bytes in each checkpoint for each leader that the site has had, and a number in each roll call.

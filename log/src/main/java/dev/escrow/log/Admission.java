@@ -289,7 +289,7 @@ final class Admission {
             ? ticks - askedTicks.computeIfAbsent(leader, _ -> ticks) >= PATIENCE_TICKS
             : !theirs.forksFrom(replica.lineage());
     if (!may) {
-      peers.send(leader, new RollCall(round, newTerm, run, replica.runs()));
+      peers.send(leader, rollCall());
     }
     return may;
   }
@@ -399,7 +399,8 @@ final class Admission {
     if (yields()) {
       return;
     }
-    peers.send(from, present(call.round(), rivals.hasRival(from, call.run())));
+    Lineage excerpt = replica.lineage().excerptFor(call.committedIndex());
+    peers.send(from, present(call.round(), rivals.hasRival(from, call.run()), excerpt));
     if (!replica.runsAreSynced()) {
       answeredEarly.put(from, call);
     }
@@ -447,7 +448,11 @@ final class Admission {
   }
 
   private void ask(Members roll) {
-    peers.sendAll(roll.and(strangers).nodes(), new RollCall(round, newTerm, run, replica.runs()));
+    peers.sendAll(roll.and(strangers).nodes(), rollCall());
+  }
+
+  private RollCall rollCall() {
+    return new RollCall(round, newTerm, run, replica.runs(), replica.committed().index());
   }
 
   private void endRoundIfAllAnswered() {
@@ -592,7 +597,7 @@ final class Admission {
   }
 
   private Attendance thisRound() {
-    answers.put(peers.self(), present(round, false));
+    answers.put(peers.self(), ownAnswer());
     answers
         .entrySet()
         .removeIf(answer -> replica.runs().supersedes(answer.getKey(), answer.getValue().run()));
@@ -610,13 +615,17 @@ final class Admission {
   }
 
   private Map<Integer, Present> recentAnswers() {
-    Map<Integer, Present> recent = new TreeMap<>(Map.of(peers.self(), present(round, false)));
+    Map<Integer, Present> recent = new TreeMap<>(Map.of(peers.self(), ownAnswer()));
     latest.values().removeIf(heard -> ticks - heard.tick() >= SILENT_TICKS);
     latest.forEach((node, heard) -> recent.put(node, heard.answer()));
     return recent;
   }
 
-  private Present present(long inRound, boolean hearsRival) {
+  private Present ownAnswer() {
+    return present(round, false, replica.lineage());
+  }
+
+  private Present present(long inRound, boolean hearsRival, Lineage lineage) {
     return new Present(
         inRound,
         run,
@@ -626,7 +635,7 @@ final class Admission {
         replica.term(),
         replica.syncedTerm(),
         replica.last(),
-        replica.lineage(),
+        lineage,
         replica.members(),
         replica.committedMembers(),
         replica.membership().goal(),

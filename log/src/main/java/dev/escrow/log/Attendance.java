@@ -6,6 +6,7 @@ import dev.escrow.log.Message.Present;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -124,15 +125,23 @@ record Attendance(Map<Integer, Present> answers, Members wanted, Members founder
     return fork();
   }
 
-  /** Either branch may be the true one, whichever has more disks or the higher term. */
+  /**
+   * Either branch may be the true one, whichever has more disks or the higher term. Only the
+   * caller's own lineage is sure to overlap each of the others, so every one is tried.
+   */
   private @Nullable String fork() {
-    Lineage longest =
-        answers.values().stream()
-            .map(Present::lineage)
-            .max(Comparator.comparingLong(Lineage::committedIndex))
-            .orElseThrow();
+    return answers.values().stream()
+        .map(Present::lineage)
+        .sorted(Comparator.comparingLong(Lineage::committedIndex).reversed())
+        .map(this::forkFrom)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable String forkFrom(Lineage branch) {
     Members all = Members.of(answers.keySet());
-    Members apart = all.where(node -> lineageOf(node).forksFrom(longest));
+    Members apart = all.where(node -> lineageOf(node).forksFrom(branch));
     if (apart.size() == 0) {
       return null;
     }

@@ -2,12 +2,13 @@ package dev.escrow.log;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
- * Which leaders wrote the committed part of a log, as far as the last few go.
+ * Which leaders wrote the committed part of a log.
  *
  * <p>Committed entries are the same on every disk, unless a majority went back to old copies and
  * ran on. That makes a fork, and neither terms nor indexes tell which branch is the true one. Both
@@ -19,8 +20,13 @@ import java.util.stream.Stream;
 record Lineage(long committedIndex, List<Origin> origins) {
   static final Lineage NONE = new Lineage(Position.ORIGIN.index(), List.of());
 
-  /** Every answer to a roll call carries them all. */
-  static final int MAX_ORIGINS = 16;
+  /**
+   * So many take about a megabyte of a checkpoint. Beyond that the first stands for those that are
+   * dropped, so a disk that is so many leaders behind is taken for a fork, and is left alone.
+   */
+  static final int MAX_ORIGINS = 1 << 16;
+
+  private static final int EXCERPT_ORIGINS = 16;
 
   /** A leader's first entry, and its run. */
   record Origin(Position opening, long run) {}
@@ -30,9 +36,24 @@ record Lineage(long committedIndex, List<Origin> origins) {
     if (!(entry.content() instanceof Content.Opening opening)) {
       return new Lineage(entry.index(), origins);
     }
-    Stream<Origin> kept = origins.stream().skip(origins.size() < MAX_ORIGINS ? 0 : 1);
-    var next = new Origin(entry.position(), opening.run());
-    return new Lineage(entry.index(), Stream.concat(kept, Stream.of(next)).toList());
+    List<Origin> kept = new ArrayList<>(origins);
+    kept.add(new Origin(entry.position(), opening.run()));
+    if (kept.size() > MAX_ORIGINS) {
+      kept.remove(1);
+    }
+    return new Lineage(entry.index(), Collections.unmodifiableList(kept));
+  }
+
+  /** The latest few leaders that still show a fork to a log which is committed up to that index. */
+  Lineage excerptFor(long index) {
+    int first = Math.max(0, origins.size() - EXCERPT_ORIGINS);
+    while (first > 0 && origins.get(first).opening().index() > index) {
+      first--;
+    }
+    int end = Math.min(origins.size(), first + EXCERPT_ORIGINS);
+    return new Lineage(
+        end == origins.size() ? committedIndex : origins.get(end).opening().index() - 1,
+        origins.subList(first, end));
   }
 
   /** Whether the two logs are known to have committed different entries at one index. */

@@ -99,8 +99,10 @@ sealed interface Message {
   /**
    * @param newTerm a node in an earlier term must move to this one. See {@link Admission}
    * @param runs the runs that the caller knows, which each node learns before it answers
+   * @param committedIndex the caller's, for which it is told a {@linkplain Lineage#excerptFor
+   *     lineage}
    */
-  record RollCall(long round, int newTerm, long run, Runs runs) implements Message {}
+  record RollCall(long round, int newTerm, long run, Runs runs, long committedIndex) implements Message {}
 
   /**
    * The answer to a roll call.

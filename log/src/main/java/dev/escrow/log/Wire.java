@@ -28,7 +28,7 @@ import java.util.Optional;
 
 /** Messages as bytes: a version, a tag, and the fields. The network adds the checksum. */
 final class Wire {
-  static final int VERSION = 6;
+  static final int VERSION = 7;
   private static final Footing[] FOOTINGS = Footing.values();
   private static final Poll[] POLLS = Poll.values();
 
@@ -47,8 +47,10 @@ final class Wire {
       }
       case TakeOver m -> m.last().write(out.tag(4).count(m.term()));
       case Behind m -> out.tag(5).count(m.source());
-      case RollCall m ->
-          m.runs().write(out.tag(6).word(m.round()).count(m.newTerm()).word(m.run()));
+      case RollCall m -> {
+        m.runs().write(out.tag(6).word(m.round()).count(m.newTerm()).word(m.run()));
+        out.count(m.committedIndex());
+      }
       case Present m -> {
         m.runs().write(out.tag(7).word(m.round()).word(m.run()));
         out.flag(m.runsSynced()).flag(m.hearsRival()).count(m.term()).count(m.syncedTerm());
@@ -150,7 +152,7 @@ final class Wire {
               Runs.read(in));
       case 4 -> new TakeOver(Position.readTerm(in), Position.read(in));
       case 5 -> new Behind(Members.readNode(in));
-      case 6 -> new RollCall(in.word(), Position.readTerm(in), in.word(), Runs.read(in));
+      case 6 -> new RollCall(in.word(), Position.readTerm(in), in.word(), Runs.read(in), in.count());
       case 7 ->
           new Present(
               in.word(),

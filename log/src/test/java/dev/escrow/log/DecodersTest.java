@@ -70,7 +70,7 @@ class DecodersTest {
         new Message.Leave(),
         new Message.TakeOver(9, HERE),
         new Message.Behind(19),
-        new Message.RollCall(-4, 10, 5, RUNS),
+        new Message.RollCall(-4, 10, 5, RUNS, 299),
         new Message.Present(
             -4,
             -5,

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -18,6 +19,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class ForksTest {
   private final Site site = Site.running(1, 3);
   private final Site fork = Site.running(1, 3);
+
+  /** How far the fork runs before its restarts. The true log ends after 200. */
+  private int entriesUnderFirstLeader;
 
   /** Leaves both sites switched off. With no restart, the two have had the very same terms. */
   private void forkFor(int entries, int restarts) {
@@ -31,7 +35,7 @@ final class ForksTest {
     fork.history.newEntry(fork.entryBytes);
     site.found().awaitEntries(200);
     site.losePower(site.founders);
-    fork.found();
+    fork.found().awaitEntries(entriesUnderFirstLeader);
     for (int i = 0; i < restarts; i++) {
       fork.losePower(fork.founders);
       fork.found();
@@ -78,10 +82,52 @@ final class ForksTest {
   @Test
   void itCopiesNoCheckpointOfTheForkThoughItsRollCallGoesUnanswered() {
     putOneTrueDiskIntoTheFork(3000, 2);
+    assertThatItCopiesNoCheckpoint();
+  }
+
+  private void assertThatItCopiesNoCheckpoint() {
     fork.world.wires().filter((_, _, _, bytes) -> Wire.decode(bytes) instanceof Message.Present);
     fork.runMillis(5000);
 
     assertThatTheTrueDiskIsIntact();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 3000})
+  void aForkIsNamedThoughItHasHadManyLeadersSinceTheTrueLogsEnd(int entries) {
+    entriesUnderFirstLeader = 300;
+    aForkDisplacesNoTrueDiskAndIsNamed(entries, 20);
+  }
+
+  @Test
+  void theOnlyTrueDiskOutlivesSuchAFork() {
+    entriesUnderFirstLeader = 300;
+    theOnlyTrueDiskOutlivesAForkThatServes(3000, 20);
+  }
+
+  @Test
+  void itCopiesNoCheckpointOfSuchAFork() {
+    entriesUnderFirstLeader = 300;
+    putOneTrueDiskIntoTheFork(3000, 20);
+    assertThatItCopiesNoCheckpoint();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldDiskIsNoForkHoweverManyLeadersItHasMissed(boolean afterOutage) {
+    MemoryDisk.Snapshot old = site.disk(2).snapshot();
+    for (int i = 0; i < 20; i++) {
+      site.losePower(site.founders);
+      site.found();
+    }
+    site.awaitEntries(3000);
+
+    Set<Integer> restarted = afterOutage ? site.founders : Set.of(2);
+    site.losePower(restarted);
+    site.disk(2).restore(old);
+    site.start(restarted);
+
+    site.awaitRecovery();
   }
 
   private void putOneTrueDiskIntoTheFork(int entries, int restarts) {

@@ -12,6 +12,6 @@ public final class ForgedAppends {
   }
 
   public static byte[] rollCallDemandingTerm(int term) {
-    return Wire.encode(new Message.RollCall(1, term, 1, Runs.NONE), new Encoder());
+    return Wire.encode(new Message.RollCall(1, term, 1, Runs.NONE, 0), new Encoder());
   }
 }
