@@ -145,11 +145,20 @@ The command also sends the retired nodes' names, so a node whose file is an old 
 
 The cost is one more number in goals, checkpoints and answers to a roll call, and an entry when a node is listed and retired at once. If that happens during an outage that needs the command, the node must be started or declared lost.
 
-**What is left.** If the edits since the images only took retired nodes back, the newest file is the very one that the images had. So are the command and all that the nodes hear, if the true members are off
-(`OldImagesTest.norIfTheEditsSinceHaveOnlyTakenRetiredNodesBack`). Waiting for every retired node would cure it, but a site is promised to start without those. The other cure is that a retired name never returns, which is not built.
+**An independent attempt to break it** only read this fix, and found no way past it but the next. It read the changes to `Site` and `DecodersTest` as no less strict; with 64 nodes listed from the start, no node could have been beyond the log's figure.
 
-**An independent attempt to break it** only read this fix, and found no other way past it. It read the changes to `Site` and `DecodersTest` as no less strict; with 64 nodes listed from the start, no node could have been beyond the log's figure.
-In the case that is left, the operator's word also overrides another site's answer that the log is outdated.
+## Nodes that were taken back
+
+If the edits since the images had only taken retired nodes back, and an unfinished one retired them again, the newest file was the very one that the images had. So the operator's word started them.
+
+A site's entry in the file now has a list `returned`, which only grows, and the log records its length with each goal. A node that has left is taken back only if it is in the part of that list which the log has not taken up.
+Otherwise the site ignores the edit, and an alarm says what to write. The operator's word carries the list, and counts only once every node in the part that the best log lacks has answered or been declared lost.
+So a return is now treated just like an addition. It also keeps a leader with an older file from taking a retired node back.
+
+`OldImagesTest.norIfTheEditsSinceHaveOnlyTakenRetiredNodesBack` failed before. Its harness now records each return, as the guide asks, and `MembershipTest.aNodeThatHasLeftComesBackOnlyOnceTheListRecordsThat` shows what happens otherwise.
+The cost is that step for the operator, and one more number in goals, checkpoints and answers to a roll call.
+
+A rule that a retired name never returns would have been simpler, but a site has only 64 names, so one that had shrunk from 60 nodes could never have grown again.
 
 ## Detours
 

@@ -16,8 +16,7 @@ import picocli.CommandLine.Parameters;
       "Found a new site, or start one whose machines have restarted and that no other site can"
           + " vouch for. It takes the role admin.",
       "Give it the newest cluster file, never a node's own copy, which may come from an old image."
-          + " A node whose file lists other nodes for its site refuses. The file must not retire a"
-          + " node that may still be a member."
+          + " A node whose file lists other nodes for its site refuses."
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {

@@ -19,7 +19,8 @@ final class Election {
     awaitLeader(operator, site, () -> {});
   }
 
-  void awaitLeader(Operator operator, String site, Runnable betweenLooks) throws InterruptedException {
+  void awaitLeader(Operator operator, String site, Runnable betweenLooks)
+      throws InterruptedException {
     long limitNanos = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
     List<JsonNode> statuses;
     do {

@@ -24,6 +24,9 @@ final class Lab implements AutoCloseable {
   /** Whether nodes that start may found their site. */
   boolean founding = true;
 
+  /** The names that files will list as returned. */
+  final List<String> returned = new ArrayList<>();
+
   private final Path folder;
   private final List<ClusterFile.Member> nodes = new ArrayList<>();
   private final Map<Integer, Process> processes = new HashMap<>();
@@ -57,7 +60,9 @@ final class Lab implements AutoCloseable {
 
   void listRetiring(int size, List<Integer> retired, int... receivers) throws IOException {
     List<String> names = retired.stream().map(node -> nodes.get(node).name()).toList();
-    var site = new ClusterFile.Site("lab", nodes.subList(0, size), names.isEmpty() ? null : names);
+    var site =
+        new ClusterFile.Site(
+            "lab", nodes.subList(0, size), names.isEmpty() ? null : names, returned);
     for (int node : receivers) {
       Files.createDirectories(home(node));
       new ClusterFile("for life", null, null, null, List.of(site)).write(file(node));

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,8 +96,7 @@ final class Admission {
   private final Rivals rivals;
   private final Mark mark;
   private final Vouching vouching;
-  private Members wanted = Members.NONE;
-  private int listed;
+  private Listing file = Listing.NONE;
   private Restriction restriction = Restriction.NONE;
   private long run;
   private boolean mayFound;
@@ -125,8 +123,9 @@ final class Admission {
   private Members confirmed = Members.NONE;
 
   /**
-   * Nodes that the confirmed file retires, though a roll call's best log had never heard of them.
-   * They may still be the site's members, so the operator's word counts only with their answers.
+   * Nodes that the confirmed file retires, though a roll call's best log had not heard of their
+   * addition or return. They may still be the site's members, so the operator's word counts only
+   * with their answers.
    */
   private Members strangers = Members.NONE;
 
@@ -231,9 +230,8 @@ final class Admission {
   }
 
   /** An old disk may name only some of today's members, so the roll includes these too. */
-  void want(Members members, int listedCount) {
-    wanted = members;
-    listed = listedCount;
+  void want(Listing listing) {
+    file = listing;
   }
 
   long run() {
@@ -311,7 +309,7 @@ final class Admission {
     if (proven()) {
       return Optional.empty();
     }
-    Attendance declared = new Attendance(recentAnswers(), wanted, founders, lost.with(node));
+    Attendance declared = new Attendance(recentAnswers(), file.wanted(), founders, lost.with(node));
     if (declared.answers().containsKey(node)) {
       return Optional.of("it answers the roll call");
     }
@@ -332,7 +330,7 @@ final class Admission {
    * @return the reason if that is refused
    */
   Optional<String> confirm(Members members) {
-    if (!members.equals(wanted)) {
+    if (!members.equals(file.wanted())) {
       return Optional.of("its cluster file lists other nodes");
     }
     if (!proven) {
@@ -456,7 +454,7 @@ final class Admission {
   }
 
   private void endRoundIfAllAnswered() {
-    if (answers.size() + 1 < wanted.size()) {
+    if (answers.size() + 1 < file.wanted().size()) {
       return; // Working out the roll for each of a large site's answers would take seconds.
     }
     Attendance all = thisRound();
@@ -575,19 +573,22 @@ final class Admission {
   }
 
   private boolean takesOperatorsWord(Attendance attendance) {
-    if (confirmed.size() == 0 || !confirmed.equals(wanted) || !vouching.wasJustConfirmed()) {
+    if (confirmed.size() == 0 || !confirmed.equals(file.wanted()) || !vouching.wasJustConfirmed()) {
       return false;
     }
-    Members later =
-        Members.of(IntStream.range(attendance.best().listed(), listed).boxed().toList());
-    strangers = strangers.and(later.where(node -> !wanted.contains(node)));
+    strangers =
+        strangers.and(unknownTo(attendance.best()).where(node -> !file.wanted().contains(node)));
     return unheardStrangers(attendance).size() == 0;
   }
 
   private Members unheardStrangers(Attendance attendance) {
-    int known = attendance.best().listed();
-    return strangers.where(
-        node -> node >= known && !attendance.answers().containsKey(node) && !lost.contains(node));
+    return strangers
+        .where(unknownTo(attendance.best())::contains)
+        .where(node -> !attendance.answers().containsKey(node) && !lost.contains(node));
+  }
+
+  private Members unknownTo(Present answer) {
+    return file.unknownTo(answer.listed(), answer.returns());
   }
 
   private void nextRound() {
@@ -606,7 +607,8 @@ final class Admission {
 
   /** Silent strangers are not on the roll, since another site's word would do without them. */
   private Attendance attendance(Map<Integer, Present> given) {
-    return new Attendance(given, wanted.and(strangers.where(this::heardLately)), founders, lost);
+    return new Attendance(
+        given, file.wanted().and(strangers.where(this::heardLately)), founders, lost);
   }
 
   private boolean heardLately(int node) {
@@ -641,6 +643,7 @@ final class Admission {
         replica.membership().goal(),
         replica.committedMembership().goal(),
         replica.membership().listed(),
+        replica.membership().returns(),
         proven() ? Members.NONE : lost,
         proven(),
         listener.hasLeader(),

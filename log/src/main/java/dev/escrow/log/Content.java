@@ -22,8 +22,8 @@ sealed interface Content {
   /** The members from here on, who differ from those before by one node. */
   record Change(Members members) implements Content {}
 
-  /** The nodes that the members are to become, of so many listed. See {@link Membership}. */
-  record Goal(Members members, int listed) implements Content {}
+  /** The nodes that the members are to become, and its file's counts. See {@link Membership}. */
+  record Goal(Members members, int listed, int returns) implements Content {}
 
   /** Every other site has logged that this one has its present goal. See {@link Vouching}. */
   record Announced() implements Content {}
@@ -40,7 +40,7 @@ sealed interface Content {
       }
       case Rejoin rejoin -> rejoin.runs().write(out.tag(2));
       case Change change -> change.members().write(out.tag(3));
-      case Goal goal -> goal.members().write(out.tag(4).count(goal.listed()));
+      case Goal goal -> goal.members().write(out.tag(4).count(goal.listed()).count(goal.returns()));
       case Announced _ -> out.tag(5);
       case Heard heard -> Position.writeBySite(heard.positions(), out.tag(6));
     }
@@ -54,7 +54,8 @@ sealed interface Content {
       case 3 -> new Change(Members.read(in));
       case 4 -> {
         int listed = Members.readNode(in);
-        yield new Goal(Members.read(in), listed);
+        int returns = in.below(Integer.MAX_VALUE);
+        yield new Goal(Members.read(in), listed, returns);
       }
       case 5 -> new Announced();
       case 6 -> new Heard(Position.readBySite(in));

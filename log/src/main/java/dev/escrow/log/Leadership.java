@@ -57,8 +57,7 @@ final class Leadership {
   private final FanOut fanOut;
   private final Position opening;
   private final boolean afterOutage;
-  private Members wanted = Members.NONE;
-  private int listedCount;
+  private Listing file = Listing.NONE;
 
   /** A log that reaches this far holds the present goal. */
   private long goalIndex;
@@ -190,9 +189,8 @@ final class Leadership {
         .toList();
   }
 
-  void want(Members members, int listed) {
-    wanted = members;
-    listedCount = listed;
+  void want(Listing listing) {
+    file = listing;
   }
 
   void propose(Content content) {
@@ -276,7 +274,7 @@ final class Leadership {
     if (followers.deserted()) {
       return; // Followers that hear it but cannot answer must be free to elect another.
     }
-    Members audience = replica.members().and(replica.membership().goal()).and(wanted);
+    Members audience = replica.members().and(replica.membership().goal()).and(file.wanted());
     fanOut.heartbeat(audience.nodes(), term(), committedAMomentAgo());
     if (followers.now() % Following.PROBE_EVERY_TICKS == 0) {
       peers.sendAll(followers.members(node -> !followers.heardLately(node)), new Message.Probe());
@@ -448,12 +446,15 @@ final class Leadership {
   private void changeMembers() {
     Membership membership = replica.membership();
     Members members = membership.members();
-    Members goal = mayAimAtWanted() ? wanted : membership.goal();
-    int listed = Math.max(membership.listed(), goal.equals(wanted) ? listedCount : 0);
+    Members goal = mayAimAtWanted() ? file.wanted() : membership.goal();
+    Listing taken = goal.equals(file.wanted()) ? file : Listing.NONE;
+    int listed = Math.max(membership.listed(), taken.listed());
+    int returns = Math.max(membership.returns(), taken.returned().size());
     if (!goal.equals(membership.goal())
         || listed > membership.listed()
+        || returns > membership.returns()
         || membership.leaving().size() > 0) {
-      proposeChange(new Content.Goal(goal, listed));
+      proposeChange(new Content.Goal(goal, listed, returns));
       return;
     }
     unaware =
@@ -489,12 +490,13 @@ final class Leadership {
     }
   }
 
-  /** A cluster file that lacks some node of the log's goal is older than that goal. */
   private boolean mayAimAtWanted() {
     Membership membership = replica.membership();
+    Members wanted = file.wanted();
     return wanted.size() > 0
         && !wanted.equals(membership.goal())
-        && membership.goal().nodes().getLast() < listedCount
+        && !membership.isNewerThan(file)
+        && membership.unrecordedReturns(file).size() == 0
         && !membership.isOutgrownBy(wanted);
   }
 

@@ -21,6 +21,8 @@ import java.util.stream.Stream;
  *     these too, so the lists on the way cannot start by themselves
  * @param listed how many nodes the goal's cluster file lists, retired ones included. Any later node
  *     may have been a member since
+ * @param returns how long that file's list of returned nodes is. A node that has left comes back
+ *     only by a later place in that list, so the newest file names all that may have
  * @param leaving the node that the latest change removed, until another such entry follows. Only
  *     that entry's commit shows that a majority's disks record the removal as committed
  * @param rolls those that some other site may still vouch for, less any that needs more than
@@ -32,6 +34,7 @@ record Membership(
     Members members,
     Members goal,
     int listed,
+    int returns,
     Members leaving,
     List<Roll> rolls,
     Map<Integer, Position> heard) {
@@ -55,7 +58,8 @@ record Membership(
 
   static Membership foundedBy(Members founders) {
     int listed = founders.nodes().stream().mapToInt(node -> node + 1).max().orElse(0);
-    return new Membership(founders, founders, founders, listed, Members.NONE, List.of(), Map.of());
+    return new Membership(
+        founders, founders, founders, listed, 0, Members.NONE, List.of(), Map.of());
   }
 
   /** The same object, unless the entry concerns the members of some site. */
@@ -67,24 +71,26 @@ record Membership(
               next,
               goal,
               listed,
+              returns,
               members.where(node -> !next.contains(node)),
               rolls,
               heard);
-      case Content.Goal(Members next, int nextListed) ->
+      case Content.Goal(Members next, int nextListed, int nextReturns) ->
           new Membership(
               founders,
               members,
               next,
               nextListed,
+              nextReturns,
               Members.NONE,
               next.equals(goal) ? rolls : rollsAnd(Roll.of(members, goal)),
               heard);
       case Content.Announced() ->
-          new Membership(founders, members, goal, listed, leaving, List.of(), heard);
+          new Membership(founders, members, goal, listed, returns, leaving, List.of(), heard);
       case Content.Heard(Map<Integer, Position> news) -> {
         Map<Integer, Position> all = new TreeMap<>(heard);
         news.forEach((site, position) -> all.merge(site, position, Position::furthest));
-        yield new Membership(founders, members, goal, listed, leaving, rolls, all);
+        yield new Membership(founders, members, goal, listed, returns, leaving, rolls, all);
       }
       case Content.Data _, Content.Opening _, Content.Rejoin _ -> this;
     };
@@ -112,6 +118,18 @@ record Membership(
         && founders.size() <= wanted.largestMinority();
   }
 
+  /** The wanted nodes that have left, and whose return the file does not record. */
+  Members unrecordedReturns(Listing file) {
+    Members recorded = file.unknownTo(listed, returns);
+    return file.wanted()
+        .where(node -> !members.contains(node) && !goal.contains(node) && !recorded.contains(node));
+  }
+
+  /** Whether the file lacks some node or some return of the goal. */
+  boolean isNewerThan(Listing file) {
+    return goal.nodes().getLast() >= file.listed() || returns > file.returned().size();
+  }
+
   /**
    * Whether each roll would need more than a minority of the next members to be restored. Those
    * that have not synced the goal answer it just as restored ones do, and so may retired machines.
@@ -129,7 +147,7 @@ record Membership(
     founders.write(out);
     members.write(out);
     goal.write(out);
-    leaving.write(out.count(listed));
+    leaving.write(out.count(listed).count(returns));
     out.all(rolls, roll -> roll.nodes().write(out.count(roll.spared())));
     Position.writeBySite(heard, out);
   }
@@ -140,6 +158,7 @@ record Membership(
         Members.read(in),
         Members.read(in),
         Members.readNode(in),
+        in.below(Integer.MAX_VALUE),
         Members.read(in),
         in.all(() -> readRoll(in)),
         Position.readBySite(in));

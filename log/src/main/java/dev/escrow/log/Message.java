@@ -102,7 +102,8 @@ sealed interface Message {
    * @param committedIndex the caller's, for which it is told a {@linkplain Lineage#excerptFor
    *     lineage}
    */
-  record RollCall(long round, int newTerm, long run, Runs runs, long committedIndex) implements Message {}
+  record RollCall(long round, int newTerm, long run, Runs runs, long committedIndex)
+      implements Message {}
 
   /**
    * The answer to a roll call.
@@ -115,6 +116,7 @@ sealed interface Message {
    * @param goal the nodes that the members are to become, by this node's log
    * @param committedGoal the latest goal that it knows to be committed
    * @param listed see {@link Membership#listed}
+   * @param returns see {@link Membership#returns}
    * @param lost the nodes that an operator has declared lost, while this node is not proven
    * @param proven whether it is known to hold all that it ever promised
    * @param hasLeader whether it leads, or has lately heard a leader
@@ -138,6 +140,7 @@ sealed interface Message {
       Members goal,
       Members committedGoal,
       int listed,
+      int returns,
       Members lost,
       boolean proven,
       boolean hasLeader,

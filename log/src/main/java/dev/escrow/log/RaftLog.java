@@ -122,8 +122,7 @@ public final class RaftLog implements ReplicatedLog {
   private @Nullable Leadership leadership;
   private final Map<Integer, Long> lastMemberTick = new HashMap<>();
   private Runnable onLeave = () -> {};
-  private Members wanted = Members.NONE;
-  private int listedCount;
+  private Listing file = Listing.NONE;
   private Reign announced = new Reign(NOBODY, 0, false);
   private int successor = NOBODY;
   private boolean loading = true;
@@ -299,10 +298,9 @@ public final class RaftLog implements ReplicatedLog {
    * old disk may name only some of them.
    */
   @Override
-  public void wantMembers(Set<Integer> members, int listed) {
-    listedCount = listed;
-    wanted = Members.of(members);
-    admission.want(wanted, listed);
+  public void wantMembers(Set<Integer> members, int listed, List<Integer> returned) {
+    file = new Listing(Members.of(members), listed, List.copyOf(returned));
+    admission.want(file);
   }
 
   @Override
@@ -362,14 +360,17 @@ public final class RaftLog implements ReplicatedLog {
       return Optional.of(new Obstacle.Rival());
     }
     int quietTicks = admission.awaitsWord() ? EXPLAIN_DOUBT_AFTER_TICKS : EXPLAIN_WAIT_AFTER_TICKS;
-    return loading || waitingTicks < quietTicks
-        ? Optional.empty()
-        : admission.obstacle();
+    return loading || waitingTicks < quietTicks ? Optional.empty() : admission.obstacle();
   }
 
   private Optional<Obstacle> obstacleToChange() {
-    if (replica.membership().isOutgrownBy(wanted)) {
-      return Optional.of(new Obstacle.Outgrown(replica.membership().founders().nodes()));
+    Membership membership = replica.membership();
+    if (membership.isOutgrownBy(file.wanted())) {
+      return Optional.of(new Obstacle.Outgrown(membership.founders().nodes()));
+    }
+    Members unrecorded = membership.unrecordedReturns(file);
+    if (unrecorded.size() > 0 || membership.returns() > file.returned().size()) {
+      return Optional.of(new Obstacle.UnrecordedReturns(unrecorded.nodes()));
     }
     List<Integer> awaited =
         leadership == null ? List.of() : leadership.sitesAwaitedFor(EXPLAIN_WAIT_AFTER_TICKS);
@@ -392,7 +393,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public boolean hasLeft(int node) {
-    return !wanted.contains(node)
+    return !file.wanted().contains(node)
         && !replica.members().contains(node)
         && ticks - lastMemberTick.getOrDefault(node, -DRAIN_TICKS) >= DRAIN_TICKS
         && admission.caughtUp()
@@ -618,7 +619,7 @@ public final class RaftLog implements ReplicatedLog {
       consensus.standDown(replica.term());
     } else {
       heardLeader(peers.self());
-      leadership.want(wanted, listedCount);
+      leadership.want(file);
       leadership.tick();
     }
     vouching.tick(consensus.isLeader() ? leadership : null);

@@ -89,8 +89,10 @@ public interface ReplicatedLog {
    *
    * @param listed how many nodes the list has that these come from, retired ones included. A leader
    *     whose log aims at a later node ignores the list as stale
+   * @param returned each node that has been taken back after it had left, once for each time and in
+   *     that order. Without it, the list could be the very one that old images have
    */
-  void wantMembers(Set<Integer> members, int listed);
+  void wantMembers(Set<Integer> members, int listed, List<Integer> returned);
 
   /**
    * Lets this node's roll call do without a node whose disk an operator has given up. The node
@@ -161,6 +163,12 @@ public interface ReplicatedLog {
      * retired.
      */
     record Outgrown(List<Integer> founders) implements Obstacle {}
+
+    /**
+     * These wanted nodes have left, and the list does not record their return. If there are none,
+     * it lacks a return that the log has taken up.
+     */
+    record UnrecordedReturns(List<Integer> nodes) implements Obstacle {}
 
     /** The members can change no further until these other sites have heard of the goal. */
     record Unannounced(List<Integer> sites) implements Obstacle {}

@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
 final class Seal {
   static final int BYTES = 16;
 
-  static final int VERSION = 3;
+  static final int VERSION = 4;
   private static final int LENGTH_AT = 4;
   private static final int OFFSET_AT = 8;
   private static final int VERSION_AT = 12;

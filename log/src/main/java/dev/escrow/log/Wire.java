@@ -60,7 +60,7 @@ final class Wire {
         m.committedMembers().write(out);
         m.goal().write(out);
         m.committedGoal().write(out);
-        m.lost().write(out.count(m.listed()));
+        m.lost().write(out.count(m.listed()).count(m.returns()));
         out.flag(m.proven())
             .flag(m.hasLeader())
             .flag(m.stalled())
@@ -152,7 +152,8 @@ final class Wire {
               Runs.read(in));
       case 4 -> new TakeOver(Position.readTerm(in), Position.read(in));
       case 5 -> new Behind(Members.readNode(in));
-      case 6 -> new RollCall(in.word(), Position.readTerm(in), in.word(), Runs.read(in), in.count());
+      case 6 ->
+          new RollCall(in.word(), Position.readTerm(in), in.word(), Runs.read(in), in.count());
       case 7 ->
           new Present(
               in.word(),
@@ -169,6 +170,7 @@ final class Wire {
               Members.read(in),
               Members.read(in),
               Members.readNode(in),
+              in.below(Integer.MAX_VALUE),
               Members.read(in),
               in.flag(),
               in.flag(),

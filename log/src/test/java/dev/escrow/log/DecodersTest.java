@@ -33,7 +33,7 @@ class DecodersTest {
               new Entry(8, 302, new Content.Data(new byte[] {1, 2, 3})),
               new Entry(8, 303, new Content.Rejoin(RUNS)),
               new Entry(9, 304, new Content.Change(THREE.with(4))),
-              new Entry(9, 305, new Content.Goal(THREE.with(5), 20)),
+              new Entry(9, 305, new Content.Goal(THREE.with(5), 20, 1)),
               new Entry(9, 306, new Content.Announced()),
               new Entry(9, 307, new Content.Heard(Map.of(2, HERE)))));
   private static final Lineage LINEAGE = Lineage.NONE.after(STRETCH.entries().getFirst());
@@ -41,7 +41,7 @@ class DecodersTest {
       new Manifest(
           HERE,
           Membership.foundedBy(THREE.with(4))
-              .after(new Content.Goal(THREE, 21))
+              .after(new Content.Goal(THREE, 21, 2))
               .after(new Content.Change(THREE))
               .after(new Content.Heard(Map.of(2, HERE))),
           LINEAGE,
@@ -86,6 +86,7 @@ class DecodersTest {
             THREE.with(5),
             THREE.with(6),
             21,
+            2,
             THREE.without(1),
             false,
             true,

@@ -2,6 +2,8 @@ package dev.escrow.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.log.ReplicatedLog.Obstacle.UnrecordedReturns;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -60,10 +62,57 @@ class MembershipTest {
     site.start(Site.range(3, 5));
     site.awaitRecovery();
 
-    site.log(site.leader()).wantMembers(site.founders, 3);
+    site.log(site.leader()).wantMembers(site.founders, 3, List.of());
     site.awaitEntries(400);
 
     assertThat(site.log(site.leader()).progress().members()).hasSize(5);
+  }
+
+  @Test
+  void norDoesOneWithAListFromBeforeAReturn() {
+    Site site = Site.running(6, 5);
+    site.want(Site.range(0, 4));
+    site.awaitRecovery();
+    site.want(site.founders);
+    site.awaitRecovery();
+
+    site.log(site.leader()).wantMembers(Site.range(0, 4), 5, List.of());
+    site.awaitEntries(400);
+
+    assertThat(site.log(site.leader()).progress().members()).hasSize(5);
+    assertThat(site.log(site.leader()).obstacle()).contains(new UnrecordedReturns(List.of()));
+  }
+
+  /** An earlier return does not count for a later one. */
+  @Test
+  void aNodeThatHasLeftComesBackOnlyOnceTheListRecordsThat() {
+    Site site = Site.running(6, 4);
+    for (int time = 0; time < 2; time++) {
+      site.want(Site.range(0, 3));
+      site.awaitRecovery();
+
+      site.wantWithoutRecord(site.founders);
+      site.awaitEntries(400);
+      assertThat(site.log(site.leader()).progress().members()).hasSize(3);
+      assertThat(site.log(site.leader()).obstacle()).contains(new UnrecordedReturns(List.of(3)));
+
+      site.want(Site.range(0, 3));
+      site.want(site.founders);
+      site.awaitRecovery();
+    }
+  }
+
+  /** The retired node stays until its replacement has joined, which never starts. */
+  @Test
+  void anEditThatCannotFinishIsUndoneWithNoRecord() {
+    Site site = Site.running(6, 3);
+    site.want(Site.range(1, 4));
+    site.awaitEntries(100);
+
+    site.wantWithoutRecord(site.founders);
+
+    site.awaitRecovery();
+    assertThat(site.log(site.leader()).obstacle()).isEmpty();
   }
 
   /** Neither its list nor its log names the present leader, which it must not take for retired. */

@@ -400,11 +400,8 @@ class OldImagesTest {
     site.awaitRecovery();
   }
 
-  /** The newest file is the very one that the images had, so nothing tells of the time between. */
+  /** But for its record of returns, the newest file is the very one that the images had. */
   @Test
-  @ExpectedToFail(
-      value = "An operator's word starts old images if the edits since have only taken nodes back",
-      withExceptions = AssertionError.class)
   void norIfTheEditsSinceHaveOnlyTakenRetiredNodesBack() {
     Site site = Site.running(18, 7);
     Set<Integer> restored = Site.range(4, 7);
@@ -418,6 +415,22 @@ class OldImagesTest {
     site.start(restored);
 
     assertThat(comesToVote(site, restored)).isFalse();
+    assertThat(site.log(4).obstacle()).contains(new Silence(List.of(0, 1, 2, 3)));
+    site.loaded = true;
+    site.start(Site.range(0, 4));
+    site.awaitRecovery();
+  }
+
+  @Test
+  void aNodeThatCameBackAndLeftAgainIsNotAwaited() {
+    Site site = Site.running(18, 4);
+    Set<Integer> three = Site.range(0, 3);
+    List.of(three, site.founders, three).forEach(members -> moveTo(site, members));
+    site.losePower(site.founders);
+
+    site.start(three);
+
+    site.awaitRecovery();
   }
 
   /** Its first machine stays up. */

@@ -55,6 +55,8 @@ final class Site {
   /** Every node that was ever wanted stays listed, so that no list counts as stale. */
   private int listed;
 
+  private final List<Integer> returned = new ArrayList<>();
+
   /** A site whose machines are all switched off. */
   Site(long seed, int size) {
     world = new World(seed);
@@ -105,10 +107,16 @@ final class Site {
     return wanted;
   }
 
+  /** Edits the list as the guide says, which is to record each node that it takes back. */
   void want(Set<Integer> members) {
+    members.stream().filter(node -> node < listed && !wanted.contains(node)).forEach(returned::add);
+    wantWithoutRecord(members);
+  }
+
+  void wantWithoutRecord(Set<Integer> members) {
     wanted = members;
     members.forEach(node -> listed = Math.max(listed, node + 1));
-    tallies.values().forEach(tally -> tally.log.wantMembers(members, listed));
+    tallies.values().forEach(tally -> tally.log.wantMembers(members, listed, returned));
   }
 
   /** What keeps the leader from moving to the wanted members, if that is their number. */
@@ -243,7 +251,7 @@ final class Site {
     History own = otherHistories.getOrDefault(node, history);
     Tally tally = new Tally(host, founders, settings, own, stateBytes, bulk);
     tallies.put(node, tally);
-    tally.log.wantMembers(wanted, listed);
+    tally.log.wantMembers(wanted, listed, returned);
     confirmTo(node);
     tally.log.start();
   }

@@ -3,6 +3,7 @@ package dev.escrow.node;
 import dev.escrow.core.Topology;
 import dev.escrow.host.Network;
 import dev.escrow.host.NodeId;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -12,10 +13,22 @@ import java.util.stream.IntStream;
  * @param secret keys the fingerprints of accounts and request IDs, and can never change
  * @param listedCounts how many nodes each site has ever been given, retired ones included
  * @param members the numbers of the nodes that each site is meant to have, in order
+ * @param returned for each site, the numbers of the nodes that it has taken back, once for each
+ *     time
  */
 public record Cluster(
-    Topology topology, String secret, List<Integer> listedCounts, List<List<Integer>> members) {
+    Topology topology,
+    String secret,
+    List<Integer> listedCounts,
+    List<List<Integer>> members,
+    List<List<Integer>> returned) {
   public static final int MAX_NODES_PER_SITE = 64;
+
+  /** A cluster that has taken no node back. */
+  public Cluster(
+      Topology topology, String secret, List<Integer> listedCounts, List<List<Integer>> members) {
+    this(topology, secret, listedCounts, members, Collections.nCopies(members.size(), List.of()));
+  }
 
   /** A cluster from which no node has been retired. */
   public static Cluster of(Topology topology, String secret, List<Integer> nodeCounts) {

@@ -179,7 +179,9 @@ public final class Node {
   public void reconfigure(Cluster changed) {
     cluster = changed;
     log.wantMembers(
-        new LinkedHashSet<>(cluster.members().get(site)), cluster.listedCounts().get(site));
+        new LinkedHashSet<>(cluster.members().get(site)),
+        cluster.listedCounts().get(site),
+        cluster.returned().get(site));
     if (leader != null) {
       leader.links().reconfigure(cluster);
     }

@@ -239,6 +239,13 @@ public final class Server {
               + " could found it again from old images; list fewer nodes, or also retire 1 of "
               + namesOf(founders)
               + " for good";
+      case Obstacle.UnrecordedReturns(List<Integer> nodes) when nodes.isEmpty() ->
+          "this site does not take up the cluster file's list of nodes, since its list 'returned' has been longer;"
+              + " give this node the newest file, or put the names back";
+      case Obstacle.UnrecordedReturns(List<Integer> nodes) ->
+          "this site does not take up the cluster file's list of nodes, since these have left it: "
+              + namesOf(nodes)
+              + "; name them in 'retired', or to take them back, append them to the site's list 'returned'";
       case Obstacle.Unannounced(List<Integer> sites) ->
           "this site's change of nodes waits until these sites have heard of it: "
               + sites.stream().map(this::nameOfSite).collect(joining(", "))

@@ -96,6 +96,7 @@ class AccessTest {
     http.token = server.token(Role.ADMIN);
 
     assertThat(http.put("/v1/sites/iad/nodes/iad-0,~iad-7", "").status()).isEqualTo(400);
+    assertThat(http.put("/v1/sites/iad/nodes/iad-0,*iad-0", "").status()).isEqualTo(400);
     assertThat(server.node.ordered).isEmpty();
   }
 

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +44,13 @@ public record ClusterFile(
    *
    * @param retired names of nodes that are to leave; they stay listed, since a node is known by its
    *     position
+   * @param returned names of nodes that have been taken back, once for each time. It only grows
    */
-  public record Site(String name, List<Member> nodes, @Nullable List<String> retired) {
+  public record Site(
+      String name,
+      List<Member> nodes,
+      @Nullable List<String> retired,
+      @Nullable List<String> returned) {
     public Site {
       require(
           required(name, "name").matches("[a-z][a-z0-9_-]{0,31}"),
@@ -53,12 +59,17 @@ public record ClusterFile(
       require(
           !nodes.isEmpty() && nodes.size() <= MAX_NODES_PER_SITE,
           "a site has 1 to " + MAX_NODES_PER_SITE + " nodes");
+      List<String> names = nodes.stream().map(Member::name).toList();
+      require(returned == null || names.containsAll(returned), "returned names a site's own nodes");
       if (retired != null) {
-        List<String> names = nodes.stream().map(Member::name).toList();
         require(
             names.containsAll(retired) && !retired.containsAll(names),
             "retired names some of a site's nodes, but not all");
       }
+    }
+
+    public Site(String name, List<Member> nodes, @Nullable List<String> retired) {
+      this(name, nodes, retired, null);
     }
 
     public Site(String name, List<Member> nodes) {
@@ -70,11 +81,20 @@ public record ClusterFile(
       return nodes.stream().map(Member::name).toList();
     }
 
-    /** The same, with a tilde before the name of each node that is retired. */
+    /**
+     * The same, with a tilde before the name of each node that is retired, and then each return
+     * with a star before it.
+     */
     public List<String> markedNodeNames() {
-      return nodeNames().stream()
-          .map(node -> retired != null && retired.contains(node) ? "~" + node : node)
+      return Stream.concat(
+              nodeNames().stream()
+                  .map(node -> retired != null && retired.contains(node) ? "~" + node : node),
+              returns().stream().map(number -> "*" + nodes.get(number).name()))
           .toList();
+    }
+
+    List<Integer> returns() {
+      return returned == null ? List.of() : returned.stream().map(nodeNames()::indexOf).toList();
     }
 
     /** The numbers of the nodes that are not retired. */
@@ -162,7 +182,11 @@ public record ClusterFile(
   public Cluster cluster() {
     List<Integer> listedCounts = sites.stream().map(site -> site.nodes().size()).toList();
     return new Cluster(
-        topology(), secret, listedCounts, sites.stream().map(Site::members).toList());
+        topology(),
+        secret,
+        listedCounts,
+        sites.stream().map(Site::members).toList(),
+        sites.stream().map(Site::returns).toList());
   }
 
   public Topology topology() {
@@ -207,6 +231,12 @@ public record ClusterFile(
     require(
         next.nodeIds().containsAll(nodeIds()),
         "a node that leaves stays listed, and is named in retired");
+    for (int site = 0; site < sites.size(); site++) {
+      List<Integer> earlier = sites.get(site).returns();
+      require(
+          next.sites.get(site).returns().stream().limit(earlier.size()).toList().equals(earlier),
+          "names are only ever appended to returned");
+    }
     require(
         next.member(self).equals(member(self)),
         "a node's own name and addresses change only with a restart");

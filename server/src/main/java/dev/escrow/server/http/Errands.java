@@ -78,22 +78,23 @@ final class Errands {
   }
 
   /**
-   * The names are those of all the site's nodes, with commas between. A retired one has a tilde.
+   * The names are those of all the site's nodes, with commas between, as {@link
+   * ClusterFile.Site#markedNodeNames} marks them.
    */
   static Errand confirmNodes(String site, String names, View view) {
     ClusterFile.Site own = view.ownSite();
     List<String> given = List.of(names.split(",", -1));
     Set<Integer> members =
         given.stream()
-            .filter(name -> !name.startsWith("~"))
+            .filter(name -> !isMarked(name))
             .map(own.nodeNames()::indexOf)
             .collect(toSet());
-    boolean sameRetired = retiredAmong(given).equals(retiredAmong(own.markedNodeNames()));
+    boolean sameMarks = markedAmong(given).equals(markedAmong(own.markedNodeNames()));
     return (orders, respond) -> {
       Optional<String> refusal;
       if (!site.equals(view.site())) {
         refusal = Optional.of("it is a node of " + view.site());
-      } else if (!sameRetired) {
+      } else if (!sameMarks) {
         refusal = Optional.of("its cluster file lists other nodes");
       } else {
         refusal = orders.confirmMembers(members);
@@ -108,8 +109,12 @@ final class Errands {
     };
   }
 
-  private static Set<String> retiredAmong(List<String> markedNames) {
-    return markedNames.stream().filter(name -> name.startsWith("~")).collect(toSet());
+  private static List<String> markedAmong(List<String> names) {
+    return names.stream().filter(Errands::isMarked).sorted().toList();
+  }
+
+  private static boolean isMarked(String name) {
+    return name.startsWith("~") || name.startsWith("*");
   }
 
   private static Supplier<FullHttpResponse> logged(

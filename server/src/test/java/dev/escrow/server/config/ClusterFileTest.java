@@ -88,6 +88,18 @@ class ClusterFileTest {
         .contains("c");
   }
 
+  /** The file would then be the one that old images have. */
+  @Test
+  void noEditTakesANameOutOfReturned() throws Exception {
+    String returned = VALID.replace("\"fra\", ", "\"fra\", \"returned\": [\"fra-0\"], ");
+    ClusterFile later = ClusterFile.read(Files.writeString(path, returned));
+    ClusterFile earlier = ClusterFile.read(Files.writeString(path, VALID));
+
+    earlier.checkSuccessor(later, new NodeId(0, 0));
+    assertThatThrownBy(() -> later.checkSuccessor(earlier, new NodeId(0, 0)))
+        .hasMessageContaining("only ever appended");
+  }
+
   /** The message goes to the node's log. The token keys are read in the same way. */
   @ParameterizedTest
   @ValueSource(
