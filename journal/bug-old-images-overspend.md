@@ -98,7 +98,7 @@ A node now takes an operator's word for 3 s, by whichever of its clocks has run 
 `VouchingTest.norOnThatOfOneWhoseNodesWereConfirmedBeforeItsFence` and `OldImagesTest.anOperatorsWordDoesNotStartItLongAfterwards` failed before.
 
 **Two ordinary fences left a fenced majority.** One of three sites fenced a second just as it lost the third, which never heard of that. It was then a majority of the two that were left, and fenced the third as well.
-A further fence now waits until a majority of the roster from before the present census, or every member, has logged the earlier ones, as their census markers show (`Census.fencesAreKnown`).
+A further fence now waits until the earlier ones are [agreed](#fences-at-once), as the sites' census markers show.
 It is `unavailable` while the sites in reach would be enough, and otherwise takes `--as-minority`. `FenceTest.aSecondFenceIsRefusedIfNoMajorityHasHeardOfTheFirst`, `.aSecondFenceWaitsOnlyUntilAMajorityHasHeardOfTheFirst`
 and `VouchingTest.aSiteWhoseFenceNobodyHasHeardOfIsNoMajorityForTheNext` failed before.
 
@@ -108,16 +108,28 @@ The 4 s that an edit waits for a fenced site had the same fault: they ran from t
 **The cost.** A command that has ended starts nothing, so an operator who then starts a node or declares it lost must give it again. A second fence can wait for a round trip, and so can a large edit after a fence.
 If sites keep being lost before a census ends, the fence that follows the loss of most of them takes `--as-minority`. The ledger's decisions change, and no encoding does.
 
-**What is left.** This is open for want of a fix, and has not been shown to be incurable.
-
-- A first fence takes effect at once. So two sites that do not know of each other's fence can each fence another, and those two can be a majority that holds a lease (`FenceTest.twoFencesAtOnceDoNotFenceAMajority` shows the two fences).
-  The cure is to have a majority agree to each fence before it takes effect.
-
 **An independent attempt to break it** made a retired machine's image spend 297 units beyond the 900 in two ways, each twice on real processes, with fenced sites left running and no `--as-minority`.
 A site that was confirmed while it waited for a node, and was then fenced, vouched once that node came back, since an operator's lease is dated from the start and not from the command.
 And a site that fenced one of two others just after losing its link to the second, and then fenced that one, left a majority that knew of no fence. With no confirmation, or with the cut 2 s after the first fence, the image waited.
 One command started three sites that had lost power, also with syncs of 200 ms. The first of two connected sites waited after a loss of power, and so did one of two on the larger side of a cut.
 The argument for the first of those waits rests on this design's rule that one half may fence the other: if that took `--as-minority`, each half could vouch for the other.
+
+## Fences at once
+
+A review found that two sites which had not heard of each other's fence could each fence another. Of four sites, the two that were fenced could be a majority with a lease, while the other two changed their members without them.
+There was a simpler case too. The first of three sites fences the third just as it is cut off, and the other two then fence it. By its own roster it was the first of two, and so had a lease all by itself.
+
+The cause was that a fence shrank the quorum as soon as it was given. It now does so only once it is **agreed**: a majority by the last agreed roster must each have had exactly the same set of fences (`Consent`).
+The census's markers already show that, and now also carry what their sender knows to be agreed. Any two such majorities share a site, so there is never a second one.
+Leases, further fences and the 4 s that an edit waits all go by the agreed roster. Fences that can never be agreed raise an alarm, and an operator ends that by repeating one with `--as-minority`.
+
+`VouchingTest.oldImagesDoNotStartOnTheWordOfASiteThatWasFencedJustAsItFencedAnother` and `FenceTest.twoFencesAtOnceDoNotMakeASecondMajority` failed before.
+The latter replaces a test which asked that one of the two fences be refused. Both still take effect, and their sites' rights are written off, as the operator asked.
+
+Having a majority promise each fence beforehand was considered. It is not enough that each site refuses a promise which would leave no majority: of five sites, three fences can each get three promises while no site gives more than two.
+A site would have to promise one fence at a time, and a promise to a site that is then lost would block all others.
+
+**The cost** is two numbers in each marker and checkpoint. For a round trip after a fence, a lease still takes a majority of the earlier roster.
 
 ## A confirmation after a fence
 

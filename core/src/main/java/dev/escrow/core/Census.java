@@ -113,6 +113,8 @@ final class Census {
   /** The sites that were fenced when a census last ended. */
   private int writtenOff;
 
+  private Consent consent = Consent.NONE;
+
   // When this round began to count, when it last saw every member, and what earlier ones took.
   private long begunMillis;
   private long connectedMillis;
@@ -156,17 +158,25 @@ final class Census {
     return site.topology.roster().fenced() & ~writtenOff;
   }
 
+  Consent consent() {
+    return consent;
+  }
+
   /**
-   * Whether every member has logged this site's fences, or a majority of the roster from before
-   * them has. Until then the fenced sites may be part of a majority that knows of none.
+   * Whether this site's fences are {@linkplain Consent agreed}. Until then the fenced sites may be
+   * part of a majority that knows of none.
    *
    * @param assumed members that are to count as having logged them
    */
   boolean fencesAreKnown(int assumed) {
-    if (missedSites() == 0) {
-      return true;
-    }
+    return consentAssuming(assumed).agreed() == site.topology.roster().fenced();
+  }
+
+  private Consent consentAssuming(int assumed) {
     Roster roster = site.topology.roster();
+    if (consent.agreed() == roster.fenced()) {
+      return consent;
+    }
     int aware = assumed;
     for (int member = 0; member < roster.size(); member++) {
       Step step = steps[member];
@@ -174,7 +184,17 @@ final class Census {
         aware |= 1 << member;
       }
     }
-    return aware == roster.members() || new Roster(roster.size(), writtenOff).isMajority(aware);
+    return consent.after(roster, aware);
+  }
+
+  /** Takes an operator's word that these sites, which are fenced or about to be, are gone. */
+  void waive(int sites) {
+    consent = consent.and(new Consent(0, sites));
+  }
+
+  void startAgain() {
+    site.censusRound++;
+    call();
   }
 
   private boolean followsASecondLoss() {
@@ -224,6 +244,8 @@ final class Census {
         || (step.roster().fenced() & ~last.roster().fenced()) != 0) {
       steps[from] = step;
     }
+    consent = consent.and(step.consent().within(step.roster()));
+    consent = consentAssuming(0);
   }
 
   /** Runs before an entry's messages, when this site has none in flight to itself. */
@@ -250,8 +272,7 @@ final class Census {
       end();
     } else if (memberIsCut) {
       if (site.nowMillis - connectedMillis >= lostMillis - LOSABLE_MILLIS) {
-        site.censusRound++;
-        call();
+        startAgain();
       }
     } else if (allReached(stage)) {
       site.strict = true;
@@ -306,11 +327,12 @@ final class Census {
     pass = 0;
     position = 0;
     Roster roster = site.topology.roster();
-    steps[site.self] = new Step(roster, site.censusRound, stage, 0);
+    steps[site.self] = new Step(roster, consent, site.censusRound, stage, 0);
+    consent = consentAssuming(0);
     forEachOther(
         other ->
             site.send(
-                other, new Step(roster, site.censusRound, stage, site.streams.bulkEnd(other))));
+                other, new Step(roster, consent, site.censusRound, stage, site.streams.bulkEnd(other))));
   }
 
   private void forEachOther(IntConsumer action) {
@@ -579,7 +601,7 @@ final class Census {
 
   void save(Encoder out) {
     out.flag(site.counting).flag(site.counted).flag(site.strict).count(writtenOff);
-    out.count(site.censusRound).count(pass).count(position).count(site.heirsTold);
+    consent.encode(out).count(site.censusRound).count(pass).count(position).count(site.heirsTold);
     out.count(datedMillis).count(begunMillis).count(connectedMillis).count(lostMillis);
     for (Step step : Arrays.copyOf(steps, site.topology.size())) {
       out.flag(step != null);
@@ -594,6 +616,7 @@ final class Census {
     site.counted = in.flag();
     site.strict = in.flag();
     writtenOff = (int) in.count();
+    consent = Consent.decode(in);
     site.censusRound = in.count();
     pass = (int) in.count();
     position = in.count();

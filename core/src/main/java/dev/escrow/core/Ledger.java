@@ -366,6 +366,10 @@ public final class Ledger {
     int other = order.site();
     Roster roster = site.topology.roster();
     if (roster.isFenced(other)) {
+      if (order.asMinority() && lacksQuorum()) {
+        census.waive(roster.fenced());
+        census.startAgain(); // Its markers tell the others.
+      }
       return new Answer.Yes(0, site.self, true);
     }
     // The next site to join is out of reach too, though no view says so. A later one cannot be
@@ -379,6 +383,9 @@ public final class Ledger {
     if (!order.asMinority() && !fencesAreKnown()) {
       return census.fencesAreKnown(site.upSites()) ? Answer.No.UNDECIDED : Answer.No.NO_MAJORITY;
     }
+    if (order.asMinority()) {
+      census.waive(roster.fencing(other).fenced());
+    }
     hearOf(roster.fencing(other));
     return new Answer.Yes(0, site.self, false);
   }
@@ -386,6 +393,17 @@ public final class Ledger {
   /** See {@link Census#fencesAreKnown}. */
   public boolean fencesAreKnown() {
     return census.fencesAreKnown(/* assumed= */ 0);
+  }
+
+  /** Whether these sites may speak for the cluster: see {@link Consent}. */
+  public boolean isQuorum(int sites) {
+    Roster roster = site.topology.roster();
+    return census.consent().electorate(roster).isMajority(sites & roster.members());
+  }
+
+  /** Whether fences that were given at once have left too few sites to agree to them. */
+  public boolean lacksQuorum() {
+    return !isQuorum(site.topology.roster().members());
   }
 
   /** Takes in news of sites that have joined or are fenced. The census spreads it. */

@@ -624,13 +624,13 @@ sealed interface Message {
   record Listed(int sites) implements Message {}
 
   /** A marker of a {@link Census}, with how long the sender's bulk lane then was. */
-  record Step(Roster roster, long round, Census.Stage stage, long bulkEnd) implements Message {
+  record Step(Roster roster, Consent consent, long round, Census.Stage stage, long bulkEnd) implements Message {
     void encode(Encoder out) {
-      roster.encode(out).count(round).count(stage.ordinal()).count(bulkEnd);
+      consent.encode(roster.encode(out)).count(round).count(stage.ordinal()).count(bulkEnd);
     }
 
     static Step decode(Decoder in) {
-      return new Step(Roster.decode(in), in.count(), in.oneOf(Census.Stage.ALL), in.count());
+      return new Step(Roster.decode(in), Consent.decode(in), in.count(), in.oneOf(Census.Stage.ALL), in.count());
     }
   }
 

@@ -16,7 +16,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each story begins with 100 units: 25 at each site, and 25 in the steward's pool. */
 class FenceTest {
@@ -488,20 +487,60 @@ class FenceTest {
     assertThat(five.send(0, new Request.Fence(3, false)).isYes()).isTrue();
   }
 
-  /** Those two could go on as a majority, and vouch for old images. */
-  @Test
-  @ExpectedToFail(
-      value = "Two sites can each fence another before either has heard of the other's fence",
-      withExceptions = AssertionError.class)
-  void twoFencesAtOnceDoNotFenceAMajority() {
+  /** Each of the last two sites fences one of the first two, which are a majority of the four. */
+  private static Sites fencedTwiceAtOnce() {
     Sites four = new Sites(4, 50, new EvenSplit());
     four.see(2, 1 << 0, 1 << 0);
     four.see(3, 1 << 1, 1 << 1);
+    four.send(2, new Request.Fence(0, false));
+    four.send(3, new Request.Fence(1, false));
+    four.cutOff(0b0011);
+    four.runUntilSettled();
+    return four;
+  }
 
-    Pending first = four.send(2, new Request.Fence(0, false));
-    Pending second = four.send(3, new Request.Fence(1, false));
+  /** The fenced two could go on as a majority, and vouch for old images. */
+  @Test
+  void twoFencesAtOnceDoNotMakeASecondMajority() {
+    Sites four = fencedTwiceAtOnce();
 
-    assertThat(first.isYes() && second.isYes()).isFalse();
+    assertThat(four.ledger(0).isQuorum(0b0011)).isTrue();
+    for (int site : List.of(2, 3)) {
+      assertThat(four.ledger(site).fencesAreKnown()).isFalse();
+      assertThat(four.ledger(site).lacksQuorum()).isTrue();
+    }
+    four.isolate(3);
+    assertThat(four.send(2, new Request.Fence(3, false)).answer).isEqualTo(No.NO_MAJORITY);
+  }
+
+  @Test
+  void theOthersBecomeTheMajorityOnAnOperatorsWordToOneOfThem() {
+    Sites four = fencedTwiceAtOnce();
+
+    assertThat(four.send(3, new Request.Fence(0, true)).isYes()).isTrue();
+    four.reload(3);
+    four.runUntilSettled();
+
+    for (int site : List.of(2, 3)) {
+      four.reload(site);
+      assertThat(four.ledger(site).fencesAreKnown()).isTrue();
+      assertThat(four.ledger(site).isQuorum(0b1100)).isTrue();
+      assertThat(four.ledger(site).isCounting()).isFalse();
+    }
+  }
+
+  @Test
+  void twoFencesAtOnceThatLeaveAMajorityNeedNoSuchWord() {
+    Sites five = new Sites(5, 50, new EvenSplit());
+    five.cutOff(0b00011);
+    five.send(2, new Request.Fence(0, false));
+    five.send(3, new Request.Fence(1, false));
+    five.runUntilSettled();
+
+    for (int site : List.of(2, 3, 4)) {
+      assertThat(five.ledger(site).fencesAreKnown()).isTrue();
+      assertThat(five.ledger(site).isQuorum(0b11000)).isTrue();
+    }
   }
 
   @Test

@@ -47,11 +47,9 @@ final class Neighbours implements OtherSites {
 
   @Override
   public boolean reachedMostWithin(long nanos) {
-    Roster roster = node.ledger().topology().roster();
     Leader leader = node.leader();
     return leader != null
-        && roster.isMajority(
-            (leader.links().sitesReachedWithin(nanos) | 1 << ownSite) & roster.members());
+        && node.ledger().isQuorum(leader.links().sitesReachedWithin(nanos) | 1 << ownSite);
   }
 
   /** The gateways, to which connections are open, and one other in turn in case those are down. */

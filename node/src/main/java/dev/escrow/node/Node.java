@@ -289,6 +289,11 @@ public final class Node {
           namesOf(objections.fencedBy())
               + " says that this site has been fenced, so it has stopped; if you fenced it, switch its nodes off");
     }
+    if (ledger.lacksQuorum()) {
+      alarms.add(
+          "fences at different sites have together taken a majority of the sites, which may run on without this one;"
+              + " stop their nodes, and then repeat one of the fences with --as-minority");
+    }
     if (roster.size() > cluster.topology().size()) {
       alarms.add(
           "a site has joined that this node's cluster file lacks; restart it with the new file");

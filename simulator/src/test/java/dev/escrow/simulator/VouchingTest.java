@@ -362,6 +362,28 @@ class VouchingTest {
         .isEqualTo(1 << SJC);
   }
 
+  /** By its own roster, iad is the first of two sites, and so a majority by itself. */
+  @Test
+  void oldImagesDoNotStartOnTheWordOfASiteThatWasFencedJustAsItFencedAnother() {
+    List<MemoryDisk.Snapshot> images = rig.images(FRA);
+    Wires.Fault cutOfSanJose = cut(SJC);
+    rig.pass(3000);
+    Wires.Fault cutOfAshburn =
+        rig.world.wires().filter((from, to, _, _) -> (from.site() == IAD) != (to.site() == IAD));
+    fence(IAD, false, "sjc");
+    cutOfSanJose.heal();
+    rig.pass(3000);
+    fence(FRA, false, "iad");
+    growToSeven();
+    awaitSeven();
+
+    cut(SJC);
+    goBackTo(images);
+    cutOfAshburn.heal();
+
+    assertThat(rig.world.runUntil(() -> hasLed(FRA), Duration.ofSeconds(3))).isFalse();
+  }
+
   /** Iad hears of the edit and the fence at once, and has kept up sjc's lease until then. */
   @Test
   void oldImagesDoNotStartOnTheWordOfASiteWhoseFenceWasLongUnknown() {
