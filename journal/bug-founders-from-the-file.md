@@ -10,6 +10,16 @@
 
 **The cost.** A byte in each leader's first entry and in checkpoints.
 
-**What it cannot do.** A new site that is cut off has only its own file to go by. If that copy calls it a founder, it sells as one, so the guide still says to send it no callers before the others have restarted with the same file.
-
 **An independent attempt to break it** reran the first case on real processes. The old site refused a file that added a site without `founders`, and the new site restarted once the figure was filled in. By reading, a figure that is too low cannot be corrected once a leader has logged it. No harm from that was shown.
+
+## A new site that its own file calls a founder
+
+A review found that such a site still sold in a cut, and that a steward which had never heard of it could then refuse those units.
+
+A site writes only to members, and its first word to a new member is a census's marker. So a site now takes itself for a founder only once an earlier site has written to it, or if it comes no later in the file than a first steward.
+Until then it acknowledges a purchase only when the steward has heard of it, as a new site does. A check in `confirm-nodes` would have missed `--found`, and a mistake in the operator's own copy.
+
+`SlipsInAddingASiteTest.aNewSiteWhoseFileCallsItAFounderSellsNothingUntilItHasJoined` failed before. `.aNewSiteRestartsOnceItsFoundersAreFilledIn` had relied on that sale, and now expects it after the heal.
+
+**The cost.** A founder that has never heard from any site before it in the file sells nothing while it is cut off from the steward. Founders write to each other as they start (`.aTrueFounderSellsInACutThatComesBeforeAnyCall`).
+Two sites that are added at once with the same wrong file can still take each other for founders, which is one reason why the guide says to add one at a time.

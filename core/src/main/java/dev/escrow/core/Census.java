@@ -332,7 +332,8 @@ final class Census {
     forEachOther(
         other ->
             site.send(
-                other, new Step(roster, consent, site.censusRound, stage, site.streams.bulkEnd(other))));
+                other,
+                new Step(roster, consent, site.censusRound, stage, site.streams.bulkEnd(other))));
   }
 
   private void forEachOther(IntConsumer action) {

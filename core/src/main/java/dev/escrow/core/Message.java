@@ -624,13 +624,19 @@ sealed interface Message {
   record Listed(int sites) implements Message {}
 
   /** A marker of a {@link Census}, with how long the sender's bulk lane then was. */
-  record Step(Roster roster, Consent consent, long round, Census.Stage stage, long bulkEnd) implements Message {
+  record Step(Roster roster, Consent consent, long round, Census.Stage stage, long bulkEnd)
+      implements Message {
     void encode(Encoder out) {
       consent.encode(roster.encode(out)).count(round).count(stage.ordinal()).count(bulkEnd);
     }
 
     static Step decode(Decoder in) {
-      return new Step(Roster.decode(in), Consent.decode(in), in.count(), in.oneOf(Census.Stage.ALL), in.count());
+      return new Step(
+          Roster.decode(in),
+          Consent.decode(in),
+          in.count(),
+          in.oneOf(Census.Stage.ALL),
+          in.count());
     }
   }
 

@@ -3,6 +3,7 @@ package dev.escrow.core;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /** What the parts of one ledger share: where they are, what time it is, and who can be reached. */
 final class Site {
@@ -125,7 +126,17 @@ final class Site {
    * taken as a sign too, in case the cluster file does not name its founders.
    */
   boolean mayBeUnknownTo(int other) {
-    return (self >= topology.founders() || counting) && streams.cursor(other, Lane.URGENT) == 0;
+    return streams.cursor(other, Lane.URGENT) == 0 && (counting || mayBeNew());
+  }
+
+  /**
+   * Whether this site may have been added after the founding. Its own cluster file may be wrong to
+   * call it a founder, until an earlier site has written to it. The first stewards are founders.
+   */
+  private boolean mayBeNew() {
+    return self >= topology.founders()
+        || (self > topology.stewards().getLast()
+            && IntStream.range(0, self).allMatch(other -> streams.cursor(other, Lane.URGENT) == 0));
   }
 
   /** Whether some IDs that must still be remembered may be known only to a site that is lost. */

@@ -13,7 +13,8 @@ public final class ForgedFrames {
 
   public static Frame fencing(int to, int from, Ledger receiver) {
     Roster roster = receiver.topology().roster().fencing(to);
-    byte[] record = MessageCodec.recordOf(new Message.Step(roster, Consent.NONE, 0, Census.Stage.BEGUN, 0));
+    byte[] record =
+        MessageCodec.recordOf(new Message.Step(roster, Consent.NONE, 0, Census.Stage.BEGUN, 0));
     Streams streams = receiver.streams();
     int checksum = Frame.extend(streams.checksum(from, Lane.URGENT), record);
     return new Frame(

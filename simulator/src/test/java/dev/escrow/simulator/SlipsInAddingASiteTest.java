@@ -69,16 +69,47 @@ final class SlipsInAddingASiteTest {
     var firewall = rig.world.wires().unplug(id -> id.site() == DUB);
     startDub();
     Call purchase = Call.purchase("acme", mint("dub"), 50);
-    assertThat(rig.insist(DUB, purchase)).isIn("yes", "replayed");
+    assertThat(rig.ask(DUB, 0, purchase)).isEqualTo("unavailable");
     rig.pass(3000);
     firewall.heal();
     rig.pass(8000);
+    assertThat(rig.insist(DUB, purchase)).isIn("yes", "replayed");
 
     listDub(1);
     restart(DUB, 0);
 
     assertThat(rig.insist(DUB, purchase)).isEqualTo("replayed");
     assertThat(rig.node(DUB, 0).ledger().topology().founders()).isEqualTo(1);
+  }
+
+  /** The steward still has the first file, and would refuse units of which it cannot know. */
+  @Test
+  void aNewSiteWhoseFileCallsItAFounderSellsNothingUntilItHasJoined() {
+    assertThat(rig.insist(IAD, Call.purchase("acme", "opening", 900))).isEqualTo("yes");
+    listDub(2);
+    var firewall = rig.world.wires().unplug(id -> id.site() == DUB);
+    startDub();
+    Call purchase = Call.purchase("acme", mint("dub"), 50);
+
+    assertThat(rig.ask(DUB, 0, purchase)).isEqualTo("unavailable");
+    assertThat(rig.insist(IAD, Call.redeem("acme", "job-1", 950))).isEqualTo("insufficient");
+
+    listDub(1);
+    IntStream.range(0, 3).forEach(number -> restart(IAD, number));
+    firewall.heal();
+    rig.pass(8000);
+    assertThat(rig.insist(DUB, purchase)).isIn("yes", "replayed");
+    assertThat(rig.insist(IAD, Call.redeem("acme", "job-2", 950))).isEqualTo("yes");
+  }
+
+  @Test
+  void aTrueFounderSellsInACutThatComesBeforeAnyCall() {
+    Rig fresh = new Rig(1, List.of(3, 3), "iad", "fra");
+    fresh.world.wires().unplug(id -> id.site() == 1);
+    fresh.pass(3000);
+    String id = MintedId.mint("fra", fresh.world.wallMillis(), fresh.world.splitRandom());
+
+    assertThat(fresh.ask(1, 0, Call.purchase("acme", id, 50))).isEqualTo("yes");
   }
 
   @Test
