@@ -126,10 +126,13 @@ Leases, further fences and the 4 s that an edit waits all go by the agreed roste
 `VouchingTest.oldImagesDoNotStartOnTheWordOfASiteThatWasFencedJustAsItFencedAnother` and `FenceTest.twoFencesAtOnceDoNotMakeASecondMajority` failed before.
 The latter replaces a test which asked that one of the two fences be refused. Both still take effect, and their sites' rights are written off, as the operator asked.
 
+A join had the same fault, since a majority of the sites with the newcomer need not meet one without it. So from when a site has announced a new one until every member has logged the join, its lease takes a majority of both rosters
+(`FenceTest.aSiteThatHasMissedAJoinIsNoSecondMajority`, `.norIsOneWithANewSiteThatTheOthersHaveMissed`).
+
 Having a majority promise each fence beforehand was considered. It is not enough that each site refuses a promise which would leave no majority: of five sites, three fences can each get three promises while no site gives more than two.
 A site would have to promise one fence at a time, and a promise to a site that is then lost would block all others.
 
-**The cost** is two numbers in each marker and checkpoint. For a round trip after a fence, a lease still takes a majority of the earlier roster.
+**The cost** is two numbers in each marker and checkpoint. For a round trip after a fence, a lease still takes a majority of the earlier roster. While a site is being added, one that loses power needs the operator's command more often.
 
 ## A confirmation after a fence
 

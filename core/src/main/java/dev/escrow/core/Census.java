@@ -187,6 +187,16 @@ final class Census {
     return consent.after(roster, aware);
   }
 
+  /** The size of the shortest roster that some member may still have. */
+  int fewestSitesLogged() {
+    Roster roster = site.topology.roster();
+    return IntStream.range(0, roster.size())
+        .filter(roster::has)
+        .mapToObj(member -> steps[member])
+        .mapToInt(step -> step == null ? site.topology.founders() : step.roster().size())
+        .reduce(roster.size(), Math::min);
+  }
+
   /** Takes an operator's word that these sites, which are fenced or about to be, are gone. */
   void waive(int sites) {
     consent = consent.and(new Consent(0, sites));

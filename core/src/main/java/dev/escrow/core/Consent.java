@@ -20,15 +20,15 @@ record Consent(int agreed, int waived) {
   static final Consent NONE = new Consent(0, 0);
 
   /** The sites of which it takes a majority to speak for the cluster. */
-  Roster electorate(Roster roster) {
-    return new Roster(roster.size(), agreed | waived);
+  Roster electorate(int size) {
+    return new Roster(size, agreed | waived);
   }
 
   /** The same, given that these members have logged exactly the roster's fences. */
   Consent after(Roster roster, int aware) {
     boolean carried =
         new Roster(roster.size(), agreed).isMajority(aware)
-            || (aware == roster.members() && electorate(roster).isMajority(aware));
+            || (aware == roster.members() && electorate(roster.size()).isMajority(aware));
     return carried ? new Consent(roster.fenced(), waived) : this;
   }
 

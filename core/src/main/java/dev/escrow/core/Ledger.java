@@ -71,6 +71,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -395,15 +396,21 @@ public final class Ledger {
     return census.fencesAreKnown(/* assumed= */ 0);
   }
 
-  /** Whether these sites may speak for the cluster: see {@link Consent}. */
+  /**
+   * Whether these sites may speak for the cluster: see {@link Consent}. While a site is joining,
+   * others may agree to a fence with or without it, so this takes a majority either way.
+   */
   public boolean isQuorum(int sites) {
     Roster roster = site.topology.roster();
-    return census.consent().electorate(roster).isMajority(sites & roster.members());
+    return IntStream.rangeClosed(census.fewestSitesLogged(), site.listings.mostSitesPossible())
+        .mapToObj(census.consent()::electorate)
+        .allMatch(voters -> voters.isMajority(sites & roster.members() & voters.members()));
   }
 
   /** Whether fences that were given at once have left too few sites to agree to them. */
   public boolean lacksQuorum() {
-    return !isQuorum(site.topology.roster().members());
+    Roster roster = site.topology.roster();
+    return !census.consent().electorate(roster.size()).isMajority(roster.members());
   }
 
   /** Takes in news of sites that have joined or are fenced. The census spreads it. */

@@ -59,6 +59,11 @@ final class Listings {
     return listedBy[site.self] > site.topology.size();
   }
 
+  /** How many sites may have joined by some other member's roster. */
+  int mostSitesPossible() {
+    return Math.max(listedBy[site.self], site.topology.size());
+  }
+
   void save(Encoder out) {
     Arrays.stream(listedBy).forEach(out::count);
     out.count(admitted);

@@ -543,6 +543,40 @@ class FenceTest {
     }
   }
 
+  /** The first of two sites is a majority by itself, but not of three. */
+  @Test
+  void aSiteThatHasMissedAJoinIsNoSecondMajority() {
+    Sites pair = new Sites(2, 50, new EvenSplit());
+    int newcomer = pair.join();
+    pair.deliver(STEWARD, HEIR, Lane.URGENT);
+    pair.isolate(STEWARD);
+    pair.settle(
+        newcomer, new Request.Purchase(ACME, "acme", pair.minted("a", newcomer), 5, newcomer));
+    pair.settle(HEIR, new Request.Fence(STEWARD, false));
+
+    assertThat(pair.ledger(HEIR).fencesAreKnown()).isTrue();
+    assertThat(pair.ledger(HEIR).isQuorum(1 << HEIR | 1 << newcomer)).isTrue();
+    assertThat(pair.ledger(STEWARD).isQuorum(1 << STEWARD)).isFalse();
+  }
+
+  /** With the first of three sites it is half of four, but the other two know of only three. */
+  @Test
+  void norIsOneWithANewSiteThatTheOthersHaveMissed() {
+    int newcomer = sites.join();
+    List.of(HEIR, WEST).forEach(member -> sites.deliver(member, STEWARD, Lane.URGENT));
+    int firstSide = 1 << STEWARD | 1 << newcomer;
+    List.of(STEWARD, newcomer).forEach(site -> sites.see(site, 0, 0b1111 & ~firstSide));
+    List.of(HEIR, WEST).forEach(site -> sites.see(site, 0, firstSide));
+    sites.settle(newcomer, redeem("job", 10));
+    sites.settle(HEIR, new Request.Fence(STEWARD, false));
+
+    assertThat(sites.ledger(HEIR).fencesAreKnown()).isTrue();
+    assertThat(sites.ledger(STEWARD).topology().size()).isEqualTo(4);
+    for (int site : List.of(STEWARD, newcomer)) {
+      assertThat(sites.ledger(site).isQuorum(firstSide)).isFalse();
+    }
+  }
+
   @Test
   void ofTwoHalvesOnlyOneCanFence() {
     Sites pair = new Sites(2, 50, new EvenSplit());

@@ -151,7 +151,7 @@ final class SimulatedNode {
     Ledger ledger = running.node().ledger();
     Roster roster = ledger.topology().roster();
     int reached = roster.members() & ~ledger.view().notUp() & ~(1 << asker.site());
-    return roster.has(asker.site()) && roster.isMajority(reached);
+    return roster.has(asker.site()) && ledger.isQuorum(reached);
   }
 
   void noteDiskLost() {
