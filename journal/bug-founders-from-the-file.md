@@ -20,6 +20,7 @@ A site writes only to members, and its first word to a new member is a census's 
 Until then it acknowledges a purchase only when the steward has heard of it, as a new site does. A check in `confirm-nodes` would have missed `--found`, and a mistake in the operator's own copy.
 
 `SlipsInAddingASiteTest.aNewSiteWhoseFileCallsItAFounderSellsNothingUntilItHasJoined` failed before. `.aNewSiteRestartsOnceItsFoundersAreFilledIn` had relied on that sale, and now expects it after the heal.
+Three stories in `LedgerTest`, `BackpressureTest` and `SilencesInTurnTest` had a founder sell in a cut before it had heard from anybody, and now let the sites meet first.
 
-**The cost.** A founder that has never heard from any site before it in the file sells nothing while it is cut off from the steward. Founders write to each other as they start (`.aTrueFounderSellsInACutThatComesBeforeAnyCall`).
+**The cost.** A founder that has never heard from any site before it in the file sells nothing while it is cut off from the steward. A steward writes to each founder as soon as it reaches it (`.aTrueFounderSellsInACutThatComesBeforeAnyCall`).
 Two sites that are added at once with the same wrong file can still take each other for founders, which is one reason why the guide says to add one at a time.

@@ -38,6 +38,7 @@ class BackpressureTest {
 
   @Test
   void soAreMintedPurchasesButNotTheirRetriesNorThoseOfACut() {
+    sites.meet();
     List<Request> orders = Stream.generate(this::purchase).limit(5_000).toList();
     sites.sendAll(EAST, orders);
     waitInTheQueueAt(STEWARD);

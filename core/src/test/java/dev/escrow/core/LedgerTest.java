@@ -269,6 +269,7 @@ class LedgerTest {
 
   @Test
   void aPurchaseMadeDuringACutIsHeardOfBeforeAnyoneIsToldInsufficient() {
+    sites.meet();
     sites.isolate(WEST);
     assertThat(sites.settle(WEST, purchase(sites.minted("order", WEST), 9)))
         .isInstanceOf(Yes.class);

@@ -161,6 +161,7 @@ class SilencesInTurnTest {
 
   @Test
   void aPurchaseThatComesWithTheNewsIsSpent() {
+    sites.meet();
     fallsSilent(EAST);
     buyWithoutTheSteward(EAST);
     Pending call = ask("job");

@@ -221,6 +221,11 @@ final class Sites {
     return shelves.get(site).charges(IdKind.REDEMPTION).get(id) != null;
   }
 
+  /** The first steward writes to every site, which shows each that it is a founder. */
+  void meet() {
+    settle(topology.stewards().getFirst(), new Request.Balance(key("nobody's")));
+  }
+
   void isolate(int lonely) {
     cutOff(1 << lonely);
   }

@@ -134,10 +134,19 @@ final class LoneSite {
     return file.members().getFirst();
   }
 
-  /** Appends any new nodes and retires all others. Only a node that starts reads this so far. */
+  /**
+   * Appends any new nodes, records any returns, and retires all others. Only a node that starts
+   * reads this so far.
+   */
   void editFile(List<Integer> members) {
     int listed = Math.max(listed().size(), members.getLast() + 1);
-    file = new Cluster(file.topology(), file.secret(), List.of(listed), List.of(members));
+    List<Integer> returned = new ArrayList<>(file.returned().getFirst());
+    members.stream()
+        .filter(node -> listed().contains(node) && !members().contains(node))
+        .forEach(returned::add);
+    file =
+        new Cluster(
+            file.topology(), file.secret(), List.of(listed), List.of(members), List.of(returned));
   }
 
   /** Edits one node's copy of the file. It reads that when it starts, or at the next hand-out. */
@@ -147,7 +156,8 @@ final class LoneSite {
 
   private Cluster fileOf(int number) {
     long seconds = retentionByNode.getOrDefault(number, file.topology().retentionSeconds());
-    return new Cluster(topology(seconds), file.secret(), file.listedCounts(), file.members());
+    return new Cluster(
+        topology(seconds), file.secret(), file.listedCounts(), file.members(), file.returned());
   }
 
   /** A node that is paused reads the file when it wakes, as it then stands. */
