@@ -48,6 +48,7 @@ final class LargeSite {
   private int listed;
   private List<Integer> wanted;
   private List<Integer> wantedBefore;
+  private final List<Integer> returned = new ArrayList<>();
 
   /** The size of the smallest list since the members last settled. */
   private int fewest;
@@ -72,6 +73,10 @@ final class LargeSite {
 
   List<Integer> all() {
     return IntStream.range(0, listed).boxed().toList();
+  }
+
+  List<Integer> returned() {
+    return List.copyOf(returned);
   }
 
   List<Integer> wanted() {
@@ -286,6 +291,7 @@ final class LargeSite {
   private void want(List<Integer> next) {
     if (badDisks.size() + declared.size() > (Math.min(fewest, next.size()) - 1) / 2) return;
     fewest = Math.min(fewest, next.size());
+    next.stream().filter(n -> n < listed && !wanted.contains(n)).forEach(returned::add);
     wantedBefore = wanted;
     wanted = next;
     listed = Math.max(listed, next.getLast() + 1);

@@ -80,7 +80,8 @@ final class LargeSites {
         topology,
         "secret",
         sites.stream().map(LargeSite::listed).toList(),
-        sites.stream().map(LargeSite::wanted).toList());
+        sites.stream().map(LargeSite::wanted).toList(),
+        sites.stream().map(LargeSite::returned).toList());
   }
 
   /** Founds the sites, opens the accounts and starts the load. */
