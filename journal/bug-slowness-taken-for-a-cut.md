@@ -43,8 +43,10 @@ A site of 19 nodes or more could still lose all nine, so the three groups now ho
 That takes a ninth more datagrams at 20 nodes, and over three times as many at 60. Fewer had already overwhelmed slow machines, so the first beacon of a stall still goes to only three.
 570 random games of busy and dead nodes, with failovers at either site and with stalls in series, found nothing else.
 
-In a real process with only a loop and its datagrams, a hung loop halted after a minute, and a process that was stopped for 65 s went on. By reading, a node that is starting or copying a checkpoint does not halt. But the loop writes to files, so storage that hangs for a minute halts every node that it serves.
-If those are a majority while another node is dead, the site then [waits for that one](bug-two-intact-nodes-of-three-wait.md), where it used to go on when the storage did.
+In a real process with only a loop and its datagrams, a hung loop halted after a minute, and a process that was stopped for 65 s went on. By reading, a node that is starting or copying a checkpoint does not halt. But the loop writes to files, so storage that hung for a minute halted every node that it served.
+If those were a majority while another node was dead, the site then [waited for that one](bug-two-intact-nodes-of-three-wait.md).
+Now the time that a loop spends in its files does not count towards halting. After a minute such a node only stops its beacons, so it is down as a paused one is, and it goes on when the storage does.
+`PulseTest.aLoopThatWaitsForItsStorageFallsSilentAndGoesOnWithIt` failed before. The cost is a look at a stuck loop's stack five times a second.
 
 ## A busy site without UDP
 **The fix.** Each fifth beacon of a busy node, so one a second, also goes over TCP as a *note*. The node's connections belong to its loop, so each note has one of its own, and is sealed as a datagram is (`BusyNotes`).

@@ -20,3 +20,12 @@ Objects are estimated, so the heap can hold a few times the figure that is count
 
 **An independent attempt to break it.** Health requests in pieces of one byte took the live heap from 13 to 86 MB, against room for 16 MiB. Each piece is now charged, and the same attack reaches 20 MB.
 Long headers, empty frames and unknown fields held no more than about their room. 2,000 idle TLS connections added about 30 MB of resident memory.
+
+## Strangers on many addresses
+**How it showed.** A review found that every caller is a stranger until its first token. Against strangers with one connection on each of thousands of addresses, a caller's machine with two handshakes held the most, and lost one.
+
+**Fix.** A port remembers the last 8,192 addresses that have shown a token, or a peer's certificate. Their connections do not give way to other strangers' while they hold no more than half of the strangers' room.
+`ConnectionLimitTest.strangersOnManyAddressesDoNotEvictAKnownCallersHandshakes` failed before. The cost is that memory, and that a former caller's address keeps its favour until it is forgotten.
+
+**What no design can cure.** Until a connection from a new address has shown its token, a stranger's can send exactly the same bytes. A node has room for only so many, so under a large enough flood it must close or refuse some that it cannot tell from the caller's.
+`ConnectionLimitTest.norTheFirstFromANewAddress` shows it, and is expected to fail. One connection that gets through makes the address known.

@@ -10,10 +10,13 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Strangers share one {@link Pool}, in which each network address is a holder. Callers who have
  * shown a token share another, in which each token is. When a pool is over its bounds, whoever
  * holds the most of it loses a connection. So neither strangers nor one token can lock others out.
+ * Every caller begins as a stranger, so the addresses that have lately shown a token are favoured.
  *
  * <p>Each connection has an allocator of its own. Every buffer that TLS, HTTP or gRPC keeps for it
  * is therefore counted, whatever the reason for keeping it.
@@ -38,6 +42,7 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
 
   private static final long STRANGERS_BYTES = 16 << 20;
   private static final int MAX_STRANGERS = 2_048;
+  private static final int MAX_KNOWN_ADDRESSES = 8_192;
 
   /** Time for a caller whose token has lapsed to hear so, and to show another. */
   private static final int GRACE_SECONDS = 5;
@@ -47,7 +52,8 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
 
   private final int limit;
   private final ToLongFunction<Channel> objectBytes;
-  private final Pool<Place> strangers = new Pool<>();
+  private final SequencedSet<Object> knownAddresses = new LinkedHashSet<>();
+  private final Pool<Place> strangers = new Pool<>(knownAddresses::contains);
   private final Pool<Place> callers = new Pool<>();
   private final Map<SocketAddress, Place> open = new HashMap<>();
   private final AtomicInteger sockets = new AtomicInteger();
@@ -87,6 +93,15 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     connection.closeFuture().addListener(_ -> sockets.decrementAndGet());
     connection.pipeline().addFirst(new Place(connection));
     context.fireChannelRead(connection);
+  }
+
+  private synchronized void remember(Object address) {
+    if (address instanceof InetAddress) {
+      knownAddresses.addLast(address);
+      if (knownAddresses.size() > MAX_KNOWN_ADDRESSES) {
+        knownAddresses.removeFirst();
+      }
+    }
   }
 
   private void makeRoom() {
@@ -136,6 +151,7 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
       lapsedSeconds = 0;
       if (!tokenId.equals(token)) {
         token = tokenId;
+        remember(address);
         moveTo(callers, tokenId);
       }
     }
@@ -222,6 +238,7 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     }
 
     private void exempt() {
+      remember(address);
       leavePool();
       socket.config().setAllocator(ByteBufAllocator.DEFAULT);
     }

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +50,12 @@ public final class FileDisk implements Disk {
     // A process that was killed may have left names that can be seen but are not yet durable.
     changedFolders.add(this.root);
     list("").forEach(path -> noteChanged(resolve(path)));
+  }
+
+  /** Whether the thread is at work in some folder just now, or is waiting to be. */
+  public static boolean occupies(Thread thread) {
+    return Arrays.stream(thread.getStackTrace())
+        .anyMatch(frame -> frame.getClassName().startsWith(FileDisk.class.getName()));
   }
 
   @Override

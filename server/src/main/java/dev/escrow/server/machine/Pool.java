@@ -1,6 +1,8 @@
 package dev.escrow.server.machine;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,10 +11,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Connections and their bytes, by who holds them. Whoever holds the most gives way when there are
  * too many of either, so a holder within an equal share is never disturbed (max-min fairness).
+ * Favoured holders do not give way to others while they hold no more than half of the room.
  */
 final class Pool<C> {
   private final class Holder {
@@ -30,7 +35,16 @@ final class Pool<C> {
 
   private final Map<Object, Holder> holders = new LinkedHashMap<>();
   private final Map<C, Holder> holderOf = new HashMap<>();
+  private final Predicate<Object> favoured;
   private long totalBytes;
+
+  Pool() {
+    this(_ -> false);
+  }
+
+  Pool(Predicate<Object> favoured) {
+    this.favoured = favoured;
+  }
 
   int size() {
     return holderOf.size();
@@ -66,22 +80,33 @@ final class Pool<C> {
   List<C> shed(int mostConnections, long mostBytes) {
     List<C> surplus = new ArrayList<>();
     while (totalBytes > mostBytes || size() > mostConnections) {
-      surplus.add(totalBytes > mostBytes ? heaviestOfHeaviest() : oldestOfMostNumerous());
+      surplus.add(
+          totalBytes > mostBytes
+              ? heaviestOfHeaviest(mostBytes)
+              : oldestOfMostNumerous(mostConnections));
       remove(surplus.getLast());
     }
     return surplus;
   }
 
-  private C heaviestOfHeaviest() {
-    Holder holder = Collections.max(holders.values(), comparingLong(each -> each.bytes));
+  private C heaviestOfHeaviest(long mostBytes) {
+    Holder holder = greediest(each -> each.bytes, mostBytes);
     return Collections.max(holder.bytesByConnection.entrySet(), Map.Entry.comparingByValue())
         .getKey();
   }
 
-  private C oldestOfMostNumerous() {
-    return Collections.max(holders.values(), comparingLong(each -> each.bytesByConnection.size()))
+  private C oldestOfMostNumerous(int mostConnections) {
+    return greediest(each -> each.bytesByConnection.size(), mostConnections)
         .bytesByConnection
         .firstEntry()
         .getKey();
+  }
+
+  private Holder greediest(ToLongFunction<Holder> held, long room) {
+    Map<Boolean, List<Holder>> byFavour =
+        holders.values().stream().collect(partitioningBy(each -> favoured.test(each.name)));
+    boolean spared = requireNonNull(byFavour.get(true)).stream().mapToLong(held).sum() <= room / 2;
+    return Collections.max(
+        spared ? requireNonNull(byFavour.get(false)) : holders.values(), comparingLong(held));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import dev.escrow.server.machine.FileDisk;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Speaks for a loop that is too busy to, from a thread and a socket of its own. Others wait for a
- * busy node however long it takes, so one whose loop hangs must stop.
+ * busy node however long it takes, so one whose loop hangs must stop. One that only waits for its
+ * storage falls silent instead, and goes on when the storage does.
  */
 final class Pulse implements AutoCloseable {
   /** Beats are counted and not timed, so that a process which was frozen does not seem to hang. */
@@ -26,7 +28,7 @@ final class Pulse implements AutoCloseable {
   record Target(NodeId node, InetSocketAddress address) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Orders are never compared.
-  private record Order(List<List<Target>> groups, byte[] message, long givenNanos) {}
+  private record Order(List<List<Target>> groups, byte[] message, long givenNanos, Thread loop) {}
 
   private final Seals seals;
   private final Channel channel;
@@ -35,12 +37,15 @@ final class Pulse implements AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("pulse").daemon().factory());
-  private volatile Order order = new Order(List.of(), new byte[0], 0);
+  private volatile Order order = new Order(List.of(), new byte[0], 0, Thread.currentThread());
   private @Nullable Future<?> beating;
 
   // On the thread.
   private long busySinceNanos;
   private int beats;
+
+  /** Those of the beats at which the loop was not waiting for storage. */
+  private int beatsAtWork;
 
   Pulse(Seals seals, Channel channel, long everyNanos, Runnable onHang) {
     this.onHang = onHang;
@@ -51,7 +56,7 @@ final class Pulse implements AutoCloseable {
 
   /** On the loop. Each beat goes to the next group. With none, the thread sleeps. */
   void renew(List<List<Target>> groups, byte[] message) {
-    order = new Order(groups, message, System.nanoTime());
+    order = new Order(groups, message, System.nanoTime(), Thread.currentThread());
     if (beating == null && !groups.isEmpty()) {
       beating = thread.scheduleWithFixedDelay(this::beat, everyNanos, everyNanos, NANOSECONDS);
     } else if (beating != null && groups.isEmpty()) {
@@ -65,10 +70,18 @@ final class Pulse implements AutoCloseable {
     if (last.groups.isEmpty() || System.nanoTime() - last.givenNanos < everyNanos) {
       return;
     }
-    beats = last.givenNanos == busySinceNanos ? beats + 1 : 1;
-    busySinceNanos = last.givenNanos;
-    if (beats == BEATS_OF_A_HANG) {
-      onHang.run();
+    if (last.givenNanos != busySinceNanos) {
+      busySinceNanos = last.givenNanos;
+      beats = beatsAtWork = 0;
+    }
+    beats++;
+    if (channel == Channel.BEACON) {
+      if (!FileDisk.occupies(last.loop) && ++beatsAtWork == BEATS_OF_A_HANG) {
+        onHang.run();
+      }
+      if (beats > BEATS_OF_A_HANG) {
+        return;
+      }
     }
     List<Target> group = last.groups.get((beats - 1) % last.groups.size());
     if (channel == Channel.BEACON && beats % Network.BUSY_BEACONS_PER_NOTE == 0) {

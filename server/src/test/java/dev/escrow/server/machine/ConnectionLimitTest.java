@@ -4,6 +4,7 @@ import static dev.escrow.server.Clusters.await;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.escrow.server.config.Address;
 import io.netty.buffer.ByteBuf;
@@ -12,6 +13,7 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** On a port of eight connections, whose protocol keeps all that it reads and never closes. */
 class ConnectionLimitTest {
@@ -56,6 +59,35 @@ class ConnectionLimitTest {
     var _ = catchThrowable(() -> sender.getOutputStream().write(new byte[17 << 20]));
     await("it is closed", () -> !loud.isOpen());
     assertThat(quiet.isOpen()).isTrue();
+  }
+
+  @Test
+  void strangersOnManyAddressesDoNotEvictAKnownCallersHandshakes() throws IOException {
+    connectWith("caller");
+    List<Channel> handshakes = List.of(connect(), connect());
+    floodFromManyAddresses();
+    assertThat(handshakes).allMatch(Channel::isOpen);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "until it has shown a token, it is like the strangers: see journal/bug-strangers-hold-too-much.md",
+      withExceptions = AssertionError.class)
+  void norTheFirstFromANewAddress() throws IOException {
+    Channel handshake = connect();
+    floodFromManyAddresses();
+    assertThat(handshake.isOpen()).isTrue();
+  }
+
+  private void floodFromManyAddresses() throws IOException {
+    for (int host = 2; host < 30; host++) {
+      var from = InetAddress.getByAddress(new byte[] {127, 0, 0, (byte) host});
+      assumeTrue(catchThrowable(() -> new DatagramSocket(0, from).close()) == null, "not Linux");
+      sockets.add(new Socket(InetAddress.getLoopbackAddress(), port.getPort(), from, 0));
+      await("it is in", () -> accepted.size() == sockets.size());
+    }
+    await("eight are left", () -> accepted.stream().filter(Channel::isOpen).count() == 8);
   }
 
   @Test

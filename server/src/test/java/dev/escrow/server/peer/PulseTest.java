@@ -3,19 +3,25 @@ package dev.escrow.server.peer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import dev.escrow.server.machine.FileDisk;
+import dev.escrow.server.machine.NettyLoop;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class PulseTest {
   @Test
@@ -40,6 +46,46 @@ class PulseTest {
   private static List<Pulse.Target> groupAt(DatagramSocket socket) {
     var address = (InetSocketAddress) socket.getLocalSocketAddress();
     return List.of(new Pulse.Target(new NodeId(1, 0), address));
+  }
+
+  @Test
+  void aLoopThatWaitsForItsStorageFallsSilentAndGoesOnWithIt(@TempDir Path folder)
+      throws Exception {
+    var self = new NodeId(0, 0);
+    var keys = new PairKeys(self, 0, _ -> new SecretKeySpec(new byte[32], "Generic"));
+    var seals = new Seals(self, keys, Instant.now());
+    var hung = new CountDownLatch(1);
+    var loop = new NettyLoop(_ -> {});
+    var disk = new FileDisk(folder, loop);
+
+    try (var peer = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+        var pulse = new Pulse(seals, Channel.BEACON, 1_000_000, hung::countDown)) {
+      var packet = new DatagramPacket(new byte[1], 1);
+      Runnable renew = () -> pulse.renew(List.of(groupAt(peer)), new byte[0]);
+      synchronized (disk) { // No file can be created meanwhile.
+        loop.execute(
+            () -> {
+              renew.run();
+              disk.open("log").close();
+              renew.run();
+            });
+        peer.setSoTimeout(60_000);
+        peer.receive(packet);
+        peer.setSoTimeout(1_000);
+        assertThatThrownBy(
+                () -> {
+                  for (int beat = 0; beat < 2 * Pulse.BEATS_OF_A_HANG; beat++) {
+                    peer.receive(packet);
+                  }
+                })
+            .isInstanceOf(SocketTimeoutException.class);
+        assertThat(hung.getCount()).isOne();
+      }
+      peer.setSoTimeout(60_000);
+      peer.receive(packet);
+    } finally {
+      loop.close();
+    }
   }
 
   @Test
