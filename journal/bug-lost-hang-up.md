@@ -32,8 +32,13 @@ It found one regression. While a far site's clock is slewed by a twelfth, a `Pre
 The changed tests keep their assertions on Linux, and the old `WithoutEpollTest` required a yes from silence, which was wrong. But an unanswered ping is now enough for `aCancellationBehindMoreThanOneTripReadsCounts` to pass.
 The argument below holds for a caller that gives up before its verdict is due. It does not cover a call that a paused node has held for over 500 ms, as in HAProxy's case. That call is late already, and could be told `unavailable`.
 
+## A yes that comes too late
+A node now refuses that charge. A leader takes no yes for a stale attempt that is over 500 ms old, plus its way to another site and any delay that has been added to the links. It answers `unavailable`, and the retry is decided afresh (`StaleAttempts`).
+A caller who has sent `Prefer: wait` is exempt, since it is owed its verdict for that long. `FinalRefusalsTest.norIsOneBehindAProxyThatANodeHasHeldUntilItsVerdictWasOverdue` failed before.
+The cost is a retry for a caller who really has waited so long, if its ID was refused or looked up meanwhile, or if it has waited for over 3 s at a site that refuses others. The regression under a slew is [fixed too](bug-slewed-clocks.md#the-rest-of-it).
+
 ## What cannot be cured
-A caller may give up while a proxy keeps its connection to the node open. Or it may keep its own socket open, with nothing said, or with only a TLS `close_notify` that the network has lost. The probe is then answered for a caller that has gone.
+A caller may give up, before its verdict is due, while a proxy keeps its connection to the node open. Or it may keep its own socket open, with nothing said, or with only a TLS `close_notify` that the network has lost. The probe is then answered for a caller that has gone.
 The nodes receive just what they would if that caller were still waiting, and somebody else had looked its ID up. The contract requires a verdict in that case, and no charge in this one, so no design keeps both promises.
 One could keep the second alone, at the price of the first option above. The client library waits out its attempts' deadlines, so it has no such limit.
 `FinalRefusalsTest.norIsOneWhoseConnectionAProxyKeepsOpenAfterItsCallerHasGone` shows it, and is expected to fail.

@@ -83,7 +83,7 @@ If the book's time is left out, `SilencesInTurnTest.aCeilingThatFellForAnUnheard
 | With one unit in the pool that no claim could use, the steward walked the whole line again | A line knows its smallest claim | `HostileTenantTest.norDoesThatOfAnAccountWithTooFewUnitsForAnyClaim` |
 | The budget starved calls that could succeed. In a partition a fifth of a client's calls may need a site that is cut off. Their retries took every token, and a call that needed two retries at a healthy site got only one | A verdict at a first attempt earns a spare token, for a quarter of a second. Those pay only for the first two retries of calls whose accounts have few waiting | `RetryBudgetTest.norDoManyAccountsWhoseCallsFailAtASiteThatIsWell` |
 | A call that had waited for the budget stayed in memory until its deadline, however far off | It is kept for 10 s at most after its end | `RetryBudgetTest.aDecidedCallIsNotKeptUntilItsDeadline` |
-| Starved nodes raised alarms about UDP and the MTU, which mostly cleared within some seconds | The first must last for 5 s, and the second for 10 s. A longer starvation may still raise them | `BlockedConnectionTest.datagramsThatAreDroppedForSomeSecondsRaiseNoAlarm` |
+| Starved nodes raised alarms about UDP and the MTU, which mostly cleared within some seconds | The first must last for 5 s, and the second for 10 s. A longer starvation [no longer raises them](bug-false-alarms-about-udp.md) | `BlockedConnectionTest.datagramsThatAreDroppedForSomeSecondsRaiseNoAlarm` |
 
 **What is left.** The budget still delays calls that a healthy site would answer. A new client's 10,000 calls that meet an election of a second, and whose verdicts take 200 ms, need 5.5 s in all.
 Calls that can only fail used up the spare tokens too, once they were over a third of all. [That is fixed](bug-retries-used-up.md).

@@ -22,7 +22,23 @@ Only a call that awaits a decision is tried again on the door's word. A node tha
 **An independent attempt to break it** stopped a real follower that held a call, and held both of its clocks back with a preloaded library. In nine tries in which the leader ran on, or was killed after the caller had hung up, nothing was charged after the refusal.
 In two where the caller's first connection stayed open, and the leader was paused just after the top-up, the old call got a yes. That caller was still waiting, so it proves no fault, but the suspension seems to have gone unseen. Once the woken node hung, which was not explained and may have been the library's doing.
 
-## What remains
-If a whole site is suspended, its ledger's clock stands still too, and only the deciding site's can show the gap. That clock is its leader's, so a change of leader there leaves nothing to compare.
-`FinalRefusalsTest.norIfThatSiteHasChangedItsLeaderMeanwhile` shows it, and is expected to fail. Packets could carry their ledger's time, which we have not built.
-By reading, the same holds if the suspended site changes its own leader as it wakes, and for a suspension of under 50 ms. Stop a node before you suspend its machine.
+## Order in place of clocks
+**How it showed.** Comparing clocks left gaps, which a review listed and the simulator then showed. A refused ID was charged after a suspension of under 50 ms, after one in which the deciding site or the suspended one changed its leader,
+and when a leader was suspended while its follower's call was on its way. In each case the call's date was later than a refusal that had in fact overtaken it.
+
+**Fix.** A call now also says how many entries of the deciding ledger its sender knew of before the call can have come (`SeenEntries`). It came after every refusal in those, and may have come before any other.
+So the deciding leader takes it to be no newer than the first entry that was not seen. That needs no clock of the sender's to agree with any other, and entries keep their numbers under a new leader.
+- A follower counts the entries that it has applied. A leader learns another site's count from each packet.
+- A new leader knows no count of another site's from before its term, so an older call counts as older than any refusal there.
+- A far call that came through a follower is still placed among the packets by its date. So the leader looks 50 ms further back, for a suspension too short to see, and further by any time that it has itself been seen to miss.
+- The door times a stream's calls by a clock that may have stood still. So the library sends a dated batch when it gives an attempt up, and the door says that a caller waits only if the caller's own latest date allows it too. That batch is ahead of the reply to the door's probe.
+
+**Tests.** In `FinalRefusalsTest`: `norIfThatSiteHasChangedItsLeaderMeanwhile`, `norAfterASuspensionThatIsTooShortToSee`, `norIfItsLeaderWasSuspendedWhileItWasOnItsWay`, `norIfAnotherSiteDecidesItThen`,
+`norIfAnIdleSiteHandsOverWhileAFollowerIsSuspended` and `norIfTheSuspendedSiteWakesWithoutItsLeader`. For the door, `PausedDoorsTest.norIsOneWhoseCallersDateShowsItsTimeoutToBeOver` and `DispatcherTest.theNodeIsSentADateThatShowsATimeoutToBeOver`.
+Each failed without its part of the fix. No real machine was suspended.
+
+**Cost.** Each packet between sites and each forwarded call is up to five bytes longer, and the peers' messages and the briefing have new versions. A far retry is stale for up to 40 ms longer after its refusal, or 90 ms through a follower.
+A far call that meets a change of its own site's leader takes one more round trip, if the deciding site has ever forgotten a refusal.
+
+**Attempts that failed.** At first a leader that handed over passed on a second's counts. But an idle ledger's clock loses its idle time in a handover, so a suspended follower's call was placed after a refusal that had overtaken it.
+Dating every call by the last entry seen, and not by the first unseen, would make all calls at an idle site look old.

@@ -40,6 +40,11 @@ public final class NodeClock {
   /** The least that the node's clock shows at this time of ours, which may be in the past. */
   public long atLeast(long ourNanos) {
     long sinceNanos = ourNanos - arrivalNanos;
-    return readingNanos + sinceNanos - Math.abs(sinceNanos) / DRIFT;
+    return readingNanos + sinceNanos - mostDrift(sinceNanos);
+  }
+
+  /** How far two clocks may drift apart in so long. */
+  public static long mostDrift(long nanos) {
+    return Math.abs(nanos) / DRIFT;
   }
 }

@@ -630,6 +630,11 @@ public final class Ledger {
     return entries > 0;
   }
 
+  /** How many entries it has applied. */
+  public long entries() {
+    return entries;
+  }
+
   /** The digest of the last finished round, which the replicas are to compare next. */
   public Digest digest() {
     return site.digest.lastRound();

@@ -20,6 +20,9 @@ final class Attempt {
 
   private static final int TRIES = 128;
 
+  /** In place of {@link #seenEntries}, where this leader's own clock has dated the attempt. */
+  static final long DATED_HERE = Long.MAX_VALUE / 2;
+
   /** Where an answer goes: a caller, another node of this site, or another site. */
   interface Origin {
     void answer(Attempt attempt, Answer answer);
@@ -31,6 +34,11 @@ final class Attempt {
 
     /** See {@link Caller#confirmWaiting}. Over a network, no reply may ever come. */
     void confirmWaiting(Attempt attempt, Consumer<Boolean> reply);
+
+    /** What the way to another site and back takes, if the attempt came from there. */
+    default long roundTripNanos() {
+      return 0;
+    }
 
     /** Only a sender that may send the attempt again has a use for its ticket. */
     default void parked(long tag, long ticket) {}
@@ -70,6 +78,12 @@ final class Attempt {
 
   /** Its caller had not given up on it before this, but may have at any time since. */
   long awaitedNanos;
+
+  /**
+   * Nor had it given up before this site's ledger had applied so many entries. Clocks that are
+   * slewed or suspended can make a date too late, but not this: see {@link SeenEntries}.
+   */
+  long seenEntries = DATED_HERE;
 
   /** Whether this machine stood still for so long that its caller must be taken to have gone. */
   boolean sleptOn;
@@ -124,6 +138,7 @@ final class Attempt {
     var attempt =
         new Attempt(number, request, nowNanos, copy.deadlineNanos(), source, origin, number);
     attempt.awaitedNanos = copy.awaitedNanos();
+    attempt.seenEntries = copy.seenEntries();
     attempt.ticket = copy.ticket();
     attempt.priority = copy.priority();
     attempt.awaitsDecision = copy.awaitsDecision();
@@ -154,25 +169,26 @@ final class Attempt {
   }
 
   /** The request as it enters the log now. */
-  Request entering(long nowNanos) {
-    return request.withAge(ageMillis(nowNanos), isResent() ? -number : number);
+  Request entering(long ageMillis) {
+    return request.withAge(ageMillis, isResent() ? -number : number);
   }
 
-  /** It is rounded up, since the ledger's clock has whole milliseconds. */
+  /** Its age by its date, rounded up, since the ledger's clock has whole milliseconds. */
   long ageMillis(long nowNanos) {
     return Math.max(0, nowNanos - awaitedNanos) / Millis.toNanos(1) + 1;
   }
 
-  Forwarded copy(long deadlineNanos, long theirClockAheadNanos) {
-    return copy(deadlineNanos, theirClockAheadNanos, awaitedNanos + theirClockAheadNanos);
-  }
-
-  /** Likewise, where a better bound is known on their clock at {@link #awaitedNanos}. */
-  Forwarded copy(long deadlineNanos, long theirClockAheadNanos, long theirAwaitedNanos) {
+  /**
+   * @param theirAwaitedNanos a lower bound on their clock at {@link #awaitedNanos}
+   * @param theirEntries how many entries of their ledger were known before that moment
+   */
+  Forwarded copy(
+      long deadlineNanos, long theirClockAheadNanos, long theirAwaitedNanos, long theirEntries) {
     return new Forwarded(
         number,
         deadlineNanos + theirClockAheadNanos,
         theirAwaitedNanos,
+        theirEntries,
         isResent()
             ? OptionalLong.of(firstSentNanos.getAsLong() + theirClockAheadNanos)
             : firstSentNanos,

@@ -155,7 +155,7 @@ final class Attempts {
    * @param attempt null for one that this node no longer has
    */
   void confirmWaiting(@Nullable Attempt attempt, Consumer<Boolean> reply) {
-    if (attempt != null && attempt.sleptOn) {
+    if (attempt != null && attempt.sleptOn && !attempt.awaitsDecision) {
       answer(attempt, Answer.No.UNDECIDED);
     }
     if (attempt == null || attempt.done) {

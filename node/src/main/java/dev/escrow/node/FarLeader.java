@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import dev.escrow.api.NodeClock;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.host.Network;
@@ -34,6 +35,9 @@ final class FarLeader {
   /** No change of leader leaves the straight path unused for so long. */
   private static final long DETOUR_ALARM_NANOS = Millis.toNanos(10_000);
 
+  /** So long without a packet suggests that one end or the other has stood still. */
+  private static final long GAP_NANOS = Millis.toNanos(200);
+
   static final long MAX_CLOCK_ERROR_MINUTES = 61;
 
   private final Network network;
@@ -41,6 +45,7 @@ final class FarLeader {
   private final Supplier<List<Integer>> followers;
   private final int site;
   private final OtherClock clock = new OtherClock();
+  private final SeenEntries seen = new SeenEntries();
   private Cluster cluster;
   private long reign = -1;
   private int node;
@@ -83,6 +88,9 @@ final class FarLeader {
   /** When it last did so without other nodes' help, or not at all. */
   private long unaidedNanos;
 
+  /** When its packets last resumed after a gap. */
+  private long resumedNanos;
+
   private long clockAheadNanos;
   private long wallAheadMinutes;
   private long probes;
@@ -99,7 +107,7 @@ final class FarLeader {
       int site,
       long nowNanos) {
     introducedNanos = pathInNanos = datagramNanos = anyDatagramNanos = heardNanos = nowNanos;
-    unaidedNanos = nowNanos;
+    unaidedNanos = resumedNanos = nowNanos;
     scoutedNanos = nowNanos - SCOUT_NANOS;
     this.couriers = couriers;
     this.followers = followers;
@@ -123,10 +131,6 @@ final class FarLeader {
 
   long reign() {
     return reign;
-  }
-
-  long clockAheadNanos() {
-    return clockAheadNanos;
   }
 
   boolean wallClockIsFarOff() {
@@ -181,21 +185,47 @@ final class FarLeader {
     if (packet.clockNanos() - nowNanos - clockAheadNanos > OVERTAKING_NANOS) {
       datagrams = 0;
     }
+    resumedNanos = steadySinceNanos(nowNanos);
     pathOut = packet.pathIn();
     clockNanos = packet.clockNanos();
     clockAheadNanos = packet.clockNanos() - nowNanos;
     clock.note(nowNanos, clockMillis());
+    seen.note(nowNanos, packet.entries(), 0);
     wallAheadMinutes = packet.wallMinutes() - wallMinutes;
+  }
+
+  /** Since when its packets have been read here without a gap. */
+  long steadySinceNanos(long nowNanos) {
+    return nowNanos - latestArrivedNanos() >= GAP_NANOS ? nowNanos : resumedNanos;
   }
 
   private long clockMillis() {
     return Math.floorDiv(clockNanos, Millis.toNanos(1));
   }
 
-  /** See {@link OtherClock#backdate}. */
-  void backdate(Attempt attempt) {
+  /** A copy of the attempt for that leader, dated by its clock and by its ledger's entries. */
+  Forwarded copy(Attempt attempt, long deadlineNanos) {
     var latest = new OtherClock.Reading(latestArrivedNanos(), clockMillis());
     clock.backdate(attempt, latest, Long.MIN_VALUE);
+    long entries = seen.before(attempt.awaitedNanos - mostLateNanos(attempt, latest));
+    // The caller has allowed for slewed clocks from its call on, but the reading may be older.
+    long driftNanos = NodeClock.mostDrift(Math.max(0, attempt.arrivedNanos - latest.nanos()));
+    return attempt.copy(
+        deadlineNanos - driftNanos,
+        clockAheadNanos,
+        attempt.awaitedNanos + clockAheadNanos,
+        entries);
+  }
+
+  /**
+   * By how much a follower's date may be too late: by a suspension too short to be seen, and by any
+   * of this machine's since the follower read its clock.
+   */
+  private long mostLateNanos(Attempt attempt, OtherClock.Reading latest) {
+    long readNanos = attempt.awaitedNanos - NodeClock.FRESH_NANOS;
+    return attempt.source == Attempt.Source.CALLER
+        ? 0
+        : OtherClock.UNSEEN_NANOS + clock.missedNanos(readNanos, latest, Long.MIN_VALUE);
   }
 
   /**
@@ -334,6 +364,7 @@ final class FarLeader {
   void brief(Encoder out, long nowNanos) {
     out.signed(reign).count(node).word(clockNanos).word(connectionClockNanos);
     out.word(nowNanos + clockAheadNanos);
+    out.count(seen.before(nowNanos));
   }
 
   void takeBriefing(Briefing briefing, long nowNanos) {
@@ -343,6 +374,8 @@ final class FarLeader {
     clockNanos = in.word();
     connectionClockNanos = in.word();
     clockAheadNanos = in.word() - briefing.latestNanos();
+    // No earlier mark is of use, since no date from before this term can be relied on.
+    seen.note(nowNanos, in.count(), 0);
     introducedNanos = nowNanos;
   }
 }

@@ -69,6 +69,7 @@ final class Forwarding {
   private final ReplicatedLog log;
   private final Attempts attempts;
   private final OtherClock ledgerClock;
+  private final SeenEntries seen;
   private final Consumer<Attempt> toLeader;
   private final Supplier<@Nullable Leader> currentLeader;
   private final Encoder out = new Encoder();
@@ -96,6 +97,9 @@ final class Forwarding {
   private long clockReadNanos;
   private NodeClock leaderClock = new NodeClock(0, 0);
 
+  /** It is below the best if it was held up, but also if the leader has been suspended. */
+  private NodeClock lastReading = leaderClock;
+
   /** The ledger's clock as of the best reading, and when that came. */
   private LedgerTime ledgerTime = LedgerTime.UNKNOWN;
 
@@ -112,12 +116,14 @@ final class Forwarding {
       ReplicatedLog log,
       Attempts attempts,
       OtherClock ledgerClock,
+      SeenEntries seen,
       Consumer<Attempt> toLeader,
       Supplier<@Nullable Leader> currentLeader) {
     this.host = host;
     this.log = log;
     this.attempts = attempts;
     this.ledgerClock = ledgerClock;
+    this.seen = seen;
     this.toLeader = toLeader;
     this.currentLeader = currentLeader;
     questions = new Questions(attempts);
@@ -225,13 +231,20 @@ final class Forwarding {
               attempt.copy(
                   attempt.deadlineNanos,
                   leaderAheadNanos(now),
-                  leaderClock.atLeast(attempt.awaitedNanos)));
+                  dateOf(attempt),
+                  seen.before(attempt.awaitedNanos)));
         });
     for (int first = 0; first < copies.size(); first += MAX_BATCH) {
       probeNanos = now;
       probeAfterNanos = FIRST_PROBE_NANOS;
       sendBatch(copies.subList(first, Math.min(first + MAX_BATCH, copies.size())), now);
     }
+  }
+
+  private long dateOf(Attempt attempt) {
+    long bestNanos = leaderClock.atLeast(attempt.awaitedNanos);
+    long lastNanos = lastReading.atLeast(attempt.awaitedNanos);
+    return lastNanos - bestNanos < 0 ? lastNanos : bestNanos;
   }
 
   private void sendBatch(List<Forwarded> batch, long nowNanos) {
@@ -361,6 +374,7 @@ final class Forwarding {
       ledgerTime = time;
       ledgerReadNanos = nowNanos;
     }
+    lastReading = new NodeClock(leaderNanos, nowNanos);
     clockReadNanos = nowNanos;
   }
 

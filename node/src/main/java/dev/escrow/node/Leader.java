@@ -53,6 +53,9 @@ final class Leader {
 
   private static final long STALLS_APART_NANOS = Millis.toNanos(1_000);
 
+  /** The promised 500 ms. */
+  private static final long OVERDUE_NANOS = Millis.toNanos(500);
+
   private record Proposal(Entry entry, Drafts.Draft draft, List<Attempt> attempts) {}
 
   private final Host host;
@@ -66,6 +69,7 @@ final class Leader {
   private final Ledger ledger;
   private final Store store;
   private final Attempts attempts;
+  private final SeenEntries seen;
   private final Inbox inbox;
   private final Drafts drafts;
   private final Links links;
@@ -111,6 +115,7 @@ final class Leader {
       Ledger ledger,
       Store store,
       Attempts attempts,
+      SeenEntries seen,
       RecentCharges recent,
       Lookout lookout,
       Couriers couriers,
@@ -120,6 +125,7 @@ final class Leader {
     this.ledger = ledger;
     this.store = store;
     this.attempts = attempts;
+    this.seen = seen;
     loop = host.loop();
     replicas = new ReplicaComparison(log, ledger, cluster.topology(), loop.nanos());
     self = host.self().site();
@@ -128,7 +134,15 @@ final class Leader {
     entryGap = new EntryGap(loop, cluster.members().get(self).size());
     inbox = new Inbox(self, sites, ledger);
     drafts = new Drafts(loop, ledger, store, attempts, inbox, entrySize, this::proposeSoon);
-    stale = new StaleAttempts(loop, ledger, attempts, this::enqueue, this::proposeSoon);
+    stale =
+        new StaleAttempts(
+            loop,
+            ledger,
+            attempts,
+            this::ageMillis,
+            this::isOverdue,
+            this::enqueue,
+            this::proposeSoon);
     topUps = new TopUpDelays(ledger, self, sites, site -> links().notices(site));
     ticketing =
         new Ticketing(
@@ -153,6 +167,7 @@ final class Leader {
             ledger::stopped,
             ledger::hasToldAllTopUpsTo,
             () -> departed,
+            ledger::entries,
             inbox,
             lookout,
             couriers,
@@ -211,6 +226,31 @@ final class Leader {
     return ledger.nowMillis() + (nowNanos - appliedClockNanos) / Millis.toNanos(1);
   }
 
+  /**
+   * By the ledger's clock, at most how long ago the attempt's caller may have given up. The attempt
+   * is as old as its date says, and no newer than the first entry that its sender had not seen.
+   */
+  private long ageMillis(Attempt attempt, long nowNanos) {
+    long nowMillis = ledgerMillis(nowNanos);
+    long unseenMillis = nowMillis;
+    if (attempt.seenEntries < ledger.entries()) {
+      unseenMillis = seen.millisAfter(attempt.seenEntries);
+    } else if (attempt.seenEntries != Attempt.DATED_HERE && !inFlight.isEmpty()) {
+      unseenMillis = ledger.nowMillis() + inFlight.getFirst().entry.elapsedMillis();
+    }
+    return Math.max(attempt.ageMillis(nowNanos), nowMillis - unseenMillis);
+  }
+
+  /** Whether the time is over in which the contract promises the attempt a verdict. */
+  private boolean isOverdue(Attempt attempt, long nowNanos) {
+    long ageMillis =
+        attempt.seenEntries == SeenEntries.NONE
+            ? attempt.ageMillis(nowNanos)
+            : ageMillis(attempt, nowNanos);
+    long travelNanos = attempt.origin.roundTripNanos() + links.addedDelayNanos();
+    return !attempt.awaitsDecision && Millis.toNanos(ageMillis) > OVERDUE_NANOS + travelNanos;
+  }
+
   EntryGap entryGap() {
     return entryGap;
   }
@@ -256,6 +296,10 @@ final class Leader {
   }
 
   void accept(Attempt attempt) {
+    if (attempt.source == Attempt.Source.CALLER) {
+      boolean inThisTerm = attempt.awaitedNanos - electedNanos > 0;
+      attempt.seenEntries = inThisTerm ? Attempt.DATED_HERE : seen.before(attempt.awaitedNanos);
+    }
     int decider = attempt.request.decidedBy(ledger.topology(), self);
     if (decider == self || mayBeRefusedHere(attempt, decider)) {
       enqueue(attempt);
@@ -463,7 +507,7 @@ final class Leader {
       } else if (!attempt.done) {
         attempt.passedOn = true;
         batch.add(attempt);
-        requests.add(attempt.entering(now));
+        requests.add(attempt.entering(ageMillis(attempt, now)));
       }
     }
 

@@ -85,12 +85,16 @@ final class Link {
   /** So little is repeated in every datagram after trouble, so that a loss costs no round trip. */
   private static final int REPEATED_BYTES = 2 * DATAGRAM_LOAD_BYTES;
 
+  private static final long UDP_ALARM_NANOS = Millis.toNanos(5_000);
+  private static final long MTU_ALARM_NANOS = Millis.toNanos(10_000);
+
   /**
    * This end, which all of a leader's links share.
    *
    * @param stopped whether this site has stopped, and so must be silent
    * @param toldAllTopUps whether the stream to a site tells of all the top-ups here
    * @param departed see {@link Packet#departed}
+   * @param entries see {@link Packet#entries}
    * @param toLedger takes attempts for the ledger here, the reads that could not be sent included
    */
   record Home(
@@ -100,6 +104,7 @@ final class Link {
       BooleanSupplier stopped,
       IntPredicate toldAllTopUps,
       LongSupplier departed,
+      LongSupplier entries,
       Inbox inbox,
       Lookout lookout,
       Reachability reachability,
@@ -116,6 +121,8 @@ final class Link {
   final LongDatagrams longDatagrams = new LongDatagrams();
   final ConnectionWatch connection;
   final Notices notices;
+  final Symptom losesDatagrams;
+  final Symptom losesLongDatagrams;
   private final Pacer pacer;
   private final Home home;
   private final Reachability reachability;
@@ -167,6 +174,8 @@ final class Link {
     leader = new FarLeader(home.host.network(), home.couriers, home.followers, cluster, site, now);
     long usualMillis = cluster.topology().rttMillis(home.host.self().site(), site);
     notices = new Notices(Millis.toNanos(usualMillis) / 2, now);
+    losesDatagrams = new Symptom(UDP_ALARM_NANOS, now);
+    losesLongDatagrams = new Symptom(MTU_ALARM_NANOS, now);
     pacer = new Pacer(home.host.loop(), this::send);
     lanes =
         Lane.ALL.stream()
@@ -174,7 +183,7 @@ final class Link {
             .toList();
     urgent = lanes.get(Lane.URGENT.ordinal());
     bulk = lanes.get(Lane.BULK.ordinal());
-    calls = new RemoteCalls(home.attempts, pacer, home.streams, site, now);
+    calls = new RemoteCalls(home.attempts, pacer, home.streams, site, this::rttNanos, now);
     beaconNanos = now - Pacer.HEARTBEAT_NANOS;
     followersBeaconNanos = now;
     connectionNanos = now - KEEP_ALIVE_NANOS;
@@ -437,6 +446,7 @@ final class Link {
         home.host.self().number(),
         home.departed.getAsLong(),
         nowNanos + home.reign.aheadNanos(),
+        home.entries.getAsLong(),
         leader.echo(),
         leader.connectionLagMillis(),
         datagramCount,

@@ -14,7 +14,6 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Packet.Envelope;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,10 +33,6 @@ final class Links {
   /** A briefing with more calls would take longer than it saves. */
   private static final int MAX_BRIEFED_CALLS = 50_000;
 
-  // A node that is short of processor time loses datagrams too, or reads them late, for seconds.
-  private static final long UDP_ALARM_NANOS = Millis.toNanos(5_000);
-  private static final long MTU_ALARM_NANOS = Millis.toNanos(10_000);
-
   /** The wall clock gains this much at once only if it is set, or the machine was suspended. */
   private static final long CLOCK_JUMP_NANOS = Millis.toNanos(1_000);
 
@@ -51,10 +46,6 @@ final class Links {
   private final Lookout lookout;
   private final Reachability reachability;
   private final List<Link> links = new ArrayList<>();
-
-  // By site, when there was last no sign that it loses all datagrams, or the long ones.
-  private final long[] datagramsPassedNanos;
-  private final long[] longDatagramsPassedNanos;
 
   private Packet.Hearing announced = Packet.Hearing.NONE;
   private long addedDelayNanos;
@@ -71,6 +62,7 @@ final class Links {
       BooleanSupplier stopped,
       IntPredicate toldAllTopUps,
       LongSupplier departed,
+      LongSupplier entries,
       Inbox inbox,
       Lookout lookout,
       Couriers couriers,
@@ -89,9 +81,6 @@ final class Links {
     long now = host.loop().nanos();
     wallClockLeadNanos = Millis.toNanos(host.loop().wallMillis()) - now;
     steadySinceNanos = now;
-    datagramsPassedNanos = new long[topology.size()];
-    Arrays.fill(datagramsPassedNanos, now);
-    longDatagramsPassedNanos = datagramsPassedNanos.clone();
     reachability = new Reachability(topology, self, streams::members, lookout, inherited, now);
     var home =
         new Link.Home(
@@ -101,6 +90,7 @@ final class Links {
             stopped,
             toldAllTopUps,
             departed,
+            entries,
             inbox,
             lookout,
             reachability,
@@ -194,10 +184,9 @@ final class Links {
       } else if (link.site != self) {
         link.tick(nowNanos, news);
       }
-      datagramsPassedNanos[link.site] =
-          isBlocked(link) ? datagramsPassedNanos[link.site] : nowNanos;
-      longDatagramsPassedNanos[link.site] =
-          link.longDatagrams.areLost() ? longDatagramsPassedNanos[link.site] : nowNanos;
+      long steadyNanos = link.leader.steadySinceNanos(nowNanos);
+      link.losesDatagrams.note(isBlocked(link), steadyNanos, nowNanos);
+      link.losesLongDatagrams.note(link.longDatagrams.areLost(), steadyNanos, nowNanos);
     }
   }
 
@@ -233,7 +222,6 @@ final class Links {
 
   List<String> alarms() {
     List<String> alarms = new ArrayList<>();
-    long now = host.loop().nanos();
     for (Link link : links) {
       String other = topology.sites().get(link.site);
       if (link.leader.wallClockIsFarOff()) {
@@ -251,12 +239,11 @@ final class Links {
                 + other
                 + ", so request IDs cross only slowly; open the peers' port for it");
       }
-      if (link.longDatagrams.areLost()
-          && now - longDatagramsPassedNanos[link.site] >= MTU_ALARM_NANOS) {
+      if (link.losesLongDatagrams.isProven()) {
         alarms.add(
             "UDP packets of 1,280 bytes do not get to " + other + "; raise the path's MTU to that");
       }
-      if (isBlocked(link) && now - datagramsPassedNanos[link.site] >= UDP_ALARM_NANOS) {
+      if (link.losesDatagrams.isProven()) {
         alarms.add(
             "UDP does not get to "
                 + other

@@ -87,6 +87,7 @@ public final class Node {
   private final Switchboard switchboard;
   private final Counters counters = new Counters();
   private final OtherClock ledgerClock = new OtherClock();
+  private final SeenEntries seen = new SeenEntries();
 
   private Cluster cluster;
   private Ledger ledger;
@@ -133,7 +134,7 @@ public final class Node {
             logSettings);
     recent = new RecentCharges(loop.nanos());
     attempts = new Attempts(loop, this::admit);
-    forwarding = new Forwarding(host, log, attempts, ledgerClock, this::admit, this::leader);
+    forwarding = new Forwarding(host, log, attempts, ledgerClock, seen, this::admit, this::leader);
     lookout = new Lookout(cluster.topology(), site, loop.random(), loop.nanos());
     couriers = new Couriers(host, this::cluster, other -> ledger().departedFrom(other));
     spokesman = new Spokesman(host, lookout, couriers, log::members);
@@ -637,6 +638,7 @@ public final class Node {
       } else {
         follow(new Decoder(entry));
       }
+      seen.note(loop.nanos(), ledger.entries(), ledger.nowMillis());
       if (log.ready()) {
         ledgerClock.note(loop.nanos(), ledger.nowMillis());
       }
@@ -707,6 +709,7 @@ public final class Node {
       Iterator<byte[]> image = store.restore(folder);
       ledger = emptyLedger();
       ledger.load(image);
+      seen.note(loop.nanos(), ledger.entries(), ledger.nowMillis());
       translator.learnSites(ledger.topology().sites());
       recent.forgetAll(loop.nanos());
     }
@@ -739,7 +742,17 @@ public final class Node {
       boolean afterAbsence = loop.nanos() - ledNanos >= Reachability.AWAY_NANOS;
       var next =
           new Leader(
-              host, cluster, log, ledger, store, attempts, recent, lookout, couriers, afterAbsence);
+              host,
+              cluster,
+              log,
+              ledger,
+              store,
+              attempts,
+              seen,
+              recent,
+              lookout,
+              couriers,
+              afterAbsence);
       try {
         if (briefing != null) {
           next.takeBriefing(briefing);

@@ -12,7 +12,7 @@ final class OtherClock {
   private static final int MAX_READINGS = 256;
 
   /** A reading takes time to come, so a shorter suspension cannot be told from none. */
-  private static final long UNSEEN_NANOS = Millis.toNanos(50);
+  static final long UNSEEN_NANOS = Millis.toNanos(50);
 
   /** After a longer one the door is not believed, since it times its callers by the same clock. */
   private static final long LONG_NANOS = Millis.toNanos(200);
@@ -50,7 +50,7 @@ final class OtherClock {
   }
 
   /** Each reading from before that moment gives a bound, and the least counts. */
-  private long missedNanos(long sinceNanos, Reading latest, long steadyMillis) {
+  long missedNanos(long sinceNanos, Reading latest, long steadyMillis) {
     long leastNanos = Long.MAX_VALUE;
     for (Reading earlier : readings.reversed()) {
       if (sinceNanos - earlier.nanos > 0) {

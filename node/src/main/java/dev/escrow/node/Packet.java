@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader the number of the node that sent it
  * @param departed the nodes that its log no longer has as members, as a set of bits
  * @param clockNanos its monotonic clock
+ * @param entries how many its ledger has applied: see {@link SeenEntries}
  * @param echo the clock in the latest packet that it has from the receiver, as by {@link #echoOf}.
  * @param connectionLagMillis how much earlier the latest to come over a connection was sent
  * @param datagrams how many it has sent to the receiver, with any that has a load counted twice. So
@@ -37,6 +38,7 @@ record Packet(
     int leader,
     long departed,
     long clockNanos,
+    long entries,
     int echo,
     int connectionLagMillis,
     long datagrams,
@@ -198,6 +200,7 @@ record Packet(
         .count(leader)
         .bits(departed)
         .word(clockNanos)
+        .count(entries)
         .count(echo)
         .count(connectionLagMillis)
         .count(datagrams)
@@ -227,6 +230,7 @@ record Packet(
         in.below(Cluster.MAX_NODES_PER_SITE),
         in.bits(),
         in.word(),
+        in.count(),
         in.below(ECHO_MILLIS),
         in.below(ECHO_MILLIS),
         in.count(),

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,7 @@ final class RemoteCalls implements Attempt.Origin {
   private final Pacer pacer;
   private final Streams streams;
   private final int site;
+  private final LongSupplier roundTripNanos;
 
   // Those that this site sends.
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
@@ -111,7 +113,14 @@ final class RemoteCalls implements Attempt.Origin {
   private final Questions questions;
   private final ArrayDeque<News> news = new ArrayDeque<>();
 
-  RemoteCalls(Attempts attempts, Pacer pacer, Streams streams, int site, long nowNanos) {
+  RemoteCalls(
+      Attempts attempts,
+      Pacer pacer,
+      Streams streams,
+      int site,
+      LongSupplier roundTripNanos,
+      long nowNanos) {
+    this.roundTripNanos = roundTripNanos;
     throttle = new Throttle(attempts, nowNanos);
     this.attempts = attempts;
     this.pacer = pacer;
@@ -291,8 +300,10 @@ final class RemoteCalls implements Attempt.Origin {
               .flag(call.fromEarlierLeader)
               .flag(call.attempt != null);
           if (call.attempt != null) {
-            call.attempt.noteResent();
-            call.attempt.copy(call.attempt.deadlineNanos, -nowNanos).encode(out);
+            Attempt open = call.attempt;
+            open.noteResent();
+            open.copy(open.deadlineNanos, -nowNanos, open.awaitedNanos - nowNanos, open.seenEntries)
+                .encode(out);
           } else {
             requireNonNull(call.answer).encode(out);
           }
@@ -359,6 +370,11 @@ final class RemoteCalls implements Attempt.Origin {
   }
 
   @Override
+  public long roundTripNanos() {
+    return roundTripNanos.getAsLong();
+  }
+
+  @Override
   public void parked(long tag, long ticket) {
     news.add(new Parked(tag, ticket));
   }
@@ -378,8 +394,7 @@ final class RemoteCalls implements Attempt.Origin {
     for (Attempt attempt : take(unsent, (roomBytes - answers.size() * NEWS_BYTES) / CALL_BYTES)) {
       long lifeNanos =
           Math.min(attempt.deadlineNanos - attempt.arrivedNanos, LONGEST_DEADLINE_NANOS);
-      receiver.backdate(attempt);
-      calls.add(attempt.copy(attempt.arrivedNanos + lifeNanos, receiver.clockAheadNanos()));
+      calls.add(receiver.copy(attempt, attempt.arrivedNanos + lifeNanos));
     }
     long urgentEnd = streams.outbox(site, Lane.URGENT).end();
     return new Load(frames, calls, answers, attempts.behind(), urgentEnd);

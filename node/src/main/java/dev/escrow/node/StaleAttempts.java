@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.ToLongBiFunction;
 
 /**
  * The attempts that this leader's ledger will not charge, because their callers may have given up
@@ -17,6 +19,9 @@ import java.util.function.Consumer;
  * <p>The leader asks whether such a caller still waits, by the way that the attempt came. A yes
  * dates the attempt by that question. One that is parked is then renewed in its place, and one that
  * was turned back enters the log again.
+ *
+ * <p>A proxy may say yes for a caller that has gone. So a yes counts only while a verdict is still
+ * due, or if the caller has asked to be kept waiting. A later one gets "unavailable", and retries.
  */
 final class StaleAttempts {
   /** A question or its reply may be lost. Each wait is twice the last. */
@@ -31,6 +36,8 @@ final class StaleAttempts {
   private final Loop loop;
   private final Ledger ledger;
   private final Attempts attempts;
+  private final ToLongBiFunction<Attempt, Long> ageMillis;
+  private final BiPredicate<Attempt, Long> isOverdue;
   private final Consumer<Attempt> enterAgain;
   private final Runnable proposeSoon;
   private final Map<Attempt, Doubt> doubts = new LinkedHashMap<>();
@@ -42,11 +49,15 @@ final class StaleAttempts {
       Loop loop,
       Ledger ledger,
       Attempts attempts,
+      ToLongBiFunction<Attempt, Long> ageMillis,
+      BiPredicate<Attempt, Long> isOverdue,
       Consumer<Attempt> enterAgain,
       Runnable proposeSoon) {
     this.loop = loop;
     this.ledger = ledger;
     this.attempts = attempts;
+    this.ageMillis = ageMillis;
+    this.isOverdue = isOverdue;
     this.enterAgain = enterAgain;
     this.proposeSoon = proposeSoon;
   }
@@ -71,8 +82,14 @@ final class StaleAttempts {
     attempts.confirmWaiting(
         attempt,
         waiting -> {
-          if (waiting && doubt.equals(doubts.get(attempt))) {
-            attempt.awaitedNanos = Reachability.later(attempt.awaitedNanos, askedNanos);
+          if (!waiting || !doubt.equals(doubts.get(attempt))) {
+            return;
+          }
+          if (isOverdue.test(attempt, loop.nanos())) {
+            attempts.answer(attempt, Answer.No.UNDECIDED);
+          } else {
+            attempt.awaitedNanos = askedNanos;
+            attempt.seenEntries = Attempt.DATED_HERE;
             renew(attempt, doubt);
           }
         });
@@ -115,7 +132,7 @@ final class StaleAttempts {
     news.forEach(
         (ticket, attempt) ->
             confirmations.add(
-                new Confirmation(ticket, !attempt.done, attempt.ageMillis(nowNanos))));
+                new Confirmation(ticket, !attempt.done, ageMillis.applyAsLong(attempt, nowNanos))));
     news.clear();
     return confirmations;
   }

@@ -37,10 +37,16 @@ final class TopUpDelays {
 
   /** Whether the ledger knows of every top-up that the attempt's caller could have been told of. */
   boolean isInformedFor(Attempt attempt) {
-    // A far caller's time is known only to within a round trip, of which it has spent half.
+    // A far caller's time is known only to within a round trip, of which it has spent half. Its
+    // date
+    // is only a lower bound, so one that is far older than that tells nothing more.
+    long ageNanos =
+        Math.min(
+            attempt.arrivedNanos - attempt.awaitedNanos,
+            attempt.origin.roundTripNanos() + 2 * Pacer.HEARTBEAT_NANOS);
     long sentNanos =
         attempt.source == Attempt.Source.OTHER_SITE
-            ? attempt.awaitedNanos + (attempt.arrivedNanos - attempt.awaitedNanos) / 2
+            ? attempt.arrivedNanos - ageNanos / 2
             : attempt.askedNanos;
     return inReach().allMatch(notices -> notices.informedNanos() - sentNanos >= 0);
   }

@@ -250,6 +250,30 @@ class PausedDoorsTest {
     assertThat(server.node.confirmWaiting(patient).get(10, SECONDS)).isTrue();
   }
 
+  /**
+   * A date that is ahead of the node's clock is what a caller sends after the node's suspension.
+   */
+  @Test
+  void norIsOneWhoseCallersDateShowsItsTimeoutToBeOver() throws Exception {
+    var stream = new TestStream(server.grpc(server.admin));
+    long sentNanos = System.nanoTime();
+    var call = CallBatches.toMessage(7, Call.redeem("held", "job", 1), SECONDS.toNanos(50));
+    stream.out.onNext(CallBatch.newBuilder().setSentNodeNanos(sentNanos).addCalls(call).build());
+    Seen seen = awaitCalls(1).getFirst();
+    assertThat(server.node.confirmWaiting(seen).get(10, SECONDS)).isTrue();
+
+    Runnable resume = server.pauseDoors();
+    for (int seconds = 0; seconds <= 40; seconds++) {
+      long nanos = sentNanos + SECONDS.toNanos(seconds);
+      stream.out.onNext(CallBatch.newBuilder().setSentNodeNanos(nanos).build());
+    }
+    var waiting = server.node.confirmWaiting(seen);
+    Thread.sleep(PAUSE_MILLIS);
+    resume.run();
+
+    assertThat(waiting.get(10, SECONDS)).isFalse();
+  }
+
   /** If its date stood still, every call would soon be stale, and would seem to be given up. */
   @Test
   void anUndatedStreamThatIsAlwaysHeldBackIsDatedByItsWindow() throws Exception {

@@ -156,12 +156,134 @@ class FinalRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a new leader's clock cannot be compared with the readings of the last one's",
-      withExceptions = AssertionError.class)
   void norIfThatSiteHasChangedItsLeaderMeanwhile() {
     assertThat(afterASuspensionAtAnotherSite(story -> story.cutPower(story.leader("iad"))))
         .isEqualTo("not_found");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"iad, 10", "iad, 25", "iad, 40", "ord, 30", "ord, 45"})
+  void norAfterASuspensionThatIsTooShortToSee(String home, int millis) {
+    var story = new Story(3, "iad", "ord");
+    story.buy(home, story.mintedId(home), 1000).answer();
+    story.pass(1000);
+    for (int round = 0; round < 10; round++) {
+      String id = story.mintedId(home);
+      NodeRef sleeper = story.follower("iad", 1);
+      Runnable wake = suspend(story, sleeper);
+      story.ask(sleeper, Call.redeem(ACCOUNT, id, 10)).hangUp();
+      Asked lookup = lookUp(story, home, id);
+      story.pass(millis);
+      wake.run();
+      story.pass(1507);
+
+      assertThat(lookup.answer()).isEqualTo("not_found");
+      assertThat(lookUp(story, home, id).answer()).isEqualTo("not_found");
+    }
+  }
+
+  /** Its followers' dates run on while its clock stands still, and so seem too new to it. */
+  @Test
+  void norIfItsLeaderWasSuspendedWhileItWasOnItsWay() {
+    var story = new Story(3, "iad");
+    story.buy("iad", story.ownId(), 1000).answer();
+    NodeRef follower = story.follower("iad", 1);
+    NodeRef leader = story.leader("iad");
+    story.ask(follower, Call.localBalance(ACCOUNT)).answer();
+    Runnable wake = suspend(story, leader);
+    story.pass(60);
+    story.delayFrom(follower, 40);
+    String id = story.ownId();
+    story.ask(follower, Call.redeem(ACCOUNT, id, 10)).hangUp();
+    story.pass(5);
+    wake.run();
+    story.ask(leader, Call.lookup(ACCOUNT, id)).gets("not_found", 30);
+    story.pass(3000);
+
+    assertThat(lookUp(story, "iad", id).answer()).isEqualTo("not_found");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {110, 200})
+  void norIfAnotherSiteDecidesItThen(int callMillis) {
+    var story = new Story(3, "iad", "ord");
+    story.buy("ord", story.mintedId("ord"), 1000).answer();
+    NodeRef follower = story.follower("iad", 1);
+    NodeRef leader = story.leader("iad");
+    story.ask(follower, Call.localBalance(ACCOUNT)).answer();
+    story.world.schedule(130_000_000, suspend(story, leader));
+    story.pass(callMillis - 20);
+    story.ask(follower, Call.localBalance(ACCOUNT));
+    story.pass(20);
+    Wires.Fault slow = story.delayFrom(follower, 150);
+    String id = story.mintedId("ord");
+    story.ask(follower, Call.redeem(ACCOUNT, id, 10)).hangUp();
+    lookUp(story, "ord", id).gets("not_found", 30);
+    story.pass(100);
+    slow.heal();
+    story.pass(3000);
+
+    assertThat(story.leader("iad")).isEqualTo(leader);
+    assertThat(lookUp(story, "ord", id).answer()).isEqualTo("not_found");
+  }
+
+  @Test
+  void norIfAnIdleSiteHandsOverWhileAFollowerIsSuspended() {
+    var story = new Story(5, "iad", "ord");
+    story.buy("ord", story.mintedId("ord"), 1000).answer();
+    story.pass(20_000);
+    String id = story.mintedId("ord");
+    NodeRef sleeper = story.follower("iad", 2);
+    Runnable wake = suspend(story, sleeper);
+    story.ask(sleeper, Call.redeem(ACCOUNT, id, 10)).hangUp();
+    lookUp(story, "ord", id).gets("not_found", 30);
+    story.pass(500);
+    story.passTheLead(story.leader("iad"));
+    story.pass(500);
+    wake.run();
+    story.pass(3000);
+
+    assertThat(lookUp(story, "ord", id).answer()).isEqualTo("not_found");
+  }
+
+  @Test
+  void norIfTheSuspendedSiteWakesWithoutItsLeader() {
+    var story = new Story(3, "iad", "fra");
+    String id = story.mintedId("iad");
+    NodeRef holder = story.follower("fra", 1);
+    NodeRef leader = story.leader("fra");
+    List<Runnable> wakes =
+        List.of(suspend(story, holder), suspend(story, story.follower("fra", 2)));
+    story.cutPower(leader);
+    story.ask(holder, Call.redeem(ACCOUNT, id, 10), Duration.ofSeconds(10)).hangUp();
+    story.pass(3000);
+    story.redeem("iad", id, 10).gets("cut_off", 200);
+    story.buy("iad", story.mintedId("iad"), 10).gets("yes", 200);
+    story.pass(1000);
+    wakes.forEach(Runnable::run);
+    story.pass(5000);
+
+    assertThat(lookUp(story, "iad", id).answer()).isEqualTo("not_found");
+  }
+
+  /** Its caller has gone, but the proxy keeps the connection open, and answers every probe. */
+  @ParameterizedTest
+  @CsvSource({"iad, 550", "iad, 1500", "ord, 600"})
+  void norIsOneBehindAProxyThatANodeHasHeldUntilItsVerdictWasOverdue(String home, int millis) {
+    var story = new Story(3, "iad", "ord");
+    story.buy(home, story.mintedId(home), 1000).answer();
+    NodeRef sleeper = story.follower("iad", 1);
+    story.cluster.setPaused(sleeper, true);
+    String id = story.mintedId(home);
+    Asked held = story.ask(sleeper, Call.redeem(ACCOUNT, id, 10));
+    story.pass(millis);
+    lookUp(story, home, id).gets("not_found", 50);
+    story.cluster.setPaused(sleeper, false);
+    story.pass(3000);
+
+    assertThat(held.answer()).isEqualTo("unavailable");
+    assertThat(lookUp(story, home, id).answer()).isEqualTo("not_found");
+    story.ask(sleeper, Call.redeem(ACCOUNT, id, 10)).gets("yes", 100);
   }
 
   /** All of fra's machines are suspended, as if they had one host. */

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One call on its way to one node. */
 final class Attempt {
+  /** One clock may be slewed forward by a twelfth and another back, so they differ by 2 in 13. */
+  private static final long SLEW_ONE_IN = 6;
+
   final long tag;
   final Call call;
   final long startedNanos;
@@ -18,6 +21,9 @@ final class Attempt {
   /** Until then its answer is awaited even past its deadline, unless the node falls silent. */
   long awaitedUntilNanos;
 
+  /** It must not enter the log after this, even if clocks are being slewed. */
+  long promisedNanos;
+
   /** Null until it is sent. */
   @Nullable Window window;
 
@@ -29,6 +35,12 @@ final class Attempt {
     this.startedNanos = startedNanos;
     this.deadlineNanos = deadlineNanos;
     this.listener = listener;
+  }
+
+  /** The time that it has left to enter the log, as the nodes' clocks will count it. */
+  long timeoutNanos(long nowNanos) {
+    long leftNanos = promisedNanos - nowNanos;
+    return Math.min(deadlineNanos - nowNanos, leftNanos - leftNanos / SLEW_ONE_IN);
   }
 
   boolean isSent() {

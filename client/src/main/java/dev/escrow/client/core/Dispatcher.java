@@ -79,12 +79,23 @@ public final class Dispatcher {
    * further attempts.
    */
   public void attempt(Call call, int node, long deadlineNanos, AttemptListener listener) {
-    attempt(call, node, deadlineNanos, deadlineNanos, listener);
+    attempt(call, node, deadlineNanos, deadlineNanos, deadlineNanos, listener);
   }
 
-  /** Likewise, but a node that stays responsive has until a later time to answer. */
+  /**
+   * Likewise, for one of several attempts at a call.
+   *
+   * @param awaitedUntilNanos a node that stays responsive has until then to answer
+   * @param promisedNanos the call's own deadline. Only that allows for slewed clocks, since an
+   *     attempt that enters behind its retry's refusal is not charged anyway
+   */
   void attempt(
-      Call call, int node, long deadlineNanos, long awaitedUntilNanos, AttemptListener listener) {
+      Call call,
+      int node,
+      long deadlineNanos,
+      long awaitedUntilNanos,
+      long promisedNanos,
+      AttemptListener listener) {
     if (closed) {
       listener.unanswered(node == ANY_NODE ? router.lastTried() : node, Silence.NOT_SENT);
       return;
@@ -92,6 +103,7 @@ public final class Dispatcher {
     Attempt attempt =
         open.open(unresolved.contains(call) ? call.asRetry() : call, deadlineNanos, listener);
     attempt.awaitedUntilNanos = awaitedUntilNanos;
+    attempt.promisedNanos = promisedNanos;
     Priority priority = Priority.of(attempt.call, timers.wallMillis());
     if (node == ANY_NODE) {
       unpinned.of(priority).add(attempt);
@@ -224,8 +236,12 @@ public final class Dispatcher {
       Window window = link.window(priority);
       while (!queue.isEmpty() && batch.size() < MAX_BATCH_CALLS && window.hasRoom()) {
         Attempt attempt = queue.remove();
-        long timeoutNanos = attempt.deadlineNanos - nowNanos;
+        long timeoutNanos = attempt.timeoutNanos(nowNanos);
         if (!attempt.ended && timeoutNanos > 0) {
+          if (link.holdsForAReading(attempt, nowNanos)) {
+            queue.addFirst(attempt);
+            break;
+          }
           assign(attempt, link);
           attempt.window = window;
           window.callSent();
@@ -252,6 +268,9 @@ public final class Dispatcher {
     if (leftNanos > 0 && inGoodHands && !attempt.ended) {
       timers.schedule(Math.min(leftNanos, TICK_NANOS), () -> expire(attempt));
     } else {
+      if (!attempt.ended && attempt.isSent() && attempt.link != null) {
+        attempt.link.noteTimeout(attempt);
+      }
       abandon(attempt, Silence.TIMED_OUT);
     }
   }
@@ -323,10 +342,13 @@ public final class Dispatcher {
         return;
       }
       var refusal = new Reply.Problem(why.code(), lastFailure);
-      boolean siteObjects = turnedAway && router.siteObjects(link);
       for (Attempt attempt : open.all()) {
-        boolean hopeless = attempt.link == null ? siteObjects : attempt.link == link;
-        if (turnedAway && hopeless && !attempt.isSent()) {
+        boolean hopeless =
+            turnedAway
+                && (attempt.link == null
+                    ? router.siteObjects(link, attempt.startedNanos)
+                    : attempt.link == link);
+        if (hopeless && !attempt.isSent()) {
           answer(attempt, link, refusal);
         } else if (attempt.link == link) {
           abandon(attempt, Silence.BROKEN);

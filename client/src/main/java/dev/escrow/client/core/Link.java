@@ -96,11 +96,14 @@ final class Link {
   }
 
   /**
-   * Whether a stream that was opened after the other node began to object has ended, with no word
-   * since. A mere stall may be a slow start, and an older failure may be from a past outage.
+   * Whether a stream that was opened after the other node began to object, and after the call, has
+   * ended with no word since. A mere stall may be a slow start, and an older failure may be from a
+   * past outage.
    */
-  boolean hasEndedSinceObjectionOf(Link other) {
-    return ending != null && endedStreamOpenedNanos - other.firstObjectionNanos >= 0;
+  boolean hasEndedSince(Link objector, long calledNanos) {
+    return ending != null
+        && endedStreamOpenedNanos - objector.firstObjectionNanos >= 0
+        && endedStreamOpenedNanos - calledNanos >= 0;
   }
 
   /** Whether the last stream ended with an objection, such as to the token. */
@@ -121,7 +124,10 @@ final class Link {
   boolean takesAnyOf(Queues queues) {
     for (Priority priority : Priority.ALL) {
       if (!queues.of(priority).isEmpty() && window(priority).hasRoom()) {
-        return stream != null && stream.hint != null && !stream.connection.congested();
+        return stream != null
+            && stream.hint != null
+            && !stream.holding
+            && !stream.connection.congested();
       }
     }
     return false;
@@ -167,11 +173,37 @@ final class Link {
   }
 
   void send(long nowNanos, List<TimedCall> calls) {
-    if (stream == null || stream.clock == null) {
-      throw new IllegalStateException("nothing is sent before the node has spoken");
+    if (stream == null) {
+      throw new IllegalStateException("nothing is sent on a closed link");
     }
     usedNanos = nowNanos;
-    stream.connection.send(stream.clock.atLeast(nowNanos), calls);
+    stream.send(nowNanos, calls);
+  }
+
+  /**
+   * Holds all calls back for a new reading of the node's clock, and returns true, if the last is so
+   * old that dating the attempt by it would take half of its time.
+   */
+  boolean holdsForAReading(Attempt attempt, long nowNanos) {
+    if (stream == null
+        || stream.stalled
+        || heardNanos - attempt.startedNanos >= 0
+        || 2 * NodeClock.mostDrift(nowNanos - heardNanos) <= attempt.timeoutNanos(nowNanos)) {
+      return false;
+    }
+    stream.holding = true;
+    probeAfter(0, stream, nowNanos);
+    return true;
+  }
+
+  /**
+   * An attempt has been given up. The node's clock may have stood still, so it is sent a date which
+   * shows that the timeout is over. That arrives before any reply to the node's own probes.
+   */
+  void noteTimeout(Attempt attempt) {
+    if (stream != null && attempt.deadlineNanos - stream.datedNanos > 0) {
+      stream.send(timers.nanos(), List.of());
+    }
   }
 
   /** Probes a node that has been quiet for so long, and judges one that ignores a probe. */
@@ -182,16 +214,21 @@ final class Link {
     }
     long nowNanos = timers.nanos();
     if (!watched.awaited) {
-      if (watched.clock != null && nowNanos - heardNanos >= quietNanos) {
-        watched.awaited = true;
-        watched.askedNanos = nowNanos;
-        watched.connection.send(watched.clock.atLeast(nowNanos), List.of());
-      }
+      probeAfter(quietNanos, watched, nowNanos);
     } else if (nowNanos - watched.askedNanos >= GIVE_UP_NANOS) {
       watched.closed(new Reply.Problem(Code.UNAVAILABLE, "it does not respond"));
     } else if (nowNanos - watched.askedNanos >= STALL_NANOS) {
       noteLoss();
       watched.stalled = true;
+      watched.holding = false;
+    }
+  }
+
+  private void probeAfter(long quietNanos, Stream probed, long nowNanos) {
+    if (!probed.awaited && nowNanos - heardNanos >= quietNanos) {
+      probed.awaited = true;
+      probed.askedNanos = nowNanos;
+      probed.send(nowNanos, List.of());
     }
   }
 
@@ -217,7 +254,19 @@ final class Link {
     @Nullable NodeClock clock;
     boolean awaited = true;
     boolean stalled;
+    long datedNanos;
     long askedNanos = timers.nanos();
+
+    /** Whether calls wait for the node's next word. */
+    boolean holding;
+
+    void send(long nowNanos, List<TimedCall> calls) {
+      if (clock == null) {
+        throw new IllegalStateException("nothing is sent before the node has spoken");
+      }
+      datedNanos = nowNanos;
+      connection.send(clock.atLeast(nowNanos), calls);
+    }
 
     @Override
     public void hint(NodeHint next) {
@@ -235,11 +284,16 @@ final class Link {
       clock.read(next.nanos(), heardNanos);
       windows.forEach(window -> window.steer(next.behind(), heardNanos));
       boolean changed =
-          hint == null || stalled || hint.leader() != next.leader() || hint.ready() != next.ready();
+          hint == null
+              || stalled
+              || holding
+              || hint.leader() != next.leader()
+              || hint.ready() != next.ready();
       hint = next;
       number = next.number();
       awaited = false;
       stalled = false;
+      holding = false;
       failed = false;
       ending = null;
       reopenDelayNanos = MIN_REOPEN_NANOS;

@@ -145,7 +145,8 @@ public final class Retrier {
       long leftNanos = deadlineNanos - nowNanos;
       attemptDeadlineNanos = nowNanos + Math.min(attemptNanos, leftNanos);
       long awaitedUntilNanos = nowNanos + Math.min(PATIENCE_NANOS, leftNanos);
-      dispatcher.attempt(call, Dispatcher.ANY_NODE, attemptDeadlineNanos, awaitedUntilNanos, this);
+      dispatcher.attempt(
+          call, Dispatcher.ANY_NODE, attemptDeadlineNanos, awaitedUntilNanos, deadlineNanos, this);
     }
 
     @Override

@@ -125,11 +125,11 @@ final class Router {
    * Whether an objection speaks for the site. One node's does not, since that node may have missed
    * a new key, or be listed by mistake.
    */
-  boolean siteObjects(Link objector) {
+  boolean siteObjects(Link objector, long calledNanos) {
     return !hearsAnyNode()
         && (2 * links.stream().filter(Link::objects).count() > links.size()
             || links.stream()
-                .allMatch(link -> link.objects() || link.hasEndedSinceObjectionOf(objector)));
+                .allMatch(link -> link.objects() || link.hasEndedSince(objector, calledNanos)));
   }
 
   /** Passes this front over for a while, in place of any other, if another front has room. */

@@ -13,7 +13,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DispatcherTest {
   private final FakeSite site = new FakeSite(7);
@@ -108,6 +107,36 @@ class DispatcherTest {
   }
 
   @Test
+  void norWhileOneIsBeingSlewed() {
+    site.runMillis(100);
+    attempt(0, 100);
+    site.runMillis(2);
+    site.node(0).pause();
+    attempt(0, 1200);
+    for (int step = 0; step < 101; step++) {
+      site.runMillis(12);
+      site.node(0).loseTime(MS);
+    }
+    site.node(0).resume();
+    site.runMillis(100);
+
+    assertThat(site.batchSizes).containsExactly(1, 1);
+    assertThat(site.admitted).hasSize(1);
+  }
+
+  /** So a node whose clock has stood still does not take the caller to be waiting. */
+  @Test
+  void theNodeIsSentADateThatShowsATimeoutToBeOver() {
+    site.runMillis(100);
+    site.node(0).pause();
+    attempt(0, 300);
+    site.runMillis(310);
+
+    assertThat(outcomes).containsExactly("TIMED_OUT at 0");
+    assertThat(site.node(0).latestDate - site.node(0).trustedUntil).isNotNegative();
+  }
+
+  @Test
   void reachesAChosenNodeAsSoonAsItIsBack() {
     site.node(5).kill();
     for (int i = 0; i < 10; i++) {
@@ -189,9 +218,6 @@ class DispatcherTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a call is dated by a bound that lags by a fifth of the time since the last probe",
-      withExceptions = AssertionError.class)
   void aShortTimeoutIsEnoughOnAnIdleStream() {
     site.runMillis(1000);
     for (int quietMillis = 50; quietMillis <= 250; quietMillis += 10) {
@@ -266,6 +292,24 @@ class DispatcherTest {
     others.forEach(FakeSite.FakeNode::resume);
     site.runMillis(1500);
     assertThat(outcomes).singleElement().asString().startsWith("yes");
+  }
+
+  @Test
+  void norJustAfterTheOthersHaveComeBack() {
+    for (int downMillis = 2000; downMillis < 2500; downMillis += 25) {
+      site.nodes.forEach(FakeSite.FakeNode::kill);
+      site.node(1).turnsAway = new Reply.Problem(Code.UNAUTHENTICATED, "who?");
+      site.runMillis(downMillis);
+      site.nodes.stream().filter(node -> node.number != 1).forEach(FakeSite.FakeNode::restart);
+      List<FakeSite.FakeNode> others = new ArrayList<>(site.nodes);
+      others.remove(1);
+      others.forEach(FakeSite.FakeNode::pause); // They are slow to shake hands.
+      attempt(ANY_NODE, 10_000);
+      site.runMillis(450);
+      others.forEach(FakeSite.FakeNode::resume);
+      site.runMillis(1500);
+    }
+    assertThat(outcomes).hasSize(20).allMatch(outcome -> outcome.startsWith("yes"));
   }
 
   @Test

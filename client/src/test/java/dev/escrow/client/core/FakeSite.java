@@ -93,7 +93,9 @@ final class FakeSite implements Connector, Timers {
       public void send(long sentNodeNanos, List<TimedCall> calls) {
         if (!calls.isEmpty()) {
           batchSizes.add(calls.size());
+          node.trustedUntil = sentNodeNanos + calls.get(calls.size() - 1).timeoutNanos() * 4 / 5;
         }
+        node.latestDate = sentNodeNanos;
         node.receive(() -> node.serve(listener, sentNodeNanos, calls));
       }
 
@@ -117,6 +119,12 @@ final class FakeSite implements Connector, Timers {
     boolean congested;
     boolean reachesLeader = true;
     Reply.@Nullable Problem turnsAway;
+
+    /** Of the last batch that was sent to it, on its own clock. */
+    long latestDate;
+
+    /** Until when a real door would take the last call's caller to be waiting. */
+    long trustedUntil;
 
     private final int index;
     private long clockOffsetNanos;

@@ -1,5 +1,7 @@
 package dev.escrow.server.door;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.escrow.api.Behind;
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
@@ -17,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
@@ -64,12 +67,17 @@ public final class Lobby {
     hotAccounts = new HotAccounts(loop.nanos());
   }
 
-  /** One connection's end of a session. Both methods run on that connection's thread. */
+  /** One connection's end of a session. Its methods run on that connection's thread. */
   public interface Listener {
     void reply(long tag, Reply reply);
 
     /** Follows each run of replies. */
     void flush();
+
+    /** Whether it may be keeping a later {@linkplain Session#noteCallersClock date} unread. */
+    default boolean mayKeepDates() {
+      return false;
+    }
   }
 
   public Session open(Channel socket, Probes probes, Listener listener) {
@@ -131,6 +139,7 @@ public final class Lobby {
     private long earliestNanos;
     private boolean timesOutSilently;
     private long timeoutLeadNanos;
+    private OptionalLong callersNanos = OptionalLong.empty();
 
     // Written on the loop.
     private volatile long crossingNanos;
@@ -169,6 +178,14 @@ public final class Lobby {
       this.earliestNanos = earliestNanos;
       this.timeoutLeadNanos = timeoutLeadNanos;
       timesOutSilently = true;
+    }
+
+    /**
+     * What the caller takes this node's clock to show. If that is ahead of it, this machine has
+     * been suspended, and the caller's timeouts have run on meanwhile.
+     */
+    public void noteCallersClock(long nanos) {
+      callersNanos = OptionalLong.of(nanos);
     }
 
     /** For a caller who dates its calls: those offered next have waited this long to be read. */
@@ -322,17 +339,33 @@ public final class Lobby {
       @Override
       public void confirmWaiting(long ticket, Consumer<Boolean> reply) {
         BooleanSupplier mayWait =
-            () -> isWaiting() && !tickets.mayBeGivenUp((int) ticket, loop.nanos());
+            () ->
+                isWaiting()
+                    && !tickets.mayBeGivenUp((int) ticket, loop.nanos())
+                    && !tickets.mayBeGivenUp((int) ticket, callersNanos.orElse(loop.nanos()));
         Consumer<Boolean> tell = waits -> loop.execute(() -> reply.accept(waits && isWaiting()));
         Consumer<Boolean> afterProbe =
             echoed -> {
               if (echoed) {
-                Arrivals.awaitRead(socket, mayWait, tell);
+                awaitRead(mayWait, tell);
               } else {
                 tell.accept(false);
               }
             };
         thread.execute(() -> probes.await(mayWait, afterProbe));
+      }
+
+      private void awaitRead(BooleanSupplier mayWait, Consumer<Boolean> tell) {
+        Arrivals.awaitRead(
+            socket,
+            mayWait,
+            read -> {
+              if (read && listener.mayKeepDates()) {
+                var _ = thread.schedule(() -> awaitRead(mayWait, tell), 1, MILLISECONDS);
+              } else {
+                tell.accept(read);
+              }
+            });
       }
 
       @Override

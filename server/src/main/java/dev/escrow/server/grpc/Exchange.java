@@ -66,6 +66,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private OptionalLong requestedAmid = OptionalLong.empty();
 
   private boolean requested;
+  private boolean dated;
   private boolean pinged;
   private boolean lastBatchRead;
   private boolean ended;
@@ -181,6 +182,10 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
       earliestNanos = reading.orElse(earliestNanos);
     }
     earliestNanos = kept.earliestOfTaken(earliestNanos, nowNanos);
+    if (batch.hasSentNodeNanos()) {
+      dated = true;
+      session.noteCallersClock(batch.getSentNodeNanos());
+    }
     if (batch.hasSentNodeNanos() && batch.getSentNodeNanos() - nowNanos < 0) {
       session.noteTimedArrival(batch.getSentNodeNanos(), 0);
     } else {
@@ -262,6 +267,11 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     } else if (!requested) {
       heldBack = true;
     }
+  }
+
+  @Override
+  public boolean mayKeepDates() {
+    return dated && !requested && !ended;
   }
 
   private void send() {

@@ -1,0 +1,11 @@
+# Starved nodes raised false alarms about UDP
+
+**How it showed.** An independent tester saw overloaded nodes say that UDP was blocked. [The first fix](bug-steward-collapse.md) only made the sign last for 5 s, and a review noted that a longer starvation would still raise the alarm.
+
+**Cause.** A node that is short of processor time loses datagrams, or reads them late, while its connections lose nothing. That is also what a firewall does.
+
+**Fix.** The sign must now last while the other site's packets are read without a gap of 200 ms, which a stall at either end would leave (`Symptom`). An alarm that has been raised stays until the sign goes. The alarm about long datagrams has the same rule.
+
+**Test.** `BlockedConnectionTest.norDoThoseThatAreDroppedForAsLongAsANodeIsStarved` starves either end for 20 s, and failed before. It was not run on real processes.
+
+**Cost.** A port that really is closed is reported only once both leaders have run steadily for 5 s.
