@@ -42,3 +42,19 @@ A far call that meets a change of its own site's leader takes one more round tri
 
 **Attempts that failed.** At first a leader that handed over passed on a second's counts. But an idle ledger's clock loses its idle time in a handover, so a suspended follower's call was placed after a refusal that had overtaken it.
 Dating every call by the last entry seen, and not by the first unseen, would make all calls at an idle site look old.
+
+## A date from after the waking
+**How it showed.** An independent tester suspended one real node for 1 to 3 s, with its packets lost. The library was told `insufficient` by another node, and its first attempt was charged when TCP sent it again, in 9 rounds of 24.
+
+**Cause.** The library dates a call by its estimate of the node's clock, which ran on. So a call from the suspension bore a date after the node's waking, by when the node had seen the refusal.
+
+**Fix.** A caller dates no call over 200 ms beyond the last reading that it has got, and a node counts only the entries that it had seen 200 ms before such a date (`Intake.addDated`). It had seen those before it sent that reading, so before the call was made.
+
+**Tests.** `FinalRefusalsTest.norIfItsCallerDatedItAfterTheMomentAtWhichTheNodeWakes` and `DispatcherTest.aCallIsDatedLittleBeyondTheLastReadingOfANodeThatWasSuspended` failed before.
+
+**Cost.** A dated retry is stale for 200 ms longer after its refusal, and then waits for one ping before it is charged. An attempt at a node that has been silent for over 250 ms has less time to enter the log.
+
+## What remains
+A deadline is on the clock that stood still, so an attempt can still enter the log after a deadline that passed in a suspension. It is not charged if a refusal or a 404 has overtaken it.
+`FinalRefusalsTest.anAttemptDoesNotEnterAfterADeadlineThatPassedInASuspension` shows it, and is expected to fail. No design cures that for a lone node, which can be suspended just after its last check.
+A follower could shorten the deadline by the time that it seems to have missed. We have not built that, since on an idle site a slew looks the same, and would fail every call there.

@@ -14,6 +14,12 @@ public final class NodeClock {
   public static final long FRESH_NANOS = MILLISECONDS.toNanos(200);
 
   /**
+   * A caller dates no call further than this beyond a reading that it has got, since the node's
+   * clock may have stood still. So the node knows a moment that surely came before the call.
+   */
+  public static final long MOST_AHEAD_NANOS = MILLISECONDS.toNanos(200);
+
+  /**
    * A time service slews the monotonic clock along with the wall clock, in chrony's case by up to a
    * twelfth. So two clocks' rates may differ by one part in this many.
    */

@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import dev.escrow.api.NodeClock;
 import dev.escrow.api.Priority;
 import dev.escrow.api.Window;
 import dev.escrow.core.Answer;
@@ -79,6 +80,9 @@ final class Attempt {
   /** Its caller had not given up on it before this, but may have at any time since. */
   long awaitedNanos;
 
+  /** Whether that date is the caller's own estimate: see {@link Intake#addDated}. */
+  boolean datedByCaller;
+
   /**
    * Nor had it given up before this site's ledger had applied so many entries. Clocks that are
    * slewed or suspended can make a date too late, but not this: see {@link SeenEntries}.
@@ -138,6 +142,7 @@ final class Attempt {
     var attempt =
         new Attempt(number, request, nowNanos, copy.deadlineNanos(), source, origin, number);
     attempt.awaitedNanos = copy.awaitedNanos();
+    attempt.datedByCaller = copy.datedByCaller();
     attempt.seenEntries = copy.seenEntries();
     attempt.ticket = copy.ticket();
     attempt.priority = copy.priority();
@@ -158,6 +163,7 @@ final class Attempt {
     next.priority = priority;
     next.askedNanos = askedNanos;
     next.awaitedNanos = awaitedNanos - (nowNanos - arrivedNanos) / 5;
+    next.datedByCaller = datedByCaller;
     next.awaitsDecision = awaitsDecision;
     next.firstSentNanos = OptionalLong.of(askedNanos);
     return next;
@@ -173,9 +179,21 @@ final class Attempt {
     return request.withAge(ageMillis, isResent() ? -number : number);
   }
 
-  /** Its age by its date, rounded up, since the ledger's clock has whole milliseconds. */
+  /** Its date, less what its caller may have added while this site's clocks stood still. */
+  long surelyAwaitedNanos() {
+    return awaitedNanos - (datedByCaller ? NodeClock.MOST_AHEAD_NANOS : 0);
+  }
+
+  /** Its caller was found to be waiting after this moment of this node's. */
+  void confirmedAt(long nanos) {
+    awaitedNanos = nanos;
+    datedByCaller = false;
+    seenEntries = DATED_HERE;
+  }
+
+  /** Its age by that date, rounded up, since the ledger's clock has whole milliseconds. */
   long ageMillis(long nowNanos) {
-    return Math.max(0, nowNanos - awaitedNanos) / Millis.toNanos(1) + 1;
+    return Math.max(0, nowNanos - surelyAwaitedNanos()) / Millis.toNanos(1) + 1;
   }
 
   /**
@@ -188,6 +206,7 @@ final class Attempt {
         number,
         deadlineNanos + theirClockAheadNanos,
         theirAwaitedNanos,
+        datedByCaller,
         theirEntries,
         isResent()
             ? OptionalLong.of(firstSentNanos.getAsLong() + theirClockAheadNanos)

@@ -170,7 +170,7 @@ final class Attempts {
             drop(attempt); // Another try would be as stale as this one.
             tell(attempt, Answer.No.UNDECIDED);
           } else if (waiting && attempt.awaitsDecision) {
-            attempt.awaitedNanos = Reachability.later(attempt.awaitedNanos, askedNanos);
+            attempt.confirmedAt(askedNanos);
           }
           attempt.outlivesRefusals |= waiting;
           reply.accept(!attempt.done);

@@ -207,7 +207,7 @@ final class FarLeader {
   Forwarded copy(Attempt attempt, long deadlineNanos) {
     var latest = new OtherClock.Reading(latestArrivedNanos(), clockMillis());
     clock.backdate(attempt, latest, Long.MIN_VALUE);
-    long entries = seen.before(attempt.awaitedNanos - mostLateNanos(attempt, latest));
+    long entries = seen.before(attempt.surelyAwaitedNanos() - mostLateNanos(attempt, latest));
     // The caller has allowed for slewed clocks from its call on, but the reading may be older.
     long driftNanos = NodeClock.mostDrift(Math.max(0, attempt.arrivedNanos - latest.nanos()));
     return attempt.copy(
@@ -222,7 +222,7 @@ final class FarLeader {
    * of this machine's since the follower read its clock.
    */
   private long mostLateNanos(Attempt attempt, OtherClock.Reading latest) {
-    long readNanos = attempt.awaitedNanos - NodeClock.FRESH_NANOS;
+    long readNanos = attempt.surelyAwaitedNanos() - NodeClock.FRESH_NANOS;
     return attempt.source == Attempt.Source.CALLER
         ? 0
         : OtherClock.UNSEEN_NANOS + clock.missedNanos(readNanos, latest, Long.MIN_VALUE);

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
  * @param number the same in every copy of the attempt
  * @param deadlineNanos on that leader's clock, so that it holds through a pause at either end
  * @param awaitedNanos on that clock, and never too late, see {@link Attempt#awaitedNanos}
+ * @param datedByCaller see {@link Attempt#datedByCaller}
  * @param seenEntries of that leader's ledger, see {@link Attempt#seenEntries}
  * @param firstSentNanos on that clock, and never too late, if an earlier leader had a copy
  * @param ticket under which an earlier copy was parked, or {@link Attempt#NO_TICKET}
@@ -23,6 +24,7 @@ record Forwarded(
     long number,
     long deadlineNanos,
     long awaitedNanos,
+    boolean datedByCaller,
     long seenEntries,
     OptionalLong firstSentNanos,
     long ticket,
@@ -81,6 +83,7 @@ record Forwarded(
         number,
         deadlineNanos - nanos,
         awaitedNanos - nanos,
+        datedByCaller,
         seenEntries,
         sentNanos,
         ticket,
@@ -92,7 +95,7 @@ record Forwarded(
   void encode(Encoder out) {
     out.count(number).word(deadlineNanos);
     out.signed(Math.ceilDiv(deadlineNanos - awaitedNanos, Millis.toNanos(1)));
-    out.count(seenEntries).flag(firstSentNanos.isPresent());
+    out.flag(datedByCaller).count(seenEntries).flag(firstSentNanos.isPresent());
     firstSentNanos.ifPresent(out::word);
     request.encode(out.count(ticket).flag(awaitsDecision).count(priority.ordinal()));
   }
@@ -104,6 +107,7 @@ record Forwarded(
         number,
         deadlineNanos,
         deadlineNanos - Millis.toNanos(in.signed()),
+        in.flag(),
         in.count(),
         in.flag() ? OptionalLong.of(in.word()) : OptionalLong.empty(),
         in.count(),

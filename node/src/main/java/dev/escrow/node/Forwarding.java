@@ -232,7 +232,7 @@ final class Forwarding {
                   attempt.deadlineNanos,
                   leaderAheadNanos(now),
                   dateOf(attempt),
-                  seen.before(attempt.awaitedNanos)));
+                  seen.before(attempt.surelyAwaitedNanos())));
         });
     for (int first = 0; first < copies.size(); first += MAX_BATCH) {
       probeNanos = now;

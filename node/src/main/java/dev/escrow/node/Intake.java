@@ -13,6 +13,14 @@ public interface Intake {
   void add(Call call, long earliestNanos, long deadlineNanos, long tag);
 
   /**
+   * Likewise, where the caller has dated the call by its own estimate of this node's clock. That
+   * may be too late by {@link dev.escrow.api.NodeClock#MOST_AHEAD_NANOS}.
+   */
+  default void addDated(Call call, long earliestNanos, long deadlineNanos, long tag) {
+    add(call, earliestNanos, deadlineNanos, tag);
+  }
+
+  /**
    * On the loop. Each call gets exactly one reply, and does not enter the log after its deadline.
    */
   void submit();

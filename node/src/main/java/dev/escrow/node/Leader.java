@@ -243,12 +243,12 @@ final class Leader {
 
   /** Whether the time is over in which the contract promises the attempt a verdict. */
   private boolean isOverdue(Attempt attempt, long nowNanos) {
-    long ageMillis =
-        attempt.seenEntries == SeenEntries.NONE
-            ? attempt.ageMillis(nowNanos)
-            : ageMillis(attempt, nowNanos);
-    long travelNanos = attempt.origin.roundTripNanos() + links.addedDelayNanos();
-    return !attempt.awaitsDecision && Millis.toNanos(ageMillis) > OVERDUE_NANOS + travelNanos;
+    long dueNanos = OVERDUE_NANOS + attempt.origin.roundTripNanos() + links.addedDelayNanos();
+    // A date can hide a suspension. The entries cannot, but they overstate an age somewhat.
+    boolean byEntries =
+        attempt.seenEntries != SeenEntries.NONE
+            && Millis.toNanos(ageMillis(attempt, nowNanos)) > dueNanos + OVERDUE_NANOS;
+    return !attempt.awaitsDecision && (nowNanos - attempt.awaitedNanos > dueNanos || byEntries);
   }
 
   EntryGap entryGap() {
@@ -297,8 +297,9 @@ final class Leader {
 
   void accept(Attempt attempt) {
     if (attempt.source == Attempt.Source.CALLER) {
-      boolean inThisTerm = attempt.awaitedNanos - electedNanos > 0;
-      attempt.seenEntries = inThisTerm ? Attempt.DATED_HERE : seen.before(attempt.awaitedNanos);
+      long sinceNanos = attempt.surelyAwaitedNanos();
+      attempt.seenEntries =
+          sinceNanos - electedNanos > 0 ? Attempt.DATED_HERE : seen.before(sinceNanos);
     }
     int decider = attempt.request.decidedBy(ledger.topology(), self);
     if (decider == self || mayBeRefusedHere(attempt, decider)) {

@@ -216,7 +216,7 @@ public final class Node {
 
   /** An {@link Intake} of one call, which has just been made. */
   public void submit(Submission submission, long deadlineNanos, Caller caller, long tag) {
-    var offer = new Offer(submission, loop.nanos(), deadlineNanos, tag);
+    var offer = new Offer(submission, loop.nanos(), false, deadlineNanos, tag);
     submit(offer, new Replying(caller, this), loop.nanos(), loop.wallMillis());
   }
 
@@ -241,6 +241,7 @@ public final class Node {
                 origin,
                 offer.tag);
         attempt.awaitedNanos = offer.earliestNanos;
+        attempt.datedByCaller = offer.dated;
         attempt.awaitsDecision = awaitsDecision;
         RequestId id = request.id();
         if (retry) {
@@ -535,7 +536,8 @@ public final class Node {
     return new Ledger(cluster.topology(), site, placement, store.shelf(), new Listener());
   }
 
-  private record Offer(Submission submission, long earliestNanos, long deadlineNanos, long tag) {}
+  private record Offer(
+      Submission submission, long earliestNanos, boolean dated, long deadlineNanos, long tag) {}
 
   private final class Batch implements Intake {
     private final Replying origin;
@@ -547,7 +549,12 @@ public final class Node {
 
     @Override
     public void add(Call call, long earliestNanos, long deadlineNanos, long tag) {
-      offers.add(new Offer(prepare(call), earliestNanos, deadlineNanos, tag));
+      offers.add(new Offer(prepare(call), earliestNanos, false, deadlineNanos, tag));
+    }
+
+    @Override
+    public void addDated(Call call, long earliestNanos, long deadlineNanos, long tag) {
+      offers.add(new Offer(prepare(call), earliestNanos, true, deadlineNanos, tag));
     }
 
     @Override

@@ -88,8 +88,7 @@ final class StaleAttempts {
           if (isOverdue.test(attempt, loop.nanos())) {
             attempts.answer(attempt, Answer.No.UNDECIDED);
           } else {
-            attempt.awaitedNanos = askedNanos;
-            attempt.seenEntries = Attempt.DATED_HERE;
+            attempt.confirmedAt(askedNanos);
             renew(attempt, doubt);
           }
         });

@@ -92,7 +92,8 @@ final class ClientStream implements Connector.Connection {
       Intake intake = running.node().intake(this);
       calls.forEach(
           timed ->
-              intake.add(timed.call(), sentNanos, sentNanos + timed.timeoutNanos(), timed.tag()));
+              intake.addDated(
+                  timed.call(), sentNanos, sentNanos + timed.timeoutNanos(), timed.tag()));
       intake.submit();
     }
 

@@ -77,6 +77,7 @@ public final class Forgeries {
             1L << 40,
             deadlineNanos,
             deadlineNanos,
+            false,
             SeenEntries.NONE,
             OptionalLong.empty(),
             Attempt.NO_TICKET,

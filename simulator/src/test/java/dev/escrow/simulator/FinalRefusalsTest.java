@@ -1,9 +1,11 @@
 package dev.escrow.simulator;
 
 import static dev.escrow.simulator.Story.ACCOUNT;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.node.Intake;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Machine;
@@ -244,6 +246,63 @@ class FinalRefusalsTest {
     story.pass(3000);
 
     assertThat(lookUp(story, "ord", id).answer()).isEqualTo("not_found");
+  }
+
+  /**
+   * The library's estimate of a clock that stands still runs on, and TCP resends the call later.
+   */
+  @ParameterizedTest
+  @CsvSource({"iad, 1", "iad, 0", "ord, 1", "ord, 0"})
+  void norIfItsCallerDatedItAfterTheMomentAtWhichTheNodeWakes(String home, int nthFromLeader) {
+    var story = new Story(3, "iad", "ord");
+    story.buy(home, story.mintedId(home), 1000).answer();
+    story.pass(1000);
+    String id = story.mintedId(home);
+    NodeRef sleeper = story.follower("iad", nthFromLeader);
+    Consumer<Asked> arrive = datedAhead(story, sleeper, id);
+    Runnable wake = suspend(story, sleeper);
+    story.pass(1500);
+    story
+        .ask(home.equals("ord") ? story.leader(home) : awakeNode(story), Call.lookup(ACCOUNT, id))
+        .gets("not_found", 500);
+    wake.run();
+    var _ = story.everyMilli(250, _ -> story.ask(sleeper, Call.localBalance(ACCOUNT)));
+    Asked gone = story.new Asked();
+    gone.hangUp();
+    arrive.accept(gone);
+    story.pass(3000);
+
+    assertThat(lookUp(story, home, id).answer()).isEqualTo("not_found");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a deadline is on the clock that stood still: see journal/bug-suspended-machines.md",
+      withExceptions = AssertionError.class)
+  void anAttemptDoesNotEnterAfterADeadlineThatPassedInASuspension() {
+    var story = new Story(1, "iad");
+    story.buy("iad", story.ownId(), 1000).answer();
+    String id = story.ownId();
+    NodeRef sleeper = story.leader("iad");
+    Consumer<Asked> arrive = datedAhead(story, sleeper, id);
+    Runnable wake = suspend(story, sleeper);
+    story.pass(1500);
+    wake.run();
+    arrive.accept(story.new Asked());
+    story.pass(1000);
+
+    assertThat(lookUp(story, "iad", id).answer()).isEqualTo("not_found");
+  }
+
+  /** Returns what delivers a redemption that is dated 190 ms from now, with a timeout of 500 ms. */
+  private static Consumer<Asked> datedAhead(Story story, NodeRef node, String id) {
+    var running = requireNonNull(story.cluster.node(node).running());
+    long dateNanos = running.loop().nanos() + 190_000_000;
+    return caller -> {
+      Intake intake = running.node().intake(caller);
+      intake.addDated(Call.redeem(ACCOUNT, id, 10), dateNanos, dateNanos + 500_000_000, 0);
+      running.loop().execute(intake::submit);
+    };
   }
 
   @Test

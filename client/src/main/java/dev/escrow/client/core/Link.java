@@ -188,7 +188,7 @@ final class Link {
     if (stream == null
         || stream.stalled
         || heardNanos - attempt.startedNanos >= 0
-        || 2 * NodeClock.mostDrift(nowNanos - heardNanos) <= attempt.timeoutNanos(nowNanos)) {
+        || 2 * lagNanos(nowNanos - heardNanos) <= attempt.timeoutNanos(nowNanos)) {
       return false;
     }
     stream.holding = true;
@@ -196,13 +196,19 @@ final class Link {
     return true;
   }
 
+  /** How far a date falls behind when the node has been quiet for so long. */
+  private static long lagNanos(long quietNanos) {
+    return Math.max(NodeClock.mostDrift(quietNanos), quietNanos - NodeClock.MOST_AHEAD_NANOS);
+  }
+
   /**
    * An attempt has been given up. The node's clock may have stood still, so it is sent a date which
    * shows that the timeout is over. That arrives before any reply to the node's own probes.
    */
   void noteTimeout(Attempt attempt) {
-    if (stream != null && attempt.deadlineNanos - stream.datedNanos > 0) {
-      stream.send(timers.nanos(), List.of());
+    if (stream != null && stream.clock != null && attempt.deadlineNanos - stream.notedNanos > 0) {
+      stream.notedNanos = timers.nanos();
+      stream.connection.send(stream.clock.atLeast(stream.notedNanos), List.of());
     }
   }
 
@@ -254,18 +260,21 @@ final class Link {
     @Nullable NodeClock clock;
     boolean awaited = true;
     boolean stalled;
-    long datedNanos;
+
+    /** When the node was last told that timeouts were over. */
+    long notedNanos = openedNanos;
+
     long askedNanos = timers.nanos();
 
     /** Whether calls wait for the node's next word. */
     boolean holding;
 
     void send(long nowNanos, List<TimedCall> calls) {
-      if (clock == null) {
+      if (clock == null || hint == null) {
         throw new IllegalStateException("nothing is sent before the node has spoken");
       }
-      datedNanos = nowNanos;
-      connection.send(clock.atLeast(nowNanos), calls);
+      long aheadNanos = clock.atLeast(nowNanos) - hint.nanos();
+      connection.send(hint.nanos() + Math.min(aheadNanos, NodeClock.MOST_AHEAD_NANOS), calls);
     }
 
     @Override

@@ -124,6 +124,20 @@ class DispatcherTest {
     assertThat(site.admitted).hasSize(1);
   }
 
+  @Test
+  void aCallIsDatedLittleBeyondTheLastReadingOfANodeThatWasSuspended() {
+    site.runMillis(100);
+    site.node(0).pause();
+    site.runMillis(2000);
+    site.node(0).loseTime(2000 * MS);
+    site.node(0).resume();
+    site.runMillis(500);
+    attempt(0, 300);
+    site.runMillis(5);
+
+    assertThat(site.admitted.get(0).deadlineNanos() - site.nanos()).isLessThan(500 * MS);
+  }
+
   /** So a node whose clock has stood still does not take the caller to be waiting. */
   @Test
   void theNodeIsSentADateThatShowsATimeoutToBeOver() {

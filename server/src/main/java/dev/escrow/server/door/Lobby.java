@@ -185,7 +185,9 @@ public final class Lobby {
      * been suspended, and the caller's timeouts have run on meanwhile.
      */
     public void noteCallersClock(long nanos) {
-      callersNanos = OptionalLong.of(nanos);
+      if (callersNanos.isEmpty() || nanos - callersNanos.getAsLong() > 0) {
+        callersNanos = OptionalLong.of(nanos);
+      }
     }
 
     /** For a caller who dates its calls: those offered next have waited this long to be read. */
@@ -208,7 +210,11 @@ public final class Lobby {
       }
       hotAccounts.notice(call, arrivedNanos);
       int ticket = tickets.issue(tag, call.kind(), arrivedNanos, giveUpNanos(deadlineNanos));
-      intake.add(call, earliestNanos, deadlineNanos, ticket);
+      if (callersNanos.isPresent()) {
+        intake.addDated(call, earliestNanos, deadlineNanos, ticket);
+      } else {
+        intake.add(call, earliestNanos, deadlineNanos, ticket);
+      }
       offered++;
     }
 
