@@ -4,7 +4,7 @@
 
 **Cause.** A node that is short of processor time loses datagrams, or reads them late, while its connections lose nothing. That is also what a firewall does.
 
-**Fix.** The sign must now last while the other site's packets are read without a gap of 200 ms, which a stall at either end would leave (`Symptom`). An alarm that has been raised stays until the sign goes. The alarm about long datagrams has the same rule.
+**Fix.** The sign must now last while neither leader stands still for 200 ms, which this one sees by its ticks, and in the other by the times in its packets (`Symptom`). An alarm that has been raised stays until the sign goes. The alarm about long datagrams has the same rule.
 
 **Test.** `BlockedConnectionTest.norDoThoseThatAreDroppedForAsLongAsANodeIsStarved` starves either end for 20 s, and failed before. It was not run on real processes.
 

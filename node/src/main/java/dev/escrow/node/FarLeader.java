@@ -35,9 +35,6 @@ final class FarLeader {
   /** No change of leader leaves the straight path unused for so long. */
   private static final long DETOUR_ALARM_NANOS = Millis.toNanos(10_000);
 
-  /** So long without a packet suggests that one end or the other has stood still. */
-  private static final long GAP_NANOS = Millis.toNanos(200);
-
   static final long MAX_CLOCK_ERROR_MINUTES = 61;
 
   private final Network network;
@@ -88,7 +85,7 @@ final class FarLeader {
   /** When it last did so without other nodes' help, or not at all. */
   private long unaidedNanos;
 
-  /** When its packets last resumed after a gap. */
+  /** When a packet last showed that it had sent none for a while. */
   private long resumedNanos;
 
   private long clockAheadNanos;
@@ -185,7 +182,8 @@ final class FarLeader {
     if (packet.clockNanos() - nowNanos - clockAheadNanos > OVERTAKING_NANOS) {
       datagrams = 0;
     }
-    resumedNanos = steadySinceNanos(nowNanos);
+    resumedNanos =
+        packet.clockNanos() - clockNanos >= Symptom.STALL_NANOS ? nowNanos : resumedNanos;
     pathOut = packet.pathIn();
     clockNanos = packet.clockNanos();
     clockAheadNanos = packet.clockNanos() - nowNanos;
@@ -194,9 +192,8 @@ final class FarLeader {
     wallAheadMinutes = packet.wallMinutes() - wallMinutes;
   }
 
-  /** Since when its packets have been read here without a gap. */
-  long steadySinceNanos(long nowNanos) {
-    return nowNanos - latestArrivedNanos() >= GAP_NANOS ? nowNanos : resumedNanos;
+  long resumedNanos() {
+    return resumedNanos;
   }
 
   private long clockMillis() {

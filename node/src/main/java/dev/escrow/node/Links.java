@@ -184,9 +184,9 @@ final class Links {
       } else if (link.site != self) {
         link.tick(nowNanos, news);
       }
-      long steadyNanos = link.leader.steadySinceNanos(nowNanos);
-      link.losesDatagrams.note(isBlocked(link), steadyNanos, nowNanos);
-      link.losesLongDatagrams.note(link.longDatagrams.areLost(), steadyNanos, nowNanos);
+      long resumedNanos = link.leader.resumedNanos();
+      link.losesDatagrams.note(isBlocked(link), resumedNanos, nowNanos);
+      link.losesLongDatagrams.note(link.longDatagrams.areLost(), resumedNanos, nowNanos);
     }
   }
 

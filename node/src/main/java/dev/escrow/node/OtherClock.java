@@ -44,7 +44,7 @@ final class OtherClock {
    */
   void backdate(Attempt attempt, Reading latest, long steadyMillis) {
     long missedNanos =
-        attempt.sleptOn ? 0 : missedNanos(attempt.surelyAwaitedNanos(), latest, steadyMillis);
+        attempt.sleptOn ? 0 : missedNanos(attempt.awaitedNanos, latest, steadyMillis);
     attempt.awaitedNanos -= missedNanos;
     attempt.sleptOn |= missedNanos >= LONG_NANOS;
   }

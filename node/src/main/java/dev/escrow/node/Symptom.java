@@ -5,18 +5,28 @@ package dev.escrow.node;
  * reads them late, so the sign counts only once it has lasted while both ends ran steadily.
  */
 final class Symptom {
+  /** A leader that has not ticked or sent for so long has stood still. */
+  static final long STALL_NANOS = Millis.toNanos(200);
+
   private final long lastingNanos;
-  private long absentNanos;
+  private long notedNanos;
+  private long doubtedNanos;
   private boolean proven;
 
   Symptom(long lastingNanos, long nowNanos) {
     this.lastingNanos = lastingNanos;
-    absentNanos = nowNanos;
+    notedNanos = doubtedNanos = nowNanos;
   }
 
-  void note(boolean present, long steadySinceNanos, long nowNanos) {
-    absentNanos = present ? absentNanos : nowNanos;
-    long sinceNanos = Reachability.later(absentNanos, steadySinceNanos);
+  /**
+   * On each tick.
+   *
+   * @param farResumedNanos when the other end was last seen to have stood still
+   */
+  void note(boolean present, long farResumedNanos, long nowNanos) {
+    doubtedNanos = present && nowNanos - notedNanos < STALL_NANOS ? doubtedNanos : nowNanos;
+    notedNanos = nowNanos;
+    long sinceNanos = Reachability.later(doubtedNanos, farResumedNanos);
     proven = present && (proven || nowNanos - sinceNanos >= lastingNanos);
   }
 
