@@ -30,5 +30,7 @@ The changed test is looser, though the old bound cannot be kept with slewed cloc
 | A review found that an attempt could enter the log after its deadline, since its timeout runs on the nodes' clocks | The library takes a sixth off what is left of the caller's timeout. Two clocks that are slewed apart differ by 2 in 13, and one margin covers all hops, since each clock counts only its own part. A leader also allows for the age of its reading of the far clock | `DispatcherTest.norWhileOneIsBeingSlewed` |
 | Short timeouts failed on idle streams | The library first asks for a new reading, if the last one's lag would take half of the attempt's time | `DispatcherTest.aShortTimeoutIsEnoughOnAnIdleStream` |
 
+On real processes, with the slew, none of 30 IDs was then charged after its 404, and the waiting calls were decided 0.3 to 0.4 s after the heal.
+
 **What it cost.** A single attempt, and a call's last one, have a sixth less time to enter the log. A short call on an idle stream waits for one round trip, and so do the calls behind it.
 The retries within one call keep their pace. So under a slew an earlier attempt can enter just after its retry, where it is a replay or is stale.

@@ -35,7 +35,7 @@ So the deciding leader takes it to be no newer than the first entry that was not
 
 **Tests.** In `FinalRefusalsTest`: `norIfThatSiteHasChangedItsLeaderMeanwhile`, `norAfterASuspensionThatIsTooShortToSee`, `norIfItsLeaderWasSuspendedWhileItWasOnItsWay`, `norIfAnotherSiteDecidesItThen`,
 `norIfAnIdleSiteHandsOverWhileAFollowerIsSuspended` and `norIfTheSuspendedSiteWakesWithoutItsLeader`. For the door, `PausedDoorsTest.norIsOneWhoseCallersDateShowsItsTimeoutToBeOver` and `DispatcherTest.theNodeIsSentADateThatShowsATimeoutToBeOver`.
-Each failed without its part of the fix. No real machine was suspended.
+Each failed without its part of the fix. These cases were not run on real processes.
 
 **Cost.** Each packet between sites and each forwarded call is up to five bytes longer, and the peers' messages and the briefing have new versions. A far retry is stale for up to 40 ms longer after its refusal, or 90 ms through a follower.
 A far call that meets a change of its own site's leader takes one more round trip, if the deciding site has ever forgotten a refusal.
@@ -50,7 +50,7 @@ Dating every call by the last entry seen, and not by the first unseen, would mak
 
 **Fix.** A caller dates no call over 200 ms beyond the last reading that it has got, and a node counts only the entries that it had seen 200 ms before such a date (`Intake.addDated`). It had seen those before it sent that reading, so before the call was made.
 
-**Tests.** `FinalRefusalsTest.norIfItsCallerDatedItAfterTheMomentAtWhichTheNodeWakes` and `DispatcherTest.aCallIsDatedLittleBeyondTheLastReadingOfANodeThatWasSuspended` failed before.
+**Tests.** `FinalRefusalsTest.norIfItsCallerDatedItAfterTheMomentAtWhichTheNodeWakes` and `DispatcherTest.aCallIsDatedLittleBeyondTheLastReadingOfANodeThatWasSuspended` failed before. The tester's case for a follower then charged nothing in six rounds on real processes.
 
 **Cost.** A dated retry is stale for 200 ms longer after its refusal, and then waits for one ping before it is charged. An attempt at a node that has been silent for over 250 ms has less time to enter the log.
 

@@ -14,7 +14,7 @@ attempt costs its whole timeout, and a failover should cost little more than the
 | **A time on the node's monotonic clock** | Chosen. Each batch of replies carries a reading; the reading plus the time since is a lower bound |
 
 The client keeps the best bound seen, since a reading that waited behind other replies would cut
-deadlines short, and lets it decay by a fifth, [since clocks are slewed](bug-slewed-clocks.md). An idle stream is probed every
+deadlines short, and lets it decay by a fifth, [since clocks are slewed](bug-slewed-clocks.md). A date is never [over 200 ms past the last reading](bug-suspended-machines.md#a-date-from-after-the-waking). An idle stream is probed every
 200 ms to keep it fresh. `FaultsIT` pauses real nodes to check that nothing enters late.
 
 ## How long an attempt gets
