@@ -26,14 +26,14 @@ An independent tester found that an errand could pass on `cut_off` without proof
 If another site's errand took the far rights after the steward had counted, this one got no gift and heard that nothing was left, although those rights were now in the steward's reach.
 
 **The fix.** A round now asks every site in reach for its `Stock`, and bounds the units that the steward's count can have left out: those at the missed sites, those on their way between two sites, and those that have come here since the ask.
-A gift that another site has received is left out too, if its report had not reached the steward. So a `Stock` says where that report ends in its lane, and the refusal says how far the steward had read each lane.
+A gift that another site has received is left out too, if its report had not reached the steward. So a `Stock` says where that report ends in its lane, and a `Counted` ahead of the refusal says how far the steward had read each lane. At first each refusal said that itself, which took `HostileTenantTest` over its bound on the work of one entry.
 The refusal is passed on only if the bound is less than what was lacking. Otherwise the site asks again.
 
 **An option that lost** was to compare the far sites' sums of gifts in two rounds. A gift, or its report, that is slower than both rounds would still be missed.
 
 **The tests** are `BorrowingTest.soDoesOneBesideAnotherSitesHopelessErrand`, which failed before, and `.inAnyOrderAnErrandIsRefusedOnlyForTooMuch`, which plays 3,000 random orders with one lagging link, and fails without the comparison of lanes.
 
-**The cost.** An errand's round waits for every site in reach, not only for the missed ones. A steward's `cut_off` is a few bytes longer for each site, and a `Gift` a few in all.
+**The cost.** An errand's round waits for every site in reach, not only for the missed ones. An entry that says `cut_off` to another site sends it a few bytes more for each site, and a `Gift` is a few bytes longer.
 
 **An independent attempt to break it** found a wrong `cut_off` on real processes. A fifth site was dead, and both middle sites of the chain ran an errand at once, one for 1,153 of the 1,203 units and one for far too many. The second took the far site's rights, and the first took the empty reply for proof, on 11 of 12 accounts. Its retry was refused too, while a new ID was served. Without the rival, 12 of 12 were served. That is the bug of this section.
 About 1,800 random calls among five sites, in 12 random sets of cut links, left every balance exact and spendable after the heal, and stopped no node.

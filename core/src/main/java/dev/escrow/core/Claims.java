@@ -250,11 +250,9 @@ final class Claims {
   }
 
   void refuse(Claim claim, No reason, long lacking) {
-    boolean counted = reason == No.CUT_OFF;
-    int missed = counted ? site.view.cut() : 0;
-    List<Long> cursors = counted ? site.streams.urgentCursors() : List.of();
+    int missed = site.view.cut();
     claim.askers.forEach(
-        asker -> tell(claim, asker, new Refuse(asker.ticket(), reason, lacking, missed, cursors)));
+        asker -> tell(claim, asker, new Refuse(asker.ticket(), reason, lacking, missed)));
     close(claim);
   }
 

@@ -1,5 +1,6 @@
 package dev.escrow.core;
 
+import dev.escrow.core.Message.Counted;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -14,11 +15,32 @@ import java.util.TreeMap;
  * {@link Stock}. That shows how many units the steward's count can have left out.
  */
 final class Errand {
+  /** A steward's {@code cut_off}, with the reports on which it rests. */
+  record Refusal(Refuse verdict, Counted counted) {
+    long lacking() {
+      return verdict.lacking();
+    }
+
+    int missed() {
+      return verdict.missed();
+    }
+
+    void encode(Encoder out) {
+      verdict.encode(out);
+      counted.encode(out);
+    }
+
+    static void decodeInto(Map<Long, Refusal> byTicket, Decoder in) {
+      var refusal = new Refusal(Refuse.decode(in), Counted.decode(in));
+      byTicket.put(refusal.verdict.ticket(), refusal);
+    }
+  }
+
   /** The steward's refusal of each request of the open round, by ticket. */
-  final Map<Long, Refuse> sent = new TreeMap<>();
+  final Map<Long, Refusal> sent = new TreeMap<>();
 
   /** The same for those that wait for the next round. */
-  final Map<Long, Refuse> waiting = new TreeMap<>();
+  final Map<Long, Refusal> waiting = new TreeMap<>();
 
   private final Map<Integer, Stock> stocks = new TreeMap<>();
   private long round;
@@ -46,12 +68,12 @@ final class Errand {
 
   /** What the requests of the open round lacked at the steward. */
   long lacking() {
-    return sent.values().stream().map(Refuse::lacking).reduce(0L, Units::addWants);
+    return sent.values().stream().map(Refusal::lacking).reduce(0L, Units::addWants);
   }
 
   /** The sites that the steward missed for any of them, a bit each. */
   int missed() {
-    return sent.values().stream().mapToInt(Refuse::missed).reduce(0, (a, b) -> a | b);
+    return sent.values().stream().mapToInt(Refusal::missed).reduce(0, (a, b) -> a | b);
   }
 
   void answered(int giver, Message.Gift gift) {
@@ -66,13 +88,13 @@ final class Errand {
    * have come here since the ask. They are at the missed sites, or on their way between two sites.
    * There is no bound if another site has had a gift of which the steward had not yet read.
    */
-  long uncounted(Refuse refusal, int self, Stock own) {
+  long uncounted(Refusal refusal, int self, Stock own) {
     Map<Integer, Stock> all = new TreeMap<>(stocks);
     all.put(self, own);
     long units = Stock.total(all) - own.units();
     for (var other : stocks.entrySet()) {
       if ((refusal.missed() >> other.getKey() & 1) == 0) {
-        if (other.getValue().reportsEnd() > refusal.cursorOf(other.getKey())) {
+        if (other.getValue().reportsEnd() > refusal.counted.cursorOf(other.getKey())) {
           return Units.PLENTY;
         }
         units -= other.getValue().units();
@@ -93,8 +115,8 @@ final class Errand {
     errand.round = in.count();
     errand.awaited = (int) in.count();
     in.repeat(() -> errand.stocks.put(in.below(Topology.MAX_SITES), Stock.decode(in)));
-    in.all(() -> Refuse.decode(in)).forEach(each -> errand.sent.put(each.ticket(), each));
-    in.all(() -> Refuse.decode(in)).forEach(each -> errand.waiting.put(each.ticket(), each));
+    in.repeat(() -> Refusal.decodeInto(errand.sent, in));
+    in.repeat(() -> Refusal.decodeInto(errand.waiting, in));
     return errand;
   }
 }

@@ -561,6 +561,7 @@ public final class Ledger {
       case Grant m -> redemptions.onGrant(from, m);
       case GrantCopy m -> redemptions.onGrantCopy(m);
       case Yield m -> redemptions.onYield(m.ticket());
+      case Message.Counted m -> redemptions.onCounted(from, m);
       case Refuse m -> redemptions.onRefuse(m);
       case Heard m -> {
         site.streams.releaseYes(m.id());

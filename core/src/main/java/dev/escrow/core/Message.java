@@ -436,22 +436,16 @@ sealed interface Message {
   /**
    * @param lacking of a {@code CUT_OFF}, at least how many more units it would have taken
    * @param missed of a {@code CUT_OFF}, the sites whose rights were not counted, a bit each
-   * @param cursors of a {@code CUT_OFF}, how far the steward had read each site's urgent lane
    */
-  record Refuse(long ticket, Answer.No reason, long lacking, int missed, List<Long> cursors)
-      implements Message {
+  record Refuse(long ticket, Answer.No reason, long lacking, int missed) implements Message {
     Refuse(long ticket, Answer.No reason) {
-      this(ticket, reason, 0, 0, List.of());
-    }
-
-    long cursorOf(int site) {
-      return site < cursors.size() ? cursors.get(site) : 0;
+      this(ticket, reason, 0, 0);
     }
 
     void encode(Encoder out) {
       out.count(ticket).count(reason.ordinal());
       if (reason == Answer.No.CUT_OFF) {
-        out.count(lacking).count(missed).all(cursors, out::count);
+        out.count(lacking).count(missed);
       }
     }
 
@@ -459,9 +453,25 @@ sealed interface Message {
       long ticket = in.count();
       Answer.No reason = in.oneOf(Answer.No.ALL);
       return reason == Answer.No.CUT_OFF
-          ? new Refuse(
-              ticket, reason, in.count(), in.below(1 << Topology.MAX_SITES), in.all(in::count))
+          ? new Refuse(ticket, reason, in.count(), in.below(1 << Topology.MAX_SITES))
           : new Refuse(ticket, reason);
+    }
+  }
+
+  /** How far the steward had read each site's urgent lane for the refusals that follow. */
+  record Counted(List<Long> cursors) implements Message {
+    static final Counted NOTHING = new Counted(List.of());
+
+    long cursorOf(int site) {
+      return site < cursors.size() ? cursors.get(site) : 0;
+    }
+
+    void encode(Encoder out) {
+      out.all(cursors, out::count);
+    }
+
+    static Counted decode(Decoder in) {
+      return new Counted(in.all(in::count));
     }
   }
 

@@ -178,6 +178,7 @@ final class MessageCodec {
       case Release m -> begin(12, m);
       case Grant m -> out.tag(13).count(m.ticket()).count(m.site()).flag(m.open());
       case Refuse m -> m.encode(out.tag(14));
+      case Message.Counted m -> m.encode(out.tag(RARE).tag(52));
       case Heard m -> m.id().encode(out.tag(15));
       case Poll m -> m.encode(begin(16, m));
       case Ping _ -> out.tag(17);
@@ -544,6 +545,7 @@ final class MessageCodec {
       case 60 -> new Message.Subscribe();
       case 61 -> new Message.Subscribed(in.count());
       case 62 -> new Message.Unsubscribe();
+      case 52 -> Message.Counted.decode(in);
       case 63 -> new Message.ToppedUpEarlier(named(account), in.count());
       default -> throw new MalformedException("unknown kind of rare message");
     };

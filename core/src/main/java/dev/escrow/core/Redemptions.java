@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Confirm;
+import dev.escrow.core.Message.Counted;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.GrantCopy;
@@ -21,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +122,9 @@ final class Redemptions {
   private final Quota quota = new Quota(SHARED_PARKED);
   private final Map<Key, Borrowing> borrowings = new LinkedHashMap<>();
   private final Map<Key, Errand> errands = new LinkedHashMap<>();
+
+  /** The last from each steward. */
+  private final Map<Integer, Counted> counts = new TreeMap<>();
 
   /** The number of the last round of either. */
   private long lastRound;
@@ -518,6 +523,10 @@ final class Redemptions {
     return !held.isEmpty();
   }
 
+  void onCounted(int steward, Counted counted) {
+    counts.put(steward, counted);
+  }
+
   void onRefuse(Refuse refusal) {
     Attempt attempt = parked.get(refusal.ticket());
     if (attempt == null) {
@@ -536,7 +545,9 @@ final class Redemptions {
     asks.close(attempt.ticket, request);
     if ((refusal.missed() & peers()) != 0 && ids.charge(request.id()) == null) {
       Errand errand = errands.computeIfAbsent(request.account(), _ -> new Errand());
-      errand.waiting.put(attempt.ticket, refusal);
+      Counted counted =
+          counts.getOrDefault(site.topology.stewardOf(request.account()), Counted.NOTHING);
+      errand.waiting.put(attempt.ticket, new Errand.Refusal(refusal, counted));
       changedErrands.add(request.account());
     } else {
       boolean unfounded = refusal.reason() == No.INSUFFICIENT && doubted;
@@ -568,7 +579,7 @@ final class Redemptions {
     }
     Stock own = holdings.stock(account, holdings.held(account));
     for (long ticket : List.copyOf(errand.sent.keySet())) {
-      Refuse refusal = errand.sent.remove(ticket);
+      Errand.Refusal refusal = errand.sent.remove(ticket);
       if (refusal == null) {
         continue; // It has shared the refusal of an attempt with the same ID.
       }
@@ -931,6 +942,7 @@ final class Redemptions {
           entry.getValue().save(out);
         });
     out.count(lastRound);
+    out.all(counts.entrySet(), each -> each.getValue().encode(out.count(each.getKey())));
     out.all(
         errands.entrySet(),
         entry -> {
@@ -946,6 +958,7 @@ final class Redemptions {
     in.repeat(() -> park(Attempt.load(in)));
     in.repeat(() -> borrowings.put(Key.decode(in), Borrowing.load(in)));
     lastRound = in.count();
+    in.repeat(() -> counts.put(in.below(Topology.MAX_SITES), Counted.decode(in)));
     in.repeat(() -> errands.put(Key.decode(in), Errand.load(in)));
     lateRefusals.load(in);
     recentRefusals.load(in);

@@ -71,6 +71,9 @@ final class Steward {
   /** Whether the next reviews examine whole lines. This lasts only until the end of an entry. */
   private boolean reviewingAll;
 
+  /** The sites that have been sent a {@link Message.Counted} in this flush. */
+  private int toldWhatIsCounted;
+
   Steward(Site site, Table books, Placement placement, Claims claims, Estates estates) {
     this.site = site;
     this.placement = placement;
@@ -358,6 +361,7 @@ final class Steward {
       changed = new LinkedHashSet<>(); // Clearing takes as long as the set was ever large.
     }
     reviewingAll = false;
+    toldWhatIsCounted = 0;
   }
 
   /** A hint that the book and the notes of an account with this prefix will soon be needed. */
@@ -422,6 +426,7 @@ final class Steward {
         }
         No refusal = refusal(claim, book, notCut);
         if (refusal != null) {
+          tellWhatIsCounted(refusal == No.CUT_OFF ? claim.askerSites : 0);
           claims.refuse(claim, refusal, Math.max(0, claim.units - notCut));
           continue;
         }
@@ -505,6 +510,15 @@ final class Steward {
       return No.CUT_OFF;
     }
     return site.nowMillis - claim.dueMillis > MAX_WAIT_MILLIS ? No.UNDECIDED : null;
+  }
+
+  /** An {@link Errand} must know which reports a {@code cut_off} rests on. */
+  private void tellWhatIsCounted(int askers) {
+    int untold = askers & ~toldWhatIsCounted & ~(1 << site.self);
+    if (untold != 0) {
+      toldWhatIsCounted |= untold;
+      site.sendToAll(untold, new Message.Counted(site.streams.urgentCursors()));
+    }
   }
 
   /** Spending that has been reported ahead of a backlog of its IDs may prove to be duplicates. */
