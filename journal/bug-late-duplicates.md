@@ -165,6 +165,30 @@ Under a period shorter than a day, the allowance is a twelfth of the period.
 **An independent attempt to break it** found that this fix had no effect on real processes. A node blanks the outbox's records that name no ID on record (`Unsettled.about`), which the ledger's tests leave out.
 With disks that were full for 4 s, ten duplicates of ten stayed paid twice, and none without that. By reading, a new use of the ID also hides the forgotten one.
 
+## A backlog that came ahead of the time
+
+**How it showed.** If a steward and a payer were both suspended in one cut, a retry was paid for twice, and if both were off, a new use was free. So was a new use whose first payer had been suspended in sight of a third site.
+An independent tester also saw one new use in 300 go free on real processes, one and a half periods after the first, with every clock right. The simulator gave that symptom in 47 of 96 trials in which the payer stopped within 120 ms of its yes.
+
+**The causes.** The steward judged a backlog as soon as it came. A payer that is back sends its old reports before it has made a new date, so they seemed as new as their arrival. And the third site's dates, which show the steward's own lost time, could come just after them.
+A payer that a third site had shown its lost time did not tell the steward.
+
+**The fix.** A leader takes no frame from a bulk lane that is held up by over four steps until every member has answered the ping that follows a heal or an absence, or 1.5 s have passed (`Ledger.isReadyFor`). Each answer lies behind that member's newest dates.
+And a site tells the others when another ledger's clock shows that its own has lost time since some second (`Absent`). The steward adds that to the age of its earlier payments. No wall clock has a part in either.
+
+**Tests.** `LostTimeTest` failed before. `LateDuplicatesTest`'s `…WereBothSuspendedInACut`, `…AreOffInTurn` and `…InSightOfAThirdSite` were expected to fail, and pass. The core's harness now asks a ledger whether it is ready for a frame, as a node does.
+The tester's own run was not traced, so this is the likely cause of it and no more.
+
+**What it cost.** After a cut of over four steps, which is 90 minutes by default, a backlog starts up to 1.5 s later, and its first frames may be sent twice.
+
+**An attempt that failed.** A wall clock that leaps ahead at a running site was taken for a sign of a suspension, which blurred all dates since the site was last heard. That needs no third site, but makes new uses free whenever a clock is stepped in a cut, and `ExpiringIdsInAnyOrderTest` fails.
+
+## Tolerable errors between two restarts
+
+The allowance for a clock that is an hour out between two restarts covered only a payer's slow clock. With a fast one, or with either at the steward, a retry in the last two hours of its period was paid for twice. We found that by turning the earlier test round.
+Now the records between a site's restarts have two hours of slack either way, if no other site heard it in between (`Timeline.Slack`), and a date's earliest moment allows for as much.
+`andThoughThatClockIsTheStewards` and `andThoughItIsAnHourFastBetweenThem…` failed before. Such a payment's ID can count as a retry for that much longer.
+
 ## What cannot be cured
 
 A site charges an ID while it is cut off from every running site, and is suspended. Take two histories. In the first it pays, sleeps for 30 hours, and wakes with its wall clock right. In the second it sleeps first, wakes with its wall clock as it left it, pays, and then has that clock set right.
@@ -175,21 +199,26 @@ The argument needs a payer that no running site can see between its payment and 
 
 Outages of such a payer have twin histories too. In the first it restarts at once, pays, and is off for 30 hours, with its clock always right. In the second it is off for 30 hours, comes back with its clock as it left it, pays, and restarts at once with the clock set right.
 A suspension that stops the wall clock can stand for that first outage. Another site's charge just before the last restart is a new use in the first history and a retry in the second, so no design is right in both.
-That does not say which to get wrong. We believe the wall clock, so that no rights are made while all clocks are right. The retry is then paid for twice, against the contract's word that a wrong clock drops no ID early (`soIsAPromptOneThoughThatClockWasSlowByOverAPeriod`, expected to fail).
+The same holds for a steward's own payments between its restarts. That does not say which to get wrong. We believe the wall clock, so that no rights are made while all clocks are right. The retry is then paid for twice, against the contract's word that a wrong clock drops no ID early (`soIsAPromptOneThoughThatClockWasSlowByOverAPeriod`, expected to fail).
 This is no coincidence: it happens whenever a machine resumes with its old time and has that corrected across a restart. A smaller error, of over two hours, does the same to a retry that comes within that error of the period's end.
+The other choice was built, for payers and stewards. It cures that retry, but with every clock right it broke 16 of the 200 games of `ReusedIdsInAnyOrderTest` in which one site goes off, nearly all by making rights, and one by paying twice.
+
+If that payer comes back from 36 hours off with its clock five hours slow, its twin was suspended for 36 hours with its wall clock, paid on waking, and restarted at once with that same slow clock. One of its clocks is wrong in both histories, so we take the other site's charge for a retry (`orFiveHoursSlow`).
+
+Now let a steward and a payer be cut off from all others. The payer charges an ID, the steward is off for 30 hours and then charges it, and the payer is off for the next 30. In the twin history neither is off for more than a moment, both charges are made at once,
+and each site restarts with its wall clock 30 hours ahead, the steward at the start of those hours and the payer at their end. Only a third site's clock tells the two apart. If none is in reach when the two meet, the contract wants the twin's retry returned
+"as soon as both sites have reported", and those units can then be spent. So the new use is free (`evenIfNoThirdSiteIsThenInReach`).
+
+If the payer is instead suspended for 30 hours, both charge the ID, and the steward is suspended for the next 30, each clock shows what it would if nobody had slept and the charges had been 30 hours apart. Wall clocks that stood still show the same, and ones that ran on may just have been stepped.
+In a cluster of two no site can ever tell, and to return the charge would make rights after a plain cut. So that retry is paid for twice (`orThereIsNoThirdSite`).
 
 **An independent attempt to break it** could not refute the argument for a site that is cut off from all others. It does not cover one that still reaches a running site, whose clock shows when it was away.
 On real processes a new use was free in such a case too, after an outage from which the payer came back with a slow clock.
 
 ## What remains
 
-- If a payer's wall clock is out by over two hours in the length of an outage, or a twelfth of a shorter period, the whole outage is in doubt, and a new use can count as a retry (`orFiveHoursSlow`, expected to fail).
-  A wider allowance would believe more clocks that were set forward, and so charge more retries twice.
-- So it can if the payer was suspended, even though a third site saw when (`anIdCountsAgainThoughItsFirstPayerWasThenSuspendedInSightOfAThirdSite`, expected to fail). That site's clock could place the lost time, but the steward is not told of it.
 - A census leaves out most forgotten charges while the payer's disks are full (`andThoughThoseDisksAreStillFullInTheCensus`, expected to fail), since it has no room to send a whole backlog to every member.
-- If a steward and a payer are both off in one cut, the steward's gap is borne out only by a third site. A backlog that comes before that site's date is judged in doubt, so a new use can count as a retry (`andIfItsStewardAndItsFirstPayer…`, expected to fail).
-  Letting the two wall clocks bear each other out would drop IDs early when all sites restart with one wrong time.
-- If both are *suspended* in one cut, neither knows of any gap until a third site speaks, and a retry that is judged before then can be paid for twice (`aRetryIsPaidForOnceThoughItsSiteAndItsSteward…`, expected to fail).
+- If a steward and a payer are both suspended in one cut, and meet again well before a third site does, a retry can be paid for twice (`orAMinuteLater`, expected to fail). No design could return it at once, but one could keep each pair that it had taken for two uses, and judge it again when the third site speaks.
 - A census takes two equal payments by one site for the same, if their dates overlap, and then misses a duplicate (`soItIsThoughThatPayerWasSuspended…`, expected to fail). The heir's records would need the second on the payer's clock, as `Voided` has it.
 - A site whose disks are full keeps no record for a fence, so a duplicate is missed if either charge was made before the cut (`andThoughTheFirstChargeHadReachedTheSteward`, expected to fail), or next to an outage.
   Keeping all would turn every new ID away through a long cut, for a fence that may never come. The period before the cut would do, but the store forgets only its oldest records.

@@ -58,12 +58,17 @@ final class CatchUps {
 
   /** Whether every purchase that has been acknowledged so far is known. */
   boolean areComplete() {
+    return areCompleteFor(~0);
+  }
+
+  /** The same, unless one of the other sites is not up. */
+  boolean areCompleteFor(int sites) {
     for (ArrayDeque<Long> unanswered : pings) {
       if (!unanswered.isEmpty()) {
         return false;
       }
     }
-    return site.view.notUp() == 0;
+    return (site.view.notUp() & sites) == 0;
   }
 
   /** Whether a site in reach may have a backlog of IDs from when it was not. */

@@ -2,6 +2,7 @@ package dev.escrow.core;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.escrow.core.Message.Absent;
 import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Dated;
 import dev.escrow.core.Message.Preview;
@@ -42,6 +43,9 @@ final class Clocks {
 
   /** A lane whose date is older than so many steps is held up. */
   private static final int PROMPT_STEPS = 4;
+
+  /** Sites notice a heal within a second of each other, and their dates take a round trip. */
+  private static final long DATES_DUE_MILLIS = 1_500;
 
   /** The first and the last moment at which a payment can have been made. */
   record Made(long earliestSecond, long latestSecond) {
@@ -101,6 +105,9 @@ final class Clocks {
 
     /** Those by this one may be of any age, even if they have no note of their date. */
     long undatedUntilSecond = -1;
+
+    /** What its clock had surely lost before its newest date came. */
+    final Absences absences = new Absences();
   }
 
   private final Site site;
@@ -129,6 +136,12 @@ final class Clocks {
 
   /** It is a step after a lane was last held up, so that a steward has time to tell its heir. */
   private long behindUntilMillis;
+
+  /** Until then, the dates of sites that have come back may be on their way. */
+  private long datesDueMillis;
+
+  /** The last absence that the others were told of. */
+  private Absent toldAbsence = new Absent(0, 0, 0);
 
   // These follow from each entry.
   private long agreedWallMillis;
@@ -204,9 +217,43 @@ final class Clocks {
     steadySinceMillis = Math.max(steadySinceMillis, site.nowMillis) + 1;
     long gapSeconds = Math.min(Math.ceilDiv(Math.abs(gapMillis), 1000), Age.UNBOUNDED);
     if (gapSeconds > 0) {
-      timeline.interrupt(gapSeconds, gapSeconds > stepSeconds());
+      timeline.interrupt(gapSeconds, gapSeconds > stepSeconds(), lastHeard(), toleratedSeconds());
     }
     mustDate = true;
+    if (gapSeconds > PROMPT_STEPS * stepSeconds()) {
+      expectDates();
+    }
+  }
+
+  /** The latest of this site's readings that any peer has dated by. */
+  private long lastHeard() {
+    long readingMillis = 0;
+    for (Peer peer : peers) {
+      readingMillis = Math.max(readingMillis, peer.newestDate.readingMillis());
+    }
+    return readingMillis / 1000;
+  }
+
+  /** A cut has healed, or this site is back from a long absence. */
+  void expectDates() {
+    datesDueMillis = site.nowMillis + DATES_DUE_MILLIS;
+  }
+
+  boolean expectsDates() {
+    return site.nowMillis < datesDueMillis;
+  }
+
+  /** Whether what comes next in the member's bulk lane may be long overdue. */
+  boolean isHeldUp(int from) {
+    Dated date = peers[from].dates[Lane.BULK.ordinal()];
+    return !date.equals(Dated.NEVER)
+        && date.second() < timeline.now() - PROMPT_STEPS * stepSeconds();
+  }
+
+  boolean aBacklogIsDue() {
+    return !disksFull
+        && IntStream.range(0, site.topology.size())
+            .anyMatch(other -> (site.uncutSites() >> other & 1) != 0 && isHeldUp(other));
   }
 
   /** Whether the ledger's clock has lost no time since it showed this. */
@@ -381,6 +428,25 @@ final class Clocks {
       timeline.stretch(reading, likely - timeline.now(), /* surely= */ false);
     }
     timeline.bearOut(reading, sure - reading);
+    tellOfAbsence(Math.max(0, timeline.secondAt(reading)), sure - reading);
+  }
+
+  /** At least so many seconds have passed since before the records of that second were made. */
+  private void tellOfAbsence(long second, long passedSeconds) {
+    long lostSeconds = passedSeconds - (site.nowSecond() + 1 - second);
+    long toldSeconds = second < toldAbsence.toSecond() ? toldAbsence.seconds() : 0;
+    if (lostSeconds > toldSeconds + PROMPT_STEPS * stepSeconds()) {
+      toldAbsence = new Absent(second, site.nowSecond(), lostSeconds);
+      site.sendToAll(others(), toldAbsence);
+    }
+  }
+
+  void onAbsent(int from, Absent news) {
+    Peer peer = peers[from];
+    peer.absences.add(news);
+    if (peer.newestDate.millis() / 1000 <= news.toSecond()) {
+      peer.newestDateSecond = site.nowSecond(); // It may have come before that time was lost.
+    }
   }
 
   void onClock(int from, Clock clock) {
@@ -486,7 +552,12 @@ final class Clocks {
     if (offSeconds <= 0 || !isPlaced(peer, date)) {
       return date.second();
     }
-    return date.second() + Math.max(0, offSeconds - overstatedSeconds(peer, date));
+    // A wall clock that was fast at the date moves time from the outages after it to the one
+    // before.
+    boolean wasOffAgain = peer.newestDate.steadySinceMillis() > date.steadySinceMillis();
+    long doubtSeconds =
+        Math.max(overstatedSeconds(peer, date), wasOffAgain ? toleratedSeconds() : 0);
+    return date.second() + Math.max(0, offSeconds - doubtSeconds);
   }
 
   /** The last, if the peer's next date follows within a step of its clock. */
@@ -494,14 +565,15 @@ final class Clocks {
     if (!follows(peer.newestDate, date)) {
       return timeline.now(); // No date follows it, and the peer may have been suspended before it.
     }
-    long second = countedBack(peer, date.millis());
+    long lostSeconds = peer.absences.lostAfter(date.millis() / 1000 + stepAfter(date));
     if (isPlaced(peer, date)) {
       // A wall clock that was slow at the date moves time from the outage before it to those after.
       boolean wasOff = date.steadySinceMillis() > date.millis() - date.elapsedMillis();
       long doubtSeconds = Math.max(overstatedSeconds(peer, date), wasOff ? toleratedSeconds() : 0);
       long lostSinceSeconds = (peer.newestDate.lostMillis() - date.lostMillis()) / 1000;
-      second -= Math.max(0, lostSinceSeconds - doubtSeconds);
+      lostSeconds = Math.max(lostSeconds, lostSinceSeconds - doubtSeconds);
     }
+    long second = countedBack(peer, date.millis()) - lostSeconds;
     return Math.clamp(second + stepAfter(date) + 1, 0, timeline.now());
   }
 
@@ -681,7 +753,8 @@ final class Clocks {
 
   void save(Encoder out) {
     out.count(retentionSeconds).count(toldRetentionSeconds).count(stepMillis).count(toldMillis);
-    out.count(formerRetentionSeconds).signed(shortenedSecond);
+    toldAbsence.encode(
+        out.count(formerRetentionSeconds).signed(shortenedSecond).count(datesDueMillis));
     timeline.save(out.count(steadySinceMillis).count(lostMillis).signed(wallMillis));
     out.count(behindUntilMillis).signed(trustedLeadMillis).signed(trustedMillis);
     for (int other = 0; other < site.topology.size(); other++) {
@@ -694,7 +767,7 @@ final class Clocks {
       out.signed(peer.heardMillis).count(peer.heardLostMillis).signed(peer.previewedSecond);
       Arrays.stream(peer.dates).forEach(date -> date.save(out));
       peer.newestDate.save(out.flag(peer.withholds).count(peer.newestDateSecond));
-      out.signed(peer.undatedUntilSecond);
+      peer.absences.save(out.signed(peer.undatedUntilSecond));
       Arrays.stream(peer.vouchedSeconds).forEach(out::signed);
     }
     out.all(
@@ -709,6 +782,8 @@ final class Clocks {
     toldMillis = in.count();
     formerRetentionSeconds = in.count();
     shortenedSecond = in.signed();
+    datesDueMillis = in.count();
+    toldAbsence = Absent.decode(in);
     steadySinceMillis = in.count();
     lostMillis = in.count();
     wallMillis = in.signed();
@@ -733,6 +808,7 @@ final class Clocks {
       peer.newestDateSecond = in.count();
       peer.newestDate = Dated.load(in);
       peer.undatedUntilSecond = in.signed();
+      peer.absences.load(in);
       Arrays.setAll(peer.vouchedSeconds, _ -> in.signed());
     }
     in.repeat(() -> peers[in.below(Topology.MAX_SITES)].withheld = Dated.decode(in));

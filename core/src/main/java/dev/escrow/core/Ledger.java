@@ -353,6 +353,7 @@ public final class Ledger {
     }
     if ((site.view.cut() & ~view.cut()) != 0) {
       subscriptions.onHeal();
+      site.clocks.expectDates();
     }
     site.view = view;
     site.streams.withholdFrom(view);
@@ -498,9 +499,26 @@ public final class Ledger {
   }
 
   /** Whether the site is a member, or is new and may join. Frames from any other are dropped. */
-  public boolean takesFramesFrom(int other) {
+  private boolean takesFramesFrom(int other) {
     Roster roster = site.topology.roster();
     return other < roster.size() ? roster.has(other) : site.listings.allExpect(other);
+  }
+
+  /**
+   * Whether a leader should take this frame in now. If not, its sender will send it again. A
+   * backlog that is long overdue first waits a moment for the other sites' dates, since those may
+   * show that this site or the sender has lost time.
+   */
+  public boolean isReadyFor(Frame frame) {
+    int from = frame.from();
+    return takesFramesFrom(from)
+        && (frame.lane() == Lane.URGENT
+            || !site.clocks.isHeldUp(from)
+            || (site.view.of(from) != Reach.CUT && !awaitsDates()));
+  }
+
+  private boolean awaitsDates() {
+    return site.clocks.expectsDates() && !steward.hasCaughtUpWithMembers();
   }
 
   private void receive(Frame frame) {
@@ -584,6 +602,7 @@ public final class Ledger {
       }
       case Dated m -> site.clocks.onDated(from, m);
       case Preview m -> redemptionIds.renew(m.id(), site.clocks.lapsedFor(from, m));
+      case Message.Absent m -> site.clocks.onAbsent(from, m);
       case Message.Undated _ -> site.clocks.onUndated(from);
       case Previewed m -> site.clocks.onPreviewed(from, m.millis());
       case Listed m -> site.listings.record(from, m.sites());
@@ -705,6 +724,7 @@ public final class Ledger {
             || redemptions.wantsTicks()
             || givenLeases.wantsTicks()
             || heldLeases.wantsTicks()
+            || (awaitsDates() && site.clocks.aBacklogIsDue())
             || site.counting
             || deferrals.areDue()
             || estates.ownPayments.areDue()

@@ -630,6 +630,20 @@ sealed interface Message {
     }
   }
 
+  /**
+   * Another ledger's clock has shown that the sender's lost at least so many seconds while it ran
+   * from the one second to the other: see {@link Absences}.
+   */
+  record Absent(long fromSecond, long toSecond, long seconds) implements Leisurely {
+    void encode(Encoder out) {
+      out.count(fromSecond).count(toSecond).count(seconds);
+    }
+
+    static Absent decode(Decoder in) {
+      return new Absent(in.count(), in.count(), in.count());
+    }
+  }
+
   /** The sender's cluster file names this many sites: see {@link Listings}. */
   record Listed(int sites) implements Message {}
 

@@ -266,6 +266,7 @@ final class MessageCodec {
               .count(m.purchased())
               .count(m.intended());
       case Message.Read m -> m.encode(out.tag(RARE).tag(33));
+      case Message.Absent m -> m.encode(out.tag(RARE).tag(34));
       case Message.Undated _ -> out.tag(RARE).tag(30);
       case Previewed m -> out.tag(RARE).tag(3).count(m.millis());
       case Message.Drain m -> begin(RARE, m).tag(7);
@@ -522,6 +523,7 @@ final class MessageCodec {
       case 2 -> new Message.Preview(Key.decode(in), Dated.decode(in));
       case 3 -> new Previewed(in.count());
       case 30 -> new Message.Undated();
+      case 34 -> Message.Absent.decode(in);
       case 33 -> Message.Read.decode(in);
       case 4 -> new Intent(named(account), in.count());
       case 26 -> new Message.Large(named(account), in.flag());

@@ -284,6 +284,10 @@ final class Steward {
     reviewAll();
   }
 
+  boolean hasCaughtUpWithMembers() {
+    return catchUps.areCompleteFor(site.topology.roster().members());
+  }
+
   /** Waits no longer for a fenced site. */
   void giveUpOn(int fenced) {
     catchUps.giveUpOn(fenced);

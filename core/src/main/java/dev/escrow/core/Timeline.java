@@ -34,7 +34,16 @@ final class Timeline {
     }
   }
 
+  /**
+   * The records of these seconds lie between gaps, whose sum is all that another clock can bear
+   * out. A wall clock that was tolerably wrong in between has put them so far out, either way.
+   */
+  private record Slack(long fromSecond, long toSecond, long seconds) {}
+
   private final Site site;
+
+  /** The newest comes first. */
+  private final List<Slack> slacks = new ArrayList<>();
 
   /** The newest comes first. */
   private final List<Gap> gaps = new ArrayList<>();
@@ -67,7 +76,16 @@ final class Timeline {
     for (int i = 0; i < gaps.size() && second < gaps.get(i).toSecond; i++) {
       moment -= gaps.get(i).seconds;
     }
-    return moment;
+    return Math.max(Math.min(second, moment), moment - slackAt(second));
+  }
+
+  private long slackAt(long second) {
+    for (int i = 0; i < slacks.size() && second < slacks.get(i).toSecond; i++) {
+      if (second >= slacks.get(i).fromSecond) {
+        return slacks.get(i).seconds;
+      }
+    }
+    return 0;
   }
 
   /** The latest. It rises if the clock turns out to have lost time unawares. */
@@ -76,7 +94,7 @@ final class Timeline {
     for (int i = 0; i < gaps.size() && second < gaps.get(i).fromSecond; i++) {
       moment -= gaps.get(i).seconds;
     }
-    return moment;
+    return Math.min(second + lostSeconds, moment + slackAt(second));
   }
 
   /** The records before the resulting second were all made before that moment. */
@@ -120,9 +138,21 @@ final class Timeline {
     return Math.max(0, seconds);
   }
 
-  /** The wall clock suggests that so much time has just been lost. */
-  void interrupt(long seconds, boolean isLong) {
+  /**
+   * The wall clock suggests that so much time has just been lost.
+   *
+   * @param lastHeard no other site is known to have had a later reading of this line
+   */
+  void interrupt(long seconds, boolean isLong, long lastHeard, long toleratedSeconds) {
     long next = second() + 1;
+    List<Gap> unheard = gaps.subList(0, gapsSince(lastHeard));
+    long unheardSeconds = seconds + unheard.stream().mapToLong(Gap::seconds).sum();
+    if (!unheard.isEmpty()) {
+      long fromSecond = unheard.getLast().fromSecond;
+      slacks.removeIf(slack -> slack.fromSecond >= fromSecond);
+      slacks.addFirst(new Slack(fromSecond, next, Math.min(unheardSeconds, toleratedSeconds)));
+      slacks.subList(Math.min(slacks.size(), MAX_GAPS), slacks.size()).clear();
+    }
     add(new Gap(isLong ? next : next - 1, next, seconds, seconds));
     firstSecond = isLong ? next : firstSecond;
   }
@@ -187,6 +217,8 @@ final class Timeline {
   void save(Encoder out) {
     out.count(firstSecond);
     out.all(
+        slacks, slack -> out.count(slack.fromSecond).count(slack.toSecond).count(slack.seconds));
+    out.all(
         gaps,
         gap ->
             out.count(gap.fromSecond)
@@ -197,6 +229,7 @@ final class Timeline {
 
   void load(Decoder in) {
     firstSecond = in.count();
+    slacks.addAll(in.all(() -> new Slack(in.count(), in.count(), in.count())));
     gaps.addAll(in.all(() -> new Gap(in.count(), in.count(), in.count(), in.count())));
     lostSeconds = gaps.stream().mapToLong(Gap::seconds).sum();
   }

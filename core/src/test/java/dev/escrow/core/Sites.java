@@ -261,6 +261,9 @@ final class Sites {
       return false;
     }
     Frame frame = outbox.frameToSend(first, maxBytes);
+    if (!ledger(to).isReadyFor(frame)) {
+      return false; // As on a node.
+    }
     if (first > outbox.start()) {
       // The sender has had no receipt for the last record, so it may send that again.
       List<byte[]> records = new ArrayList<>(outbox.frame(first - 1, 0).records());

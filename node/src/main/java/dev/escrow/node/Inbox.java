@@ -71,7 +71,7 @@ final class Inbox {
       queuedEnds[from][lane] = streams.cursor(from, frame.lane());
       queuedChecksums[from][lane] = streams.checksum(from, frame.lane());
     }
-    if (ledger.takesFramesFrom(from)
+    if (ledger.isReadyFor(frame)
         && frame.continues(queuedEnds[from][lane], queuedChecksums[from][lane])) {
       hurried |= frame.isHurried(self) && !paused.contains(frame.lane());
       lanes
