@@ -41,6 +41,9 @@ After a fence the members tell each other the furthest `Read`, ahead of their ma
 
 **Cost.** A request that only a returned duplicate can cover waits for a recall from that payer, which is one more round trip unless it overlaps with another recall. Each duplicate costs a loan, and each record of reports that holds one a `Read` of up to about 100 bytes.
 
+**A review** found that the first version could make rights. A holder's pledge lets the steward take back loans that are still on their way, so it could grant the duplicate to a third site before the payer had the `Read`.
+The steward now lends those units again, unless the payer has confirmed the `Read` (`Returns.undoPledge`). `ReturnsInAnyOrderTest` mixes duplicates, pledges and a fence, and failed before.
+
 **What lost.** Having the steward wait for its heir's confirmation would stop all returns while the heir is cut off.
 
 **A fault that the changed timing brought out.** In a game of `CensusInAnyOrderTest`, a site took a grant a second time, two days after the first. That payment is void, but a late report of the first use was matched with it, and so was not returned. `Payments.useOf` now prefers a use whose payment counts.

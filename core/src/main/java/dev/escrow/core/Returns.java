@@ -4,7 +4,9 @@ import dev.escrow.core.Message.Read;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 
 /**
@@ -16,7 +18,13 @@ import java.util.TreeMap;
  * been told has then brought the steward nothing that it could spend: see {@link Refunds}.
  */
 final class Returns {
+  /** Returned units, whose last {@link Read} lies in so many of the urgent lane's records. */
+  private record Loan(long units, long end) {}
+
   private final Site site;
+
+  /** By payer and account, those that the payer may not have had yet. The oldest comes first. */
+  private final Map<Integer, SequencedMap<Key, Loan>> unconfirmed = new TreeMap<>();
 
   /** By steward, the furthest that it is known to have read when it returned a duplicate. */
   private final Map<Integer, Read> known = new TreeMap<>();
@@ -34,20 +42,45 @@ final class Returns {
    */
   void passOn(Book book, int payer, long units) {
     if (units > 0 && payer != site.self && site.topology.roster().has(payer)) {
+      long end = site.streams.outbox(payer, Lane.URGENT).end() + 1;
+      var loans = unconfirmed.computeIfAbsent(payer, _ -> new LinkedHashMap<>());
+      loans.putLast(
+          book.account,
+          new Loan(Units.addWants(unconfirmedUnits(book.account, payer), units), end));
       var read = new Read(site.self, site.streams.cursors());
       if (!read.equals(told.put(payer, read))) {
         site.send(payer, read);
       }
       book.lend(payer, units);
-      if (site.partitioned()) {
-        // A refusal that is kept here may not hold any more.
-        site.send(site.self, new Message.ToppedUp(book.account, units));
-      }
     }
+  }
+
+  /**
+   * Follows the release of a pledge for which the steward has taken these units back. A pledge
+   * reaches loans that have not arrived, so the returned ones among them are lent again.
+   */
+  void undoPledge(Book book, int payer, long units) {
+    book.lend(payer, Math.min(units, unconfirmedUnits(book.account, payer)));
+  }
+
+  private long unconfirmedUnits(Key account, int payer) {
+    Map<Key, Loan> loans = unconfirmed.get(payer);
+    Loan loan = loans == null ? null : loans.get(account);
+    return loan == null ? 0 : loan.units;
   }
 
   void endEntry() {
     told.clear();
+    unconfirmed.entrySet().removeIf(each -> areAllConfirmed(each.getKey(), each.getValue()));
+  }
+
+  /** Drops those that are. A fenced site's outbox counts as confirmed after its census. */
+  private boolean areAllConfirmed(int payer, SequencedMap<Key, Loan> loans) {
+    long confirmed = site.streams.outbox(payer, Lane.URGENT).start();
+    while (!loans.isEmpty() && loans.firstEntry().getValue().end <= confirmed) {
+      loans.pollFirstEntry();
+    }
+    return loans.isEmpty();
   }
 
   void onRead(Read news) {
@@ -71,9 +104,26 @@ final class Returns {
 
   void save(Encoder out) {
     out.all(known.values(), read -> read.encode(out));
+    out.all(
+        unconfirmed.entrySet(),
+        loans ->
+            out.count(loans.getKey())
+                .all(
+                    loans.getValue().entrySet(),
+                    e -> e.getKey().encode(out.count(e.getValue().units).count(e.getValue().end))));
   }
 
   void load(Decoder in) {
     in.repeat(() -> onRead(Read.decode(in)));
+    in.repeat(
+        () -> {
+          SequencedMap<Key, Loan> loans = new LinkedHashMap<>();
+          unconfirmed.put(in.below(Topology.MAX_SITES), loans);
+          in.repeat(
+              () -> {
+                var loan = new Loan(in.count(), in.count());
+                loans.put(Key.decode(in), loan);
+              });
+        });
   }
 }

@@ -273,8 +273,10 @@ final class Steward {
     offered.putIfAbsent(offer.account(), site.nowMillis);
     if (offer.pledges() > 0) {
       // The site has just reported and holds nothing, so what is still out is on its way there.
-      book.takeBack(from, Math.min(offer.pledges(), book.out(from)));
+      long pledged = Math.min(offer.pledges(), book.out(from));
+      book.takeBack(from, pledged);
       site.send(from, new Release(offer.account()));
+      site.returns.undoPledge(book, from, pledged);
     }
   }
 
