@@ -85,8 +85,20 @@ Each purchase costs one more `Attest`, its reply, and up to two copies that are 
 **What failed.** With two witnesses for every purchase, a flood of purchases took more work than `HostileTenantTest` allows. So one is enough while 128 purchases are already waiting at the seller.
 And a far second witness made purchases in a partition miss their limits in six cases of `WaitingInAPartitionTest`. So there it is waited for only if two sites are within 75 ms of the seller.
 
-**What remains.** Three losses can still take a purchase (`soDoesOneWhoseThreeSitesAreAllLost`, expected to fail). So can two, in such a burst or partition, or while every third site is silent or overdue.
+**What remains.** Three losses can still take a purchase (`soDoesOneWhoseThreeSitesAreAllLost`, expected to fail). So can two, in such a partition, while every third site is silent or overdue, or if a forwarded purchase has [no time for three hops](bug-lagging-witness.md).
 
 **An independent attempt to break it** used real processes, one node to a site. A forwarded purchase and a minted one each outlived two sites that were killed at its yes. Among 12 connected sites 240 purchases took at most 358 ms, and among gru, jnb and syd alone up to 487.
 With one of the 12 down, 153 of 154 were answered in 200 ms (one took 210 on full cores), and each `unavailable` was a yes at its retry. It found one regression: while a second witness's syncs took 250 ms, 35 to 41 of 50 forwarded purchases took 500 to 750 ms,
 against none before the fix, because any reply, however old, ends a witness's being overdue. The raised limits of the two simulator tests are this fix's cost, and the old ones were not wrong for one witness. `HostileTenantTest` also passed with its old 30 ms for the flood, in place of 45.
+
+## Two witnesses more often
+
+**Fix.** A purchase now waits for two witnesses in a burst too. And where three hops take too long, only a purchase that was forwarded that way makes do with one; before, every purchase of that seller did.
+
+**Tests.** `SurvivorsKnowledgeTest.thatHoldsInABurstToo` and the test after it fail without the fix.
+
+**Cost.** A flood of purchases takes about a fifth more work for each, which `HostileTenantTest` allows now that short numbers are encoded and decoded in fewer steps. Its yeses wait for the second nearest site. No format changed. It was not run on real processes.
+
+**What no design can cure.** A site with full disks stores nothing, for as long as they stay full, and one that has just failed stores nothing either. If all third sites are like that, a yes has at most two copies,
+and the only other course is to leave a connected caller unanswered. The other cases are open. In a partition a design could answer `unavailable` and give the yes to a retry, as this one does when its first witness is far.
+And a yes could wait for every site that replies promptly. Neither was built, since both would make ordinary purchases slower than the simulator's tests allow.

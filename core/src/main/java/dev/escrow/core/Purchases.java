@@ -23,10 +23,10 @@ import java.util.Map;
  * <p>A yes must also outlive this site, even if another is lost with it. So it waits until two
  * others have the sale: the steward if that has been told, and for the rest a <em>witness</em>, the
  * nearest site that is up, which passes the sale on to the steward and its heir. One is enough if
- * no other is up and {@linkplain Witnesses prompt}, in a burst, or if a partition leaves no time
- * for two. Only a site that is cut off from all others says yes to a purchase of which it has the
- * sole copy, and a replay of that yes waits for witnesses if there are any by then. The yes does
- * not wait for the {@link Copies} that all the other sites are sent.
+ * no other is up and {@linkplain Witnesses prompt}, or if the distances or a partition leave no
+ * time for two. Only a site that is cut off from all others says yes to a purchase of which it has
+ * the sole copy, and a replay of that yes waits for witnesses if there are any by then. The yes
+ * does not wait for the {@link Copies} that all the other sites are sent.
  *
  * <p>A site that has forwarded the purchase is a witness, which saves a second round trip. It is
  * answered at once, and must keep that yes from its caller until its own log has the {@link Attest}
@@ -41,7 +41,7 @@ final class Purchases {
 
   /**
    * Beyond this many unanswered, a burst of purchases takes the bulk lane, so that it holds up no
-   * rights, and makes do with one witness.
+   * rights.
    */
   private static final int MAX_URGENT = 128;
 
@@ -76,7 +76,7 @@ final class Purchases {
     long announcedMillis;
 
     /** How many other sites should have it before its yes. */
-    final int wantedCopies;
+    int wantedCopies;
 
     Unheard(Sale sale, boolean replay, int wantedCopies) {
       this.wantedCopies = wantedCopies;
@@ -157,6 +157,11 @@ final class Purchases {
     }
     Answer answer = settled != null ? settled : credit(request, disksFull);
     Unheard waiting = unheard.get(id);
+    if (waiting != null
+        && isForwarded(request)
+        && !witnesses.secondFitsInTimeFor(request.madeAt())) {
+      waiting.wantedCopies = 1;
+    }
     if (waiting == null) {
       site.answer(ticket, answer);
     } else if (isForwarded(request) && !awaitsSteward(waiting) && !awaitsLeases(waiting)) {
@@ -209,7 +214,7 @@ final class Purchases {
   }
 
   private int wantedCopies() {
-    return urgentCount < MAX_URGENT && witnesses.twoFitInTime() ? 2 : 1;
+    return witnesses.twoFitInTime() ? 2 : 1;
   }
 
   private boolean isForwarded(Purchase request) {

@@ -16,7 +16,7 @@ final class Witnesses {
   private static final int NEAR_MILLIS = 75;
 
   /** The travel that leaves room, in the promised 500 ms, for four commits and their batching. */
-  private static final int THREE_HOPS_MILLIS = 375;
+  private static final int TRAVEL_MILLIS = 375;
 
   private final Site site;
   private final long[] askedMillis = new long[Topology.MAX_SITES];
@@ -36,34 +36,24 @@ final class Witnesses {
 
   /** Whether a caller can wait for two witnesses, which in a partition must both be near. */
   boolean twoFitInTime() {
-    if (!site.partitioned()) {
-      return everyForwarderFitsInTime();
-    }
+    int limitMillis = site.partitioned() ? NEAR_MILLIS : TRAVEL_MILLIS;
     int near = 0;
-    for (int rest = prompt(); rest != 0; rest &= rest - 1) {
+    for (int rest = site.partitioned() ? prompt() : site.clocks.others();
+        rest != 0;
+        rest &= rest - 1) {
       int other = Integer.numberOfTrailingZeros(rest);
-      near += site.topology.rttMillis(site.self, other) <= NEAR_MILLIS ? 1 : 0;
+      near += site.topology.rttMillis(site.self, other) <= limitMillis ? 1 : 0;
     }
     return near >= 2;
   }
 
   /**
-   * A forwarded purchase goes from its caller's site to this one, to the nearest other, and back.
+   * Whether a purchase has time to go from that site to this one, to the nearest other, and back.
    */
-  private boolean everyForwarderFitsInTime() {
-    int others = site.upSites() & ~(1 << site.self);
-    for (int rest = others; rest != 0; rest &= rest - 1) {
-      int forwarder = Integer.numberOfTrailingZeros(rest);
-      int witness = site.nearestUp(others & ~(1 << forwarder));
-      if (witness != Topology.NOBODY
-          && site.topology.rttMillis(forwarder, site.self)
-                  + site.topology.rttMillis(site.self, witness)
-                  + site.topology.rttMillis(witness, forwarder)
-              > 2 * THREE_HOPS_MILLIS) {
-        return false;
-      }
-    }
-    return true;
+  boolean secondFitsInTimeFor(int forwarder) {
+    int witness = site.nearestUp(~(1 << forwarder));
+    return witness == Topology.NOBODY
+        || site.topology.helpMillis(forwarder, witness, site.self) <= TRAVEL_MILLIS;
   }
 
   void await(int sites) {

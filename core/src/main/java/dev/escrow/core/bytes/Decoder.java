@@ -36,6 +36,9 @@ public final class Decoder {
   }
 
   public long count() {
+    if (position < bytes.length && bytes[position] >= 0) {
+      return bytes[position++]; // Most take one byte.
+    }
     long value = bits();
     if (value < 0) {
       throw new MalformedException("a count runs past 63 bits");

@@ -53,6 +53,10 @@ public final class Encoder {
 
   /** A value that is not negative, in as few bytes as it needs. */
   public Encoder count(long value) {
+    if (value >>> 7 == 0 && size < bytes.length) {
+      bytes[size++] = (byte) value; // Most take one byte.
+      return this;
+    }
     check(value >= 0, "counts are not negative");
     return bits(value);
   }
