@@ -40,5 +40,9 @@ This replaces the resending to a new heir, and the heir's separate record of its
 and each of twelve sites would then need the memory and disk for the whole cluster's IDs. Fewer losses are enough while a copy is on its way, since a yes from local rights waits for no other site.
 A site sends at most 10,000 new IDs a second for each other site, so a busier one falls behind.
 
-**A steward that lives does not ask the keepers.** So an ID is new again if its payer was cut off from that steward until it was lost, though other sites have copies (`anIdOutlivesAPayerThatWasCutOffFromItsStewardAlone`, expected to fail).
-Its first charge is in the write-off. The keepers could hand such IDs to the steward in the census.
+## A steward that never got the report
+
+A steward that lives asks no keeper. So an ID was new again if its payer was cut off from that steward until it was lost, though other sites had copies. That was found while writing the tests above.
+After the fence the keepers now send a lost payer's IDs to their steward too, which replays them to any site that asks. `KeepersTest.anIdOutlivesAPayerThatWasCutOffFromItsStewardAlone` fails without that.
+It costs the steward a lookup and a record for each such ID, and for a retention period a lookup for each ask. A retry that comes before the copy is still refused.
+One that a site pays from its own rights is not returned, since the first charge never reached the books, and is in the write-off.

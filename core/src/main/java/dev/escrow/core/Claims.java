@@ -147,6 +147,9 @@ final class Claims {
     Asker asker = new Asker(from, ask.ticket());
     long lapsedSecond = site.clocks.lapsedFor(from, Lane.URGENT);
     Charge charge = ask.minted() ? null : ids.anywhere(ask.id(), lapsedSecond);
+    if (charge == null && !ask.minted() && site.hasFencedLately() && !isOpen(ask.id())) {
+      charge = ids.paidByLostHolder(ask.id(), lapsedSecond);
+    }
     if (charge != null) {
       replay(asker, ask.units(), charge.units(), charge.site());
       return;

@@ -283,15 +283,24 @@ final class Keepers {
     }
     int sites = 1 << site.self;
     sites |= told == Topology.NOBODY ? 0 : 1 << told & site.topology.roster().members();
+    // The report of a payer that is lost may never have reached its steward.
+    int untold = payment.payer() == site.self ? 0 : sites & ~(1 << site.self);
+    if ((untold & candidates) != 0) {
+      send(told, payment);
+    }
     while (Integer.bitCount(sites & ~site.view.cut()) < SITES_PER_ID
         && (candidates & ~sites) != 0) {
       int keeper = firstChoice(payment.id(), candidates & ~sites);
       sites |= 1 << keeper;
-      awaited |= 1 << keeper;
-      sentEnd[keeper] = site.streams.outbox(keeper, Lane.BULK).end() + 1;
-      site.streams.send(keeper, Lane.BULK, payment);
+      send(keeper, payment);
     }
-    return Integer.bitCount(sites) >= SITES_PER_ID;
+    return Integer.bitCount(sites) >= SITES_PER_ID && (untold & ~candidates) == 0;
+  }
+
+  private void send(int keeper, IdCopy payment) {
+    awaited |= 1 << keeper;
+    sentEnd[keeper] = site.streams.outbox(keeper, Lane.BULK).end() + 1;
+    site.streams.send(keeper, Lane.BULK, payment);
   }
 
   private static int firstChoice(Key id, int sites) {

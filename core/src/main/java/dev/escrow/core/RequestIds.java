@@ -715,6 +715,25 @@ final class RequestIds {
     return uses;
   }
 
+  /**
+   * A payment since that second whose report to this steward was lost with its site. Any record of
+   * the ID here goes first, since a copy's date is vaguer.
+   */
+  @Nullable Charge paidByLostHolder(Key id, long lapsedSecond) {
+    for (int rest = site.topology.roster().fenced() & copiedPayers; rest != 0; rest &= rest - 1) {
+      int payer = Integer.numberOfTrailingZeros(rest);
+      Key key = copyKey(id, payer);
+      Charge copy = charges.get(key);
+      if (copy != null
+          && copy.site() == site.self
+          && charges.get(id) == null
+          && madeBySteward(key, copy).latestSecond() >= lapsedSecond) {
+        return new Charge(copy.units(), payer, copy.second());
+      }
+    }
+    return null;
+  }
+
   /** Notes that an heir has booked a payment for the ID that was made under a lost steward. */
   void markPaidBeforeFence(Key id) {
     Charge waiting = unreturnedCharge(id);

@@ -256,9 +256,6 @@ class KeepersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the heir of a lost steward asks the keepers",
-      withExceptions = AssertionError.class)
   void anIdOutlivesAPayerThatWasCutOffFromItsStewardAlone() {
     buyAt(WEST, JOBS);
     sites.isolate(STEWARD);
