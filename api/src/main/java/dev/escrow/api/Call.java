@@ -77,10 +77,14 @@ public record Call(
 
   /** What the caller must change, or null if nothing. */
   public @Nullable String problem() {
-    if (!isAccount(account)) {
+    if (kind == null) {
+      return "a call needs a kind";
+    }
+    if (account == null || !isAccount(account)) {
       return "an account is 1 to 64 of A-Z, a-z, 0-9, '.', '_' and '-'";
     }
-    if ((writes() || kind == Kind.LOOKUP) && !isId(id)) {
+    boolean needsId = writes() || kind == Kind.LOOKUP;
+    if (id == null || ((needsId || !id.isEmpty()) && !isId(id))) {
       return "a request ID is 1 to 255 visible ASCII characters";
     }
     if (writes() && (units < 1 || units > MAX_UNITS)) {

@@ -13,7 +13,11 @@ public sealed interface Reply {
   record Yes(long units, String site, boolean replayed) implements Reply {}
 
   /** A refusal, or an attempt that decided nothing. The detail is for people. */
-  record Problem(Code code, String detail) implements Reply {}
+  record Problem(Code code, String detail) implements Reply {
+    /** Unlike other {@code invalid}s it is the ledger's, which replays an ID that has counted. */
+    public static final Problem ACCOUNT_FULL =
+        new Problem(Code.INVALID, "an account may buy " + Call.MAX_UNITS + " units in all");
+  }
 
   /** An account across all sites, each of which has been asked. */
   record Balance(long purchased, long redeemed, Map<String, Long> held) implements Reply {

@@ -18,6 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,13 +58,35 @@ final class AuditCommand implements Callable<Integer> {
     List<String> accounts = accounts();
     Map<String, EscrowClient> clients = new LinkedHashMap<>();
     try (EscrowClient asked = cluster.connect(cluster.site())) {
+      List<String> fenced = fencedSites(asked);
       for (String site : cluster.sites().keySet()) {
-        clients.put(site, cluster.connect(site));
+        if (!fenced.contains(site)) {
+          clients.put(site, cluster.connect(site));
+        }
       }
       return report(audit(accounts, asked, clients));
     } finally {
       clients.values().forEach(EscrowClient::close);
     }
+  }
+
+  /** By the first node that is ready. A site that is left out wrongly makes no account sound. */
+  private List<String> fencedSites(EscrowClient asked) {
+    var fenced = new CompletableFuture<List<String>>();
+    var answers =
+        IntStream.range(0, cluster.nodes(cluster.site()).size())
+            .mapToObj(asked::status)
+            .map(
+                answer ->
+                    answer.thenAccept(
+                        status -> {
+                          if (status.getReady()) {
+                            fenced.complete(status.getFencedList());
+                          }
+                        }))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(answers).whenComplete((_, _) -> fenced.complete(List.of()));
+    return fenced.join();
   }
 
   private List<String> accounts() throws IOException {

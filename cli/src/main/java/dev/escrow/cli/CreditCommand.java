@@ -1,6 +1,7 @@
 package dev.escrow.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.escrow.api.Call;
 import dev.escrow.core.Loss;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -114,10 +115,24 @@ final class CreditCommand implements Callable<Integer> {
     UnaryOperator<String> firstStewards = operator.firstStewards();
     try (Stream<String> lines = Files.lines(file)) {
       List<String> accounts =
-          lines.filter(account -> lostBooks.contains(firstStewards.apply(account))).toList();
+          lines
+              .map(String::strip)
+              .filter(line -> !line.isEmpty())
+              .map(CreditCommand::checked)
+              .filter(account -> lostBooks.contains(firstStewards.apply(account)))
+              .toList();
       output.print(Map.of("accounts", accounts), String.join("\n", accounts));
     }
     return Exit.YES;
+  }
+
+  /** Any text has a steward, so a name in quotes would be listed or left out at random. */
+  private static String checked(String account) {
+    String problem = Call.balance(account).problem();
+    if (problem != null) {
+      throw new IllegalArgumentException("'" + account + "' is no account: " + problem);
+    }
+    return account;
   }
 
   /** One that is listed is sent again, since only a yes shows that another site has it too. */

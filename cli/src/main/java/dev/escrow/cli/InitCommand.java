@@ -110,6 +110,7 @@ final class InitCommand implements Callable<Void> {
       grow(ClusterFile.read(clusterFile)).write(clusterFile);
     }
     ClusterFile file = ClusterFile.read(clusterFile);
+    file.sites().forEach(this::checkCanSpareTheDismissed);
     Authority.certify(dir.resolve("tls"), file);
     revoked.forEach(node -> Authority.revoke(dir.resolve("tls"), file, file.find(node)));
     makeTokens();
@@ -138,6 +139,21 @@ final class InitCommand implements Callable<Void> {
     return null;
   }
 
+  /** A node that has replaced a dismissed one under its name has the same key, and loses it too. */
+  private void checkCanSpareTheDismissed(ClusterFile.Site site) {
+    List<String> named = dismissedMembers(site);
+    if (named.size() > 1 && 2 * named.size() >= site.members().size()) {
+      throw new SetupException(
+          "%s would have no majority without %s, even if new machines run under those names; dismiss them one at a time, or dismiss the site if all of it is lost"
+              .formatted(site.name(), String.join(", ", named)));
+    }
+  }
+
+  /** Those that are dismissed by their own names, and not retired. */
+  private List<String> dismissedMembers(ClusterFile.Site site) {
+    return site.members().stream().map(site.nodeNames()::get).filter(dismissed::contains).toList();
+  }
+
   private void dismiss(ClusterFile file) {
     List<NodeId> nodes = dismissed.stream().flatMap(name -> named(name, file).stream()).toList();
     nodes.forEach(node -> Authority.revoke(dir.resolve("tls"), file, node));
@@ -150,7 +166,7 @@ final class InitCommand implements Callable<Void> {
     System.out.printf(
         """
         Dismissed %2$s. To finish:
-          1. Copy %1$s/tls/nodes.pem and %1$s/token-keys.json to every other node of every site.
+          1. Copy %1$s/tls/nodes.pem and %1$s/token-keys.json to every node that you keep, at every site.
              Earlier tokens then give no orders, but can still buy, redeem and read.
           2. Give callers new tokens, from %1$s/tokens or escrow token issue, and take the
              dismissed machines' addresses out of their lists.
@@ -160,6 +176,14 @@ final class InitCommand implements Callable<Void> {
     keyring
         .exposedIds()
         .forEach(id -> System.out.printf("     ./escrow token retire %s %s%n", keys, id));
+    for (ClusterFile.Site site : file.sites()) {
+      for (String node : dismissedMembers(site)) {
+        System.out.printf(
+            "A machine that replaces %2$s needs the new %1$s/tls/%2$s.pem and .key. If it runs already,"
+                + " restart it with them right after step 1, since it is shut out until then.%n",
+            dir, node);
+      }
+    }
   }
 
   /** The node of that name, or all of the site's, retired ones included. */

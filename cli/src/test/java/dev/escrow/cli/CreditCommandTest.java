@@ -77,6 +77,16 @@ class CreditCommandTest {
     assertThat(credited).containsExactly(ofFra);
   }
 
+  /** Any text has a steward, so a line that is no account would be listed or left out at random. */
+  @Test
+  void aListOfCandidatesIsRefusedIfALineIsNoAccount() throws IOException {
+    Files.write(dir.resolve("padded"), List.of(" " + ofIad, "", ofFra + "\t"));
+    Files.write(dir.resolve("quoted"), List.of(ofIad, '"' + ofFra + '"'));
+
+    assertThat(run("credit --dir DIR --unknown-among DIR/padded")).isZero();
+    assertThat(run("credit --dir DIR --unknown-among DIR/quoted")).isEqualTo(Exit.BAD_INPUT);
+  }
+
   @Test
   void aNameTogetherWithAllIsRefused() {
     assertThat(run("credit --all --dir DIR " + ofFra)).isEqualTo(Exit.BAD_INPUT);

@@ -71,6 +71,7 @@ final class DemoIT {
     Path payments = Files.createFile(dir.resolve("payments.txt"));
     run(0, "reopen --payments " + payments);
     assertThat(run(0, "status --timeout 2")).contains("fenced").doesNotContain("down");
+    assertThat(run(0, "audit acme")).contains("1 of 1 sound");
     demo.destroy();
     demo.waitFor();
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,6 +32,19 @@ class InitCommandTest {
         .containsExactly("/cluster.json", "/token-keys.json", "/tls/", "/tokens/");
   }
 
+  /** Machines that have replaced them under their names would be shut out too. */
+  @Test
+  void nodesThatTheirSiteCannotSpareAreNotDismissedTogether() throws Exception {
+    assertThat(run("--site=iad=10.0.0.1,10.0.0.2,10.0.0.3", "--site=fra=10.1.0.1,10.1.0.2"))
+        .isZero();
+    String listed = Files.readString(secrets.resolve("tls/nodes.pem"));
+
+    assertThat(run("--dismiss=iad-0", "--dismiss=iad-1")).isEqualTo(Exit.BAD_INPUT);
+    assertThat(secrets.resolve("tls/nodes.pem")).hasContent(listed);
+    assertThat(run("--dismiss=iad-0", "--dismiss=fra-0")).isZero();
+    assertThat(run("--dismiss=iad")).isZero();
+  }
+
   @Test
   void whatGitIgnoredBeforeIsKeptAndNothingIsAddedTwice() throws Exception {
     Files.writeString(project.resolve(".gitignore"), "target/");
@@ -40,6 +54,11 @@ class InitCommandTest {
 
     assertThat(Files.readAllLines(project.resolve(".gitignore")))
         .containsExactly("target/", "/cluster.json", "/token-keys.json", "/tls/", "/tokens/");
+  }
+
+  private int run(String... options) {
+    var words = Stream.concat(Stream.of("init", secrets.toString()), Stream.of(options));
+    return Main.lineOf(Main.COMMANDS).execute(words.toArray(String[]::new));
   }
 
   private static void init(Path folder) {

@@ -121,8 +121,12 @@ class LostSiteIT {
     assertThat(order("admin", "fence", "fra", "--for-ever", "--as-minority").out())
         .contains("The books of iad are gone");
     Path all = Files.write(dir.resolve("accounts.txt"), ACCOUNTS);
+    Path padded =
+        Files.write(dir.resolve("padded.txt"), ACCOUNTS.stream().map(name -> " " + name).toList());
     Cluster cluster = file().cluster();
     assertThat(order("admin", "credit", "--unknown-among=" + all).out().lines())
+        .containsExactlyElementsOf(
+            order("admin", "credit", "--unknown-among=" + padded).out().lines().toList())
         .containsExactlyElementsOf(
             ACCOUNTS.stream()
                 .filter(

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A caller's way into one site. Make one for the process, and share it between threads.
@@ -154,7 +155,8 @@ public final class EscrowClient implements AutoCloseable {
   }
 
   /**
-   * Sends a call once, with no retry, for callers that have a policy of their own.
+   * Sends a call once, with no retry, for callers that have a policy of their own. An invalid call
+   * is answered without being sent.
    *
    * @param node a position in the list of addresses, or {@link #ANY_NODE}
    * @return false if the client is closed or has too many calls open; the listener then hears
@@ -201,12 +203,14 @@ public final class EscrowClient implements AutoCloseable {
 
   private final class SingleAttempt implements Runnable, AttemptListener {
     private final Call call;
+    private final @Nullable String problem;
     private final int pinnedNode;
     private final long deadlineNanos;
     private final AttemptListener listener;
 
     SingleAttempt(Call call, int pinnedNode, long deadlineNanos, AttemptListener listener) {
       this.call = call;
+      this.problem = call.problem();
       this.pinnedNode = pinnedNode;
       this.deadlineNanos = deadlineNanos;
       this.listener = listener;
@@ -214,7 +218,11 @@ public final class EscrowClient implements AutoCloseable {
 
     @Override
     public void run() {
-      dispatcher.attempt(call, pinnedNode, deadlineNanos, this);
+      if (problem == null) {
+        dispatcher.attempt(call, pinnedNode, deadlineNanos, this);
+      } else {
+        answered(pinnedNode == ANY_NODE ? 0 : pinnedNode, new Reply.Problem(Code.INVALID, problem));
+      }
     }
 
     @Override

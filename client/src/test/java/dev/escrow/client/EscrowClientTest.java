@@ -7,6 +7,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Messages;
 import dev.escrow.api.Reply;
+import dev.escrow.client.core.AttemptListener;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -39,6 +40,15 @@ import org.junit.jupiter.api.io.TempDir;
 class EscrowClientTest {
   private static final Call REDEEM = Call.redeem("acme", "job-1", 3);
   private static final List<String> NOBODY = List.of("127.0.0.1:1");
+
+  @SuppressWarnings("NullAway") // Callers have no such check.
+  private static final List<Call> MALFORMED =
+      List.of(
+          Call.redeem("acme", null, 1),
+          Call.redeem(null, "job-1", 1),
+          new Call(null, "acme", "job-1", 1),
+          new Call(Call.Kind.BALANCE, "acme", null, 0),
+          new Call(Call.Kind.BALANCE, "acme", "x".repeat(2 << 20), 0));
 
   private final List<Server> servers = new ArrayList<>();
   private final List<String> authorizations = new CopyOnWriteArrayList<>();
@@ -109,6 +119,43 @@ class EscrowClientTest {
   void refusesAnInvalidCallWithoutAskingANode() {
     try (var client = EscrowClient.builder("iad", NOBODY).build()) {
       assertThat(code(client.redeem("acme", "job-1", 0))).isEqualTo(Code.INVALID);
+    }
+  }
+
+  @Test
+  void aNullIsInvalidToo() {
+    try (var client = EscrowClient.builder("iad", NOBODY).build()) {
+      assertThat(MALFORMED).allMatch(call -> code(client.call(call)) == Code.INVALID);
+    }
+  }
+
+  /** Such a call used to spoil its whole batch, with the calls of other threads in it. */
+  @Test
+  void soIsASingleAttemptAtSuchACall() throws IOException {
+    try (var client = clientOf(InsecureServerCredentials.create()).build()) {
+      for (Call call : MALFORMED) {
+        var outcome = new CompletableFuture<Object>();
+        client.attempt(call, EscrowClient.ANY_NODE, 1_000_000_000, new Completing(outcome));
+
+        assertThat(client.callAsync(REDEEM))
+            .succeedsWithin(Duration.ofSeconds(10))
+            .isInstanceOf(Reply.Yes.class);
+        assertThat(outcome)
+            .succeedsWithin(Duration.ofSeconds(5))
+            .hasFieldOrPropertyWithValue("code", Code.INVALID);
+      }
+    }
+  }
+
+  private record Completing(CompletableFuture<Object> outcome) implements AttemptListener {
+    @Override
+    public void answered(int node, Reply reply) {
+      outcome.complete(reply);
+    }
+
+    @Override
+    public void unanswered(int node, Silence why) {
+      outcome.complete(why);
     }
   }
 

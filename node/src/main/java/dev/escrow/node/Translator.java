@@ -169,8 +169,7 @@ public final class Translator {
           new Reply.Problem(Code.EXPIRED, "this ID was minted before the retention period");
       case MINTED_IN_THE_FUTURE ->
           new Reply.Problem(Code.INVALID, "this ID was minted in the future; check the clocks");
-      case ACCOUNT_FULL ->
-          new Reply.Problem(Code.INVALID, "an account may buy " + Call.MAX_UNITS + " units in all");
+      case ACCOUNT_FULL -> Reply.Problem.ACCOUNT_FULL;
       case NOT_CHARGED -> new Reply.Problem(Code.NOT_FOUND, "this ID was not charged");
       case OVERLOADED ->
           new Reply.Problem(

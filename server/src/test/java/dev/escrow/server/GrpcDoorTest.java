@@ -245,6 +245,39 @@ class GrpcDoorTest {
     assertThat(server.node.seen).isEmpty();
   }
 
+  /** The code that ends a stream says "not charged", which may be false of its open calls. */
+  @Test
+  void butTheCallsThatAreOpenAreFirstToldThatTheyMayCount() throws Exception {
+    var stream = new TestStream(server.grpc(server.admin));
+    stream.send(List.of(HELD, HELD));
+    Reply answered = stream.ask(Call.redeem("acme", "job", 5));
+
+    stream.send(nCopies(32_769, Call.balance("a")));
+
+    assertThat(stream.end.get(20, SECONDS)).isEqualTo("too_large");
+    assertThat(stream.replies).containsOnlyKeys(0L, 1L, 2L).containsEntry(2L, answered);
+    assertThat(stream.replies)
+        .extractingByKeys(0L, 1L)
+        .extracting("code")
+        .containsOnly(Code.UNAVAILABLE);
+  }
+
+  @Test
+  void soAreThoseOfAStreamWhoseTokenIsRevoked() throws Exception {
+    var stream = new TestStream(server.grpc(server.admin));
+    stream.send(nCopies(5_000, HELD));
+    await("they are open", () -> server.node.seen.size() == 5_000);
+
+    server.keyring.revoking(server.admin).write(server.keys);
+
+    assertThat(stream.end.get(20, SECONDS)).isEqualTo("unauthenticated");
+    assertThat(stream.replies.values())
+        .hasSize(5_000)
+        .extracting("code")
+        .containsOnly(Code.UNAVAILABLE);
+    assertThat(server.node.seen.element().caller().isWaiting()).isFalse();
+  }
+
   @Test
   void reflectionListsTheService() throws Exception {
     var call =

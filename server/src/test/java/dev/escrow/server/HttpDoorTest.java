@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.node.Caller;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -17,6 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpDoorTest {
   private static final String REDEMPTIONS = "/v1/accounts/acme/redemptions";
@@ -172,6 +176,56 @@ class HttpDoorTest {
     http.socket.shutdownOutput();
 
     assertThat(http.rest()).contains("\r\n\r\nHTTP/1.1 200").endsWith("\"complete\":true}\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 5000})
+  void andAllOfItsCallsThoughTheyFillThePipeline(int calls) throws Exception {
+    String requests =
+        http.getting("/v1/accounts/held") + http.getting("/v1/accounts/acme").repeat(calls - 1);
+    Thread sender = Thread.startVirtualThread(() -> sendAndShut(http, requests));
+    await("the line is full", () -> server.node.seen.size() == 256);
+    sender.join(300); // Of a long pipeline, the rest does not fit in the sockets.
+    Thread.sleep(100);
+    server.node.release();
+
+    assertThat(http.rest().split("HTTP/1.1 200", -1).length - 1).isEqualTo(calls);
+  }
+
+  @Test
+  void andThoughItIsSlowToReadThem() throws Exception {
+    String held = http.getting("/v1/accounts/held");
+    sendAndShut(http, held + "GET /metrics HTTP/1.1\r\n\r\n".repeat(1999));
+    await("the first is held", () -> server.node.seen.size() == 1);
+    Thread.sleep(100);
+    server.node.release();
+    Thread.sleep(300);
+
+    assertThat(http.rest().split("HTTP/1.1 200", -1).length - 1).isEqualTo(2000);
+  }
+
+  private static void sendAndShut(RawHttp caller, String requests) {
+    caller.send(requests);
+    try {
+      caller.socket.shutdownOutput();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void takesATargetInAbsoluteForm() {
+    assertThat(http.get("http://escrow:8100/v1/accounts/acme/redemptions/a/b").status())
+        .isEqualTo(200);
+    assertThat(http.get("HTTPS://[::1]/v1/accounts/acme?view=local").status()).isEqualTo(200);
+    assertThat(http.get("http://escrow?/v1/accounts/acme").outcome()).isEqualTo("404 invalid");
+    assertThat(http.get("/v1/accounts/acme/redemptions/http://a/b").status()).isEqualTo(200);
+
+    assertThat(server.node.calls())
+        .containsExactly(
+            Call.lookup("acme", "a/b"),
+            Call.localBalance("acme"),
+            Call.lookup("acme", "http://a/b"));
   }
 
   @Test

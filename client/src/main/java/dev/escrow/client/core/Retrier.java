@@ -172,7 +172,9 @@ public final class Retrier {
 
     /** A door that turns a retry away, as when a token expires, knows of no earlier attempt. */
     private Reply verdict(Reply.Problem problem) {
-      return call.writes() && mayHaveCounted && OBJECTIONS.contains(problem.code())
+      boolean objection =
+          OBJECTIONS.contains(problem.code()) && !problem.equals(Reply.Problem.ACCOUNT_FULL);
+      return call.writes() && mayHaveCounted && objection
           ? new Reply.Problem(
               Code.UNAVAILABLE,
               "it may have counted, and its retry was "

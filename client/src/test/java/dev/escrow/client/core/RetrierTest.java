@@ -125,6 +125,20 @@ class RetrierTest {
   }
 
   @Test
+  void butTheLedgersWordThatAnAccountIsFullIsAVerdictOnARetryToo() {
+    site.decide =
+        call ->
+            site.admitted.size() < 2
+                ? new Reply.Problem(Code.UNAVAILABLE, "")
+                : Reply.Problem.ACCOUNT_FULL;
+    call(5000);
+    site.runMillis(2000);
+
+    assertThat(site.admitted).hasSizeGreaterThan(1);
+    assertThat(results).extracting(Result::reply).containsExactly(Reply.Problem.ACCOUNT_FULL);
+  }
+
+  @Test
   void closingEndsEveryCallOnce() {
     site.decide = call -> new Reply.Problem(Code.UNAVAILABLE, "");
     callEachMilli(100);

@@ -25,6 +25,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -283,6 +284,10 @@ public final class Lobby {
 
     public int openCalls() {
       return tickets.open();
+    }
+
+    public LongStream openTags() {
+      return tickets.openTags();
     }
 
     /** Whether the session's thread has been reading its sockets promptly. */

@@ -3,6 +3,9 @@ package dev.escrow.server.door;
 import dev.escrow.api.Call;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * What a session remembers of its open calls. A ticket is a position in some arrays, and is issued
@@ -64,6 +67,15 @@ final class Tickets {
       kinds = new byte[0];
     }
     return tag;
+  }
+
+  /** The callers' tags of the tickets that have not been handed in. */
+  LongStream openTags() {
+    var handedIn = new BitSet(tags.length);
+    free.intStream().forEach(handedIn::set);
+    return IntStream.range(0, tags.length)
+        .filter(ticket -> !handedIn.get(ticket))
+        .mapToLong(ticket -> tags[ticket]);
   }
 
   long heldBytes() {

@@ -41,6 +41,9 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   /** A batch that is read within this time of the earliest that it can have come has not waited. */
   private static final long PROMPT_NANOS = MILLISECONDS.toNanos(50);
 
+  private static final Reply.Problem CUT_SHORT =
+      new Reply.Problem(Code.UNAVAILABLE, "its stream is ending; retry with the same ID");
+
   private final Lobby lobby;
   private final ScheduledExecutorService thread;
   private final Supplier<Access> access;
@@ -121,8 +124,14 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     chargedBytes = bytes;
   }
 
+  /** The problem's code says "not charged", so the calls that may be are answered first. */
   private void end(Reply.Problem problem) {
     if (!ended) {
+      session.hangUp();
+      session.openTags().forEach(tag -> reply(tag, CUT_SHORT));
+      if (replies.size() > 0) {
+        send();
+      }
       ended = true;
       out.onError(Messages.toError(problem));
     }

@@ -107,6 +107,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private long answerBytes;
   private boolean paused;
   private boolean ending;
+  private boolean inputEnded;
   private boolean flushing;
   private boolean answeredLately;
 
@@ -271,7 +272,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       socket.flush();
     } while (isAnswerDue());
     flushing = false;
-    if (ending && line.isEmpty()) {
+    if (line.isEmpty() && (ending || (inputEnded && !paused))) {
       socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     } else if (paused && line.size() <= MAX_PIPELINED / 2) {
       socket.eventLoop().execute(this::resume);
@@ -328,15 +329,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
-      ending = true;
-      session.hangUp(); // A caller that has closed its socket looks the same.
-      channelReadComplete(context);
-    }
-  }
-
-  @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     HttpDoor.report(cause);
     socket.close();
@@ -379,6 +371,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         super.decode(context, in, out);
         unfinishedBytes += before - in.readableBytes();
         age.take(before - in.readableBytes());
+      }
+    }
+
+    /** Netty's decoder drops what it holds at the end of the input, so a paused one is not told. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+      if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
+        session.hangUp(); // A caller that has closed its socket looks the same.
+        if (!paused) {
+          super.userEventTriggered(context, event);
+        }
+        inputEnded = true;
+        ending |= event instanceof SslCloseCompletionEvent; // Our TLS then sends no more either.
+        context.fireChannelReadComplete();
       }
     }
 

@@ -23,6 +23,7 @@ import java.net.URLDecoder;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What each request means. docs/openapi.yaml says the same for callers. */
@@ -30,6 +31,7 @@ final class Router {
   private static final String ACCOUNTS = "/v1/accounts/";
   private static final String SITES = "/v1/sites/";
   private static final String NODES = "/v1/nodes/";
+  private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?]*");
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final Reply.Problem UNREADY =
       new Reply.Problem(
@@ -65,7 +67,7 @@ final class Router {
     if (Console.isPreflight(request)) {
       return new Page(Console::preflight);
     }
-    String target = request.uri();
+    String target = originForm(request.uri());
     int mark = target.indexOf('?');
     String path = mark < 0 ? target : target.substring(0, mark);
     String query = mark < 0 ? "" : target.substring(mark + 1);
@@ -93,6 +95,11 @@ final class Router {
       default ->
           Console.has(path) ? get(request, new Page(() -> Console.file(path))) : noSuchPath();
     };
+  }
+
+  /** A server must also accept a target with a scheme and a host: RFC 9112, section 3.2.2. */
+  private static String originForm(String target) {
+    return target.startsWith("/") ? target : SCHEME_AND_HOST.matcher(target).replaceFirst("");
   }
 
   private Route site(HttpRequest request, String[] steps, String query, Access access) {

@@ -65,7 +65,8 @@ public final class Sockets {
         count,
         new DefaultThreadFactory(name, /* daemon= */ true),
         EPOLL
-            ? EpollIoHandler.newFactory(SOCKETS_PER_TRIP, DefaultSelectStrategyFactory.INSTANCE)
+            ? StayingRegistered.around(
+                EpollIoHandler.newFactory(SOCKETS_PER_TRIP, DefaultSelectStrategyFactory.INSTANCE))
             : NioIoHandler.newFactory());
   }
 

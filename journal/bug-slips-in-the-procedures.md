@@ -1,0 +1,12 @@
+# Procedures that went wrong when followed as written
+
+Independent testers found these on real processes. None lost data.
+
+**Dismissing a replaced machine shut out its replacement.** Both have the same name and key, and the guide said to dismiss last. With two nodes of three replaced, the site was cut off, and with no alarm, since they were not given the new `nodes.pem`.
+The guide now says to dismiss first. The command says to give the file to every node that is kept, and to restart a replacement with its new pair. It cannot tell whether one runs, so it refuses to dismiss together several nodes that their site cannot spare
+(`InitCommandTest.nodesThatTheirSiteCannotSpareAreNotDismissedTogether`). The cost is that a stolen majority takes one command for each machine, or one for the whole site.
+
+**`credit --unknown-among` hashed each line as it was.** With a space before each name it listed the wrong accounts, and so some losses were never credited. It now strips each line, and refuses one that is no account
+(`CreditCommandTest.aListOfCandidatesIsRefusedIfALineIsNoAccount`, `LostSiteIT`).
+
+**`audit` could check nothing while a fenced site was in its list,** since it wanted that site's view too. It now asks a node which sites are fenced, and leaves them out (`DemoIT.aFencedSiteIsShownAsSuchAndTheDemoResumesWithoutIt`). That costs one more call.
