@@ -87,3 +87,38 @@ If the book's time is left out, `SilencesInTurnTest.aCeilingThatFellForAnUnheard
 
 **What is left.** The budget still delays calls that a healthy site would answer. A new client's 10,000 calls that meet an election of a second, and whose verdicts take 200 ms, need 5.5 s in all.
 Calls that can only fail used up the spare tokens too, once they were over a third of all. [That is fixed](bug-retries-used-up.md).
+
+## The relapses
+
+**How it showed.** `tools/overload pause` both passed and [failed](../check/RESULTS.md#overload) in independent checks, and where it passed, verdicts stopped again and again for half a minute.
+At `a842324b`, on six cores of a busy machine, it failed in both of two runs, and before the pause: 16,742 and 31,161 of 600,000 calls got a verdict.
+
+**The causes.** We traced it with a build that printed each leader's entries, stalls, pings and verdicts every second, and with a profile of the callers' process.
+The steward was refusing 30,000 to 60,000 asks in most seconds, but nearly all after their callers had gone.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| Single entries took the steward 300 to 690 ms. It then had to ping every site, refused nobody for about a second, and had a full line again | Once it may refuse, a line of 50,000 claims was refused in one entry. That silence began the next round | An entry decides 2,048 claims of a line more than have just joined it, and the next follows within 10 ms (`Line.BATCH`) |
+| The sites went on asking 40,000 times a second while no verdict came. The replies to the steward's pings waited behind those asks | `Backpressure` sees only the lane, and a steward takes asks that it cannot yet decide | A site makes no more asks for an account while 256 of them are overdue, which is after 600 ms, or more on a longer route (`Asks.areOverdue`). Such calls are told `overloaded`. It ends with the verdicts, and other accounts are not affected |
+| The callers' process went from 1.3 cores to between 2.5 and 3.5, and starved the nodes. Nearly half of its samples were in the JDK's queue of timers | Each waiting call had timers of its own, among 50,000 | Calls that are due within 2 ms share a timer (`SharedTimers`) |
+
+**Tests.** Each fails without its fix: `HostileTenantTest.aLongLineIsRefusedOverSeveralPromptEntries` in `core`, `BackpressureTest.anAccountWhoseVerdictsAreOverdueAsksNoMoreUntilTheyCome` and `RetryBudgetTest.callsThatWaitForTheBudgetShareTheirTimers`.
+The batches would have let a busy account's line outlive the snapshot that refuses it; `SilencesInTurnTest.aLongLineNeedsEachSiteToBeHeardOnlyOnce` holds that off.
+Two tests had to change. `BackpressureTest.aStewardThatTakesNothingLimitsItsLaneToo` makes its first calls on another account, so that it still meets the lane's limit and not the new one.
+The games of `HostileTenantTest` give the steward the further entries that it asks for, with no time passing.
+
+**Rerun.** `tools/overload pause` **passed,** with its load and limits unchanged. Verdicts returned 2 s after the pause and did not stop again. The backlog was gone after 7 s, no call ended undecided or turned away after the pause,
+and the books were exact 1.5 s after the load stopped. These are all the runs with the printing or the fixes. The machine's other work varied, and was least in the last, so the rows compare only roughly.
+
+| Build | Calls a second | Share with a verdict before the pause | Backlog gone, s after the pause |
+|---|--:|--:|--:|
+| `a842324b`, with the printing and a profiler | 60,000 | 5% | Never |
+| `a842324b`, with the printing | 36,000 | 57% | 22 |
+| With the batches and the shared timers | 36,000 | 100% | 8 |
+| With all three fixes | 48,000 | 100% | 16, with one relapse |
+| The same, without the printing | 60,000 | 100% | 7 |
+
+**What it cost.** The ledger's rules and its checkpoint changed. The last of 50,000 refusals leaves about 25 entries later than the first. An account with 256 overdue requests at a site has its other requests turned away there, unless local rights cover them.
+In the simulator, where a refusal costs the steward nothing, the new limit lengthened the recovery from a pause of 0.6 s from 3.3 s to 4, and shortened that from a pause of 1.5 s from 5.5 s to 4.8. The library's retries and deadlines can be 2 ms later.
+
+**What is left.** Where the sites' leaders are starved of processor time, one of them is nearly always silent, and a refusal takes longer than a caller waits. Few calls for an empty account then get a verdict until the starvation ends. That is the README's leader with too little processor time.

@@ -33,6 +33,12 @@ final class Asks {
   /** The most asks of one entry that send a {@link Message.Probe}. */
   private static final int MAX_PROBED = 64;
 
+  /** A verdict may take this much longer than the steward's receipt, for a round of recalls. */
+  private static final long DECIDING_MILLIS = 150;
+
+  /** So many of an account's asks must be overdue before it may make no more. */
+  private static final int MOST_OVERDUE = 256;
+
   private record Withdrawal(Key account, long millis) {}
 
   /** One account's open asks. */
@@ -40,6 +46,7 @@ final class Asks {
     /** Those that are neither bound nor stale. */
     final Set<Long> unbound = new LinkedHashSet<>();
 
+    final RecentAsks recent = new RecentAsks();
     long count;
 
     /** Those up to this one were open when the site last had to bind them. */
@@ -85,6 +92,7 @@ final class Asks {
     Key account = request.account();
     Open open = byAccount.computeIfAbsent(account, _ -> new Open());
     open.count++;
+    open.recent.add(site.nowMillis, site.nowMillis - Backpressure.STUCK_MILLIS - DECIDING_MILLIS);
     if (!stale) {
       open.unbound.add(ticket);
     }
@@ -100,6 +108,22 @@ final class Asks {
     if (!id.minted() && site.inheritedLately(account)) {
       probeFarSites(account, id.key());
     }
+  }
+
+  /**
+   * Whether the steward is so far behind with the account's verdicts that another would come after
+   * its caller had gone. {@link Backpressure} cannot see that, since a steward may take asks at
+   * once and yet be unable to decide them. More asks would only delay the replies that it waits
+   * for.
+   */
+  boolean areOverdue(Key account) {
+    Open open = byAccount.get(account);
+    if (open == null || open.count < MOST_OVERDUE) {
+      return false;
+    }
+    long allowedMillis = site.backpressure.allowedMillis(site.topology.stewardOf(account));
+    return open.count - open.recent.since(site.nowMillis - allowedMillis - DECIDING_MILLIS)
+        >= MOST_OVERDUE;
   }
 
   /** It only saves time, so it gives way to a queue, and to a flood of asks. */
@@ -298,7 +322,7 @@ final class Asks {
           Open open = entry.getValue();
           entry.getKey().encode(out);
           out.count(open.count).count(open.racedTicket).count(open.doubtedTicket);
-          out.all(open.unbound, out::count);
+          open.recent.save(out.all(open.unbound, out::count));
         });
     out.all(
         withdrawn.entrySet(),
@@ -323,6 +347,7 @@ final class Asks {
           open.racedTicket = in.count();
           open.doubtedTicket = in.count();
           open.unbound.addAll(in.all(in::count));
+          open.recent.load(in);
         });
     in.repeat(() -> withdrawn.put(in.count(), new Withdrawal(Key.decode(in), in.count())));
   }

@@ -24,7 +24,7 @@ final class Backpressure {
   private static final long QUEUE_MILLIS = 150;
 
   /** No route is allowed longer. */
-  private static final long STUCK_MILLIS = 2_000;
+  static final long STUCK_MILLIS = 2_000;
 
   /** A lane that is stuck, wherever that is, takes no more than its receiver can soon work off. */
   private static final int MOST_STUCK_MESSAGES = 20_000;
@@ -142,6 +142,12 @@ final class Backpressure {
     }
     return flow.sent.messages + flow.confirmed.messages == 0
         && flow.limitedUntilMillis <= site.nowMillis;
+  }
+
+  /** How long a message to that site may go unconfirmed, by what its route has lately taken. */
+  long allowedMillis(int to) {
+    Flow flow = flows.get(to);
+    return flow == null ? LATE_MILLIS : flow.allowedMillis;
   }
 
   /**

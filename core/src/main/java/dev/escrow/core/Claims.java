@@ -164,7 +164,9 @@ final class Claims {
       claim = new Claim(ask.account(), ask.id(), ask.minted(), ask.units(), dueMillis);
       claim.lapsedSecond = lapsedSecond;
       byId.put(claim.id, claim);
-      enqueue(claim).newAskers |= 1 << from;
+      Line line = enqueue(claim);
+      line.newAskers |= 1 << from;
+      line.newClaims++;
       if (!claim.minted && mayPredateAFence(claim.account, lapsedSecond)) {
         claim.idRound = inquiries.inquire(claim.account, claim.id, lapsedSecond);
       }

@@ -705,7 +705,7 @@ public final class Ledger {
    * idle ledger needs a few in each retention period in order to forget IDs.
    */
   public long maxIdleMillis() {
-    if (deferrals.areDue() && !stopped()) {
+    if ((deferrals.areDue() || steward.isBehind()) && !stopped()) {
       return Deferrals.BATCH_MILLIS;
     }
     return wantsTicks()

@@ -17,6 +17,13 @@ final class Line {
    */
   static final int FRONT = 64;
 
+  /**
+   * A review decides at most this many claims more than have just joined the line, and leaves the
+   * rest to the next entries. A whole line may become decidable at once, and a steward that decided
+   * it in one entry would be silent for so long that another as long would gather.
+   */
+  static final int BATCH = 2_048;
+
   private static final long BILLION = 1_000_000_000;
 
   private static final Comparator<Claim> BY_DEADLINE =
@@ -50,6 +57,9 @@ final class Line {
 
   /** The sites that have added a claim since the last review, which comes in the same entry. */
   int newAskers;
+
+  /** How many claims they have added. */
+  int newClaims;
 
   private final NavigableSet<Claim> claims = new TreeSet<>(BY_DEADLINE);
   private long arrivals;
@@ -85,6 +95,10 @@ final class Line {
 
   SequencedSet<Claim> claims() {
     return Collections.unmodifiableSequencedSet(claims);
+  }
+
+  int size() {
+    return claims.size();
   }
 
   boolean isEmpty() {

@@ -288,7 +288,8 @@ final class Redemptions {
     }
     Reach reach = site.stewardReach(account);
     int needed = reach == Reach.CUT ? site.upSites() : 1 << site.topology.stewardOf(account);
-    if (site.backpressure.admits(needed, quota.isModest(account))) {
+    boolean inVain = reach != Reach.CUT && asks.areOverdue(account);
+    if (!inVain && site.backpressure.admits(needed, quota.isModest(account))) {
       return null;
     }
     return reach == Reach.SILENT ? No.UNDECIDED : turnAway(id, No.OVERLOADED);

@@ -74,6 +74,9 @@ final class Steward {
   /** The sites that have been sent a {@link Message.Counted} in this flush. */
   private int toldWhatIsCounted;
 
+  /** The accounts in whose lines the last entry stopped at a full {@link Line#BATCH}. */
+  private final Set<Key> behind = new LinkedHashSet<>();
+
   Steward(Site site, Table books, Placement placement, Claims claims, Estates estates) {
     this.site = site;
     this.placement = placement;
@@ -338,6 +341,10 @@ final class Steward {
     return !claims.lines.isEmpty() || !settling.isEmpty() || !offered.isEmpty();
   }
 
+  boolean isBehind() {
+    return !behind.isEmpty();
+  }
+
   /** Has every line examined in full, since a claim behind a line's front may be decidable. */
   void reviewAll() {
     reviewingAll = true;
@@ -348,6 +355,8 @@ final class Steward {
   void beginEntry() {
     notes.advance(site.nowMillis);
     settling.takeSettled(site.nowMillis, site.congestion, changed::add);
+    changed.addAll(behind);
+    behind.clear();
   }
 
   /** Acts on every book that has changed. */
@@ -391,7 +400,8 @@ final class Steward {
     }
     if (line != null) {
       line.watch(book); // Or later news could undo a grant or a loan unnoticed.
-      if (line.awaited.equals(Snapshot.NONE) || catchUps.cover(line.awaited.millis())) {
+      boolean usedUp = catchUps.cover(line.awaited.millis()) && !behind.contains(account);
+      if (line.awaited.equals(Snapshot.NONE) || usedUp) {
         line.awaited = line.latest;
       }
     }
@@ -404,6 +414,7 @@ final class Steward {
     long gathering;
     boolean draining;
     int newRacers = 0;
+    int leastLeft = line.size() - line.newClaims - Line.BATCH;
     boolean again;
     serveOwnSiteFirst(book, line);
     do {
@@ -417,6 +428,11 @@ final class Steward {
       for (Claim claim = line.first();
           claim != null && passedOver.size() < depth;
           claim = line.after(claim)) {
+        // The next entry would not come back to a claim that is behind the front.
+        if (line.size() <= leastLeft && passedOver.size() < Line.FRONT) {
+          behind.add(book.account);
+          break;
+        }
         if (claim.units <= book.pool() - gathering) {
           grant(book, claim);
           reachable -= claim.units;
@@ -454,12 +470,13 @@ final class Steward {
       again = book.ceiling() < ceiling || line.arrivals() > arrivals;
       depth = Line.FRONT;
     } while (again && !line.isEmpty());
-    if (passedOver.size() < line.claims().size()) {
+    if (passedOver.size() < line.size()) {
       // The claims that were not examined must not wait for their turn before rights are fetched.
       gathering = Units.addWants(gathering, line.unitsBehind(passedOver));
       newRacers |= line.newAskers;
     }
     line.newAskers = 0;
+    line.newClaims = 0;
     gathering = draining ? Units.PLENTY : gathering;
     recall(book, line, gathering - book.pool());
     announce(book, newRacers);
@@ -624,7 +641,7 @@ final class Steward {
   }
 
   void save(Encoder out) {
-    out.count(lastReviewMillis);
+    out.count(lastReviewMillis).all(behind, account -> account.encode(out));
     catchUps.save(out);
     notes.save(out);
     settling.save(out);
@@ -633,6 +650,7 @@ final class Steward {
 
   void load(Decoder in) {
     lastReviewMillis = in.count();
+    in.repeat(() -> behind.add(Key.decode(in)));
     catchUps.load(in);
     notes.load(in);
     settling.load(in);

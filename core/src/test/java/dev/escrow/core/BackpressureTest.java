@@ -84,10 +84,50 @@ class BackpressureTest {
 
   @Test
   void aStewardThatTakesNothingLimitsItsLaneToo() {
-    redeem(HOT, 5_000);
+    redeem(Sites.key("earlier"), 5_000);
     sites.elapse(2_001);
     assertThat(redeem(HOT, 15_000)).allMatch(call -> call.answer == null);
     assertThat(redeem(HOT, 100)).allMatch(call -> call.answer == No.OVERLOADED);
+  }
+
+  /** The steward takes every ask at once, but can refuse none while a site is silent. */
+  @Test
+  void anAccountWhoseVerdictsAreOverdueAsksNoMoreUntilTheyCome() {
+    sites.see(STEWARD, 1 << WEST, 0);
+    for (int step = 0; step < 7; step++) {
+      assertThat(redeem(HOT, 1_000)).allMatch(call -> call.answer == null);
+      sites.runUntilQuiet();
+      sites.confirm(EAST, STEWARD, Lane.URGENT);
+      sites.elapse(100);
+      sites.reload(EAST);
+    }
+    assertThat(redeem(HOT, 100)).allMatch(call -> call.answer == No.OVERLOADED);
+    assertThat(redeem(Sites.key("other"), 1_000)).allMatch(call -> call.answer == null);
+
+    sites.see(STEWARD, 0, 0);
+    for (int entry = 0; entry < 4; entry++) {
+      sites.runUntilQuiet();
+      sites.elapse(10);
+    }
+    List<Pending> later = redeem(HOT, 5_000);
+    sites.runUntilQuiet();
+    assertThat(later).allMatch(call -> call.answer == No.INSUFFICIENT);
+  }
+
+  @Test
+  void butAFewOverdueOnesTurnNobodyAway() {
+    sites.see(STEWARD, 1 << WEST, 0);
+    redeem(HOT, 200);
+    sites.elapse(1_000);
+    assertThat(redeem(HOT, 5_000)).allMatch(call -> call.answer == null);
+  }
+
+  @Test
+  void norDoThoseThatALongerRouteExplains() {
+    redeem(HOT, 5_000);
+    sites.elapse(1_200);
+    reportArrivalAt(STEWARD);
+    assertThat(redeem(HOT, 5_000)).allMatch(call -> call.answer == null);
   }
 
   @Test

@@ -72,6 +72,25 @@ class HostileTenantTest {
     assertThat(steps.applyAsLong(20_000)).isLessThan(2 * steps.applyAsLong(100));
   }
 
+  /** In one entry it would keep the steward silent, so that another such line would gather. */
+  @Test
+  void aLongLineIsRefusedOverSeveralPromptEntries() {
+    sites.see(STEWARD, 1 << LAGGARD, 0);
+    Supplier<Request> one = () -> new Request.Redeem(HOSTILE, ownId(random), 1);
+    List<Pending> calls = sites.sendAll(EAST, Stream.generate(one).limit(40_000).toList());
+    sites.runUntilQuiet();
+    sites.see(STEWARD, 0, 0);
+    for (long refused = 0, before = 0; refused < calls.size(); before = refused) {
+      sites.runUntilQuiet();
+      refused = calls.stream().filter(call -> call.answer == No.INSUFFICIENT).count();
+      assertThat(refused - before).isBetween(1L, (long) ENTRY_REQUESTS);
+      sites.reload(STEWARD);
+      long idleMillis = sites.ledger(STEWARD).maxIdleMillis();
+      assertThat(idleMillis <= 10).isEqualTo(refused < calls.size());
+      sites.elapse(idleMillis);
+    }
+  }
+
   @Test
   void manyAmountsForAnIdCostNoMoreThanOne() throws ReflectiveOperationException {
     IntToLongFunction steps = Steps.metered(AmountsForAnId.class, IntToLongFunction.class);
@@ -313,6 +332,10 @@ class HostileTenantTest {
       deliverAll(SITES);
       elapse(Ledger.TICK_MILLIS);
       deliverAll(SITES);
+      for (int batch = 0; batch < hostile.size() / Line.BATCH; batch++) {
+        elapse(0); // The steward's leader makes these entries at once.
+        deliverAll(SITES);
+      }
 
       assertThat(steps / hostile.size()).as("steps a request").isLessThan(MAX_STEPS_PER_REQUEST);
       assertThat(ordinary)

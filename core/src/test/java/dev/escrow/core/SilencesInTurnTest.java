@@ -105,6 +105,30 @@ class SilencesInTurnTest {
     assertThat(answerAmidSilences(id, 2_000, topUp)).isEqualTo(No.INSUFFICIENT);
   }
 
+  /** It takes several entries, and the book has moved on from the snapshot that they all need. */
+  @Test
+  void aLongLineNeedsEachSiteToBeHeardOnlyOnce() {
+    buy(5);
+    fallsSilent(EAST);
+    List<Request> jobs =
+        IntStream.range(0, 3 * Line.BATCH)
+            .<Request>mapToObj(n -> new Request.Redeem(ACME, sites.minted("job" + n, ASKER), 100))
+            .toList();
+    List<Pending> calls = sites.sendAll(ASKER, jobs);
+    sites.runUntilQuiet();
+    fallsSilent(WEST);
+    sites.runUntilQuiet();
+    fallsSilent(EAST);
+    sites.send(steward, new Request.Purchase(ACME, "acme", Sites.own("top-up"), 1, steward));
+    answersItsPing(WEST);
+    hearVerdicts();
+    for (int entry = 0; entry < 3; entry++) {
+      sites.elapse(Deferrals.BATCH_MILLIS);
+    }
+    sites.runUntilQuiet();
+    assertThat(calls.stream().map(call -> call.answer).distinct()).containsOnly(No.INSUFFICIENT);
+  }
+
   /** The smaller charge stays in its bulk lane, while top-ups keep the book from standing still. */
   @Test
   void anIdThatWasChargedForLessIsNotCalledInsufficient() {

@@ -49,6 +49,7 @@ public final class Retrier {
 
   private final Dispatcher dispatcher;
   private final Timers timers;
+  private final SharedTimers sharedTimers;
   private final RandomGenerator random;
   private final RetryBudget budget;
   private long nextNumber;
@@ -60,6 +61,7 @@ public final class Retrier {
     this.dispatcher = dispatcher;
     this.timers = timers;
     this.random = random;
+    sharedTimers = new SharedTimers(timers);
     budget = new RetryBudget(timers);
   }
 
@@ -216,7 +218,7 @@ public final class Retrier {
 
     private void rest(long delayNanos) {
       long leftNanos = deadlineNanos + OpenAttempts.EXPIRY_SLACK_NANOS - timers.nanos();
-      timers.schedule(Math.max(0, Math.min(delayNanos, leftNanos)), this::wake);
+      sharedTimers.schedule(Math.max(0, Math.min(delayNanos, leftNanos)), this::wake);
     }
 
     private void wake() {
@@ -237,7 +239,7 @@ public final class Retrier {
       long leftNanos = deadlineNanos - timers.nanos();
       watching = leftNanos > 0 && budget.isWaiting(number);
       if (watching) {
-        timers.schedule(Math.min(leftNanos, WATCH_NANOS), this::watchDeadline);
+        sharedTimers.schedule(Math.min(leftNanos, WATCH_NANOS), this::watchDeadline);
       } else {
         budget.dismiss(number);
       }

@@ -187,6 +187,15 @@ class RetryBudgetTest {
     assertThat(site.timers()).isLessThan(10);
   }
 
+  /** Their timers once took half of the callers' processor time in an overload. */
+  @Test
+  void callsThatWaitForTheBudgetShareTheirTimers() {
+    site.decide = call -> UNAVAILABLE;
+    offer(8_000);
+    assertThat(calls - results.size()).isEqualTo(40_000);
+    assertThat(site.timers()).isLessThan(5_000);
+  }
+
   @Test
   void closingEndsTheCallsThatWaitForTheBudget() {
     site.decide = call -> UNAVAILABLE;
