@@ -51,7 +51,7 @@ The steward now lends those units again, unless the payer has confirmed the `Rea
 ## What remains
 
 A duplicate that the steward had returned is a loan like any other. If the heir was told of it and the loan itself was lost with the steward, it is in the write-off.
-A duplicate is also listed there, and not returned, in these cases.
+A duplicate is also listed there, and not returned, in these cases. `LateDuplicatesTest.andIsReturnedThoughBothPayersHaveUsedTheIdAgain` shows one, and is expected to fail.
 - The census's dates leave it open whether the two charges were a retention period apart. That was so in 6 of 1,000 games in which sites join and the clocks jump by days.
 - A first heir that had heard of the payments is lost too, a payer has used the ID in two periods, or three sites charged it with different amounts.
 

@@ -146,7 +146,10 @@ And if a payer comes back with its clock slow by the outage, charges, and is res
 
 **That fix at first did nothing on real nodes,** as an independent tester found. A node blanks the outbox's records that name no ID on record before they enter the log, and the core's test harness skipped that step.
 The rule is now the census's own (`Census.abridge`), the node and the harness both call it, and it keeps withheld charges and the dates among them. A later use of the ID by the same payer also hid the forgotten one, and no longer does.
-`andThoughOneOfThemHasUsedTheIdAgainSince` failed before, and `andThoughItsReportsShareTheirRecordsWithNoDate` fails under the old rule. The cost is that a census recounts all of a forgotten backlog that was withheld, unless the disks are full.
+`andThoughOneOfThemHasUsedTheIdAgainSince` failed before, and `andThoughItsReportsShareTheirRecordsWithNoDate` fails under the old rule. The cost is that a census recounts all of a forgotten backlog that was withheld.
+
+**Disks that were still full in the census** at first left that backlog out, since a census on them crawled. Now that it [keeps its pace](bug-census-stall.md), they recount it too (`andThoughThoseDisksAreStillFullInTheCensus`, which was expected to fail).
+So a fence frees such disks only once the whole backlog has been recounted, and the heir needs room for all of it. If it has none, the census waits until space is added, or until the backlog is dropped a period after the fence.
 
 ## A wall clock that is out around an outage
 
@@ -217,8 +220,7 @@ On real processes a new use was free in such a case too, after an outage from wh
 
 ## What remains
 
-- A census leaves out most forgotten charges while the payer's disks are full (`andThoughThoseDisksAreStillFullInTheCensus`, expected to fail), since it has no room to send a whole backlog to every member.
 - If a steward and a payer are both suspended in one cut, and meet again well before a third site does, a retry can be paid for twice (`orAMinuteLater`, expected to fail). No design could return it at once, but one could keep each pair that it had taken for two uses, and judge it again when the third site speaks.
 - A census takes two equal payments by one site for the same, if their dates overlap, and then misses a duplicate (`soItIsThoughThatPayerWasSuspended…`, expected to fail). The heir's records would need the second on the payer's clock, as `Voided` has it.
 - A site whose disks are full keeps no record for a fence, so a duplicate is missed if either charge was made before the cut (`andThoughTheFirstChargeHadReachedTheSteward`, expected to fail), or next to an outage.
-  Keeping all would turn every new ID away through a long cut, for a fence that may never come. The period before the cut would do, but the store forgets only its oldest records.
+  Keeping all would turn every new ID away through a long cut, for a fence that may never come. The period before the cut would do, but the store forgets only its oldest records. It can spare some seconds, but replicas may then differ about an ID that was used again, so own IDs cannot use that as it is.

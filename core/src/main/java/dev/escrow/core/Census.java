@@ -409,18 +409,14 @@ final class Census {
     return new Unsettled(next.fencedSite, outbox.frame(next.record, RECOUNT_BYTES));
   }
 
-  /**
-   * A withheld charge is recounted though its ID has been forgotten, by the date before it. Full
-   * disks have no room for a whole backlog of those.
-   */
-  Unsettled abridge(Unsettled records, Predicate<Key> isOnRecord, boolean disksFull) {
+  /** A withheld charge is recounted though its ID has been forgotten, by the date before it. */
+  Unsettled abridge(Unsettled records, Predicate<Key> isOnRecord) {
     long withheld = site.streams.outbox(records.fencedSite(), records.frame().lane()).sendableEnd();
     return records.keeping(
         (number, message) ->
             (message instanceof Payment payment && isOnRecord.test(payment.id()))
                 || (number >= withheld
-                    && (message instanceof Message.Dated
-                        || (message instanceof Message.Charged && !disksFull))));
+                    && (message instanceof Message.Dated || message instanceof Message.Charged)));
   }
 
   private long longestBulkLane() {

@@ -774,8 +774,8 @@ public final class Ledger {
   }
 
   /** Those records, with the ones left blank that the census can do without. */
-  public Unsettled abridge(Unsettled records, Predicate<Key> isOnRecord, boolean disksFull) {
-    return census.abridge(records, isOnRecord, disksFull);
+  public Unsettled abridge(Unsettled records, Predicate<Key> isOnRecord) {
+    return census.abridge(records, isOnRecord);
   }
 
   /** Whether this site has sales or duplicates to tell its heir of that are in no stream yet. */

@@ -390,6 +390,6 @@ final class Sites {
   /** As on a node, only the records that the census has use for enter the log. */
   private @Nullable Unsettled nextUnsettled(int site, boolean full) {
     Unsettled next = ledger(site).nextUnsettled(full);
-    return next == null ? null : ledger(site).abridge(next, id -> remembers(site, id), full);
+    return next == null ? null : ledger(site).abridge(next, id -> remembers(site, id));
   }
 }

@@ -35,19 +35,19 @@ final class RecountLookups {
     Unsettled next = underWay ? null : ledger.nextUnsettled(disksFull);
     if (next != null) {
       underWay = true;
-      lookUp(next, disksFull, sparingly);
+      lookUp(next, sparingly);
     }
   }
 
-  private void lookUp(Unsettled next, boolean disksFull, boolean sparingly) {
+  private void lookUp(Unsettled next, boolean sparingly) {
     IdPrefetch.lookUp(
         store,
         EntryIds.of(next),
         found -> {
           Findings charged = found.findings().get(IdKind.REDEMPTION.ordinal());
-          Unsettled part = ledger.abridge(next, charged.charges()::containsKey, disksFull);
+          Unsettled part = ledger.abridge(next, charged.charges()::containsKey);
           if (sparingly && part.frame().bytes() > 0) {
-            lookUp(part.untilFirstIds(), disksFull, false);
+            lookUp(part.untilFirstIds(), false);
           } else {
             ready = new Part(part, found);
             onReady.run();
