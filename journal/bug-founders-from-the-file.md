@@ -16,11 +16,11 @@
 
 A review found that such a site still sold in a cut, and that a steward which had never heard of it could then refuse those units.
 
-A site writes only to members, and its first word to a new member is a census's marker. So a site now takes itself for a founder only once an earlier site has written to it, or if it comes no later in the file than a first steward.
+A site writes only to members, and its first word to a new member is a census's marker. So a site now takes itself for a founder only if it comes no later in the file than a first steward, or once such a site has written to it.
 Until then it acknowledges a purchase only when the steward has heard of it, as a new site does. A check in `confirm-nodes` would have missed `--found`, and a mistake in the operator's own copy.
 
 `SlipsInAddingASiteTest.aNewSiteWhoseFileCallsItAFounderSellsNothingUntilItHasJoined` failed before. `.aNewSiteRestartsOnceItsFoundersAreFilledIn` had relied on that sale, and now expects it after the heal.
-Three stories in `LedgerTest`, `BackpressureTest` and `SilencesInTurnTest` had a founder sell in a cut before it had heard from anybody, and now let the sites meet first.
+Four stories in `LedgerTest`, `DeferralsTest`, `BackpressureTest` and `SilencesInTurnTest` had a founder sell in a cut before it had heard from anybody, and now let the sites meet first.
 
-**The cost.** A founder that has never heard from any site before it in the file sells nothing while it is cut off from the steward. A steward writes to each founder as soon as it reaches it (`.aTrueFounderSellsInACutThatComesBeforeAnyCall`).
-Two sites that are added at once with the same wrong file can still take each other for founders, which is one reason why the guide says to add one at a time.
+**The cost.** A founder that has never heard from such a site sells nothing while it is cut off from the steward. A steward writes to each founder as soon as it reaches it (`.aTrueFounderSellsInACutThatComesBeforeAnyCall`).
+Another founder's word is not enough, since two sites that are added with the same wrong file would give it to each other (`.norDoTwoSuchSitesThatReachEachOther`).

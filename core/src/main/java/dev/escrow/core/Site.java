@@ -1,5 +1,6 @@
 package dev.escrow.core;
 
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
@@ -131,12 +132,15 @@ final class Site {
 
   /**
    * Whether this site may have been added after the founding. Its own cluster file may be wrong to
-   * call it a founder, until an earlier site has written to it. The first stewards are founders.
+   * call it a founder, until a sure founder has written to it. Those are the sites up to the last
+   * of the first stewards.
    */
   private boolean mayBeNew() {
+    int sureFounders = Collections.max(topology.stewards()) + 1;
     return self >= topology.founders()
-        || (self > topology.stewards().getLast()
-            && IntStream.range(0, self).allMatch(other -> streams.cursor(other, Lane.URGENT) == 0));
+        || (self >= sureFounders
+            && IntStream.range(0, sureFounders)
+                .allMatch(other -> streams.cursor(other, Lane.URGENT) == 0));
   }
 
   /** Whether some IDs that must still be remembered may be known only to a site that is lost. */

@@ -54,6 +54,7 @@ class DeferralsTest {
 
   @Test
   void purchasesTheirCopiesAndGiftsAreAddedUp() {
+    sites.meet();
     buyInACut(500);
     for (int i = 0; i < 200; i++) {
       int site = i % 2 == 0 ? OTHER : SELLER;

@@ -69,7 +69,7 @@ final class SlipsInAddingASiteTest {
     var firewall = rig.world.wires().unplug(id -> id.site() == DUB);
     startDub();
     Call purchase = Call.purchase("acme", mint("dub"), 50);
-    assertThat(rig.ask(DUB, 0, purchase)).isEqualTo("unavailable");
+    assertThat(rig.insist(DUB, purchase)).isEqualTo("unavailable");
     rig.pass(3000);
     firewall.heal();
     rig.pass(8000);
@@ -91,7 +91,7 @@ final class SlipsInAddingASiteTest {
     startDub();
     Call purchase = Call.purchase("acme", mint("dub"), 50);
 
-    assertThat(rig.ask(DUB, 0, purchase)).isEqualTo("unavailable");
+    assertThat(rig.insist(DUB, purchase)).isEqualTo("unavailable");
     assertThat(rig.insist(IAD, Call.redeem("acme", "job-1", 950))).isEqualTo("insufficient");
 
     listDub(1);
@@ -100,6 +100,22 @@ final class SlipsInAddingASiteTest {
     rig.pass(8000);
     assertThat(rig.insist(DUB, purchase)).isIn("yes", "replayed");
     assertThat(rig.insist(IAD, Call.redeem("acme", "job-2", 950))).isEqualTo("yes");
+  }
+
+  /** Each of them is written to by the other, as a founder would be. */
+  @Test
+  void norDoTwoSuchSitesThatReachEachOther() {
+    List<String> names = List.of("iad", "dub", "syd");
+    var topology =
+        new Topology(names, List.of(IAD), new int[3][3], Topology.DEFAULT_RETENTION_SECONDS);
+    rig.world.wires().setDelays((_, _) -> 1_000_000);
+    rig.file = Cluster.of(topology, "secret", List.of(3, 1, 1));
+    rig.world.wires().unplug(id -> id.site() == IAD);
+    rig.machine(2, 0).start();
+    startDub();
+    rig.pass(60_000);
+
+    assertThat(rig.ask(2, 0, Call.purchase("acme", mint("syd"), 50))).isEqualTo("unavailable");
   }
 
   @Test
