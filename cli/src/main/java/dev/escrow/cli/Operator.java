@@ -1,5 +1,7 @@
 package dev.escrow.cli;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.escrow.api.BearerToken;
@@ -32,11 +34,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,6 +51,10 @@ final class Operator {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration PATIENCE = Duration.ofSeconds(4);
   private static final Duration REPEAT_GAP = Duration.ofMillis(250);
+
+  /** A retired node may be long gone, so it is awaited only this much longer than the others. */
+  private static final Duration RETIRED_GRACE = Duration.ofSeconds(1);
+
   private static final int ROUNDS = 3;
   private static final String LOSSES = "/v1/losses";
 
@@ -73,6 +82,7 @@ final class Operator {
   @Mixin ClearText clearText = new ClearText();
 
   private final Map<String, List<URI>> nodesBySite = new LinkedHashMap<>();
+  private final List<Retired> retired = new ArrayList<>();
   private final Set<URI> untrusted = ConcurrentHashMap.newKeySet();
   private HttpClient client = HttpClient.newHttpClient();
 
@@ -82,6 +92,9 @@ final class Operator {
    * @param lostBooks the first stewards whose accounts' losses are unknown
    */
   record Survey(SortedMap<String, Loss> losses, @Nullable String heir, Set<String> lostBooks) {}
+
+  /** A node that the file retires. It stays a member until its site has finished the edit. */
+  private record Retired(String site, int number, URI node) {}
 
   /** The nodes of a site gave no answer, or none that decides anything. */
   static final class Undecided extends RuntimeException {
@@ -117,11 +130,12 @@ final class Operator {
     } else {
       String scheme = authorities == null ? "http://" : "https://";
       for (ClusterFile.Site site : clusterFile().sites()) {
-        nodesBySite.put(
-            site.name(),
-            site.members().stream()
-                .map(node -> URI.create(scheme + site.nodes().get(node).http()))
-                .toList());
+        List<URI> listed =
+            site.nodes().stream().map(node -> URI.create(scheme + node.http())).toList();
+        nodesBySite.put(site.name(), site.members().stream().map(listed::get).toList());
+        IntStream.range(0, listed.size())
+            .filter(number -> !site.members().contains(number))
+            .forEach(number -> retired.add(new Retired(site.name(), number, listed.get(number))));
       }
       token = token == null ? System.getenv("ESCROW_TOKEN") : token;
       if (authorities == null && token != null) {
@@ -148,18 +162,36 @@ final class Operator {
 
   /** The node that gives it is asked first from then on. */
   Optional<JsonNode> status(String site) throws InterruptedException {
-    List<URI> nodes = new ArrayList<>(nodes(site));
-    for (URI node : nodes) {
+    for (URI node : nodes(site)) {
       Optional<JsonNode> status =
           ask(node, "GET", "/v1/status", "").filter(body -> body.path("ready").asBoolean());
       if (status.isPresent()) {
-        nodes.remove(node);
-        nodes.addFirst(node);
-        nodesBySite.put(site, nodes);
+        askFirst(site, node);
         return status;
       }
     }
+    return statusOfRetired(site);
+  }
+
+  private Optional<JsonNode> statusOfRetired(String site) throws InterruptedException {
+    List<Retired> nodes = retiredOf(site);
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Optional<JsonNode>>> calls = askRetired(threads, site, "GET", "/v1/status");
+      for (int i = 0; i < nodes.size(); i++) {
+        Optional<JsonNode> status =
+            answerTo(calls.get(i)).filter(body -> body.path("ready").asBoolean());
+        if (status.isPresent()) {
+          threads.shutdownNow();
+          askFirst(site, nodes.get(i).node());
+          return status;
+        }
+      }
+    }
     return Optional.empty();
+  }
+
+  private void askFirst(String site, URI node) {
+    nodesBySite.put(site, Stream.concat(Stream.of(node), nodes(site).stream()).distinct().toList());
   }
 
   /** The site's addresses that have answered with a certificate that is not trusted. */
@@ -277,18 +309,68 @@ final class Operator {
         "no node of " + site + " decided " + path + "; it is safe to run this again");
   }
 
-  /** Sends the request to all of a site's nodes at once, and returns the answers that come. */
+  /**
+   * Sends the request to all of a site's nodes at once, retired ones included, and returns the
+   * answers that come.
+   */
   List<JsonNode> callEach(String site, String method, String path) throws InterruptedException {
     List<Callable<Optional<JsonNode>>> calls = new ArrayList<>();
     nodes(site).forEach(node -> calls.add(() -> ask(node, method, path, "")));
     List<JsonNode> answers = new ArrayList<>();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Optional<JsonNode>>> callsOfRetired = askRetired(threads, site, method, path);
       for (Future<Optional<JsonNode>> call : threads.invokeAll(calls)) {
         throwIfRefused(call);
         call.resultNow().ifPresent(answers::add);
       }
+      threads.shutdown();
+      if (!answers.isEmpty() && !threads.awaitTermination(RETIRED_GRACE.toMillis(), MILLISECONDS)) {
+        threads.shutdownNow();
+      }
+      for (Future<Optional<JsonNode>> call : callsOfRetired) {
+        answerTo(call).ifPresent(answers::add);
+      }
     }
     return answers;
+  }
+
+  private List<Retired> retiredOf(String site) {
+    return retired.stream().filter(node -> node.site().equals(site)).toList();
+  }
+
+  private List<Future<Optional<JsonNode>>> askRetired(
+      ExecutorService threads, String site, String method, String path) {
+    return retiredOf(site).stream()
+        .map(node -> threads.submit(() -> askRetired(node, method, path)))
+        .toList();
+  }
+
+  /**
+   * The machine may have an old file, or its address a new owner. So its refusal counts for
+   * nothing, and nor does a status by which it has left its site.
+   */
+  private Optional<JsonNode> askRetired(Retired node, String method, String path)
+      throws InterruptedException {
+    try {
+      return ask(node.node(), method, path, "")
+          .filter(body -> !path.equals("/v1/status") || showsAsMember(body, node));
+    } catch (IllegalArgumentException refusal) {
+      return Optional.empty();
+    }
+  }
+
+  private static boolean showsAsMember(JsonNode status, Retired node) {
+    return status.path("site").asText().equals(node.site())
+        && status.path("members").valueStream().anyMatch(each -> each.asInt() == node.number());
+  }
+
+  private static Optional<JsonNode> answerTo(Future<Optional<JsonNode>> call)
+      throws InterruptedException {
+    try {
+      return call.get();
+    } catch (ExecutionException cutShort) {
+      return Optional.empty();
+    }
   }
 
   /**
@@ -299,14 +381,17 @@ final class Operator {
   List<Future<?>> repeatToEach(ExecutorService threads, String site, String method, String path) {
     List<Future<?>> loops = new ArrayList<>();
     for (URI node : nodes(site)) {
-      loops.add(threads.submit(() -> repeat(node, method, path)));
+      loops.add(threads.submit(() -> repeat(() -> ask(node, method, path, ""))));
+    }
+    for (Retired node : retiredOf(site)) {
+      loops.add(threads.submit(() -> repeat(() -> askRetired(node, method, path))));
     }
     return loops;
   }
 
-  private Void repeat(URI node, String method, String path) throws InterruptedException {
+  private static Void repeat(Callable<?> call) throws Exception {
     while (true) {
-      var _ = ask(node, method, path, "");
+      call.call();
       Thread.sleep(REPEAT_GAP);
     }
   }
