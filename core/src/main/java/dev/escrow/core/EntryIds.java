@@ -80,6 +80,7 @@ public final class EntryIds {
       redemptions.add(payment.id());
     } else if (message instanceof Message.Poll poll && poll.id() != null) {
       redemptions.add(poll.id());
+      addCopies(poll.id(), poll.lost());
     } else if (message instanceof Message.Preview preview) {
       redemptions.add(preview.id());
     } else if (message instanceof Message.Inquiry inquiry) {

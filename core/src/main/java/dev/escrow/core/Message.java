@@ -82,11 +82,32 @@ sealed interface Message {
    * its rights.
    *
    * @param undecided whether the holder may yet charge the ID that the poll asked about
-   * @param charged the units for which it has that ID on record, or 0
+   * @param charged the largest charge of that ID that it knows of
    */
   record Polled(
-      long ticket, long bulkEnd, long held, boolean undecided, long charged, List<Exchange> gifts)
+      long ticket, long bulkEnd, long held, boolean undecided, Cost charged, List<Exchange> gifts)
       implements Message {
+    /** What a site has charged an ID. */
+    record Cost(long units, int site) {
+      static final Cost NONE = new Cost(0, 0);
+
+      Cost orLarger(Cost other) {
+        return other.units > units ? other : this;
+      }
+
+      void encode(Encoder out) {
+        out.count(units);
+        if (units > 0) {
+          out.count(site);
+        }
+      }
+
+      static Cost decode(Decoder in) {
+        long units = in.count();
+        return units == 0 ? NONE : new Cost(units, in.below(Topology.MAX_SITES));
+      }
+    }
+
     /** The holder's {@link Gifts} to one other site and from it. */
     record Exchange(int site, long gave, long got) {
       void encode(Encoder out) {
@@ -480,21 +501,33 @@ sealed interface Message {
   /** Passes on a holder's {@link Intents}, with all that the account has purchased. */
   record Room(long ticket, int holder, long purchased, long intended) implements Message {}
 
-  /** Asks for a {@link Report} on behalf of a read. A lookup's poll names the ID. */
-  record Poll(Key account, long ticket, @Nullable Key id) implements About {
-    Poll(long ticket, Request read) {
-      this(read.account(), ticket, read instanceof Request.Lookup l ? l.id().key() : null);
+  /**
+   * Asks for a {@link Report} on behalf of a read. A lookup's poll names the ID, and the lost sites
+   * for which their {@link Keepers} should answer.
+   */
+  record Poll(Key account, long ticket, @Nullable Key id, int lost) implements About {
+    Poll(long ticket, Request read, int lost) {
+      this(
+          read.account(),
+          ticket,
+          read instanceof Request.Lookup l ? l.id().key() : null,
+          read instanceof Request.Lookup ? lost : 0);
     }
 
     void encode(Encoder out) {
       out.count(ticket).flag(id != null);
       if (id != null) {
-        id.encode(out);
+        id.encode(out.count(lost));
       }
     }
 
     static Poll decode(Key account, Decoder in) {
-      return new Poll(account, in.count(), in.flag() ? Key.decode(in) : null);
+      long ticket = in.count();
+      if (!in.flag()) {
+        return new Poll(account, ticket, null, 0);
+      }
+      int lost = in.below(1 << Topology.MAX_SITES);
+      return new Poll(account, ticket, Key.decode(in), lost);
     }
   }
 

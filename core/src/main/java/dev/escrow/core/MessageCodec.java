@@ -161,14 +161,11 @@ final class MessageCodec {
       case Offer m -> begin(6, m).count(m.units()).count(m.pledges());
       case Bought m -> m.id().encode(begin(7, m).text(m.name()).count(m.units()).count(m.sold()));
       case Sold m -> begin(RARE, m).tag(20).count(m.units()).count(m.sold());
-      case Polled m ->
-          out.tag(8)
-              .count(m.ticket())
-              .count(m.bulkEnd())
-              .count(m.held())
-              .flag(m.undecided())
-              .count(m.charged())
-              .all(m.gifts(), each -> each.encode(out));
+      case Polled m -> {
+        out.tag(8).count(m.ticket()).count(m.bulkEnd()).count(m.held()).flag(m.undecided());
+        m.charged().encode(out);
+        out.all(m.gifts(), each -> each.encode(out));
+      }
       case Pong m -> out.tag(9).count(m.bulkEnd());
       case Lend m -> begin(10, m).count(m.units());
       case Recall m -> {
@@ -429,7 +426,7 @@ final class MessageCodec {
               in.count(),
               in.count(),
               in.flag(),
-              in.count(),
+              Polled.Cost.decode(in),
               in.all(() -> Polled.Exchange.decode(in)));
       case 9 -> new Pong(in.count());
       case 10 -> new Lend(named(account), in.count());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
+import dev.escrow.core.Message.Polled.Cost;
 import dev.escrow.core.Message.Polled.Exchange;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -37,7 +38,16 @@ final class Reads {
   private static final long TRAIL_MILLIS = 1_000;
 
   /** A site has answered the read's poll, ahead of IDs that it had sent before. */
-  private record Trail(long ticket, long bulkEnd, long charged, long sinceMillis) {}
+  private record Trail(long ticket, long bulkEnd, Cost charged, long sinceMillis) {
+    void save(Encoder out) {
+      charged.encode(out.count(ticket).count(bulkEnd));
+      out.count(sinceMillis);
+    }
+
+    static Trail load(Decoder in) {
+      return new Trail(in.count(), in.count(), Cost.decode(in), in.count());
+    }
+  }
 
   private static final class Read {
     final Request request;
@@ -45,8 +55,8 @@ final class Reads {
     int heardSites;
     boolean complete;
 
-    /** For a lookup, the ID's largest charge at the sites whose IDs it has done without. */
-    long untoldUnits;
+    /** For a lookup, the ID's largest charge at the sites whose IDs this one may lack. */
+    Cost untold = Cost.NONE;
 
     /** For a balance, what each site held at its poll, less its {@link Watch#sold} by then. */
     final Map<Integer, Long> held = new TreeMap<>();
@@ -126,7 +136,12 @@ final class Reads {
       inquiries.inquireForLookup(lookup.account(), lookup.id().key());
     }
     int others = site.uncutSites() & ~(1 << site.self);
-    site.sendToAll(others == 0 ? 1 << site.self : others, new Poll(ticket, request));
+    site.sendToAll(others == 0 ? 1 << site.self : others, pollFor(ticket, request));
+  }
+
+  private Poll pollFor(long ticket, Request request) {
+    boolean inherited = site.inheritedLately(request.account());
+    return new Poll(ticket, request, inherited ? site.topology.roster().fenced() : 0);
   }
 
   private void begin(long ticket, Read read) {
@@ -144,7 +159,7 @@ final class Reads {
         (ticket, read) -> {
           if (read.awaitedSites != 1 << site.self) {
             read.awaitedSites |= sites;
-            site.sendToAll(sites, new Poll(ticket, read.request));
+            site.sendToAll(sites, pollFor(ticket, read.request));
           }
         });
   }
@@ -162,7 +177,6 @@ final class Reads {
 
   void onPoll(int from, Poll poll, boolean undecided) {
     holdings.report(poll.account());
-    Charge charge = poll.id() == null ? null : ids.charge(RequestId.own(poll.id()));
     site.send(
         from,
         new Polled(
@@ -170,8 +184,19 @@ final class Reads {
             holdings.bulkEndFor(poll.account(), from),
             holdings.held(poll.account()),
             undecided,
-            charge == null ? 0 : charge.units(),
+            poll.id() == null ? Cost.NONE : largestCharge(poll.id(), poll.lost()),
             holdings.gifts.of(poll.account(), site.topology.size())));
+  }
+
+  private Cost largestCharge(Key id, int lost) {
+    Charge own = ids.charge(RequestId.own(id));
+    Cost largest = own == null ? Cost.NONE : new Cost(own.units(), own.site());
+    for (RequestIds.Use copy : ids.copiesOf(id, lost)) {
+      if (copy.made().latestSecond() >= site.clocks.lapsedFor(site.self, Lane.URGENT)) {
+        largest = largest.orLarger(new Cost(copy.units(), copy.payer()));
+      }
+    }
+    return largest;
   }
 
   void onPolled(int from, Polled polled) {
@@ -216,7 +241,9 @@ final class Reads {
       finish(trail.ticket, read, No.UNDECIDED);
     } else if (read != null) {
       read.complete &= arrived;
-      read.untoldUnits = Math.max(read.untoldUnits, arrived ? 0 : trail.charged);
+      if (!arrived || site.inheritedLately(read.request.account())) {
+        read.untold = read.untold.orLarger(trail.charged);
+      }
       read.heardSites |= 1 << from;
       stopAwaiting(trail.ticket, read, 1 << from);
     }
@@ -236,7 +263,7 @@ final class Reads {
     read.awaitedSites &= ~sites;
     if (read.awaitedSites == 1 << site.self && read.awaitedSites != before) {
       // This site comes last: until it reports, its charges hide those that they duplicate.
-      site.send(site.self, new Poll(ticket, read.request));
+      site.send(site.self, pollFor(ticket, read.request));
     } else if (read.awaitedSites == 0) {
       finish(
           ticket,
@@ -262,8 +289,12 @@ final class Reads {
       boolean heardAll =
           (site.topology.roster().members() & ~read.heardSites) == 0
               && !(site.listings.hasAnnouncedANewSite() && site.mayMissANewSitesRights());
-      return heardAll && charge.units() >= read.untoldUnits
-          ? Answer.replay(charge, charge.units())
+      if (heardAll && charge.units() >= read.untold.units()) {
+        return Answer.replay(charge, charge.units());
+      }
+      // An heir is never sent the payments that its lost steward had settled.
+      return heardAll && site.inheritedLately(read.request.account())
+          ? new Answer.Yes(read.untold.units(), read.untold.site(), true)
           : No.UNDECIDED;
     }
     boolean complete = read.complete && !site.hasFencedLately();
@@ -344,7 +375,7 @@ final class Reads {
           Read read = entry.getValue();
           read.request.encode(out.count(entry.getKey()));
           out.count(read.awaitedSites).count(read.heardSites).flag(read.complete);
-          out.count(read.untoldUnits);
+          read.untold.encode(out);
           out.all(read.held.entrySet(), held -> out.count(held.getKey()).word(held.getValue()));
           out.all(
               read.gifts.entrySet(),
@@ -358,15 +389,7 @@ final class Reads {
         });
     out.all(
         trails.entrySet(),
-        entry ->
-            out.count(entry.getKey())
-                .all(
-                    entry.getValue(),
-                    t ->
-                        out.count(t.ticket)
-                            .count(t.bulkEnd)
-                            .count(t.charged)
-                            .count(t.sinceMillis)));
+        entry -> out.count(entry.getKey()).all(entry.getValue(), trail -> trail.save(out)));
   }
 
   void load(Decoder in) {
@@ -374,7 +397,7 @@ final class Reads {
         () -> {
           long ticket = in.count();
           var read = new Read(Request.decode(in), (int) in.count(), (int) in.count(), in.flag());
-          read.untoldUnits = in.count();
+          read.untold = Cost.decode(in);
           in.repeat(() -> read.held.put(in.below(Topology.MAX_SITES), in.word()));
           in.repeat(
               () ->
@@ -391,8 +414,6 @@ final class Reads {
     in.repeat(
         () ->
             trails.put(
-                in.below(Topology.MAX_SITES),
-                new ArrayDeque<>(
-                    in.all(() -> new Trail(in.count(), in.count(), in.count(), in.count())))));
+                in.below(Topology.MAX_SITES), new ArrayDeque<>(in.all(() -> Trail.load(in)))));
   }
 }

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A complete read shows every earlier yes, and nothing that was not asked for. */
 class ReadsTest {
@@ -73,6 +75,28 @@ class ReadsTest {
     sites.runUntilQuiet(List.of(Lane.URGENT));
     sites.elapse(1_000);
     assertThat(lookup.answer).isEqualTo(Answer.No.UNDECIDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {STEWARD, WEST})
+  void norDoesOneAtAnHeirThatHadChargedTheSmallerItself(int payer) {
+    var sites = new Sites(4, 250, new EvenSplit());
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
+    sites.settle(payer, new Request.Redeem(ACME, own("job"), 50));
+    for (int second = 0; second < 5; second++) {
+      sites.elapse(1_000);
+      sites.runUntilSettled();
+    }
+    sites.isolate(STEWARD);
+    sites.send(EAST, new Request.Fence(STEWARD, false));
+    sites.runUntilSettled();
+    assertThat(sites.send(EAST, new Request.Redeem(ACME, own("job"), 3)).isYes()).isTrue();
+
+    Pending lookup = sites.send(EAST, new Request.Lookup(ACME, own("job")));
+    sites.reload(EAST);
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    sites.elapse(1_000);
+    assertThat(lookup.answer).isEqualTo(new Answer.Yes(50, payer, true));
   }
 
   @Test
