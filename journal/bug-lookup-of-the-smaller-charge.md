@@ -15,6 +15,10 @@ So a backlog or full disks hold up only the lookup of an ID whose cost they hide
 
 **The tests** are `ReadsTest.aLookupInACutDoesNotStateTheSmallerOfTwoCharges` and `.norDoesOneWhileTheLargerIsInABacklog`, which both failed before, and `.aBacklogDoesNotHoldUpTheLookupOfAnIdThatItDoesNotChange`, which guards P68.
 
+**At an heir,** an independent tester still got the smaller charge, with every member connected. An heir is never sent the payments that its lost steward had settled, so its own record may be the smaller.
+It now states the largest charge that any reply names, and a keeper's reply names those of lost payers (`.norDoesOneAtAnHeirThatHadChargedTheSmallerItself`, which failed before for a payer that survives).
+A larger charge that only a lost site knew of is in the write-off, and no longer part of what the ID costs.
+
 **The cost is in availability.** While any site is out of reach, until the heal or its fence, every lookup of an own ID gets 503. Before, that was so only for the IDs that the sites in reach had not charged.
-No design can do better without a wrong answer: the sites in reach see the same whether or not the other has charged the ID more, and it may have, since it must serve from its own rights. The contract gives 503 "if that cannot be known now".
-A caller can still retry the redemption, which replays its yes, and the lookup of a minted ID needs only the site that it names. Each lookup also costs every site one read of its IDs.
+For an ID that the missing site may not know, no design can do better without a wrong answer: the sites in reach see the same whether or not it has charged the ID more, and it may have, since it must serve from its own rights. An ID that it is known to have on record could be stated, and is not. The contract gives 503 "if that cannot be known now".
+A caller can still retry the redemption at the site that charged it, which replays its yes, and the lookup of a minted ID needs only the site that it names. Each lookup also costs every site one read of its IDs.

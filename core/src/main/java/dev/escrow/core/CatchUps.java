@@ -12,6 +12,9 @@ import java.util.stream.Stream;
  * have taken some while out of reach, so it is sent a {@link Ping} when it is back.
  */
 final class CatchUps {
+  /** IDs that trail their site's pong by more than this have had others queue up behind them. */
+  private static final long BACKLOG_MILLIS = 500;
+
   private final Site site;
 
   /** For each site, when its unanswered pings were sent. */
@@ -21,8 +24,12 @@ final class CatchUps {
   /** For each site, a time before which it acknowledged no purchase that is unknown here. */
   private final long[] knownMillis = new long[Topology.MAX_SITES];
 
-  /** For each site, where its IDs ended in the bulk lane at its last pong. */
+  /**
+   * For each site, where its IDs ended in the bulk lane at its last pong, or 0 once they are in.
+   */
   private final long[] backlogEnds = new long[Topology.MAX_SITES];
+
+  private final long[] pongMillis = new long[Topology.MAX_SITES];
 
   CatchUps(Site site) {
     this.site = site;
@@ -38,6 +45,7 @@ final class CatchUps {
 
   void onPong(int from, long bulkEnd) {
     backlogEnds[from] = bulkEnd;
+    pongMillis[from] = site.nowMillis;
     if (!pings.get(from).isEmpty()) {
       knownMillis[from] = pings.get(from).remove();
     }
@@ -50,6 +58,12 @@ final class CatchUps {
   /** Follows an entry's change of view, and its pongs. */
   void advance() {
     for (int other = 0; other < site.topology.size(); other++) {
+      if (backlogEnds[other] != 0 && site.streams.cursor(other, Lane.BULK) >= backlogEnds[other]) {
+        backlogEnds[other] = 0;
+        if (site.partitioned() && site.nowMillis - pongMillis[other] > BACKLOG_MILLIS) {
+          ping(1 << other & site.upSites());
+        }
+      }
       if (site.view.up(other) && pings.get(other).isEmpty()) {
         knownMillis[other] = site.nowMillis;
       }
@@ -95,7 +109,10 @@ final class CatchUps {
 
   void save(Encoder out) {
     for (int other = 0; other < site.topology.size(); other++) {
-      out.count(knownMillis[other]).count(backlogEnds[other]).all(pings.get(other), out::count);
+      out.count(knownMillis[other])
+          .count(backlogEnds[other])
+          .count(pongMillis[other])
+          .all(pings.get(other), out::count);
     }
   }
 
@@ -103,6 +120,7 @@ final class CatchUps {
     for (int other = 0; other < site.topology.size(); other++) {
       knownMillis[other] = in.count();
       backlogEnds[other] = in.count();
+      pongMillis[other] = in.count();
       pings.get(other).addAll(in.all(in::count));
     }
   }

@@ -58,6 +58,25 @@ class ReturnedUnitsTest {
   }
 
   @Test
+  void andForOneThatHasQueuedBehindTheBacklog() {
+    sites.cutOff(1 << WEST | 1 << DOWN);
+    sites.settle(WEST, job("in the cut", 10));
+    sites.isolate(DOWN);
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    long backlogEnd = sites.ledger(WEST).streams().outbox(STEWARD, Lane.BULK).end();
+    sites.send(WEST, job("twice", 100));
+    sites.elapse(1_000);
+    while (sites.ledger(STEWARD).streams().cursor(WEST, Lane.BULK) < backlogEnd) {
+      sites.deliverOneRecord(WEST, STEWARD, Lane.BULK);
+    }
+    Pending all = sites.send(EAST, job("all", inReach - 10));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    sites.runUntilQuiet();
+
+    assertThat(all.answer).isInstanceOf(Yes.class);
+  }
+
+  @Test
   void oneThatNoDuplicateCouldCoverDoesNot() {
     chargeItAgainInACutThatHeals();
     Pending tooMuch = sites.send(EAST, job("too much", inReach + 1));
