@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
+import dev.escrow.api.NodeClock;
 import dev.escrow.api.Priority;
 import dev.escrow.api.Reply;
 import dev.escrow.api.Window;
@@ -243,6 +244,8 @@ public final class Dispatcher {
             break;
           }
           assign(attempt, link);
+          attempt.trustedNanos =
+              link.date(nowNanos) + timeoutNanos - NodeClock.mostDrift(timeoutNanos);
           attempt.window = window;
           window.callSent();
           link.sent++;

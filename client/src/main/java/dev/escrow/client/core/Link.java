@@ -1,5 +1,6 @@
 package dev.escrow.client.core;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.escrow.api.Code;
@@ -172,12 +173,14 @@ final class Link {
     }
   }
 
+  /** The date of a batch that leaves now. */
+  long date(long nowNanos) {
+    return requireNonNull(stream).date(nowNanos);
+  }
+
   void send(long nowNanos, List<TimedCall> calls) {
-    if (stream == null) {
-      throw new IllegalStateException("nothing is sent on a closed link");
-    }
     usedNanos = nowNanos;
-    stream.send(nowNanos, calls);
+    requireNonNull(stream).connection.send(date(nowNanos), calls);
   }
 
   /**
@@ -203,12 +206,17 @@ final class Link {
 
   /**
    * An attempt has been given up. The node's clock may have stood still, so it is sent a date which
-   * shows that the timeout is over. That arrives before any reply to the node's own probes.
+   * shows that the timeout is over. That arrives before any reply to the node's own probes. A node
+   * that knows as much is sent nothing, since that would add to an overload.
    */
   void noteTimeout(Attempt attempt) {
-    if (stream != null && stream.clock != null && attempt.deadlineNanos - stream.notedNanos > 0) {
-      stream.notedNanos = timers.nanos();
-      stream.connection.send(stream.clock.atLeast(stream.notedNanos), List.of());
+    if (stream != null
+        && stream.clock != null
+        && stream.hint != null
+        && attempt.trustedNanos - stream.hint.nanos() > 0
+        && attempt.trustedNanos - stream.toldNanos > 0) {
+      stream.toldNanos = stream.clock.atLeast(timers.nanos());
+      stream.connection.send(stream.toldNanos, List.of());
     }
   }
 
@@ -234,7 +242,7 @@ final class Link {
     if (!probed.awaited && nowNanos - heardNanos >= quietNanos) {
       probed.awaited = true;
       probed.askedNanos = nowNanos;
-      probed.send(nowNanos, List.of());
+      probed.connection.send(probed.date(nowNanos), List.of());
     }
   }
 
@@ -261,20 +269,20 @@ final class Link {
     boolean awaited = true;
     boolean stalled;
 
-    /** When the node was last told that timeouts were over. */
-    long notedNanos = openedNanos;
+    /** The latest date that was sent to end timeouts, or else the first reading. */
+    long toldNanos;
 
     long askedNanos = timers.nanos();
 
     /** Whether calls wait for the node's next word. */
     boolean holding;
 
-    void send(long nowNanos, List<TimedCall> calls) {
+    long date(long nowNanos) {
       if (clock == null || hint == null) {
         throw new IllegalStateException("nothing is sent before the node has spoken");
       }
       long aheadNanos = clock.atLeast(nowNanos) - hint.nanos();
-      connection.send(hint.nanos() + Math.min(aheadNanos, NodeClock.MOST_AHEAD_NANOS), calls);
+      return hint.nanos() + Math.min(aheadNanos, NodeClock.MOST_AHEAD_NANOS);
     }
 
     @Override
@@ -289,6 +297,7 @@ final class Link {
       heardNanos = timers.nanos();
       if (clock == null) {
         clock = new NodeClock(next.nanos(), heardNanos);
+        toldNanos = next.nanos();
       }
       clock.read(next.nanos(), heardNanos);
       windows.forEach(window -> window.steer(next.behind(), heardNanos));
