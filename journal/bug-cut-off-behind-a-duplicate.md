@@ -20,3 +20,5 @@ An independent tester then got `cut_off` for a duplicate that was charged just a
 
 A duplicate whose ID is on its way with no absence, which takes about 100 ms more than its report unless the steward is overloaded or its disks are full, still leads to one `cut_off` (`.aRequestWaitsForADuplicateThatNoCutHasHeldUp`). The retry is served.
 The steward could ask every site in reach where the account's IDs end, as `Audits` does. But a site that is cut off has usually reported spending whose IDs have not come, so every refusal on a busy account would then wait for a round trip for the whole cut. We have not built that.
+
+**An independent attempt to break it** reran the first case on real processes, where all 13 accounts of the live steward were served. It found the duplicate that queues behind the backlog, on 9 and 16 of 36 accounts, and on none without a backlog. Retries 8 s later were all served. With the repeated ping, all 36 were served at once, in one run.

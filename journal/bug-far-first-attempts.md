@@ -10,3 +10,5 @@ Its deadline is put on a lower bound of that site's clock, which lags by one way
 **The test** is `FarPurchasesTest`.
 
 **The cost.** If such an attempt is lost, as when a leader fails, its retry leaves after 500 ms instead of 250. Redemptions that the caller's own site decides are as before.
+
+**An independent attempt to break it** reran the case on real processes at gru, sin and fra, not at all 12 sites. The library's far purchases and forwarded redemptions took as long as single attempts, 366 ms at most. The slower retry after a leader's failure was not measured.

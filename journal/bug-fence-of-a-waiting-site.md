@@ -10,3 +10,5 @@
 **The test** is `FenceCommandTest.norIsOneWhoseNodeAnswersButIsNotReady`.
 
 **The cost.** The last nodes of a site that has lost its majority must be stopped before its fence, as the guide has always said. The command asks a dead site's nodes once more, which takes up to 4 s.
+
+**An independent attempt to break it** reran the case on real processes, and the command refused with exit 2. By reading, a site whose nodes are all paused, or out of the command's reach, still looks stopped, so the guide's first step remains necessary.

@@ -37,3 +37,5 @@ The refusal is passed on only if the bound is less than what was lacking. Otherw
 
 **An independent attempt to break it** found a wrong `cut_off` on real processes. A fifth site was dead, and both middle sites of the chain ran an errand at once, one for 1,153 of the 1,203 units and one for far too many. The second took the far site's rights, and the first took the empty reply for proof, on 11 of 12 accounts. Its retry was refused too, while a new ID was served. Without the rival, 12 of 12 were served. That is the bug of this section.
 About 1,800 random calls among five sites, in 12 random sets of cut links, left every balance exact and spendable after the heal, and stopped no node.
+
+**An independent attempt to break it** again, after the fix for two errands, reran that case on real processes, and 12 of 12 accounts were served beside the hopeless rival. Reading the bound, also across a change of steward, found no fault. The random cuts were not repeated.

@@ -14,3 +14,5 @@ The commands also took one site's word that the census was over at all of them.
 **The tests** are `CatchingUpToReadTest`, `FullDisksTest.aFollowerThatTakesNoEntriesIsNotReadyUntilItHasRoom` and `CreditCommandTest.aPageThatDisagreesWithTheStatusAboutAFenceIsNotBelieved`.
 
 **The cost.** Each page takes one commit, and a site without a leader gives none. A page has two more fields. Load balancers drop a follower whose disk is full, although it could still pass calls on.
+
+**An independent attempt to break it** reran the three cases on real processes, once each. With a follower cut off from its peers, or with a full disk, the commands stated and credited the whole write-off. `reopen` exited 4 while the heir had not heard of the fence. Reading the barrier and the commands found no other fault.

@@ -29,3 +29,5 @@ The round trip is now kept across a pause (`norIfItPausesOnASlowDetour`, which f
 **A new leader on a slow detour** knew only the straight link's round trip, so it did not wait either (`norIfItsLeaderDiesOnASlowDetour`, which failed before).
 The log's view now lists the sites whose round trips take over 420 ms by any route, with the longest of them (`View.SlowRoutes`), and a leader that has timed none of its own goes by that.
 Beacons could have carried it too, but a node that has just started, or one of sixty, may have seen none. It costs a byte in each entry, and an entry whenever a slow round trip changes by 100 ms.
+
+**An independent attempt to break it** on a slow detour found nothing. On real processes, with 2 s of delay on the detour, the seller's leader was killed as the cut began or 350 ms later. In all four rounds the purchase waited for over 3 s, and the steward then said `cut_off`, not `insufficient`.
