@@ -56,6 +56,9 @@ final class Purchases {
     /** Whether it has been acknowledged before, with no copy elsewhere. */
     final boolean replay;
 
+    /** Whether a site that has yet to join has asked for it. That one cannot be a witness. */
+    boolean askedByNewSite;
+
     /** The steward that has been told, if that is another site and has not replied. */
     int steward = Topology.NOBODY;
 
@@ -136,7 +139,7 @@ final class Purchases {
     boolean needsWitness =
         settled instanceof Answer.Yes
             && !unheard.containsKey(id)
-            && (!isAlone() || isForwarded(request))
+            && (!isAlone() || request.madeAt() != site.self)
             && ids.isSoleCopy(id);
     boolean waits = settled == null || needsWitness || unheard.containsKey(id);
     if (waits && !quota.hasRoomFor(request.account())) {
@@ -174,6 +177,7 @@ final class Purchases {
       site.answer(ticket, answer);
       advance(waiting, /* askAnother= */ false);
     } else {
+      waiting.askedByNewSite |= !site.topology.roster().has(request.madeAt());
       hold(waiting, ticket, answer);
       advance(waiting, /* askAnother= */ true);
     }
@@ -441,7 +445,7 @@ final class Purchases {
     purchase.answers.forEach(
         (ticket, answer) -> {
           quota.release(purchase.sale.account());
-          site.answer(ticket, answer);
+          site.answer(ticket, isSoleCopy && purchase.askedByNewSite ? Answer.No.UNDECIDED : answer);
         });
   }
 
@@ -477,6 +481,7 @@ final class Purchases {
               .count(purchase.copiedAt)
               .count(purchase.forwarders)
               .count(purchase.revocation);
+          out.flag(purchase.askedByNewSite);
           out.flag(purchase.urgent).count(purchase.witnesses).signed(purchase.steward);
           out.count(purchase.announcedMillis);
           out.all(
@@ -495,6 +500,7 @@ final class Purchases {
           purchase.copiedAt = (int) in.count();
           purchase.forwarders = (int) in.count();
           purchase.revocation = in.count();
+          purchase.askedByNewSite = in.flag();
           purchase.urgent = in.flag();
           urgentCount += purchase.urgent ? 1 : 0;
           purchase.witnesses = (int) in.count();

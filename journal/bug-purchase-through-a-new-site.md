@@ -1,0 +1,11 @@
+# A purchase that a new site had acknowledged was lost with its steward
+
+**How it showed.** The random seeds found it (`./escrow simulate --seed 930005 --operations`). A site that had yet to join forwarded a purchase to a steward that was cut off from every member. The new site passed the yes on, the steward was destroyed, and the purchase was forgotten, although a survivor had acknowledged it.
+
+**The cause.** A site that forwards a purchase is its witness, but one that is no member can be sent nothing in the log's lanes. The steward then took itself to be alone, and said yes with the only copy.
+
+**The fix.** A yes that would rest on the only copy is not given through a site that has yet to join. Its caller is told `unavailable`, and a retry gets the yes once the seller reaches a member, or the new site has joined.
+
+**The test** is `SurvivorsKnowledgeTest.aStewardThatIsAloneSaysNoYesThroughASiteThatHasYetToJoin`, which failed before. The seed now passes.
+
+**The cost.** Those purchases are `unavailable` at a new site for as long as their seller reaches no member and has not taken it in.
