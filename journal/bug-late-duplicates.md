@@ -180,7 +180,10 @@ A payer that a third site had shown its lost time did not tell the steward.
 And a site tells the others when another ledger's clock shows that its own has lost time since some second (`Absent`). The steward adds that to the age of its earlier payments. No wall clock has a part in either.
 
 **Tests.** `LostTimeTest` failed before. `LateDuplicatesTest`'s `…WereBothSuspendedInACut`, `…AreOffInTurn` and `…InSightOfAThirdSite` were expected to fail, and pass. The core's harness now asks a ledger whether it is ready for a frame, as a node does.
-The tester's own run was not traced, so this is the likely cause of it and no more.
+The tester's own run was not traced, so this is a likely cause of it and no more.
+
+**The tester's script, run again on real processes,** still had one free use in 300. There the *steward* had been paused, a report lay in its socket meanwhile, and the payer was cut off by the time it was read.
+So a leader that has stood still for over four steps now takes no bulk frame for 600 ms, and their senders send them again with their newest dates (`Inbox.ran`). `LostTimeTest.andThoughItsStewardStoppedJustBeforeIt` failed before.
 
 **What it cost.** After a cut of over four steps, which is 90 minutes by default, a backlog starts up to 1.5 s later, and its first frames may be sent twice.
 

@@ -171,6 +171,10 @@ final class Clocks {
     return retentionSeconds / STEPS_PER_RETENTION + 1;
   }
 
+  long overdueSeconds() {
+    return PROMPT_STEPS * stepSeconds();
+  }
+
   /** The step that was in force when a record of that second was made, or a longer one. */
   long stepSecondsAt(long second) {
     return retentionSecondsAt(second) / STEPS_PER_RETENTION + 1;
@@ -220,7 +224,7 @@ final class Clocks {
       timeline.interrupt(gapSeconds, gapSeconds > stepSeconds(), lastHeard(), toleratedSeconds());
     }
     mustDate = true;
-    if (gapSeconds > PROMPT_STEPS * stepSeconds()) {
+    if (gapSeconds > overdueSeconds()) {
       expectDates();
     }
   }
@@ -246,8 +250,7 @@ final class Clocks {
   /** Whether what comes next in the member's bulk lane may be long overdue. */
   boolean isHeldUp(int from) {
     Dated date = peers[from].dates[Lane.BULK.ordinal()];
-    return !date.equals(Dated.NEVER)
-        && date.second() < timeline.now() - PROMPT_STEPS * stepSeconds();
+    return !date.equals(Dated.NEVER) && date.second() < timeline.now() - overdueSeconds();
   }
 
   boolean aBacklogIsDue() {
@@ -374,7 +377,7 @@ final class Clocks {
 
   /** Full disks hold up a site's lanes for long, and must not fill those of all the others. */
   private boolean aLaneIsHeldUp() {
-    long promptSecond = timeline.now() - PROMPT_STEPS * stepSeconds();
+    long promptSecond = timeline.now() - overdueSeconds();
     for (int rest = disksFull ? 0 : others(); rest != 0; rest &= rest - 1) {
       Peer peer = peers[Integer.numberOfTrailingZeros(rest)];
       for (Dated date : peer.dates) {
@@ -435,7 +438,7 @@ final class Clocks {
   private void tellOfAbsence(long second, long passedSeconds) {
     long lostSeconds = passedSeconds - (site.nowSecond() + 1 - second);
     long toldSeconds = second < toldAbsence.toSecond() ? toldAbsence.seconds() : 0;
-    if (lostSeconds > toldSeconds + PROMPT_STEPS * stepSeconds()) {
+    if (lostSeconds > toldSeconds + overdueSeconds()) {
       toldAbsence = new Absent(second, site.nowSecond(), lostSeconds);
       site.sendToAll(others(), toldAbsence);
     }

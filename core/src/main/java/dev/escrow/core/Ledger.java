@@ -517,6 +517,11 @@ public final class Ledger {
             || (site.view.of(from) != Reach.CUT && !awaitsDates()));
   }
 
+  /** A report that is so late counts as overdue. */
+  public long overdueMillis() {
+    return 1000 * site.clocks.overdueSeconds();
+  }
+
   private boolean awaitsDates() {
     return site.clocks.expectsDates() && !steward.hasCaughtUpWithMembers();
   }

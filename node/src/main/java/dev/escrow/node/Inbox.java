@@ -46,6 +46,9 @@ final class Inbox {
   /** So many of the urgent lane's first frames are known to hold no marker. */
   private int unmarkedFrames;
 
+  /** For so much longer, a frame may have lain in a socket through a long stall. */
+  private long staleNanos;
+
   Inbox(int self, int sites, Ledger ledger) {
     this.self = self;
     this.ledger = ledger;
@@ -63,6 +66,16 @@ final class Inbox {
         received, streams.checksum(site, lane), queued, streams.outbox(site, lane).start());
   }
 
+  /**
+   * Follows each stretch between two of the leader's tasks. A report that has lain in a socket
+   * would seem as new as its arrival. So after a long stall its sender must send it again, and then
+   * with its newest date.
+   */
+  void ran(long afterNanos) {
+    boolean isLong = afterNanos > Millis.toNanos(ledger.overdueMillis());
+    staleNanos = isLong ? Reachability.AWAY_NANOS : Math.max(0, staleNanos - afterNanos);
+  }
+
   /** Returns false if the frame has come too early to be taken. */
   boolean offer(Frame frame) {
     int lane = frame.lane().ordinal();
@@ -72,6 +85,7 @@ final class Inbox {
       queuedChecksums[from][lane] = streams.checksum(from, frame.lane());
     }
     if (ledger.isReadyFor(frame)
+        && (staleNanos == 0 || frame.lane() == Lane.URGENT)
         && frame.continues(queuedEnds[from][lane], queuedChecksums[from][lane])) {
       hurried |= frame.isHurried(self) && !paused.contains(frame.lane());
       lanes

@@ -444,6 +444,7 @@ final class Leader {
     long stalledNanos = now - runningNanos;
     runningNanos = now;
     resumedNanos = stalledNanos >= STALL_NANOS ? now : resumedNanos;
+    inbox.ran(stalledNanos);
     if (stalledNanos >= Reachability.AWAY_NANOS) {
       links.startOver(allSilent(), now);
       sightings.fellSilent();
