@@ -8,7 +8,7 @@ info:
     contract.md says what the answers promise.
 
     Requests may be pipelined. They are then answered in order but run at the same time, so wait
-    for a purchase's answer before you rely on it.
+    for a purchase's answer before you rely on it. Over TLS, a `close_notify` ends the answers too.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: http://127.0.0.1:8100

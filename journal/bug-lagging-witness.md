@@ -5,7 +5,9 @@ Before [a purchase waited for two other sites](bug-what-only-a-lost-site-knew.md
 
 **The cause.** A witness is passed over while it leaves a request unanswered for too long. But any reply ends that, however old its request (`Witnesses.onReply`), so under a steady flow a lagging witness is nearly never passed over.
 
-**It is open,** and we have not tried a fix. Each purchase could be timed by itself, and ask the next site once its own request is overdue. `LateAfterFaultsTest.aLaggingWitnessMakesNoPurchaseLate` is expected to fail.
+**The fix.** A seller times one request at a time to each witness. While a witness's last took 125 ms more than its round trip, each purchase asks one more site beside it, and the first replies count.
+The lagging site is still asked, so its recovery is seen, and no yes rests on fewer copies than before. `LateAfterFaultsTest.aLaggingWitnessMakesNoPurchaseLate` fails without it.
+It costs one more `Attest` for each such purchase. Those that are made before the first slow reply has come can still be late, like any call that needs a slow disk.
 
 **A sibling, which is fixed.** Seed 291 has only sjc, gru and jnb, where the three hops by way of a second witness take 385 ms. With no fault, a purchase that was sent at two sites took 548 ms, so `SimulationTest` failed.
 Asking the earlier witness again for a second forwarder did not cure it. A seller now makes do with one witness if any forwarder's three hops would take over 375 ms (`Witnesses.twoFitInTime`).

@@ -27,3 +27,8 @@ It cost one kind of message, and a table of the large accounts in place of a col
 
 **An independent attempt to break it** after that change found nothing, by reading or on real processes. A site joined a cluster with 1,300 nearly full accounts, was cut off during its census, and was restarted in the cut.
 No purchase took an account over the limit, and a small account's 60 purchases in the cut all got a yes.
+
+**Racers that all gave way.** An independent tester raced 7,000 purchases of the most, and got no yes in 10 s. Each saw that it would not fit beside the others, so all were told `unavailable`, and so were their retries.
+Such a purchase now asks once more, and insists: its rivals at its own site and at later ones are told `unavailable` at once, and no longer count. Giving a purchase up is always safe, so the limit rests on the same argument as before.
+`MostUnitsTest.ofRacersThatFitOnlyAloneOneWins` fails without that. It costs a flag in `Intent`, and three more hops in such a race.
+We rejected letting the earlier site ignore its rivals while they allow for it: of three purchases, each can then know of only one other.

@@ -10,3 +10,8 @@ The guide now says to dismiss first. The command says to give the file to every 
 (`CreditCommandTest.aListOfCandidatesIsRefusedIfALineIsNoAccount`, `LostSiteIT`).
 
 **`audit` could check nothing while a fenced site was in its list,** since it wanted that site's view too. It now asks a node which sites are fenced, and leaves them out (`DemoIT.aFencedSiteIsShownAsSuchAndTheDemoResumesWithoutIt`). That costs one more call.
+
+**Giving up on a site that never joined did not end the 503s.** After any fence, a lookup of an unknown own ID was undecided for a retention period, though such a site never had rights.
+A site now remembers who was ever a member in a roster that it held or was sent (`Site.everMembers`). Any member that had heard from the newcomer has said so by the end of the census, and if none has, lookups say 404 again
+(`FenceTest.andLookupsThenSayAgainThatAnIdWasNotCharged`, `.butNotIfAnyMemberHadHeardFromIt`). If a member has ever been fenced, they still wait, since that one may have given it rights. It costs a number in the checkpoint.
+A node that never had the new file also answered every balance `unavailable`, for want of a name for that site, which no balance lists (`SlipsInAddingASiteTest.aNodeThatNeverHadTheNewFileGivesBalancesOnceThatSiteIsGivenUp`).

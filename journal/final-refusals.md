@@ -19,7 +19,7 @@ its leader, and after a lookup's 404. The Java library avoided it by waiting out
 | **Compare the attempt's age with recent refusals** | Chosen. It needs no synchronized clocks, and forgetting a refusal can only cause a resend |
 
 Times cross a link on the receiver's monotonic clock, as deadlines do. The sender's reading of that clock is late by one trip, so an attempt looks older than it is, never younger.
-Refusals are kept for 3 s, and at most 65,536 of them (`RecentRefusals`).
+Refusals are kept for 10 s, and at most 65,536 of them (`RecentRefusals`).
 
 ## What went wrong first
 The first build gave no wrong answer, but needless staleness made answers late with no fault in sight. These are seeds 1 to 300; each row adds to the one above.

@@ -12,6 +12,7 @@ import dev.escrow.core.bytes.Encoder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 
 /**
  * Keeps an account's purchases at all sites together within {@link Units#MAX}.
@@ -20,6 +21,9 @@ import java.util.Map;
  * purchase waits until every site has answered its {@link Intent}, and from then on all of the
  * account's purchases do. The answers go by way of the steward, behind their senders' sales, so
  * they bring the whole total. In a partition they cannot come, so such a purchase stays undecided.
+ *
+ * <p>Purchases that race, and fit only apart, would all give way to each other. So each asks once
+ * more, and then <em>insists</em>: its rivals at its own site and at later ones are left undecided.
  *
  * <p>A member's first messages to a new site name the accounts that are that large. The new site
  * sells nothing before the account's steward has spoken to it, and has named them all.
@@ -39,6 +43,7 @@ final class Headroom {
     /** None, if it waits only for its steward's first word. */
     int awaitedSites;
 
+    boolean insists;
     long purchased;
 
     /** What the other purchases that were waiting may add. */
@@ -104,7 +109,7 @@ final class Headroom {
     } else {
       int asked = mustAsk ? site.topology.roster().members() : 0;
       hold(ticket, new Waiting(request, disksFull, asked));
-      site.sendToAll(asked, new Intent(account, ticket));
+      site.sendToAll(asked, new Intent(account, ticket, /* insists= */ false));
     }
   }
 
@@ -207,6 +212,13 @@ final class Headroom {
     Key account = intent.account();
     var _ = large.findOrAdd(account);
     holdings.tellOfSales(account);
+    if (intent.insists()
+        && (seller == site.self ? waiting.containsKey(intent.ticket()) : seller < site.self)) {
+      giveUp(
+          (ticket, rival) ->
+              rival.request.account().equals(account)
+                  && (seller != site.self || ticket != intent.ticket()));
+    }
     long units = 0;
     for (var other : waiting.entrySet()) {
       boolean same = seller == site.self && other.getKey() == intent.ticket();
@@ -238,9 +250,19 @@ final class Headroom {
     long spare = Units.MAX - purchase.purchased - unitsOf(purchase.request);
     if (spare >= purchase.intended) {
       decide(room.ticket(), purchase.request, purchase.disksFull);
+    } else if (spare >= 0 && !purchase.insists) {
+      insist(room.ticket(), purchase);
     } else {
       site.answer(room.ticket(), spare < 0 ? No.ACCOUNT_FULL : No.UNDECIDED);
     }
+  }
+
+  private void insist(long ticket, Waiting outbid) {
+    var again = new Waiting(outbid.request, outbid.disksFull, site.topology.roster().members());
+    again.insists = true;
+    hold(ticket, again);
+    site.sendToAll(
+        again.awaitedSites, new Intent(again.request.account(), ticket, /* insists= */ true));
   }
 
   /** In a partition the answers may never come. */
@@ -251,8 +273,12 @@ final class Headroom {
   }
 
   private void giveUpAsking() {
+    giveUp((_, purchase) -> purchase.awaitedSites != 0);
+  }
+
+  private void giveUp(BiPredicate<Long, Waiting> which) {
     for (var entry : List.copyOf(waiting.entrySet())) {
-      if (entry.getValue().awaitedSites != 0) {
+      if (which.test(entry.getKey(), entry.getValue())) {
         site.answer(entry.getKey(), No.UNDECIDED);
         release(entry.getKey(), entry.getValue());
       }
@@ -272,7 +298,7 @@ final class Headroom {
           Waiting purchase = entry.getValue();
           purchase.request.encode(out.count(entry.getKey()));
           out.flag(purchase.disksFull).count(purchase.awaitedSites);
-          out.count(purchase.purchased).count(purchase.intended);
+          out.flag(purchase.insists).count(purchase.purchased).count(purchase.intended);
         });
   }
 
@@ -284,6 +310,7 @@ final class Headroom {
         () -> {
           long ticket = in.count();
           var purchase = new Waiting(Request.decode(in), in.flag(), (int) in.count());
+          purchase.insists = in.flag();
           purchase.purchased = in.count();
           purchase.intended = in.count();
           hold(ticket, purchase);

@@ -418,6 +418,7 @@ public final class Ledger {
   private void hearOf(Roster news) {
     Roster before = site.topology.roster();
     Roster roster = before.merge(news);
+    site.everMembers |= before.members() | news.members();
     if (census.hasBegunFor(roster)) {
       return;
     }
@@ -862,7 +863,11 @@ public final class Ledger {
     site.view.encode(Rules.stamp(out).count(entries).count(nextTicket).count(site.nowMillis));
     site.topology.timing().encode(out);
     site.topology.roster().encode(out);
-    objections.encode(out).count(site.fencedMillis).count(site.tracedMillis);
+    objections
+        .encode(out)
+        .count(site.fencedMillis)
+        .count(site.everMembers)
+        .count(site.tracedMillis);
     Arrays.stream(departedBySite).forEach(out::bits);
     site.listings.save(out);
     site.clocks.save(out);
@@ -923,6 +928,7 @@ public final class Ledger {
     setRoster(Roster.decode(in));
     objections = Objections.decode(in);
     site.fencedMillis = in.count();
+    site.everMembers = (int) in.count();
     site.tracedMillis = in.count();
     Arrays.setAll(departedBySite, _ -> in.bits());
     site.listings.load(in);

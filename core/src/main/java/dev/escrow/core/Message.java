@@ -551,7 +551,7 @@ sealed interface Message {
   // From one holder to another.
 
   /** The sender means to sell to an account that may be nearly full: see {@link Headroom}. */
-  record Intent(Key account, long ticket) implements About {}
+  record Intent(Key account, long ticket, boolean insists) implements About {}
 
   /** Tells a new site of such an account, and whether it is the last that the sender knows. */
   record Large(Key account, boolean last) implements About {}

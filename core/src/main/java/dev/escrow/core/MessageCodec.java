@@ -252,7 +252,7 @@ final class MessageCodec {
         m.id().encode(out.tag(RARE).tag(2));
         m.date().encode(out);
       }
-      case Intent m -> begin(RARE, m).tag(4).count(m.ticket());
+      case Intent m -> begin(RARE, m).tag(4).count(m.ticket()).flag(m.insists());
       case Message.Large m -> begin(RARE, m).tag(26).flag(m.last());
       case Intents m -> begin(RARE, m).tag(5).count(m.seller()).count(m.ticket()).count(m.units());
       case Room m ->
@@ -522,7 +522,7 @@ final class MessageCodec {
       case 30 -> new Message.Undated();
       case 34 -> Message.Absent.decode(in);
       case 33 -> Message.Read.decode(in);
-      case 4 -> new Intent(named(account), in.count());
+      case 4 -> new Intent(named(account), in.count(), in.flag());
       case 26 -> new Message.Large(named(account), in.flag());
       case 5 -> new Intents(named(account), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Room(in.count(), in.below(Topology.MAX_SITES), in.count(), in.count());

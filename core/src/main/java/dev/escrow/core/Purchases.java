@@ -374,7 +374,9 @@ final class Purchases {
               & (expected == 0 && (unasked & prompt) == 0
                   ? site.upSites() & ~(1 << site.self)
                   : prompt);
-      if (candidates == 0 || (!more && Integer.bitCount(expected) >= purchase.wantedCopies)) {
+      boolean wantsSpare = lane == Lane.URGENT && (expected & ~sure & witnesses.lagging()) != 0;
+      int wanted = purchase.wantedCopies + (wantsSpare ? 1 : 0);
+      if (candidates == 0 || (!more && Integer.bitCount(expected) >= wanted)) {
         return;
       }
       askWitness(purchase, site.nearestUp(candidates), lane);
@@ -389,6 +391,9 @@ final class Purchases {
     }
     site.streams.send(witness, lane, new Attest(purchase.sale, purchase.forwarders));
     witnesses.await(1 << witness);
+    if (lane == Lane.URGENT) {
+      witnesses.time(witness, purchase.sale.id());
+    }
     site.streams.rush(witness, 0);
     estates.copies.onAttested(purchase.sale, witness);
   }
@@ -404,7 +409,7 @@ final class Purchases {
   }
 
   void onHeard(int from, Key id) {
-    witnesses.onReply(from);
+    witnesses.onReply(from, id);
     Unheard purchase = unheard.get(id);
     if (purchase != null) {
       if (from == purchase.steward) {

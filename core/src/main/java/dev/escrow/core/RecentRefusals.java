@@ -21,8 +21,11 @@ import java.util.TreeMap;
  * <em>expected</em>, and a lookup is undecided, or frequent lookups could turn it back for ever.
  */
 final class RecentRefusals {
-  /** Far longer than a redemption takes to reach the log over any link that works. */
-  static final long KEEP_MILLIS = 3_000;
+  /**
+   * An attempt that is older needs a round trip to its caller. HTTP allows nine of those, which
+   * must last a caller who waits for a minute.
+   */
+  static final long KEEP_MILLIS = 10_000;
 
   static final int MAX_KEPT = 65_536;
   private static final int ACCOUNT_GROUPS = 256;

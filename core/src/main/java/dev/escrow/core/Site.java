@@ -45,6 +45,9 @@ final class Site {
   /** Whether this site has seen any census to its end. */
   boolean counted;
 
+  /** The sites that any roster which this one has held or heard of had as members, a bit each. */
+  int everMembers;
+
   /** When this site last heard of a fence. */
   long fencedMillis;
 
@@ -143,9 +146,14 @@ final class Site {
                 .allMatch(other -> streams.cursor(other, Lane.URGENT) == 0));
   }
 
-  /** Whether some IDs that must still be remembered may be known only to a site that is lost. */
+  /**
+   * Whether some IDs that must still be remembered may be known only to a site that is lost. One
+   * that never joined had no rights to charge any. A census shows that, since a member that had
+   * heard from it would have named it in an earlier marker.
+   */
   boolean hasFencedLately() {
-    return topology.roster().fenced() != 0 && isRetained(IdKind.REDEMPTION, fencedMillis);
+    int lost = topology.roster().fenced() & (counting ? ~0 : everMembers);
+    return lost != 0 && isRetained(IdKind.REDEMPTION, fencedMillis);
   }
 
   /** Whether charges to the account may have been reported only to a steward that is lost. */

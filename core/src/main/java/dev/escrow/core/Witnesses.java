@@ -2,15 +2,26 @@ package dev.escrow.core;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Which sites are worth waiting for as a purchase's second witness. A site with full disks is up
  * and yet takes nothing, perhaps for hours, and must not stop every other site's sales. So one that
  * leaves a request unanswered for too long is passed over until it next replies.
+ *
+ * <p>One that lags may keep replying, each time to an old request. So one request at a time is
+ * timed, and while a site's last was slow, another is asked beside it.
  */
 final class Witnesses {
   /** How much longer than a round trip a reply may take. */
   private static final long PATIENCE_MILLIS = 200;
+
+  /** How much longer than a round trip a reply takes from a site that lags. */
+  private static final long LAG_MILLIS = 125;
+
+  /** A timed request that has had no reply for so long is replaced by the next. */
+  private static final long TIMED_MILLIS = 10_000;
 
   /** In a partition a caller is owed an answer in 200 ms, and may have used half to get here. */
   private static final int NEAR_MILLIS = 75;
@@ -18,12 +29,17 @@ final class Witnesses {
   /** The travel that leaves room, in the promised 500 ms, for four commits and their batching. */
   private static final int TRAVEL_MILLIS = 375;
 
+  private record Timed(Key sale, long askedMillis) {}
+
   private final Site site;
   private final long[] askedMillis = new long[Topology.MAX_SITES];
 
   // The sites that have been asked since they last replied, and those of them that are overdue.
   private int awaited;
   private int overdue;
+
+  private final Map<Integer, Timed> timed = new TreeMap<>();
+  private int lagging;
 
   Witnesses(Site site) {
     this.site = site;
@@ -63,7 +79,26 @@ final class Witnesses {
     awaited |= sites;
   }
 
-  void onReply(int from) {
+  int lagging() {
+    return lagging;
+  }
+
+  /** Notes a request in the urgent lane. */
+  void time(int witness, Key sale) {
+    Timed earlier = timed.get(witness);
+    if (earlier == null || site.nowMillis - earlier.askedMillis > TIMED_MILLIS) {
+      timed.put(witness, new Timed(sale, site.nowMillis));
+    }
+  }
+
+  void onReply(int from, Key sale) {
+    Timed request = timed.get(from);
+    if (request != null && request.sale.equals(sale)) {
+      timed.remove(from);
+      long lagMillis =
+          site.nowMillis - request.askedMillis - site.topology.rttMillis(site.self, from);
+      lagging = lagMillis > LAG_MILLIS ? lagging | 1 << from : lagging & ~(1 << from);
+    }
     awaited &= ~(1 << from);
     overdue &= ~(1 << from);
   }
@@ -84,13 +119,26 @@ final class Witnesses {
   }
 
   void save(Encoder out) {
-    out.count(awaited).count(overdue);
+    out.all(
+        timed.entrySet(),
+        each ->
+            each.getValue()
+                .sale
+                .encode(out.count(each.getKey()).count(each.getValue().askedMillis)));
+    out.count(lagging).count(awaited).count(overdue);
     for (int rest = awaited; rest != 0; rest &= rest - 1) {
       out.count(askedMillis[Integer.numberOfTrailingZeros(rest)]);
     }
   }
 
   void load(Decoder in) {
+    in.repeat(
+        () -> {
+          int witness = in.below(Topology.MAX_SITES);
+          long millis = in.count();
+          timed.put(witness, new Timed(Key.decode(in), millis));
+        });
+    lagging = (int) in.count();
     awaited = (int) in.count();
     overdue = (int) in.count();
     for (int rest = awaited; rest != 0; rest &= rest - 1) {

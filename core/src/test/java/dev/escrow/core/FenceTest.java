@@ -678,6 +678,30 @@ class FenceTest {
   }
 
   @Test
+  void andLookupsThenSayAgainThatAnIdWasNotCharged() {
+    fence(sites.join(), WEST);
+    sites.reload(STEWARD);
+
+    assertThat(sites.settle(STEWARD, new Request.Lookup(ACME, own("job"))))
+        .isEqualTo(No.NOT_CHARGED);
+  }
+
+  @Test
+  void butNotIfAnyMemberHadHeardFromIt() {
+    int newcomer = sites.join();
+    sites.deliver(STEWARD, HEIR, Lane.URGENT);
+    sites.deliver(WEST, HEIR, Lane.URGENT);
+    sites.send(newcomer, redeem("job", 10));
+    sites.deliver(newcomer, HEIR, Lane.URGENT);
+    assertThat(sites.ledger(HEIR).topology().roster().has(newcomer)).isTrue();
+
+    fence(newcomer, STEWARD);
+    sites.reload(STEWARD);
+
+    assertThat(sites.settle(STEWARD, new Request.Lookup(ACME, own("job")))).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
   void fencingTheSecondOfTwoNewSitesDoesNotAdmitTheFirst() {
     Sites pair = new Sites(2, 50, new EvenSplit());
     pair.settle(STEWARD, ORDER);

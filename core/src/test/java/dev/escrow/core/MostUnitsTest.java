@@ -125,6 +125,24 @@ class MostUnitsTest {
   }
 
   @Test
+  void ofRacersThatFitOnlyAloneOneWins() {
+    for (int racers : List.of(2, 3, 20)) {
+      for (int spread = 1; spread <= 3; spread++) {
+        var sites = new Sites(3, 50, new EvenSplit());
+        List<Pending> answers = new ArrayList<>();
+        for (int racer = 0; racer < racers; racer++) {
+          int site = WEST - racer % spread;
+          answers.add(sites.send(site, order(sites, "order" + racer, site, Units.MAX)));
+        }
+        sites.runUntilSettled();
+
+        assertThat(answers).filteredOn(Pending::isYes).hasSize(1);
+        assertThat(sites.heldEverywhere(ACME)).isEqualTo(Units.MAX);
+      }
+    }
+  }
+
+  @Test
   void purchasesOnBothSidesOfACutStayWithinTheMost() {
     var sites = new Sites(3, 50, new EvenSplit());
     sites.cutOff(1 << EAST | 1 << WEST);

@@ -404,7 +404,7 @@ public final class Node {
   }
 
   private Reply reply(Attempt attempt, Answer answer) {
-    if (answer != Answer.No.UNDECIDED && translator.canName(answer)) {
+    if (answer != Answer.No.UNDECIDED && translator.canName(answer, ledger.topology().roster())) {
       return translator.reply(answer, site, ledger.topology().roster());
     }
     var detail = new UnavailableDetail(translator, ledger, site, view(), isLed());

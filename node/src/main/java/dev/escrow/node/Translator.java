@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,13 +44,12 @@ public final class Translator {
   }
 
   /** Whether it has a name for every site that the answer speaks of. */
-  boolean canName(Answer answer) {
+  boolean canName(Answer answer, Roster roster) {
     return switch (answer) {
       case Answer.Yes yes -> yes.site() < sites.size();
       case Answer.Balance balance ->
-          balance.heldBySite().stream()
-              .skip(sites.size())
-              .allMatch(units -> units == Answer.Balance.UNKNOWN);
+          IntStream.range(sites.size(), balance.heldBySite().size())
+              .noneMatch(site -> lists(balance, site, roster));
       default -> true;
     };
   }
@@ -146,9 +146,8 @@ public final class Translator {
   private Reply balance(Answer.Balance balance, Roster roster) {
     Map<String, Long> held = new LinkedHashMap<>();
     for (int site = 0; site < balance.heldBySite().size(); site++) {
-      long units = balance.heldBySite().get(site);
-      if (units != Answer.Balance.UNKNOWN && (units > 0 || !roster.isFenced(site))) {
-        held.put(name(site), units);
+      if (lists(balance, site, roster)) {
+        held.put(name(site), balance.heldBySite().get(site));
       }
     }
     if (!balance.complete()) {
@@ -157,6 +156,11 @@ public final class Translator {
     long remaining = held.values().stream().mapToLong(Long::longValue).sum();
     return new Reply.Balance(
         balance.purchased(), Math.max(0, balance.purchased() - remaining), held);
+  }
+
+  private static boolean lists(Answer.Balance balance, int site, Roster roster) {
+    long units = balance.heldBySite().get(site);
+    return units != Answer.Balance.UNKNOWN && (units > 0 || !roster.isFenced(site));
   }
 
   private static Reply problem(No no) {

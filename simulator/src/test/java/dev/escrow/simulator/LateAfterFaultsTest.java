@@ -14,9 +14,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Right answers that come late: see journal/bug-late-near-faults.md. */
 class LateAfterFaultsTest {
   @Test
-  @ExpectedToFail(
-      value = "any reply, however late, makes a witness count as prompt again",
-      withExceptions = AssertionError.class)
   void aLaggingWitnessMakesNoPurchaseLate() {
     var story = new Story(1, "iad", "ord", "sin", "dub");
     story.cluster.setSyncDelay(story.leader("ord"), 250_000_000);

@@ -8,6 +8,7 @@ import dev.escrow.api.Reply;
 import dev.escrow.core.Topology;
 import dev.escrow.node.Cluster;
 import dev.escrow.world.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -140,6 +141,30 @@ final class SlipsInAddingASiteTest {
         .isInstanceOfSatisfying(
             Reply.Balance.class, it -> assertThat(it.held()).containsOnlyKeys("iad", "dub"));
     assertThat(rig.ask(IAD, odd, Call.redeem("acme", mint("syd"), 5))).isEqualTo("invalid");
+  }
+
+  @Test
+  void aNodeThatNeverHadTheNewFileGivesBalancesOnceThatSiteIsGivenUp() {
+    var two = new Rig(1, List.of(1, 1), "iad", "fra");
+    assertThat(two.insist(IAD, Call.purchase("acme", "opening", 900))).isEqualTo("yes");
+    Topology old = two.file.topology();
+    var grown =
+        new Topology(
+            List.of("iad", "fra", "dub"),
+            old.stewards(),
+            new int[3][3],
+            Topology.DEFAULT_RETENTION_SECONDS);
+    two.file = Cluster.of(grown.foundedBy(2), "secret", List.of(1, 1, 1));
+    two.machine(1, 0).kill();
+    two.machine(1, 0).start();
+    two.pass(8000);
+    List<Reply> fence = new ArrayList<>();
+    two.machine(1, 0).execute(() -> two.node(1, 0).orders().fence("dub", false, fence::add));
+    two.pass(8000);
+    assertThat(fence).singleElement().isInstanceOf(Reply.Yes.class);
+
+    assertThat(two.ask(IAD, 0, Call.balance("acme"))).isEqualTo("yes");
+    assertThat(two.ask(IAD, 0, Call.lookup("acme", "job"))).isEqualTo("not_found");
   }
 
   @Test

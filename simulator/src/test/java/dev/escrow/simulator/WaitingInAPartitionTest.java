@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long a call waits while some site is cut off, and what its caller is then told. */
 class WaitingInAPartitionTest {
@@ -194,6 +195,20 @@ class WaitingInAPartitionTest {
     story.redeem("gru", id, 10).gets("unavailable", 200);
     story.pass(1000);
     story.redeem("sin", id, 10).gets("yes", 200);
+  }
+
+  /** See journal/bug-far-refusal-without-a-steward.md. */
+  @Test
+  @ExpectedToFail(
+      value = "the far site must first borrow from other far sites",
+      withExceptions = AssertionError.class)
+  void andReachesTheFirstRetryThoughTheStewardIsCutOff() {
+    cutOff("iad");
+    String id = story.mintedId("sin");
+    story.redeem("gru", id, 10).answer();
+    story.pass(500);
+
+    assertThat(story.redeem("gru", id, 10).answer()).isEqualTo("cut_off");
   }
 
   /** The machine wakes with both of its clocks behind, and what was sent meanwhile is lost. */
@@ -376,6 +391,41 @@ class WaitingInAPartitionTest {
     cut.heal();
 
     asked.gets("yes", 22_000);
+  }
+
+  /** See journal/bug-long-waits-ended-early.md. */
+  @Test
+  void norDoesOneWhoseEveryTryIsParkedAtASiteThatAnswersLookups() {
+    assertThat(waitOverHttpForASlowHolder(1).answer()).isEqualTo("yes");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a flood of lookups makes each try stale, and HTTP has only nine probes",
+      withExceptions = AssertionError.class)
+  void norAmidAFloodOfThem() {
+    assertThat(waitOverHttpForASlowHolder(2400).answer()).isEqualTo("yes");
+  }
+
+  /** The holder of the units is up, but commits nothing for 50 s. */
+  private static Asked waitOverHttpForASlowHolder(int lookupsPer100Millis) {
+    var slow = new Story(1, "iad", "gru", "sin");
+    slow.buy("sin", slow.mintedId("sin"), 100).answer();
+    slow.pass(1000);
+    slow.cluster.setSyncDelay(slow.leader("sin"), 50_000_000_000L);
+    NodeRef gru = slow.leader("gru");
+    Call job = Call.redeem(ACCOUNT, slow.ownId(), 100).awaitingDecision();
+    Asked asked = slow.ask(gru, job, Duration.ofSeconds(60));
+    asked.allowProbes(9);
+    slow.pass(1000);
+    slow.cluster.setSyncDelay(slow.leader("sin"), 0);
+    while (!asked.isAnswered()) {
+      for (int i = 0; i < lookupsPer100Millis; i++) {
+        slow.ask(gru, Call.lookup("other" + i, slow.mintedId("gru")));
+      }
+      slow.pass(100);
+    }
+    return asked;
   }
 
   @Test

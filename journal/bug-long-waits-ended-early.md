@@ -1,0 +1,11 @@
+# `Prefer: wait=60` ended after half a minute
+
+**How it showed.** An independent tester read it in the code. In the simulator, a redemption that waited for a very slow holder was told `unavailable` after 32 s, though the units came at 50 s.
+
+**The cause.** A site remembered its refusals and lookups for 3 s, so at a site that had any, an older attempt was stale. A steward gives an ask up after 3 s, so each try was that old, and needed [a round trip to its caller](bug-lost-hang-up.md). HTTP allows only nine.
+
+**The fix.** They are remembered for 10 s (`RecentRefusals`), so a minute takes about seven. `WaitingInAPartitionTest.norDoesOneWhoseEveryTryIsParkedAtASiteThatAnswersLookups` fails without it.
+The bound of 65,536 is unchanged, but a site now reaches it at 6,500 a second, and its checkpoints are then some 2 MB larger.
+
+## What remains
+From about 17,000 refusals and lookups a second, that bound makes every try stale again (`norAmidAFloodOfThem`, which is expected to fail). The answer is then an early `unavailable`, and its retry starts afresh. gRPC's probes have no limit.
