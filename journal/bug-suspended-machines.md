@@ -41,7 +41,7 @@ Each failed without its part of the fix. These cases were not run on real proces
 A far call that meets a change of its own site's leader takes one more round trip, if the deciding site has ever forgotten a refusal.
 
 **Attempts that failed.** At first a leader that handed over passed on a second's counts. But an idle ledger's clock loses its idle time in a handover, so a suspended follower's call was placed after a refusal that had overtaken it.
-A dated batch for every attempt that timed out added to an overload, which `RecoveryTest` showed. Now none is sent if the node's last reading or an earlier such batch says as much.
+A dated batch for every attempt that timed out added to an overload, which `RecoveryTest` showed. Now none is sent if the node's last reading or any earlier batch says as much.
 Dating every call by the last entry seen, and not by the first unseen, would make all calls at an idle site look old.
 
 ## A date from after the waking

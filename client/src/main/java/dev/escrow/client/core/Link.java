@@ -180,7 +180,7 @@ final class Link {
 
   void send(long nowNanos, List<TimedCall> calls) {
     usedNanos = nowNanos;
-    requireNonNull(stream).connection.send(date(nowNanos), calls);
+    requireNonNull(stream).send(date(nowNanos), calls);
   }
 
   /**
@@ -215,8 +215,7 @@ final class Link {
         && stream.hint != null
         && attempt.trustedNanos - stream.hint.nanos() > 0
         && attempt.trustedNanos - stream.toldNanos > 0) {
-      stream.toldNanos = stream.clock.atLeast(timers.nanos());
-      stream.connection.send(stream.toldNanos, List.of());
+      stream.send(stream.clock.atLeast(timers.nanos()), List.of());
     }
   }
 
@@ -242,7 +241,7 @@ final class Link {
     if (!probed.awaited && nowNanos - heardNanos >= quietNanos) {
       probed.awaited = true;
       probed.askedNanos = nowNanos;
-      probed.connection.send(probed.date(nowNanos), List.of());
+      probed.send(probed.date(nowNanos), List.of());
     }
   }
 
@@ -269,7 +268,7 @@ final class Link {
     boolean awaited = true;
     boolean stalled;
 
-    /** The latest date that was sent to end timeouts, or else the first reading. */
+    /** The latest date that has been sent, or else the first reading. */
     long toldNanos;
 
     long askedNanos = timers.nanos();
@@ -283,6 +282,11 @@ final class Link {
       }
       long aheadNanos = clock.atLeast(nowNanos) - hint.nanos();
       return hint.nanos() + Math.min(aheadNanos, NodeClock.MOST_AHEAD_NANOS);
+    }
+
+    void send(long dateNanos, List<TimedCall> calls) {
+      toldNanos = dateNanos - toldNanos > 0 ? dateNanos : toldNanos;
+      connection.send(dateNanos, calls);
     }
 
     @Override
