@@ -14,6 +14,8 @@ And all units that come back to a pool, from a duplicate, a withdrawn grant or a
 
 An independent tester then got `cut_off` for a duplicate that was charged just after the heal, and had queued behind the backlog. So a partitioned steward pings again for as long as the IDs trail the pong by over 500 ms (`.andForOneThatHasQueuedBehindTheBacklog`, which failed before).
 
+The first tester also saw from the code that a partitioned steward refused without waiting for the purchases of a healed site, however long they took. It now waits while any site that is up owes it a pong for over a round trip and 150 ms (`.oneThatNeedsAPurchaseFromTheCutWaitsForThatToo`, which failed before).
+
 **The cost.** Such a request is `unavailable` until the backlog has crossed, and for a round trip after any site in reach was silent. In a partition, each entry that returns units to an account sends a message to the other sites.
 
 ## What is left

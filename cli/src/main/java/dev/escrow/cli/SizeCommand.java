@@ -19,17 +19,22 @@ final class SizeCommand implements Runnable {
   /** The launcher's share of a machine's memory for the heap. */
   private static final double HEAP_SHARE = 0.75;
 
+  /** A site lists each own ID that it has, so that it can copy it again after a fence. */
+  private static final long LISTED_BYTES = 17;
+
   private record Machine(int memoryGib, double readsPerId, long readsPerSecond, boolean enough) {}
 
-  private record Needs(long ids, long diskBytes, List<Machine> machines) {}
+  private record Needs(
+      long ids, long diskBytes, long moreDiskBytesIfOwnIds, List<Machine> machines) {}
 
   @Option(
       names = "--rate",
       required = true,
       paramLabel = "N",
       description =
-          "New IDs a second at the site's peak: its own redemptions, and those with callers' own"
-              + " IDs that other sites make on the accounts that it stewards.")
+          "New IDs a second at the site's peak: its own redemptions, those with callers' own"
+              + " IDs that other sites make on the accounts that it stewards, and its share of the"
+              + " copies, which is the cluster's rate of own IDs divided by the number of sites.")
   double rate;
 
   @Option(
@@ -55,8 +60,12 @@ final class SizeCommand implements Runnable {
         IntStream.of(2, 4, 8, 12, 16, 24, 32).mapToObj(gib -> machine(sizing, gib)).toList();
     var text = new StringBuilder();
     text.append(
-        "Each node stores up to %,d million IDs, and needs a disk of %,d GB.%n%n"
+        "Each node stores up to %,d million IDs, and needs a disk of %,d GB.%n"
             .formatted(sizing.ids() / 1_000_000, Math.ceilDiv(sizing.diskBytes(), 1_000_000_000)));
+    long listBytes = sizing.ids() * LISTED_BYTES;
+    text.append(
+        "Add %,d GB if they are callers' own IDs, or a share of that if only some are.%n%n"
+            .formatted(Math.ceilDiv(listBytes, 1_000_000_000)));
     text.append("Memory   Reads for each ID   Reads a second at the leader");
     for (Machine m : machines) {
       text.append(
@@ -64,7 +73,7 @@ final class SizeCommand implements Runnable {
               .formatted(
                   m.memoryGib, m.readsPerId, m.readsPerSecond, m.enough ? "enough" : "too little"));
     }
-    output.print(new Needs(sizing.ids(), sizing.diskBytes(), machines), text.toString());
+    output.print(new Needs(sizing.ids(), sizing.diskBytes(), listBytes, machines), text.toString());
   }
 
   private Machine machine(Sizing sizing, int memoryGib) {

@@ -15,6 +15,9 @@ final class CatchUps {
   /** IDs that trail their site's pong by more than this have had others queue up behind them. */
   private static final long BACKLOG_MILLIS = 500;
 
+  /** A {@code cut_off} may ignore a heal for a round trip and about this long. */
+  private static final long PONG_MILLIS = 150;
+
   private final Site site;
 
   /** For each site, when its unanswered pings were sent. */
@@ -83,6 +86,20 @@ final class CatchUps {
       }
     }
     return (site.view.notUp() & sites) == 0;
+  }
+
+  /** Whether a site that is up is slow to tell of the purchases that it took while out of reach. */
+  boolean awaitOverduePurchases() {
+    for (int rest = site.upSites(); rest != 0; rest &= rest - 1) {
+      int other = Integer.numberOfTrailingZeros(rest);
+      Long sentMillis = pings.get(other).peek();
+      if (sentMillis != null
+          && site.nowMillis - sentMillis
+              > site.topology.rttMillis(site.self, other) + PONG_MILLIS) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a site in reach may have a backlog of IDs from when it was not. */

@@ -529,7 +529,7 @@ final class Steward {
   }
 
   private @Nullable No refusal(Claim claim, Book book, long notCut) {
-    if (site.partitioned() && claim.units > notCut && claim.units - notCut > mayComeBack(book)) {
+    if (site.partitioned() && claim.units > notCut && claim.units - notCut > mayYetCome(book)) {
       return No.CUT_OFF;
     }
     return site.nowMillis - claim.dueMillis > MAX_WAIT_MILLIS ? No.UNDECIDED : null;
@@ -544,8 +544,14 @@ final class Steward {
     }
   }
 
-  /** Spending that has been reported ahead of a backlog of its IDs may prove to be duplicates. */
-  private long mayComeBack(Book book) {
+  /**
+   * Spending that has been reported ahead of a backlog of its IDs may prove to be duplicates, and a
+   * backlog of purchases may hold any number of units.
+   */
+  private long mayYetCome(Book book) {
+    if (catchUps.awaitOverduePurchases()) {
+      return Units.PLENTY;
+    }
     return catchUps.awaitABacklog() ? book.ceiling() - book.rights() : 0;
   }
 

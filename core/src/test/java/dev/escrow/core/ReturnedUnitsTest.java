@@ -77,6 +77,18 @@ class ReturnedUnitsTest {
   }
 
   @Test
+  void oneThatNeedsAPurchaseFromTheCutWaitsForThatToo() {
+    sites.cutOff(1 << WEST | 1 << DOWN);
+    sites.settle(WEST, new Request.Purchase(ACME, "acme", sites.minted("more", WEST), 9_000, WEST));
+    sites.isolate(DOWN);
+    sites.elapse(1_000);
+    Pending large = sites.send(STEWARD, job("large", 9_000));
+    sites.runUntilQuiet();
+
+    assertThat(large.answer).isInstanceOf(Yes.class);
+  }
+
+  @Test
   void oneThatNoDuplicateCouldCoverDoesNot() {
     chargeItAgainInACutThatHeals();
     Pending tooMuch = sites.send(EAST, job("too much", inReach + 1));
