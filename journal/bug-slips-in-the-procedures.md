@@ -15,3 +15,4 @@ The guide now says to dismiss first. The command says to give the file to every 
 A site now remembers who was ever a member in a roster that it held or was sent (`Site.everMembers`). Any member that had heard from the newcomer has said so by the end of the census, and if none has, lookups say 404 again
 (`FenceTest.andLookupsThenSayAgainThatAnIdWasNotCharged`, `.butNotIfAnyMemberHadHeardFromIt`). If a member has ever been fenced, they still wait, since that one may have given it rights. It costs a number in the checkpoint.
 A node that never had the new file also answered every balance `unavailable`, for want of a name for that site, which no balance lists (`SlipsInAddingASiteTest.aNodeThatNeverHadTheNewFileGivesBalancesOnceThatSiteIsGivenUp`).
+And since [the commands compare each site's fences](bug-stale-losses.md), such a node made `fence` and `credit` exit 4 until its restart. After a census they now compare the numbers of fences, not their names (`CreditCommandTest.butOneFromANodeThatHasNoNameForTheFencedSiteIs`).

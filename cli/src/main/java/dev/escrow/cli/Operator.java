@@ -217,8 +217,15 @@ final class Operator {
     return survey(witnesses, "/v1/sites/" + site + "/holdings", _ -> true);
   }
 
+  /**
+   * A node with an old cluster file has no name for a new site, so after a census fences are only
+   * counted. Of two members that have each ended a census, one has all of the other's fences.
+   */
   private static boolean hasSameFences(JsonNode page, JsonNode status) {
-    return Set.copyOf(fenced(page)).equals(Set.copyOf(fenced(status)));
+    boolean counting = page.path("counting").asBoolean() || status.path("counting").asBoolean();
+    return counting
+        ? Set.copyOf(fenced(page)).equals(Set.copyOf(fenced(status)))
+        : fenced(page).size() == fenced(status).size();
   }
 
   /** News of a fence, and the end of its census, reach the sites at different moments. */

@@ -28,6 +28,7 @@ class CreditCommandTest {
   private final List<String> credited = new CopyOnWriteArrayList<>();
   private volatile String lostBooks = "[]";
   private volatile String census = "";
+  private volatile String fences = "";
   private volatile int listedAsCredited;
 
   CreditCommandTest(@TempDir Path dir) throws IOException {
@@ -115,6 +116,14 @@ class CreditCommandTest {
     assertThat(credited).isEmpty();
   }
 
+  @Test
+  void butOneFromANodeThatHasNoNameForTheFencedSiteIs() {
+    fences = ", \"fenced\": [\"dub\"]";
+    census = ", \"fenced\": [\"site-2\"]";
+
+    assertThat(run("credit --all --dir DIR")).isZero();
+  }
+
   private String accountOf(String steward) {
     var operator = new Operator();
     operator.dir = dir;
@@ -131,7 +140,9 @@ class CreditCommandTest {
     String loss = "{\"account\": \"%s\", \"units\": 7, \"credited\": " + listedAsCredited + "}";
     String body =
         switch (path) {
-          case "/v1/status" -> "{\"ready\": true, \"site\": \"iad\", \"reach\": {\"iad\": \"up\"}}";
+          case "/v1/status" ->
+              "{\"ready\": true, \"site\": \"iad\", \"reach\": {\"iad\": \"up\"}%s}"
+                  .formatted(fences);
           case "/v1/losses" ->
               "{\"accounts\": [%s, %s], \"lost_books\": %s%s}"
                   .formatted(loss.formatted(ofIad), loss.formatted(ofFra), lostBooks, census);
