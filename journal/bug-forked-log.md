@@ -7,7 +7,7 @@
 **The fix.** A leader's first entry now names its run, which is partly random. Each replica keeps all such entries that it has committed, in its checkpoints too (`Lineage`). Two logs have forked if different leaders wrote the last index that both have committed. Answers to a roll call carry an excerpt of the lineage, and it is checked in three places.
 
 - A roll call that shows a fork admits nobody, and the alarm names both groups of nodes.
-- A node that has started follows a leader only once that one has answered with a lineage that fits. It waits half a second at most for an answer, since the leader may be in reach only by way of a relay.
+- A node that has started follows a leader only once that one has answered with a lineage that fits. After half a second one of that leader's followers may answer instead, since the leader may be in reach only by way of a relay.
 - A checkpoint from another branch is never copied.
 
 **The tests.** `ForksTest` plays short and long forks, with the same terms and with higher ones, against two true disks and against one. All of its cases failed before.
@@ -20,8 +20,6 @@ Two true disks beside one forked disk wait for the operator (`ForksTest.twoTrueD
 That holds for any design that does not trust clocks. Both branches begin with a start from the same disks, and differ only in which of them ran first, which no disk records.
 Nor is either safe to drop: each may hold answers that callers were given, and only the operator can compare those with other records. So the site waits, and says which disks differ.
 
-By reading, a true node can append a fork's entries if both branches have the same term where it ends and the leader's answers are all lost for half a second.
-
 **An independent attempt to break it** put two true disks beside a forked one on real processes. After 3 changes of leader on the fork, every node raised the alarm. After 22, none did, in 2 of 2 runs: the forked node won elections and committed nothing, as before the fix. In one run of each kind that disk was then emptied and the nodes confirmed, and the site had all its yeses.
 
 ## A fork that has had many leaders
@@ -33,3 +31,8 @@ Beyond 65,536, a disk that ends among the dropped leaders is taken for a fork, s
 
 `ForksTest.aForkIsNamedThoughItHasHadManyLeadersSinceTheTrueLogsEnd`, `.theOnlyTrueDiskOutlivesSuchAFork` and `.itCopiesNoCheckpointOfSuchAFork` failed before.
 The cost is about 15 bytes in each checkpoint for each leader that the site has had, and a number in each roll call.
+
+## Answers that were lost
+
+A node used to follow a leader unasked once it had waited half a second. If both branches had the same term where the true log ended, it then appended the fork's entries. A review suspected that, and `ForksTest.norDoesItAppendTheForksEntries` showed it.
+The node now needs an answer, from the leader or from a follower in its term that has committed at least as much as the node. The cost is that a restarted node which no such node can answer does not follow the log meanwhile; it could not have voted anyway.

@@ -274,10 +274,10 @@ final class Admission {
 
   /**
    * Whether this node may take a leader's entries, which would ruin its disk if their logs have
-   * {@linkplain Lineage forked}. If in doubt it asks. It waits only so long for an answer, since
-   * the leader may be in reach only by way of a relay.
+   * {@linkplain Lineage forked}. If in doubt it asks. After a while a follower's answer will do,
+   * since the leader may be in reach only by way of a relay.
    */
-  boolean mayFollow(int leader) {
+  boolean mayFollow(int leader, int term) {
     if (counts() || replica.lineage().equals(Lineage.NONE)) {
       return true;
     }
@@ -285,11 +285,21 @@ final class Admission {
     boolean may =
         theirs == null
             ? ticks - askedTicks.computeIfAbsent(leader, _ -> ticks) >= PATIENCE_TICKS
+                && latest.values().stream()
+                    .anyMatch(heard -> followsOnOurBranch(heard.answer(), term))
             : !theirs.forksFrom(replica.lineage());
     if (!may) {
       peers.send(leader, rollCall());
     }
     return may;
+  }
+
+  private boolean followsOnOurBranch(Present answer, int term) {
+    return answer.proven()
+        && answer.hasLeader()
+        && answer.term() == term
+        && answer.lineage().committedIndex() >= replica.committed().index()
+        && !answer.lineage().forksFrom(replica.lineage());
   }
 
   void applied(Content.Rejoin rejoin) {

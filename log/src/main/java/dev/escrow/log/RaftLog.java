@@ -539,7 +539,7 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void follow(int from, int courier, Append append) {
-    if (!admission.mayFollow(from)) {
+    if (!admission.mayFollow(from, append.term())) {
       return;
     }
     if (append.term() < replica.term()) {

@@ -82,10 +82,18 @@ final class ForksTest {
   @Test
   void itCopiesNoCheckpointOfTheForkThoughItsRollCallGoesUnanswered() {
     putOneTrueDiskIntoTheFork(3000, 2);
-    assertThatItCopiesNoCheckpoint();
+    assertThatItTakesNothingUnanswered();
   }
 
-  private void assertThatItCopiesNoCheckpoint() {
+  /** The two logs have the same terms, so Raft would take the fork's entries for a sequel. */
+  @ParameterizedTest
+  @ValueSource(ints = {205, 220})
+  void norDoesItAppendTheForksEntries(int entries) {
+    putOneTrueDiskIntoTheFork(entries, 0);
+    assertThatItTakesNothingUnanswered();
+  }
+
+  private void assertThatItTakesNothingUnanswered() {
     fork.world.wires().filter((_, _, _, bytes) -> Wire.decode(bytes) instanceof Message.Present);
     fork.runMillis(5000);
 
@@ -109,7 +117,7 @@ final class ForksTest {
   void itCopiesNoCheckpointOfSuchAFork() {
     entriesUnderFirstLeader = 300;
     putOneTrueDiskIntoTheFork(3000, 20);
-    assertThatItCopiesNoCheckpoint();
+    assertThatItTakesNothingUnanswered();
   }
 
   @ParameterizedTest
