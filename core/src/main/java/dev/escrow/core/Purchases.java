@@ -139,12 +139,16 @@ final class Purchases {
     boolean needsWitness =
         settled instanceof Answer.Yes
             && !unheard.containsKey(id)
-            && (!isAlone() || request.madeAt() != site.self)
+            && (!isAlone() || isForwarded(request) || isFromNewSite(request))
             && ids.isSoleCopy(id);
     boolean waits = settled == null || needsWitness || unheard.containsKey(id);
     if (waits && !quota.hasRoomFor(request.account())) {
       // A retry is of a purchase that has been credited, so it cannot be called turned away.
       site.answer(ticket, settled == null ? Answer.No.OVERLOADED : Answer.No.UNDECIDED);
+      return;
+    }
+    if (settled == null && isAlone() && isFromNewSite(request)) {
+      site.answer(ticket, Answer.No.UNDECIDED);
       return;
     }
     if (settled == null && !stewardKeepsUp(request.account())) {
@@ -177,7 +181,7 @@ final class Purchases {
       site.answer(ticket, answer);
       advance(waiting, /* askAnother= */ false);
     } else {
-      waiting.askedByNewSite |= !site.topology.roster().has(request.madeAt());
+      waiting.askedByNewSite |= isFromNewSite(request);
       hold(waiting, ticket, answer);
       advance(waiting, /* askAnother= */ true);
     }
@@ -223,6 +227,11 @@ final class Purchases {
 
   private boolean isForwarded(Purchase request) {
     return request.madeAt() != site.self && site.topology.roster().has(request.madeAt());
+  }
+
+  /** A purchase that an heir's own caller makes names the lost steward, which is no new site. */
+  private boolean isFromNewSite(Purchase request) {
+    return request.madeAt() >= site.topology.roster().size();
   }
 
   private Sale saleOf(Purchase request, long sold) {
