@@ -19,8 +19,8 @@ These have `peak`'s mix with shorter phases, one node to a site, and seven cores
 | | | After | 13 | 0 | 868 | |
 | 12 | 0.15 | `07b9ba7` | 18 | 3 | 12,126 | |
 | | | After | 27 | 23 | 21,331 | |
-| 12 | 0.4 | `07b9ba7` | 17 | 19,136 in all | | 0.5 |
-| | | After | 37 | 35,040 in all | | 1.8 |
+| 12 | 0.4 | `07b9ba7` | 17 | 4 | 19,132 | 0.5 |
+| | | After | 37 | 155 | 34,885 | 1.8 |
 
 - **Nearly all late answers came in the audit, with the cores full,** and the fixes made that worse. Leaders then fall silent in turn, and refusals wait for them. In the simulator the same audit has no late answer on two-core machines, and a profile of it showed no new hot spot.
 - **The start of the load is a burst of compiling in both builds,** with about 20 compiled methods thrown away on each node. We saw no difference in that.
