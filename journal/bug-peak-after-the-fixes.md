@@ -2,12 +2,22 @@
 
 **How it showed.** In [the comparison of `d763660c` with `07b9ba7`](../BENCHMARKS.md#what-the-fixes-for-correctness-cost), two runs had 7,455 and 11,923 late answers, and a third was stopped after 600 s. Its output was not kept.
 
-**It is open.** We looked for the causes with smaller workloads, and found no lasting collapse and no work that grows with the square of the load. What follows is all that we learnt.
+**The late answers are open.** They come in the first three seconds of load on cold nodes. The run that did not finish most likely filled its disk. We found no lasting collapse, and no work that grows with the square of the load.
+
+## When they come
+
+A second comparison, of `97a2d1ec` with `07b9ba7` in the same way, kept each second's progress. All six runs finished.
+
+| Build | Opening, s | Answers a second in the first second, of 171,000 | Late in the first 3 s | In the rest of the load | In the audit | Data at the end, GB |
+|---|--:|--:|--:|--:|--:|--:|
+| `07b9ba7` | About 14 | 153,000; 125,000; 150,000 | 3; 3; 0 | 0 | 0 | 11 |
+| `97a2d1ec` | About 40 | 98,000; 102,000; 90,000 | 113,680; 82,187; 104,495 | 5; 1,848; 253 | 0 | 24 |
+
+So the cold start is much worse than at `d763660c`, and is over within 4 s. We have not found which of the fixes slows it, and have tried no cure.
 
 ## The late answers were not shown to be the hot account's
 
 `bench` prints one example for each cause, and takes it from the first group that has any. In `peak` that is the hot account. In our runs it was the example even when every group was equally late.
-Nor does an example date the rest. The count includes the closing audit, which drains 10,000 accounts a second at any scale, in code that is still cold.
 
 ## Smaller runs
 
@@ -22,21 +32,19 @@ These have `peak`'s mix with shorter phases, one node to a site, and seven cores
 | 12 | 0.4 | `07b9ba7` | 17 | 4 | 19,132 | 0.5 |
 | | | After | 37 | 155 | 34,885 | 1.8 |
 
-- **Nearly all late answers came in the audit, with the cores full,** and the fixes made that worse. Leaders then fall silent in turn, and refusals wait for them. In the simulator the same audit has no late answer on two-core machines, and a profile of it showed no new hot spot.
+- **These do not reproduce the full run.** Nearly all of their late answers came in the audit, which drains 10,000 accounts a second at any scale and so fills seven cores. The fixes made that worse too. Leaders then fall silent in turn, and refusals wait for them. In the simulator the same audit has no late answer on two-core machines, and a profile of it showed no new hot spot.
 - **The start of the load is a burst of compiling in both builds,** with about 20 compiled methods thrown away on each node. We saw no difference in that.
-- **No overload lasted.** We gave the cores to busy loops for 4 s, at a load that already nearly filled them. Five sites of one node were prompt again 2 s later. Three sites of three, under `nice` as in the full run, took 6 s.
+- **No overload lasted.** We gave the cores to busy loops for 4 s, at a load that already nearly filled them. Five sites of one node were prompt again 2 s later. Three sites of three, under `nice` as in the full run, took 6 s. With all the fixes those took 3 s, and twelve sites of one node 13 s.
 
 So the late answers are most likely those of [a leader with too little processor time](slack-on-small-machines.md#what-the-tests-show), on a machine that was nearly full before the fixes added a tenth. `PeakOnOneCoreTest.noAnswerIsLateAtThePeak` is expected to fail for that.
 
 ## The run that did not finish
 
-It averaged 17 of the 32 cores, so it cannot have been in a collapse that filled them throughout. We have three suspects, and evidence for none.
+**Most likely the disk was full.** A run that fails keeps its data, and this was the sixth on its machine, after five that failed on `late`. Such a machine has 80 GB free.
+The three old runs had left 11 GB each, so three new ones fill it if each needs over 16 GB. `97a2d1ec` needs 24. We did not measure `d763660c` at full size, but it already kept every purchase at every site.
+Sites with full disks turn callers away, and the audit then gives each ID that is in doubt 10 s. That also fits an average of 17 of the 32 cores.
 
-- **A full disk.** Every site now keeps every purchase, and a run that fails keeps its data. This was the sixth run on its machine, after five that failed on `late`. We extrapolate 8 GB for each of the old build's and 14 for the new.
-- **A slow opening.** The opening halves its window whenever a purchase takes over 500 ms, and with two witnesses the farthest are near that.
-- **A long audit.** It looks up every ID that is in doubt, and gives each 10 s.
-
-The progress that `bench` prints each second would tell these apart, so keep it.
+The second comparison removed each run's data, and all of its runs finished. That is an inference, since the first run's output is lost. **Remove the folder that a failed run names before you start the next.**
 
 ## After a steward's leader was killed
 

@@ -107,8 +107,9 @@ The batches would have let a busy account's line outlive the snapshot that refus
 Two tests had to change. `BackpressureTest.aStewardThatTakesNothingLimitsItsLaneToo` makes its first calls on another account, so that it still meets the lane's limit and not the new one.
 The games of `HostileTenantTest` give the steward the further entries that it asks for, with no time passing.
 
-**Rerun.** `tools/overload pause` **passed,** with its load and limits unchanged. Verdicts returned 2 s after the pause and did not stop again. The backlog was gone after 7 s, no call ended undecided or turned away after the pause,
-and the books were exact 1.5 s after the load stopped. These are all the runs with the printing or the fixes. The machine's other work varied, and was least in the last, so the rows compare only roughly.
+**Rerun.** `tools/overload pause` **passed once and failed once,** with its load and limits unchanged, so the bug is still open. In the first run verdicts returned 2 s after the pause and did not stop again. The backlog was gone after 7 s, no call ended undecided or turned away after the pause,
+and the books were exact 1.5 s after the load stopped. In the second, on a later commit, they returned as soon but kept stopping for a second or two. From 20 to 30 s after the pause it had 253,530, where 300,012 are needed.
+These are all the runs with the printing or the fixes. The machine's other work varied, so the rows compare only roughly.
 
 | Build | Calls a second | Share with a verdict before the pause | Backlog gone, s after the pause |
 |---|--:|--:|--:|
@@ -117,8 +118,10 @@ and the books were exact 1.5 s after the load stopped. These are all the runs wi
 | With the batches and the shared timers | 36,000 | 100% | 8 |
 | With all three fixes | 48,000 | 100% | 16, with one relapse |
 | The same, without the printing | 60,000 | 100% | 7 |
+| The same, on a later commit | 60,000 | 100% | Not in 30 |
 
 **What it cost.** The ledger's rules and its checkpoint changed. The last of 50,000 refusals leaves about 25 entries later than the first. An account with 256 overdue requests at a site has its other requests turned away there, unless local rights cover them.
 In the simulator, where a refusal costs the steward nothing, the new limit lengthened the recovery from a pause of 0.6 s from 3.3 s to 4, and shortened that from a pause of 1.5 s from 5.5 s to 4.8. The library's retries and deadlines can be 2 ms later.
 
-**What is left.** Where the sites' leaders are starved of processor time, one of them is nearly always silent, and a refusal takes longer than a caller waits. Few calls for an empty account then get a verdict until the starvation ends. That is the README's leader with too little processor time.
+**What is left.** In the run that failed, the first two stops came within 4 s of seconds with 84,000 and 101,000 verdicts. We infer that the library's backlog still overshoots what full cores can carry, since nothing caps the growth of its budget.
+Where the sites' leaders are starved of processor time, one of them is nearly always silent, and a refusal takes longer than a caller waits. Few calls for an empty account then get a verdict until the starvation ends. That is the README's leader with too little processor time.
