@@ -33,7 +33,7 @@ These have `peak`'s mix with shorter phases, one node to a site, and seven cores
 | | | After | 37 | 155 | 34,885 | 1.8 |
 
 - **These do not reproduce the full run.** Nearly all of their late answers came in the audit, which drains 10,000 accounts a second at any scale and so fills seven cores. The fixes made that worse too. Leaders then fall silent in turn, and refusals wait for them. In the simulator the same audit has no late answer on two-core machines, and a profile of it showed no new hot spot.
-- **The start of the load is a burst of compiling in both builds,** with about 20 compiled methods thrown away on each node. We saw no difference in that.
+- **The start of the load is a burst of compiling in both builds,** with about 20 compiled methods thrown away on each node. The one lead is that after the fixes those included `MessageCodec.decode`, 12 times on 12 nodes, and `Charges.find`, 8 times. In the old build neither was among the commonest.
 - **No overload lasted.** We gave the cores to busy loops for 4 s, at a load that already nearly filled them. Five sites of one node were prompt again 2 s later. Three sites of three, under `nice` as in the full run, took 6 s. With all the fixes those took 3 s, and twelve sites of one node 13 s.
 
 So the late answers are most likely those of [a leader with too little processor time](slack-on-small-machines.md#what-the-tests-show), on a machine that was nearly full before the fixes added a tenth. `PeakOnOneCoreTest.noAnswerIsLateAtThePeak` is expected to fail for that.
