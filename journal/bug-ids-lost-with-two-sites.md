@@ -15,7 +15,7 @@ Two lost sites that were connected could have told a third, so each ID must be a
 - The payer sends each own ID to one more site, a *keeper*, and to two while the steward is cut off. The ID picks it among the sites in reach, so the load is even and falls no harder on stewards than on the others.
 - Copies leave in rounds, from a spool, and a round waits until the last has been confirmed. A keeper that is cut off meanwhile, or takes nothing for 15 s, is replaced. What had too few keepers is sent again when another site comes into reach or joins.
 - Every site lists the own IDs that it knows, since the store cannot. After a fence it copies again its own, and those of lost payers. The receiver drops what it has, so repeated fences do not multiply them.
-- A keeper answers an heir's inquiry, and a census's recount, for a payer that is lost. It answers an inquiry for one that is cut off too, since two sites that are lost together are fenced one after the other.
+- A keeper answers an heir's inquiry, and a census's recount, for a payer that is lost. It answers an inquiry for one that is cut off too, since two sites that are lost together are fenced one after the other, but the heir [holds that reply until the fence](bug-duplicate-returned-twice.md).
 - It does so only if the steward under which the ID was paid is lost. One that lives may yet get the payer's own report, and would return the duplicate twice.
 
 This replaces the resending to a new heir, and the heir's separate record of its steward's IDs.

@@ -76,6 +76,9 @@ final class Claim {
   /** How much of its line's {@link Line#inDoubt} the first of those rounds settles. */
   long doubtSettled;
 
+  /** Whether an heir has found a void payment for its ID. It is then never called insufficient. */
+  boolean wasToldYes;
+
   boolean granted;
   boolean closed;
 
@@ -154,6 +157,7 @@ final class Claim {
         .count(copiedTo)
         .count(confirmsMillis)
         .flag(yielded)
+        .flag(wasToldYes)
         .flag(promiser != null);
     if (promiser != null) {
       out.count(promiser.site).count(promiser.ticket);
@@ -178,6 +182,7 @@ final class Claim {
     claim.copiedTo = (int) in.count();
     claim.confirmsMillis = in.count();
     claim.yielded = in.flag();
+    claim.wasToldYes = in.flag();
     Supplier<Asker> asker = () -> new Asker(in.below(Topology.MAX_SITES), in.count());
     claim.promiser = in.flag() ? asker.get() : null;
     in.all(asker).forEach(claim::addAsker);

@@ -30,8 +30,22 @@ import java.util.function.BiConsumer;
  * and one that knows of no payment tells the heir so.
  */
 final class Inquiries {
-  /** A reply that has overtaken its sender's bulk lane, and the last round answered before it. */
-  private record Early(Found found, Made made, long answeredBefore) {}
+  /**
+   * A reply that cannot be used yet. If it has overtaken its sender's bulk lane, its round is the
+   * last that was answered before it.
+   */
+  private record Early(Found found, Made made, long round) {
+    void encode(Encoder out) {
+      found.account().encode(out);
+      found.encode(out);
+      made.encode(out);
+      out.count(round);
+    }
+
+    static Early decode(Decoder in) {
+      return new Early(Found.decode(Key.decode(in), in), Made.decode(in), in.count());
+    }
+  }
 
   /** The members that have said that they know of no payment for an ID, and since when. */
   private record Denial(int sites, long millis) {}
@@ -51,6 +65,13 @@ final class Inquiries {
 
   /** By site, oldest first. None is empty. */
   private final Map<Integer, ArrayDeque<Early>> early = new TreeMap<>();
+
+  /**
+   * By payer, the replies that keepers have given for a member, with the last round that it had
+   * been asked. They are used only once it is fenced. A member that lives must know of every heir
+   * that has heard of its charges, or they could pay for a second {@linkplain Refunds refund}.
+   */
+  private final Map<Integer, ArrayDeque<Early>> secondHand = new TreeMap<>();
 
   /** By ID, oldest first. */
   private final SequencedMap<Key, Denial> denials = new LinkedHashMap<>();
@@ -91,7 +112,8 @@ final class Inquiries {
     if (site.inheritedLately(account) && ids.anywhere(id) == null) {
       long lapsedSecond = site.clocks.lapsedFor(site.self, Lane.URGENT);
       site.sendToAll(
-          site.uncutSites(), new Inquiry(account, id, lapsedSecond, site.missingSites()));
+          site.uncutSites(),
+          new Inquiry(account, id, lapsedSecond, site.topology.roster().fenced()));
     }
   }
 
@@ -134,7 +156,7 @@ final class Inquiries {
     for (int rest = members; rest != 0; rest &= rest - 1) {
       int member = Integer.numberOfTrailingZeros(rest);
       ArrayDeque<Early> waiting = early.get(member);
-      long done = waiting == null ? answered[member] : waiting.getFirst().answeredBefore;
+      long done = waiting == null ? answered[member] : waiting.getFirst().round;
       if (done < Math.min(awaited, asked[member])) {
         return false;
       }
@@ -159,6 +181,12 @@ final class Inquiries {
 
   void onAnswered(int from, Answered news) {
     answered[from] = news.round();
+    ArrayDeque<Early> superseded = secondHand.get(from);
+    while (superseded != null
+        && !superseded.isEmpty()
+        && superseded.getFirst().round <= news.round()) {
+      superseded.removeFirst();
+    }
     hasNews = true;
   }
 
@@ -184,6 +212,15 @@ final class Inquiries {
    */
   void onFound(int from, Found found, BiConsumer<Found, Made> booker) {
     Made made = site.clocks.arrival(from, found.age()).made();
+    int payer = found.payer();
+    if (payer != from && site.topology.roster().has(payer)) {
+      if (answered[payer] < round) {
+        secondHand
+            .computeIfAbsent(payer, _ -> new ArrayDeque<>())
+            .add(new Early(found, made, round));
+      }
+      return;
+    }
     early
         .computeIfAbsent(from, _ -> new ArrayDeque<>())
         .add(new Early(found, made, answered[from]));
@@ -204,6 +241,16 @@ final class Inquiries {
     }
     if (waiting.isEmpty()) {
       early.remove(from);
+    }
+  }
+
+  /** Books what keepers had said for payers that have been fenced since. */
+  void catchUpWithLostPayers(BiConsumer<Found, Made> booker) {
+    for (int payer : secondHand.isEmpty() ? List.<Integer>of() : List.copyOf(secondHand.keySet())) {
+      if (site.topology.roster().isFenced(payer)) {
+        secondHand.remove(payer).forEach(reply -> booker.accept(reply.found, reply.made));
+        hasNews = true;
+      }
     }
   }
 
@@ -254,14 +301,8 @@ final class Inquiries {
         e -> e.getKey().encode(out.count(e.getValue().sites).count(e.getValue().millis)));
     for (int member = 0; member < site.topology.size(); member++) {
       out.count(asked[member]).count(answered[member]);
-      out.all(
-          early.getOrDefault(member, new ArrayDeque<>()),
-          reply -> {
-            reply.found.account().encode(out);
-            reply.found.encode(out);
-            reply.made.encode(out);
-            out.count(reply.answeredBefore);
-          });
+      out.all(early.getOrDefault(member, new ArrayDeque<>()), reply -> reply.encode(out));
+      out.all(secondHand.getOrDefault(member, new ArrayDeque<>()), reply -> reply.encode(out));
     }
   }
 
@@ -275,10 +316,11 @@ final class Inquiries {
     for (int member = 0; member < site.topology.size(); member++) {
       asked[member] = in.count();
       answered[member] = in.count();
-      var waiting =
-          in.all(() -> new Early(Found.decode(Key.decode(in), in), Made.decode(in), in.count()));
-      if (!waiting.isEmpty()) {
-        early.put(member, new ArrayDeque<>(waiting));
+      for (var replies : List.of(early, secondHand)) {
+        List<Early> waiting = in.all(() -> Early.decode(in));
+        if (!waiting.isEmpty()) {
+          replies.put(member, new ArrayDeque<>(waiting));
+        }
       }
     }
   }

@@ -270,6 +270,7 @@ public final class Ledger {
       redemptions.flush();
       asks.flush();
       receiveFromSelf();
+      inquiries.catchUpWithLostPayers(steward::onFound);
       if (inquiries.takeNews()) {
         steward.reviewInherited();
       }

@@ -214,6 +214,42 @@ class KeepersTest {
     assertThat(writtenOff()).isZero();
   }
 
+  /** The first payer is lost before its copies leave, and the steward has made the retry void. */
+  private void loseAllThatKnowOfTheFirstOfTwoPayments() {
+    buyAt(EAST, 1);
+    charge(WEST, "job", 1);
+    sites.deliver(WEST, STEWARD, Lane.BULK);
+    lose(WEST);
+    sites.sendAll(EAST, jobs("job", 1));
+    pass(30_000);
+    sites.settle(EAST, new Request.Redeem(ACME, own("the duplicate's unit"), 1));
+    pass(30_000);
+    fence(STEWARD, WEST);
+    pass(30_000);
+    Invariants.check(held() == 0, "nothing is left");
+  }
+
+  @Test
+  void theRetryOfASurvivorsVoidPaymentIsNotToldInsufficient() {
+    loseAllThatKnowOfTheFirstOfTwoPayments();
+    Sites.Pending retry = sites.sendAll(survivors()[0], jobs("job", 1)).getFirst();
+    pass(30_000);
+
+    assertThat(retry.answer).isNotNull().isNotEqualTo(Answer.No.INSUFFICIENT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an heir keeps no record of an ID of which it has found only a void payment",
+      withExceptions = AssertionError.class)
+  void andARetryThatAThirdSitePaysForIsReturned() {
+    loseAllThatKnowOfTheFirstOfTwoPayments();
+    charge(survivors()[0], "job", 1);
+    pass(30_000);
+
+    assertThat(held()).isEqualTo(1);
+  }
+
   /** The heir will have both reports, and must not be told of either by a keeper too. */
   @Test
   void aDuplicateWhoseReportIsOnlyHeldUpIsReturnedOnce() {

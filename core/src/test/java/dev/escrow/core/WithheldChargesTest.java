@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An heir returns a duplicate that the lost steward cannot have returned, and no other. */
 class WithheldChargesTest {
@@ -128,6 +129,22 @@ class WithheldChargesTest {
     }
     lose(WEST);
     beginToFence(WEST);
+
+    assertThat(cost()).isEqualTo(5);
+  }
+
+  /** See journal/bug-duplicate-returned-twice.md. */
+  @Test
+  @ExpectedToFail(
+      value = "after two losses only a charge that never left its site pays for a refund",
+      withExceptions = AssertionError.class)
+  void aDuplicateThatTheStewardNeverReadReturnsThoughAnotherSiteIsLostToo() {
+    charge(WEST, 5);
+    charge(EAST, 5);
+    lose(STEWARD);
+    lose(SOUTH);
+    beginToFence(STEWARD);
+    beginToFence(SOUTH);
 
     assertThat(cost()).isEqualTo(5);
   }

@@ -1,0 +1,28 @@
+# After two losses, a duplicate was returned twice
+
+**How it showed.** An independent tester spent 4,100 units of 4,000, and 5,100 of 5,000, on real processes. Both cases came from two other fixes together: [the return of duplicates whose reports were free to leave](bug-duplicates-before-a-fence.md#reports-that-were-free-to-leave), and [a third copy of each ID](bug-ids-lost-with-two-sites.md).
+
+**The causes.** A census returns a duplicate only against a charge for which no lost site has given anything back. Keepers broke two of the assumptions behind that.
+1. A steward lent a duplicate back to its payer, and both were lost. Only that payer had heard how far the steward had read, so the other payer took its own charge for unread. A keeper then spoke for the lost payer, and the heir returned the duplicate again.
+2. A keeper answered an heir for a payer that was only cut off, and the heir returned a retry's duplicate. The heir was then lost. The payer had told it nothing, so it took its charge for unheard of, and the next heir returned the duplicate again.
+
+**The fix** takes both cases away.
+1. Once any site besides the steward is fenced, only a charge that never left its site pays for a refund.
+2. An heir books a keeper's reply only after its payer is fenced. So a member's charge reaches an heir's books on its own word alone.
+
+**The test** is `ReturnsAfterSeveralLossesTest`, a game of cuts, copies and up to three losses in any order, which failed before.
+
+**The cost.** Between the fences of two sites that were lost together, a retry of the second one's job gets no replay. It is undecided, or paid and returned after the second fence.
+
+## What remains
+
+After two losses, a duplicate that the steward never read is listed in the write-off, and not returned (`WithheldChargesTest.aDuplicateThatTheStewardNeverReadReturnsThoughAnotherSiteIsLostToo`). To return it, a steward would have to wait until two survivors knew how far it had read.
+
+## A void payment whose twin is lost
+
+The same tester had a retry told `insufficient` although a survivor had charged it. A lost site had charged the ID first, and its copies had not left. The steward made the survivor's payment void, and was lost too. The heir's inquiry then found only a payment that it knew to be void, and kept no record.
+Such a claim is now never called insufficient (`KeepersTest.theRetryOfASurvivorsVoidPaymentIsNotToldInsufficient`, which failed before).
+
+**An attempt that failed** was to replay the void payment. The asker then recorded it, and if that was the heir, the payment that really counted came back as its duplicate. The game above showed that this made rights.
+
+So **this is open in part.** With too few units such a retry stays `unavailable`, except at the survivor that charged it, and with enough it is paid again (`.andARetryThatAThirdSitePaysForIsReturned`). The heir would have to keep the counted payment that each `Voided` names.
