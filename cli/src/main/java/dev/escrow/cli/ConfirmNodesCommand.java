@@ -15,6 +15,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Found a new site, or start one whose machines have restarted and that no other site can"
           + " vouch for. It takes the role admin.",
+      "It also starts a site most of whose data folders are empty, and gives up what they held."
+          + " So read the site's alarm first.",
       "Give it the newest cluster file, never a node's own copy, which may come from an old image."
           + " A node whose file lists other nodes for its site refuses."
     },

@@ -2,6 +2,7 @@ package dev.escrow.log;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.escrow.log.Message.Loss;
 import dev.escrow.log.Message.Present;
 import dev.escrow.log.Message.RollCall;
 import dev.escrow.log.ReplicatedLog.Restriction;
@@ -49,7 +50,8 @@ import org.slf4j.LoggerFactory;
  * old images or retired machines. So it also needs a sign that the site has had no later members:
  * enough {@linkplain Mark marks}, {@linkplain Vouching another site's word}, or an operator's word
  * that the cluster file is current. A site that has no entries may be empty images, so only an
- * operator's word founds it.
+ * operator's word founds it. Only that word starts a site most of whose disks are seen to be gone,
+ * since the rest may be behind.
  *
  * <p>This is safe while fewer than half of the disks are old, empty, damaged or declared lost at
  * one time, where a node that runs on two machines counts as an old disk. It is checked in {@code
@@ -102,7 +104,7 @@ final class Admission {
   private boolean mayFound;
   private boolean proven;
   private boolean caughtUp;
-  private boolean damaged;
+  private Loss loss = Loss.NONE;
   private @Nullable String objection;
   private @Nullable Position floor;
   private long round;
@@ -167,7 +169,13 @@ final class Admission {
 
   /** Begins a run, on a log that has just been read from disk. */
   void begin(boolean knownDamaged) {
-    damaged = knownDamaged;
+    if (knownDamaged) {
+      loss = Loss.DAMAGE;
+    } else if (replica.last().equals(Position.ORIGIN) && !checkpoints.wereDiscarded()) {
+      loss = Loss.EVERYTHING;
+    } else if (loss == Loss.DAMAGE) {
+      loss = Loss.NONE;
+    }
     revoke();
     callRoll();
   }
@@ -247,6 +255,7 @@ final class Admission {
 
   private void prove() {
     proven = true;
+    loss = Loss.NONE;
     confirmed = Members.NONE;
     mark.set();
   }
@@ -359,13 +368,14 @@ final class Admission {
     return !proven && restriction == Restriction.NONE && verdict == Vouching.Verdict.NONE;
   }
 
-  /** Whether the roll call lacks only a sign that the site has had no later members. */
+  /** Whether the roll call lacks only an operator's word, or one that would do in its place. */
   boolean awaitsWord() {
     if (proven || verdict == Vouching.Verdict.CURRENT) {
       return false;
     }
     Attendance recent = attendance(recentAnswers());
-    return recent.best().blank() ? recent.complete() : recent.suffices();
+    boolean needsAll = recent.best().blank() || lacksMostDisks(recent);
+    return needsAll ? recent.complete() : recent.suffices();
   }
 
   /** Why the roll call has not succeeded, for operators. */
@@ -385,6 +395,9 @@ final class Admission {
     }
     if (awaitsWord() && unheardStrangers(recent).size() > 0) {
       return new ReplicatedLog.Obstacle.Silence(unheardStrangers(recent).nodes());
+    }
+    if (awaitsWord() && lacksMostDisks(recent)) {
+      return new ReplicatedLog.Obstacle.Emptied(recent.bereft().nodes());
     }
     if (awaitsWord()) {
       return verdict == Vouching.Verdict.OUTDATED
@@ -575,11 +588,18 @@ final class Admission {
           mayFound || takesOperatorsWord(attendance)
               ? Vouching.Verdict.CURRENT
               : Vouching.Verdict.NONE;
+    } else if (lacksMostDisks(attendance)) {
+      verdict = takesOperatorsWord(attendance) ? Vouching.Verdict.CURRENT : Vouching.Verdict.NONE;
     } else if (attendance.marksShowNoLaterMembers() || takesOperatorsWord(attendance)) {
       verdict = Vouching.Verdict.CURRENT;
     } else {
       verdict = vouching.verdictOn(attendance);
     }
+  }
+
+  /** A founding that was interrupted before its first commit leaves most disks empty too. */
+  private boolean lacksMostDisks(Attendance attendance) {
+    return attendance.mostAreBereft() && !(mayFound && attendance.showsNoCommit());
   }
 
   private boolean takesOperatorsWord(Attendance attendance) {
@@ -658,7 +678,7 @@ final class Admission {
         proven(),
         listener.hasLeader(),
         listener.stalled(),
-        damaged && !proven(),
+        loss,
         checkpoints.anyWasBegun(),
         mark.position());
   }

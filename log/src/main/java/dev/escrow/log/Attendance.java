@@ -2,6 +2,7 @@ package dev.escrow.log;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.escrow.log.Message.Loss;
 import dev.escrow.log.Message.Present;
 import java.util.Comparator;
 import java.util.List;
@@ -107,6 +108,27 @@ record Attendance(Map<Integer, Present> answers, Members wanted, Members founder
     return knownBad(named) >= named.majority();
   }
 
+  /** The members that say that their disks were empty or damaged. Newcomers held nothing. */
+  Members bereft() {
+    return best()
+        .named()
+        .where(node -> answers.containsKey(node) && answers.get(node).loss() != Loss.NONE);
+  }
+
+  /** Whether those and the lost ones may have committed entries that no other node has. */
+  boolean mostAreBereft() {
+    Members bereft = bereft();
+    return Stream.of(best().members(), best().committedMembers())
+        .anyMatch(
+            members ->
+                lostAmong(members) + members.where(bereft::contains).size() >= members.majority());
+  }
+
+  boolean showsNoCommit() {
+    return answers.values().stream()
+        .allMatch(answer -> answer.lineage().equals(Lineage.NONE) && !answer.founded());
+  }
+
   /** What only an operator can put right, even when every node has answered. */
   @Nullable String objection() {
     Present best = best();
@@ -172,7 +194,8 @@ record Attendance(Map<Integer, Present> answers, Members wanted, Members founder
   }
 
   private int knownBad(Members members) {
-    return lostAmong(members) + count(members, answer -> answer.blank() || answer.damaged());
+    return lostAmong(members)
+        + count(members, answer -> answer.blank() || answer.loss() != Loss.NONE);
   }
 
   private int lostAmong(Members members) {

@@ -121,7 +121,7 @@ sealed interface Message {
    * @param proven whether it is known to hold all that it ever promised
    * @param hasLeader whether it leads, or has lately heard a leader
    * @param stalled whether it leads, but has for a while been unable to commit
-   * @param damaged whether it knows that it has lost entries
+   * @param loss what it knows that its disk has lost, while it is not proven
    * @param founded whether its disk shows that the site once had committed entries
    * @param mark see {@link Mark}
    */
@@ -145,7 +145,7 @@ sealed interface Message {
       boolean proven,
       boolean hasLeader,
       boolean stalled,
-      boolean damaged,
+      Loss loss,
       boolean founded,
       Optional<Position> mark)
       implements Message {
@@ -157,6 +157,18 @@ sealed interface Message {
     boolean blank() {
       return last.equals(Position.ORIGIN);
     }
+
+    boolean damaged() {
+      return loss == Loss.DAMAGE;
+    }
+  }
+
+  /** Why a disk may lack what its node has promised. An old disk shows no such sign. */
+  enum Loss {
+    NONE,
+    DAMAGE,
+    /** The process found the disk empty, whatever it has copied since. */
+    EVERYTHING
   }
 
   /** A request made to catch up. Its answer carries the same ticket. */

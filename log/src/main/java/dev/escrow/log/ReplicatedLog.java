@@ -105,6 +105,7 @@ public interface ReplicatedLog {
   /**
    * Lets this node's roll call do without another site's word, since an operator says that these
    * are the nodes that the site is now meant to have. That lapses after 3 s unless it is repeated.
+   * It also gives up the data of members that are {@linkplain Obstacle.Emptied without it}.
    *
    * @return the reason if that is refused
    */
@@ -153,6 +154,9 @@ public interface ReplicatedLog {
 
     /** No node has any entry. The site may be new, or its machines may be empty images. */
     record Unfounded() implements Obstacle {}
+
+    /** These members, a majority, came back with empty or damaged disks. The rest may be behind. */
+    record Emptied(List<Integer> nodes) implements Obstacle {}
 
     /** Another site knows of a change of members that is in none of the answering nodes' logs. */
     record Outdated() implements Obstacle {}

@@ -64,7 +64,7 @@ final class Wire {
         out.flag(m.proven())
             .flag(m.hasLeader())
             .flag(m.stalled())
-            .flag(m.damaged())
+            .count(m.loss().ordinal())
             .flag(m.founded())
             .flag(m.mark().isPresent());
         m.mark().ifPresent(mark -> mark.write(out));
@@ -175,7 +175,7 @@ final class Wire {
               in.flag(),
               in.flag(),
               in.flag(),
-              in.flag(),
+              in.oneOf(Message.Loss.values()),
               in.flag(),
               in.flag() ? Optional.of(Position.read(in)) : Optional.empty());
       case 8 -> new WantEntries(in.word(), in.count(), in.below(Integer.MAX_VALUE));

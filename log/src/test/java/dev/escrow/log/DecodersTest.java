@@ -91,7 +91,7 @@ class DecodersTest {
             false,
             true,
             false,
-            true,
+            Message.Loss.DAMAGE,
             false,
             Optional.of(HERE)),
         new Message.WantEntries(-6, 300, 2),

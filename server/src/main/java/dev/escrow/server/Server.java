@@ -231,6 +231,12 @@ public final class Server {
           "none of this site's nodes has any data, so it waits to be founded; if it has ever served, start the nodes that have its data instead;"
               + " if it is new, run this with the newest cluster file, never with a node's own copy: escrow confirm-nodes "
               + file.sites().get(settings.self().site()).name();
+      case Obstacle.Emptied(List<Integer> nodes) ->
+          "this site waits, because most of its nodes came back without their data, and the rest may lack its last sales: "
+              + namesOf(nodes)
+              + "; restart those on their own disks, and look for a volume that is not mounted;"
+              + " only if the disks are gone for good, and at the risk that units are spent twice, run: escrow confirm-nodes "
+              + file.sites().get(settings.self().site()).name();
       case Obstacle.Outdated() ->
           "this node does not serve, because another site knows of a change of its site's nodes that its data lacks;"
               + " keep its data folder, give it the newest cluster file, and start the nodes that the file lists";

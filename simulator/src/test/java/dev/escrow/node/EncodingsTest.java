@@ -45,7 +45,7 @@ class EncodingsTest {
     "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
     "core.Message, core.MessageCodec, skim, Rules.VERSION, a224c55a",
     "store.Findings, store.Findings, decode, Rules.VERSION, 85b9ea7e",
-    "log.Message, log.Wire, decode, Wire.VERSION, 3c950be0",
+    "log.Message, log.Wire, decode, Wire.VERSION, 631cdc0c",
     "log.Content, log.Content, read, Wire.VERSION, 6b095e62",
     "node.Packet, node.Packet, decode, Formats.VERSION, df4c48ae",
     "node.Packet$Envelope, node.Packet$Envelope, decode, Formats.VERSION, 85e9913f",
