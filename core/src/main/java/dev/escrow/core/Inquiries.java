@@ -1,5 +1,7 @@
 package dev.escrow.core;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.escrow.core.Clocks.Made;
 import dev.escrow.core.Message.Answered;
 import dev.escrow.core.Message.Found;
@@ -248,7 +250,8 @@ final class Inquiries {
   void catchUpWithLostPayers(BiConsumer<Found, Made> booker) {
     for (int payer : secondHand.isEmpty() ? List.<Integer>of() : List.copyOf(secondHand.keySet())) {
       if (site.topology.roster().isFenced(payer)) {
-        secondHand.remove(payer).forEach(reply -> booker.accept(reply.found, reply.made));
+        requireNonNull(secondHand.remove(payer))
+            .forEach(reply -> booker.accept(reply.found, reply.made));
         hasNews = true;
       }
     }
