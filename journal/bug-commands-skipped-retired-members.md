@@ -11,3 +11,5 @@ A dismissed machine is still sent nothing, since its certificate is not trusted.
 **The tests.** `RetiredMembersTest.aSiteIsNotFencedWhileARetiredMemberAnswers` and `.anOrderReachesARetiredMember` failed before.
 
 **The cost.** A retired address that drops packets delays each round of a command by that second. A retired machine that runs and has missed its own removal must be stopped before its site is fenced.
+
+**An independent attempt to break it** found nothing. On real processes, the three cases above now hold, and `confirm-nodes` started a site in under 5 s beside a retired address that dropped packets. It did not try TLS.

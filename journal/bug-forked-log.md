@@ -32,6 +32,8 @@ Beyond 65,536, a disk that ends among the dropped leaders is taken for a fork, s
 `ForksTest.aForkIsNamedThoughItHasHadManyLeadersSinceTheTrueLogsEnd`, `.theOnlyTrueDiskOutlivesSuchAFork` and `.itCopiesNoCheckpointOfSuchAFork` failed before.
 The cost is about 15 bytes in each checkpoint for each leader that the site has had, and a number in each roll call.
 
+**An independent attempt to break it** found nothing. On real processes, once each, the fork with 22 leaders now raised the alarm on every node, and a true disk that had missed 22 changes of leader rejoined.
+
 ## Answers that were lost
 
 A node used to follow a leader unasked once it had waited half a second. If both branches had the same term where the true log ended, it then appended the fork's entries. A review suspected that, and `ForksTest.norDoesItAppendTheForksEntries` showed it.

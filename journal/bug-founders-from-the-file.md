@@ -24,3 +24,6 @@ Four stories in `LedgerTest`, `DeferralsTest`, `BackpressureTest` and `SilencesI
 
 **The cost.** A founder that has never heard from such a site sells nothing while it is cut off from the steward. A steward writes to each founder as soon as it reaches it (`.aTrueFounderSellsInACutThatComesBeforeAnyCall`).
 Another founder's word is not enough, since two sites that are added with the same wrong file would give it to each other (`.norDoTwoSuchSitesThatReachEachOther`).
+
+**An independent attempt to break it** found nothing. On real processes, founders that were cut off before any call sold in the cut. A new site with a wrong file was only read.
+By reading, the changed stories keep their assertions, and the sale that `.aNewSiteRestartsOnceItsFoundersAreFilledIn` had expected was the bug itself.

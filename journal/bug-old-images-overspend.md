@@ -134,6 +134,11 @@ A site would have to promise one fence at a time, and a promise to a site that i
 
 **The cost** is two numbers in each marker and checkpoint. For a round trip after a fence, a lease still takes a majority of the earlier roster. While a site is being added, one that loses power needs the operator's command more often.
 
+**An independent attempt to break it** made an old image spend 297 units again in two ways, each twice on real processes and without `--as-minority`, because a fence was still accepted and agreed by the site's own roster alone.
+In a cut, the first of three sites and a newcomer fenced the second, while the other two fenced the first. And a site whose fence nobody had heard of admitted a newcomer, with which it then agreed to that fence and gave another.
+With the join before the cut, or with the first fence heard, neither happened. Two fences at once among four sites raised the alarm, and `--as-minority` ended it and changed no balance.
+By reading, the replaced test is as strict about a second majority. The simulated operator now asks the ledger's own `isQuorum` whether a site can vouch, so it would hide a quorum that is too strict.
+
 ## A confirmation after a fence
 
 A review found that an operator's word also gave the confirmed site a lease, so that one site could start all the others. A word that reached a fenced site, because it was held up, left running or given by mistake,
@@ -149,6 +154,9 @@ An independent check found two smaller faults in the command's use.
   Each node now has a loop of its own (`ConfirmNodesCommandTest.aHungNodeDoesNotKeepTheWordFromTheOthers`).
 - **A false alarm blamed a full disk** between the word and the election. That is what a node says when it has long waited and lacks nobody's answer. It now says so only 5 s after its roll call last got something that it had lacked
   (`OldImagesTest.noAlarmComesBetweenTheEndOfALongWaitAndTheElection`, which also shows it for a node that answers late).
+
+**An independent attempt to break it** found nothing. On real processes, one command that named two of three sites started all three after a loss of power. The word to a fenced site was only read.
+The renamed test asks less than the old one, whose lease was indeed unsafe.
 
 ## An edit that goes back
 
@@ -174,6 +182,9 @@ So a return is now treated just like an addition. It also keeps a leader with an
 The cost is that step for the operator, and one more number in goals, checkpoints and answers to a roll call.
 
 A rule that a retired name never returns would have been simpler, but a site has only 64 names, so one that had shrunk from 60 nodes could never have grown again.
+
+**An independent attempt to break it** took a node back twice on real processes, once across a loss of power, and the alarm and the command did as the guide says. By reading it found no old images that still start.
+But `confirm-nodes` sent every return in its URL, so with 600 of them the nodes refused it as too long, in 2 of 2 runs. With 100 it worked.
 
 ## Detours
 
