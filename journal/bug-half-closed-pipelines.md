@@ -11,3 +11,5 @@ And Netty 4.2.21 takes a socket out of its epoll set once that waits for nothing
 **A sibling.** A target in absolute form, such as `GET http://host/v1/...`, got status 404 even for a charged ID. `Router` now accepts it, as RFC 9112 requires.
 
 **Tests.** `HttpDoorTest.andAllOfItsCallsThoughTheyFillThePipeline`, `.andThoughItIsSlowToReadThem` and `.takesATargetInAbsoluteForm`. The fixes cost nothing that we could name.
+
+**An independent attempt to break it** found nothing. On real processes, half-closed pipelines of 200 to 5,000 purchases were answered and credited in full, and a target in absolute form was served. TLS was not tried.

@@ -42,3 +42,6 @@ A caller may give up, before its verdict is due, while a proxy keeps its connect
 The nodes receive just what they would if that caller were still waiting, and somebody else had looked its ID up. The contract requires a verdict in that case, and no charge in this one, so no design keeps both promises.
 One could keep the second alone, at the price of the first option above. The client library waits out its attempts' deadlines, so it has no such limit.
 `FinalRefusalsTest.norIsOneWhoseConnectionAProxyKeepsOpenAfterItsCallerHasGone` shows it, and is expected to fail.
+
+**An independent attempt to break it** (the yes that comes too late), on real processes, with a connection that stayed open. A call that a follower had held for 0.9 s was no longer charged after a 404, in 4 rounds. It was in 4 of 4 while 400 ms was added to a link between two other sites.
+One with `Prefer: wait=1` was charged after a 404 at 2.35 s, in 3 of 3 pauses and 3 of 3 suspensions. The latter is a regression, from 0 of 3. And with 200 ms added each way, an honest far call that followed a lookup was `unavailable` in 4 of 4, where it had got a late yes.

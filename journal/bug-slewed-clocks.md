@@ -34,3 +34,6 @@ On real processes, with the slew, none of 30 IDs was then charged after its 404,
 
 **What it cost.** A single attempt, and a call's last one, have a sixth less time to enter the log. A short call on an idle stream waits for one round trip, and so do the calls behind it.
 The retries within one call keep their pace. So under a slew an earlier attempt can enter just after its retry, where it is a replay or is stale.
+
+**An independent attempt to break it** (the rest of it). On real processes, a far call through a paused follower whose clock was slewed was never charged after a 404, in 13 rounds. [A slew hid a suspension](bug-suspended-machines.md), though.
+With 200 ms added each way on a round trip of 236 ms, the library's far calls took 1.25 s, which is late, though they had taken 1.88 s. The short timeouts and the wait after a heal were only read.

@@ -16,3 +16,5 @@ A site now remembers who was ever a member in a roster that it held or was sent 
 (`FenceTest.andLookupsThenSayAgainThatAnIdWasNotCharged`, `.butNotIfAnyMemberHadHeardFromIt`). If a member has ever been fenced, they still wait, since that one may have given it rights. It costs a number in the checkpoint.
 A node that never had the new file also answered every balance `unavailable`, for want of a name for that site, which no balance lists (`SlipsInAddingASiteTest.aNodeThatNeverHadTheNewFileGivesBalancesOnceThatSiteIsGivenUp`).
 And since [the commands compare each site's fences](bug-stale-losses.md), such a node made `fence` and `credit` exit 4 until its restart. After a census they now compare the numbers of fences, not their names (`CreditCommandTest.butOneFromANodeThatHasNoNameForTheFencedSiteIs`).
+
+**An independent attempt to break it** was only by reading the change, and found nothing.

@@ -64,3 +64,5 @@ This has a story in `SlownessIsNoCutTest` that is expected to fail.
   In the first, the contract owes `cut_off` by 1.2 s to a call that came at 1 s. So if those two add up to over 1.2 s, the same answer is given in the second, where it is wrong.
   We reach 1.13 to 1.17 s, by when in the 40 ms between two beacons the jump comes. If only the way out slows, the whole round trip counts in place of the one-way delay.
   More beacons and less slack for the answer's trip would narrow the rest, but no design has beacons without gaps or answers that take no time.
+
+**An independent attempt to break it** (hung storage) was only by reading the change, and found nothing.

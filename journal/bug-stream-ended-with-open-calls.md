@@ -9,3 +9,5 @@ A message of over 1 MiB ends the stream inside gRPC, with no `escrow-code`, whic
 **Tests.** `GrpcDoorTest.butTheCallsThatAreOpenAreFirstToldThatTheyMayCount` and `.soAreThoseOfAStreamWhoseTokenIsRevoked` fail without it. It cost nothing.
 
 **The option that lost** was to wait for the verdicts. That would keep a revoked token's stream open for up to a minute.
+
+**An independent attempt to break it** was only by reading the change, and found nothing.
