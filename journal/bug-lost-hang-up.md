@@ -37,6 +37,21 @@ A node now refuses that charge. A leader takes no yes for a stale attempt that i
 A caller who has sent `Prefer: wait` is exempt, since it is owed its verdict for that long. `FinalRefusalsTest.norIsOneBehindAProxyThatANodeHasHeldUntilItsVerdictWasOverdue` failed before.
 The cost is a retry for a caller who really has waited so long, if its ID was refused or looked up meanwhile, or if it has waited for over 3 s at a site that refuses others. The regression under a slew is [fixed too](bug-slewed-clocks.md#the-rest-of-it).
 
+## Holes in that limit
+An independent tester found these on real processes. Each has a test in `FinalRefusalsTest`, which is expected to fail while its case is open.
+
+**A wait is counted from when the call is read.** A call with `Prefer: wait=1` lay for 2.5 s in a paused or suspended follower's socket. A lookup said 404 after 2.35 s, and the call was then charged, in 6 rounds of 6. This is open (`norIsOneBehindAProxyWhoseWaitEndedInASuspension`).
+For a pause, the door could count the wait from the call's earliest arrival. A suspension needs the age of the entries too. We have tried neither.
+
+**Any slow link extends the limit.** `Leader.isOverdue` allows for the slowest link anywhere. With 400 ms added each way between two other sites, a local call that was paused for 0.9 s was charged after a 404, in 4 rounds of 4.
+This is open (`norIsAnOverdueLocalOneWhileALinkBetweenOtherSitesIsSlow`, `norIsAnOverdueFarOneThatDoesNotCrossThatLink`).
+
+**The limit turned honest calls away.** With 200 ms added each way between iad and sin, a redemption for sin just after its lookup was told `unavailable` after 1.28 s. Before the limit it got a yes. It is stale, and the round trip that confirms it counted towards its age.
+This is open (`aFarIdThatWasJustLookedUpIsChargedOverASlowLink`).
+
+**Such a call is also late,** as it was before the limit, since its verdict is due after 1.136 s. This is open (`aFarIdThatWasJustLookedUpIsAnsweredInTimeOverASlowLink`).
+Over that link the library's plain far call took 1.25 s too, with no lookup. That is not traced, and has no test of its own.
+
 ## What cannot be cured
 A caller may give up, before its verdict is due, while a proxy keeps its connection to the node open. Or it may keep its own socket open, with nothing said, or with only a TLS `close_notify` that the network has lost. The probe is then answered for a caller that has gone.
 The nodes receive just what they would if that caller were still waiting, and somebody else had looked its ID up. The contract requires a verdict in that case, and no charge in this one, so no design keeps both promises.

@@ -126,5 +126,9 @@ In the simulator, where a refusal costs the steward nothing, the new limit lengt
 **What is left.** In the run that failed, the first two stops came within 4 s of seconds with 84,000 and 101,000 verdicts. We infer that the library's backlog still overshoots what full cores can carry, since nothing caps the growth of its budget.
 Where the sites' leaders are starved of processor time, one of them is nearly always silent, and a refusal takes longer than a caller waits. Few calls for an empty account then get a verdict until the starvation ends. That is the README's leader with too little processor time.
 
+## A slow link to a third site
 **An independent attempt to break it** (the relapses), on real processes, found a regression. With 400 ms added each way between the steward and a third site, a refusal takes 1.1 s, which `Asks.areOverdue` does not allow for.
 After one burst of 300 calls that had to fail, a call that the account covered was told `overloaded`, in 4 rounds of 4. It got its yes in 0.3 to 0.4 s after a burst of 200, or before the fix. The batches and the timers were only read, and the overload was not rerun.
+
+`Asks.areOverdue` allows for the way to the steward, but not for the steward's round to its slowest site, which the asking site's ledger does not know. The steward could report it. A longer allowance for everyone would weaken the limit where it is needed,
+and admitting whatever is smaller than all the overdue asks would serve only the first such request. We have tried none of these. The bug is open, and `FinalRefusalsTest.refusalsThatASlowLinkHoldsUpTurnNoCoveredCallAway` is expected to fail.

@@ -55,8 +55,19 @@ Dating every call by the last entry seen, and not by the first unseen, would mak
 
 **Cost.** A dated retry is stale for 200 ms longer after its refusal, and then waits for one ping before it is charged. An attempt at a node that has been silent for over 250 ms has less time to enter the log.
 
+## A far call at a follower
+**How it shows.** An independent tester suspended one real follower for 0.2 s, with a call for another site in its socket, after its own site had been quiet for 200 s. The caller closed its socket, the other site said 404, and the call was then charged, in 5 rounds of 5.
+With the follower's clock slewed, a suspension of 0.5 s did the same on HTTP, and one of 1.5 s with the library. A pause with a running clock charged nothing. The bug is open.
+
+**Cause, by reading.** The leader places a follower's far call among the other site's packets by its date, which is right only if `OtherClock` has seen the suspension. That allows a thousandth of a reading's age for drift, and believes whichever reading shows least.
+A quiet site's readings span minutes, so the oldest hides the suspension. The newest alone would not do, since it can be old too.
+
+**A cure that we have not tried.** The follower could send the last reading of its leader's clock that it had before the call came, with no extrapolation. An idle follower's far calls would then be stale, unless the leader first confirmed them with it.
+
+**Test.** `FinalRefusalsTest.norIsAFarCallAtAQuietSitesSuspendedFollower` is expected to fail. It has the quiet site; no test has the slew.
+
 ## What remains
-A deadline is on the clock that stood still, so an attempt can still enter the log after a deadline that passed in a suspension. It is not charged if a refusal or a 404 has overtaken it.
+A deadline is on the clock that stood still, so an attempt can still enter the log after a deadline that passed in a suspension. It is not charged if a refusal or a 404 has overtaken it, except in the case above.
 `FinalRefusalsTest.anAttemptDoesNotEnterAfterADeadlineThatPassedInASuspension` shows it, and is expected to fail. No design cures that for a lone node, which can be suspended just after its last check.
 A follower could shorten the deadline by the time that it seems to have missed. We have not built that, since on an idle site a slew looks the same, and would fail every call there.
 

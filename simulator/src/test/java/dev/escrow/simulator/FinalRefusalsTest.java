@@ -345,6 +345,139 @@ class FinalRefusalsTest {
     story.ask(sleeper, Call.redeem(ACCOUNT, id, 10)).gets("yes", 100);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "an old reading hides a suspension: see journal/bug-suspended-machines.md",
+      withExceptions = AssertionError.class)
+  void norIsAFarCallAtAQuietSitesSuspendedFollower() {
+    var story = new Story(3, "iad", "ord");
+    story.buy("ord", story.mintedId("ord"), 1000).answer();
+    story.pass(200_000);
+    NodeRef sleeper = story.follower("iad", 1);
+    story.ask(sleeper, Call.redeem(ACCOUNT, story.mintedId("ord"), 1)).answer();
+    story.pass(300);
+    String id = story.mintedId("ord");
+    Runnable wake = suspend(story, sleeper);
+    story.ask(sleeper, Call.redeem(ACCOUNT, id, 10)).hangUp();
+    lookUp(story, "ord", id).answer();
+    story.pass(200);
+    wake.run();
+    story.pass(3000);
+
+    assertThat(lookUp(story, "ord", id).answer()).isEqualTo("not_found");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a wait is counted on the clock that stood still: see journal/bug-lost-hang-up.md",
+      withExceptions = AssertionError.class)
+  void norIsOneBehindAProxyWhoseWaitEndedInASuspension() {
+    var story = new Story(3, "iad");
+    story.buy("iad", story.ownId(), 1000).answer();
+    NodeRef sleeper = story.follower("iad", 1);
+    String id = story.mintedId("iad");
+    Runnable wake = suspend(story, sleeper);
+    story.ask(sleeper, Call.redeem(ACCOUNT, id, 10).awaitingDecision(), Duration.ofSeconds(1));
+    story.pass(2350);
+    lookUp(story, "iad", id).answer();
+    story.pass(150);
+    wake.run();
+    story.pass(3000);
+
+    assertThat(lookUp(story, "iad", id).answer()).isEqualTo("not_found");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "any slow link extends the limit: see journal/bug-lost-hang-up.md",
+      withExceptions = AssertionError.class)
+  void norIsAnOverdueLocalOneWhileALinkBetweenOtherSitesIsSlow() {
+    assertThat(afterAPauseBesideASlowLink("iad")).isEqualTo("not_found");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "any slow link extends the limit: see journal/bug-lost-hang-up.md",
+      withExceptions = AssertionError.class)
+  void norIsAnOverdueFarOneThatDoesNotCrossThatLink() {
+    assertThat(afterAPauseBesideASlowLink("ord")).isEqualTo("not_found");
+  }
+
+  private static String afterAPauseBesideASlowLink(String home) {
+    var story = new Story(3, "iad", "ord", "sjc");
+    story.buy(home, story.mintedId(home), 1000).answer();
+    slowDown(story, "ord", "sjc", 400);
+    NodeRef sleeper = story.follower("iad", 1);
+    story.cluster.setPaused(sleeper, true);
+    String id = story.mintedId(home);
+    story.ask(sleeper, Call.redeem(ACCOUNT, id, 10), Duration.ofSeconds(2));
+    story.pass(750);
+    lookUp(story, home, id).answer();
+    story.pass(150);
+    story.cluster.setPaused(sleeper, false);
+    story.pass(3000);
+    return lookUp(story, home, id).answer();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its confirmation makes it overdue: see journal/bug-lost-hang-up.md",
+      withExceptions = AssertionError.class)
+  void aFarIdThatWasJustLookedUpIsChargedOverASlowLink() {
+    var story = new Story(3, "iad", "sin");
+    story.buy("sin", story.mintedId("sin"), 1000).answer();
+    slowDown(story, "iad", "sin", 200);
+    String id = story.mintedId("sin");
+    NodeRef node = story.follower("iad", 1);
+    story.ask(node, Call.lookup(ACCOUNT, id), Duration.ofSeconds(2)).gets("not_found", 700);
+
+    story.ask(node, Call.redeem(ACCOUNT, id, 10), Duration.ofSeconds(2)).gets("yes", 1400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its confirmation takes a round trip: see journal/bug-lost-hang-up.md",
+      withExceptions = AssertionError.class)
+  void aFarIdThatWasJustLookedUpIsAnsweredInTimeOverASlowLink() {
+    var story = new Story(3, "iad", "sin");
+    story.buy("sin", story.mintedId("sin"), 1000).answer();
+    slowDown(story, "iad", "sin", 200);
+    String id = story.mintedId("sin");
+    NodeRef node = story.follower("iad", 1);
+    story.ask(node, Call.lookup(ACCOUNT, id), Duration.ofSeconds(2)).answer();
+
+    assertThat(story.ask(node, Call.redeem(ACCOUNT, id, 10)).tookMillis())
+        .isLessThanOrEqualTo(500 + 236 + 400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the way to the steward is allowed for: see journal/bug-steward-collapse.md",
+      withExceptions = AssertionError.class)
+  void refusalsThatASlowLinkHoldsUpTurnNoCoveredCallAway() {
+    var story = new Story(3, "fra", "iad", "sin");
+    story.buy("fra", story.ownId(), 900).answer();
+    slowDown(story, "fra", "sin", 400);
+    for (int call = 0; call < 300; call++) {
+      story.redeem("iad", story.ownId(), 901);
+    }
+    story.pass(800);
+
+    assertThat(story.redeem("iad", story.ownId(), 600).answer()).isNotEqualTo("overloaded");
+  }
+
+  /** Adds that much each way, too gradually to be taken for a cut. */
+  private static void slowDown(Story story, String site, String other, int millis) {
+    List<Wires.Fault> faults = List.of();
+    for (int added = 20; added <= millis; added += 20) {
+      faults.forEach(Wires.Fault::heal);
+      faults =
+          List.of(story.delayOneWay(site, other, added), story.delayOneWay(other, site, added));
+      story.pass(50);
+    }
+    story.pass(4000);
+  }
+
   /** All of fra's machines are suspended, as if they had one host. */
   private static String afterASuspensionAtAnotherSite(Consumer<Story> meanwhile) {
     var story = new Story(3, "iad", "fra");
