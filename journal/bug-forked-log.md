@@ -20,6 +20,9 @@ Two true disks beside one forked disk wait for the operator (`ForksTest.twoTrueD
 That holds for any design that does not trust clocks. Both branches begin with a start from the same disks, and differ only in which of them ran first, which no disk records.
 Nor is either safe to drop: each may hold answers that callers were given, and only the operator can compare those with other records. So the site waits, and says which disks differ.
 
+**An independent reading** found that this does not hold for every design, so the case stays open. A backup that is taken from a running site leaves a true branch that goes on with no start, while the fork must begin with one, and the disks could record that.
+And a start takes another site's word or an operator's, which could carry a number that orders the two. It holds only if both branches began with a start, and nobody in reach can say which came first.
+
 **An independent attempt to break it** put two true disks beside a forked one on real processes. After 3 changes of leader on the fork, every node raised the alarm. After 22, none did, in 2 of 2 runs: the forked node won elections and committed nothing, as before the fix. In one run of each kind that disk was then emptied and the nodes confirmed, and the site had all its yeses.
 
 ## A fork that has had many leaders

@@ -221,9 +221,18 @@ In a cluster of two no site can ever tell, and to return the charge would make r
 **An independent attempt to break it** could not refute the argument for a site that is cut off from all others. It does not cover one that still reaches a running site, whose clock shows when it was away.
 On real processes a new use was free in such a case too, after an outage from which the payer came back with a slow clock.
 
+**An independent reading** tried to refute the last four arguments. In each, the twin histories do look the same. Two of the conclusions follow, and two do not.
+- `orFiveHoursSlow` holds: its twin's retry must be returned, since a wrong clock may drop no ID early.
+- `soIsAPromptOne…` holds, but only as a choice between two wrong answers. It rests on the contract's "treated as new". By P72, which lets a cut put that off, the other choice would break no promise.
+- `evenIfNoThirdSiteIsThenInReach` is open. The argument shows only that the two cannot tell *when they meet*. A design could return the charge, and charge it again when the third site speaks, which fails only if the units are gone by then.
+  Or it could wait for that site, which costs only time, and only in a twin whose clocks are 30 hours out. The argument holds where no third site ever speaks.
+- `orThereIsNoThirdSite` is open. In that test both wall clocks run on, are right, and date the two charges alike. Its twin is no plain cut: both clocks must be stepped by 30 hours, and of such errors the contract asks only that they drop no ID early.
+  So a design could take two charges for one if the wall clocks say so and agree when the sites meet. The argument holds where the wall clocks stood still too.
+
 ## What remains
 
 - If a steward and a payer are both suspended in one cut, and meet again well before a third site does, a retry can be paid for twice (`orAMinuteLater`, expected to fail). No design could return it at once, but one could keep each pair that it had taken for two uses, and judge it again when the third site speaks.
+- If both were off instead, a new use can be free (`evenIfNoThirdSiteIsThenInReach`). And in a cluster of two, that retry is paid for twice though both wall clocks ran on (`orThereIsNoThirdSite`). Both are expected to fail, and [the reading above](#what-cannot-be-cured) names cures that were not built.
 - A census takes two equal payments by one site for the same, if their dates overlap, and then misses a duplicate (`soItIsThoughThatPayerWasSuspended…`, expected to fail). The heir's records would need the second on the payer's clock, as `Voided` has it.
 - A site whose disks are full keeps no record for a fence, so a duplicate is missed if either charge was made before the cut (`andThoughTheFirstChargeHadReachedTheSteward`, expected to fail), or next to an outage.
   Keeping all would turn every new ID away through a long cut, for a fence that may never come. The period before the cut would do, but the store forgets only its oldest records. It can spare some seconds, but replicas may then differ about an ID that was used again, so own IDs cannot use that as it is.

@@ -23,4 +23,6 @@ A larger charge that only a lost site knew of is in the write-off, and no longer
 For an ID that the missing site may not know, no design can do better without a wrong answer: the sites in reach see the same whether or not it has charged the ID more, and it may have, since it must serve from its own rights. An ID that it is known to have on record could be stated, and is not. The contract gives 503 "if that cannot be known now".
 A caller can still retry the redemption at the site that charged it, which replays its yes, and the lookup of a minted ID needs only the site that it names. Each lookup also costs every site one read of its IDs.
 
+**An independent reading** could not refute the argument for an ID that the missing site may not know. Even a site that held no rights can have sold some under a minted ID in the cut, and charged the ID from those.
+
 **An independent attempt to break it** found the heir's smaller charge that is described above, on real processes: 11 of 20 lookups behind a healed cut's backlog, twice, and none without a fence. With its fix all 20 were right. All 12 pairs of four sites stated the larger charge before and after a connected steward's fence. After the fence of a site that had charged the larger amount in a cut, the lookup states the smaller for good. The attempt also narrowed the argument above: a cut-off site that had charged an ID refused a larger amount as `id_reused`, so 200 would have been right where every site said 503. By reading, no command, spot or library code relies on a 200 in a cut, and a run of the check with cuts found no wrong answer.

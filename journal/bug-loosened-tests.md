@@ -52,3 +52,22 @@ Such a site now has no members, and partitions nobody. A fenced site counts as d
 None fails, and 106 have a late answer. In 73 one cause is `absent_decider`: purchases that wait for a lost steward's accounts to be reopened, and IDs minted for a site that is absent.
 Of the rest we read a few. They were retries that still found no verdict 500 ms after a steward's loss, `unavailable` before 150 ms, and calls to a node that had no leader. None is traced.
 `LateAfterFaultsTest.noAnswerIsLateDuringOperationsForAnUnexplainedReason` is expected to fail for them.
+
+## The tests that later fixes changed
+
+**An independent reading** of the tests that were changed from `a842324b` to `7dc62e89`, and of some earlier changes, found none that hides a wrong answer. These needed more than a look.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `twoFencesAtOnce…` | It asked for one cure, and not for safety itself | Not as first written, which never asked `isQuorum` of the survivors, though a lease goes by that |
+| The games of `HostileTenantTest` | For the hostile tenant's long line, yes | Not as first written, which let the ordinary tenant wait for the further entries too |
+| `SimulatedNode` | In a join or a census, yes | Not as first written, in which the ledger's own `isQuorum` decided at any time whether an operator helps |
+| `Sites.deliver` | Yes, it gave a ledger frames that a node holds back | Yes. In the tests of late duplicates no count of rights is taken while it holds one back, and a ledger that takes a fenced site's frames still fails `RosterInAnyOrderTest` |
+| `LongBacklogTest` | Yes, the list of own IDs is no backlog | Yes. Open files and the loop's work still include that list |
+| `whenEverySiteLosesPower…`, the stories that call `Sites.meet`, and `aStewardThatTakesNothing…` | No, but each asked for something that a fix has given up, at a recorded cost | Their assertions and limits are the same |
+| `LossesBounded` | It was too lax, and took a minted sale in a cut to be in the stream at once | Stricter, but for sales that were never acknowledged. It still excuses a duplicate that two survivors charged before the fence, though seeds 1 to 130 with operations no longer need that |
+| Retries at a retired node, after the load | Yes, no service can answer at a machine that is off | Yes |
+| `SuspensionsTest`'s operator | Yes, the command does not reopen while a purchase is undecided | Yes. Each game must still end with the accounts reopened |
+
+The changes to `check/selftest.py` are stricter, and those to `FreePorts` judge nothing. With `CI=true`, a missing browser, compiler, Node.js or JDK 17 fails its test.
+`DisksIT` is still skipped without the right to mount, and `ArrivalsTest` without enough file descriptors.

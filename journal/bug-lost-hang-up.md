@@ -60,3 +60,5 @@ One could keep the second alone, at the price of the first option above. The cli
 
 **An independent attempt to break it** (the yes that comes too late), on real processes, with a connection that stayed open. A call that a follower had held for 0.9 s was no longer charged after a 404, in 4 rounds. It was in 4 of 4 while 400 ms was added to a link between two other sites.
 One with `Prefer: wait=1` was charged after a 404 at 2.35 s, in 3 of 3 pauses and 3 of 3 suspensions. The latter is a regression, from 0 of 3. And with 200 ms added each way, an honest far call that followed a lookup was `unavailable` in 4 of 4, where it had got a late yes.
+
+**An independent reading** could not refute the argument for the time until the verdict is due. It does not cover a charge after that, such as the one with `Prefer: wait=1`.

@@ -102,3 +102,5 @@ against none before the fix, because any reply, however old, ends a witness's be
 **What no design can cure.** A site with full disks stores nothing, for as long as they stay full, and one that has just failed stores nothing either. If all third sites are like that, a yes has at most two copies,
 and the only other course is to leave a connected caller unanswered. The other cases are open. In a partition a design could answer `unavailable` and give the yes to a retry, as this one does when its first witness is far.
 And a yes could wait for every site that replies promptly. Neither was built, since both would make ordinary purchases slower than the simulator's tests allow.
+
+**An independent reading** agrees for third sites that have just failed. For full disks the argument holds only in the end: such a site could keep copies in memory, or in room set aside for them, until that too is used up. The case stays open.

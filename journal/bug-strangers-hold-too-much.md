@@ -33,3 +33,6 @@ Long headers, empty frames and unknown fields held no more than about their room
 **An independent attempt to break it** (strangers on many addresses). On a real node with TLS, 2,040 strangers on as many addresses each held a connection with up to 12,000 bytes of a handshake, and every caller from a new address was served. A flood that keeps coming was not tried.
 By reasoning only, the argument is too wide. It holds where a node must keep state for a caller before the token can come, as with a stock TLS client. But plain HTTP can have its token in its first segment, and the library could put a proof of it in its TLS hello, bound to the time and used once.
 A node that judged a connection by its first bytes would then need no room for strangers in order to admit such a caller. That is not built.
+
+**An independent reading** agrees. The argument holds for a stock TLS client, for which more room or a time of grace only raises the size of the flood. It fails for the library and for plain HTTP, so the case is open.
+The test shows one order of arrival. A node that refused newcomers instead would pass it, and fail a caller who came after the flood.

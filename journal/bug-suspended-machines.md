@@ -71,6 +71,9 @@ A deadline is on the clock that stood still, so an attempt can still enter the l
 `FinalRefusalsTest.anAttemptDoesNotEnterAfterADeadlineThatPassedInASuspension` shows it, and is expected to fail. No design cures that for a lone node, which can be suspended just after its last check.
 A follower could shorten the deadline by the time that it seems to have missed. We have not built that, since on an idle site a slew looks the same, and would fail every call there.
 
+**An independent reading** refuted the argument for a lone node, so that case is open too. A node could check *after* it has logged the attempt, and let it count only if the library then answers that its deadline has not passed.
+A suspension after that check is harmless, since an attempt that is already in the log may still commit. That would cost a round trip to the caller and a second entry for each attempt.
+
 **An independent attempt to break it** (the dates by entries), on real processes, found a charge after a 404. A follower was suspended with a far call in its socket, at a site that had logged little for 200 s, and 0.2 s was enough in 5 rounds of 5.
 While its clock was slewed, HTTP was charged in 4 of 4 at 0.5 s, and the library in 3 of 3 at 1.5 s. No mere pause was. By reading, `OtherClock` sees no gap if any of its readings allows it, and an old one allows a thousandth of its age, or all of a slew.
 The case that first showed the date from after the waking held in 14 rounds, on leaders and on followers. Honest calls were all prompt at an idle site and after a leader's death at either end. In one run, a few were `unavailable` just after a pause or a cut of 12 s.
