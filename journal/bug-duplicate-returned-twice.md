@@ -14,6 +14,9 @@
 
 **The cost.** Between the fences of two sites that were lost together, a retry of the second one's job gets no replay. It is undecided, or paid and returned after the second fence.
 
+**An independent attempt to break it** found both cases cured on real processes, and a third way to overspend, which is probably as old as the refunds. A recount goes to every member, and one that was held up on its way to the next heir was booked there after the first heir had been lost, as if nobody had returned it.
+A recount now pays for a refund only at an heir that knows of exactly the fences under which it was sent (`WithheldChargesTest.theNextHeirDoesNotActOnTheRecountsThatWereMeantForTheLast`, which failed before).
+
 ## What remains
 
 After two losses, a duplicate that the steward never read is listed in the write-off, and not returned (`WithheldChargesTest.aDuplicateThatTheStewardNeverReadReturnsThoughAnotherSiteIsLostToo`). To return it, a steward would have to wait until two survivors knew how far it had read.

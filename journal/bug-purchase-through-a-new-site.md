@@ -8,6 +8,6 @@
 
 **The test** is `SurvivorsKnowledgeTest.aStewardThatIsAloneSaysNoYesThroughASiteThatHasYetToJoin`, which failed before. The seed now passes.
 
-**The first fix was wrong.** It took any site that is no member for a new one, but a purchase that an heir's own caller makes names the fenced steward. A lone heir then credited such purchases and never said yes. `SimulationTest` showed that, and `.butALoneHeirStillSellsToItsOwnCallers` guards it.
+**The first fix was wrong.** It took any site that is no member for a new one, but a purchase that an heir's own caller makes names the fenced steward. A lone heir then credited such purchases and never said yes. `SimulationTest` showed that, and `.butALoneHeirStillSellsToItsOwnCallers` guards it. It also answered a waiting purchase with `unavailable` when its seller came to be alone, which the checkers took for one that was never credited. Such a purchase now waits on for a witness.
 
 **The cost.** Those purchases are `unavailable` at a new site for as long as their seller reaches no member and has not taken it in.

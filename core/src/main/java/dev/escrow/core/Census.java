@@ -558,7 +558,9 @@ final class Census {
       recountCopies(from, payment, heir);
     }
     if (heir == site.self) {
-      steward.onRecounted(from, payment);
+      // It may have been meant for an earlier heir, which has then returned its duplicate.
+      boolean isOfEarlierFences = payment.lost() != site.topology.roster().fenced();
+      steward.onRecounted(from, isOfEarlierFences ? payment.asMaybeReturned() : payment);
     } else if (from != site.self && isOfThisRound) {
       long lapsedSecond = site.clocks.arrival(from, payment.age()).lapsedSecond();
       for (RequestIds.Use ours : ids.paidHere(payment.id())) {

@@ -162,6 +162,10 @@ sealed interface Message {
   record Recounted(
       Key account, Key id, long units, Age age, boolean withheld, boolean unreturned, int lost)
       implements Payment {
+    Recounted asMaybeReturned() {
+      return new Recounted(account, id, units, age, false, false, lost);
+    }
+
     Found asReply(int payer, long lapsedSecond) {
       return new Found(account, id, payer, units, age, 0, lapsedSecond);
     }

@@ -147,7 +147,7 @@ final class Purchases {
       site.answer(ticket, settled == null ? Answer.No.OVERLOADED : Answer.No.UNDECIDED);
       return;
     }
-    if (settled == null && isAlone() && isFromNewSite(request)) {
+    if ((settled == null || needsWitness) && isAlone() && isFromNewSite(request)) {
       site.answer(ticket, Answer.No.UNDECIDED);
       return;
     }
@@ -351,7 +351,7 @@ final class Purchases {
   /** Whether a yes may rest on copies at these other sites. */
   private boolean areEnough(Unheard purchase, int copies) {
     return copies == 0
-        ? isAlone()
+        ? isAlone() && !purchase.askedByNewSite
         : Integer.bitCount(copies) >= purchase.wantedCopies || (witnesses.prompt() & ~copies) == 0;
   }
 
@@ -459,7 +459,7 @@ final class Purchases {
     purchase.answers.forEach(
         (ticket, answer) -> {
           quota.release(purchase.sale.account());
-          site.answer(ticket, isSoleCopy && purchase.askedByNewSite ? Answer.No.UNDECIDED : answer);
+          site.answer(ticket, answer);
         });
   }
 

@@ -189,6 +189,34 @@ class WithheldChargesTest {
     assertThat(cost()).isEqualTo(5);
   }
 
+  /** The next heir is cut off after so many steps of the census, and gets its recounts late. */
+  @ParameterizedTest
+  @MethodSource("choices")
+  void theNextHeirDoesNotActOnTheRecountsThatWereMeantForTheLast(int steps) {
+    lose(STEWARD);
+    charge(EAST, 5);
+    charge(SOUTH, 5);
+    beginToFence(STEWARD);
+    for (int step = 0; step < steps; step++) {
+      int to = HEIR + step % 4;
+      for (int from = HEIR; from <= SOUTH; from++) {
+        for (Lane lane : Lane.ALL) {
+          sites.deliver(from, to, lane);
+          if (from != to) {
+            sites.confirm(from, to, lane);
+          }
+        }
+      }
+      sites.apply(to, 0, List.of(), List.of(), List.of());
+    }
+    sites.cutOff(lost | 1 << WEST);
+    sites.runUntilSettled();
+    lose(HEIR);
+    sites.send(WEST, new Request.Fence(HEIR, true));
+
+    assertThat(cost()).isGreaterThanOrEqualTo(5);
+  }
+
   /** That heir finds the withheld charges by an inquiry, or is told of them in its census. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
