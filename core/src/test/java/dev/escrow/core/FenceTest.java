@@ -508,6 +508,7 @@ class FenceTest {
     for (int site : List.of(2, 3)) {
       assertThat(four.ledger(site).fencesAreKnown()).isFalse();
       assertThat(four.ledger(site).lacksQuorum()).isTrue();
+      assertThat(four.ledger(site).isQuorum(0b1100)).isFalse();
     }
     four.isolate(3);
     assertThat(four.send(2, new Request.Fence(3, false)).answer).isEqualTo(No.NO_MAJORITY);

@@ -332,6 +332,7 @@ class HostileTenantTest {
       deliverAll(SITES);
       elapse(Ledger.TICK_MILLIS);
       deliverAll(SITES);
+      assertThat(ordinary).allMatch(call -> call.answer != null);
       for (int batch = 0; batch < hostile.size() / Line.BATCH; batch++) {
         elapse(0); // The steward's leader makes these entries at once.
         deliverAll(SITES);
