@@ -151,7 +151,9 @@ final class SimulatedNode {
     Ledger ledger = running.node().ledger();
     Roster roster = ledger.topology().roster();
     int reached = roster.members() & ~ledger.view().notUp() & ~(1 << asker.site());
-    return roster.has(asker.site()) && ledger.isQuorum(reached);
+    boolean changing = ledger.isCounting() || cluster.topology().size() > roster.size();
+    return roster.has(asker.site())
+        && (changing ? ledger.isQuorum(reached) : roster.isMajority(reached));
   }
 
   void noteDiskLost() {
