@@ -26,3 +26,7 @@ That run shows little, since it had less room than the log keeps.
 The reading was right. The margins shrank with the disk and the log did not, so the simulator showed the same on a disk of 72 MiB: the log alone held the steward at the last level.
 A node now shortens its log at its start, to a third of the margin that its disk allows (`RaftLog.Settings.fittedTo`). `TightDisksTest.aStewardOnAVerySmallDiskRecoversFromTheBacklogOfACut` fails without that.
 It changes nothing on a disk of 832 MiB or more. A smaller one saves checkpoints more often. It was not run on real processes.
+
+**An independent attempt to break the shorter log** ran a steward of one node on small disks, on real processes, behind a cut's backlog of own IDs. On 104 MiB it recovered, even from a million IDs.
+On 72 MiB it ran past its reserve at the heal, took no more entries, and so forgot nothing (2 runs of 2). The likely cause is that tables and spools are written later, and in steps that are larger than its margin of 2 MiB. That is open, and no test shows it yet.
+An idle site on 76 MiB also turned its own callers away until the copies that other sites had sent it expired.
