@@ -12,3 +12,7 @@ It costs one more `Attest` for each such purchase. Those that are made before th
 **A sibling, which is fixed.** Seed 291 has only sjc, gru and jnb, where the three hops by way of a second witness take 385 ms. With no fault, a purchase that was sent at two sites took 548 ms, so `SimulationTest` failed.
 Asking the earlier witness again for a second forwarder did not cure it. A seller now makes do with one witness if any forwarder's three hops would take over 375 ms (`Witnesses.twoFitInTime`).
 That costs the second copy in such a cluster. In `wan-12.json` with every site up, the longest three hops take 366 ms.
+
+**A purchase that two sites forward** (fixed). The random seeds found a yes after 560 ms with no fault (`./escrow simulate --seed 770036 --operations`). The witnesses had been asked before the second forwarder's request came,
+so they did not reply to it, and its yes waited for a fourth hop by way of the seller. They are now asked again, in its name (`Purchases.addForwarder`).
+`LateAfterFaultsTest.aPurchaseThatTwoFarSitesForwardIsInTimeAtBoth` took 540 ms without that, and takes 348. It costs one more `Attest` and its replies for each earlier witness of such a purchase.

@@ -176,7 +176,10 @@ final class Purchases {
         stopAwaitingSteward(waiting); // Its caller may have the yes before this site hears so.
       }
       int forwarder = 1 << request.madeAt();
-      waiting.forwarders |= areEnough(waiting, waiting.copiedAt | forwarder) ? 0 : forwarder;
+      if ((waiting.forwarders & forwarder) == 0
+          && !areEnough(waiting, waiting.copiedAt | forwarder)) {
+        addForwarder(waiting, forwarder);
+      }
       askWitness(waiting, request.madeAt(), Lane.URGENT);
       site.answer(ticket, answer);
       advance(waiting, /* askAnother= */ false);
@@ -353,6 +356,16 @@ final class Purchases {
     return copies == 0
         ? isAlone() && !purchase.askedByNewSite
         : Integer.bitCount(copies) >= purchase.wantedCopies || (witnesses.prompt() & ~copies) == 0;
+  }
+
+  /** The witnesses so far must reply to it too, or its yes would take a fourth hop. */
+  private void addForwarder(Unheard purchase, int forwarder) {
+    purchase.forwarders |= forwarder;
+    for (int rest = purchase.witnesses & ~forwarder; rest != 0; rest &= rest - 1) {
+      int witness = Integer.numberOfTrailingZeros(rest);
+      site.streams.send(witness, Lane.URGENT, new Attest(purchase.sale, forwarder));
+      site.streams.rush(witness, 0);
+    }
   }
 
   private void releaseForwarders(Unheard purchase) {

@@ -29,6 +29,17 @@ class LateAfterFaultsTest {
   }
 
   @Test
+  void aPurchaseThatTwoFarSitesForwardIsInTimeAtBoth() {
+    var story = new Story(1, "jnb", "syd", "sjc");
+    Story.Asked first = story.buy("syd", "order", 5);
+    story.pass(10);
+    Story.Asked second = story.buy("sjc", "order", 5);
+
+    first.gets("yes", 500);
+    second.gets("yes", 500);
+  }
+
+  @Test
   void aSiteFarFromTheHeirIsRefusedInTimeAfterAFence() {
     var story = new Story(1, "fra", "gru", "sin");
     story.cluster.site(0).getFirst().stop(true);
