@@ -93,6 +93,7 @@ class RosterInAnyOrderTest {
   private static class Game extends RosterGame {
     private final boolean tidy;
     private final List<Sent> unansweredPurchases = new ArrayList<>();
+    private final List<Sent> waitedAtSeller = new ArrayList<>();
 
     /** The purchases that their sellers acknowledged while another site was not cut off. */
     private final Map<Key, Request.Purchase> acknowledgedInReach = new HashMap<>();
@@ -143,6 +144,9 @@ class RosterInAnyOrderTest {
         return;
       }
       sent.add(new Sent(decider, request, send(decider, request)));
+      if (buying && sent.getLast().pending().answer == null) {
+        waitedAtSeller.add(sent.getLast());
+      }
       if (buying && decider == site) {
         unansweredPurchases.add(sent.getLast());
       }
@@ -208,7 +212,7 @@ class RosterInAnyOrderTest {
         if (attempt.request() instanceof Request.Purchase p && p.account().equals(account)) {
           int seller =
               attempt.pending().answer instanceof Answer.Yes yes ? yes.site() : attempt.site();
-          if (!(attempt.pending().answer instanceof Answer.No)) {
+          if (mayBeCredited(attempt)) {
             sales.put(p.id().key() + " by " + seller, p.units());
           }
         }
@@ -221,11 +225,20 @@ class RosterInAnyOrderTest {
       for (Sent attempt : sent) {
         if (attempt.request() instanceof Request.Purchase p
             && p.account().equals(account)
-            && !(attempt.pending().answer instanceof Answer.No)) {
+            && mayBeCredited(attempt)) {
           sales.put(p.id().key(), p.units());
         }
       }
       return sales.values().stream().reduce(0L, Long::sum);
+    }
+
+    /**
+     * A seller credits a purchase before it waits, and may then withhold its yes from a new site.
+     */
+    private boolean mayBeCredited(Sent attempt) {
+      Answer answer = attempt.pending().answer;
+      return !(answer instanceof Answer.No)
+          || (answer == Answer.No.UNDECIDED && waitedAtSeller.contains(attempt));
     }
 
     private boolean isPaidBySurvivor(Sent attempt) {
