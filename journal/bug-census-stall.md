@@ -63,3 +63,5 @@ That failed while level 3 still had no pace. `soDoesOneThatMustCompareThemWithIt
 
 **What remains.** A steward stores the IDs that it takes in, and an heir every one that is recounted. No trimming gives that room back, so at level 4 such a site still takes only a trickle (`soDoesOneWhoseHeirMustTakeThemIn`, expected to fail).
 An heir could store only the IDs that a second site has paid for too. That was not tried.
+
+**An independent attempt to break it** only read the short log, and found nothing. It ran no census on full disks.

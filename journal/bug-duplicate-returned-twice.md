@@ -29,3 +29,6 @@ Such a claim is now never called insufficient (`KeepersTest.theRetryOfASurvivors
 **An attempt that failed** was to replay the void payment. The asker then recorded it, and if that was the heir, the payment that really counted came back as its duplicate. The game above showed that this made rights.
 
 So **this is open in part.** With too few units such a retry stays `unavailable`, except at the survivor that charged it, and with enough it is paid again (`.andARetryThatAThirdSitePaysForIsReturned`). The heir would have to keep the counted payment that each `Voided` names.
+
+**An independent attempt to break it** reran the first two cases on real processes, and both now hold. The void payment's retry is `unavailable`, or is paid again, as described above.
+It found a third way to make units, in both of its runs: a next heir that was cut off during a recount read the old `Recounted` messages after the heir's fence, and returned the same duplicates again. With the cure for that, the case held.

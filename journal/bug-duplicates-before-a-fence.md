@@ -57,3 +57,6 @@ A duplicate is also listed there, and not returned, in these cases. `LateDuplica
 
 **An independent attempt to break it** killed a steward on real processes, charged ten IDs at each of three survivors, and fenced it. Every duplicate was returned. But if the payers' leaders were killed and restarted before the fence, none was (3 of 3 runs), and all were in the write-off, as before the fix.
 By reading, a new leader doubts the cut for a moment, and `Streams.withholdFrom` released a lane as soon as its site was not cut off, though it was not up. The changed tests were read, and are at least as strict as the old ones.
+
+**An independent attempt to break it** after `Returns` played seven random games on five real sites, with duplicates, flapping cuts and up to three losses, in which each lost site first spent what it held. No unit was made there.
+Scripted cases with two losses [did make units](bug-duplicate-returned-twice.md), in three ways. The retry during a census had no case of its own, and no run lasted a retention period.

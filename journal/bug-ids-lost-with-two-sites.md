@@ -46,3 +46,7 @@ A steward that lives asks no keeper. So an ID was new again if its payer was cut
 After the fence the keepers now send a lost payer's IDs to their steward too, which replays them to any site that asks. `KeepersTest.anIdOutlivesAPayerThatWasCutOffFromItsStewardAlone` fails without that.
 It costs the steward a lookup and a record for each such ID, and for a retention period a lookup for each ask. A retry that comes before the copy is still refused.
 One that a site pays from its own rights is not returned, since the first charge never reached the books, and is in the write-off.
+
+**An independent attempt to break it** on real processes found that a keeper's word could have [a duplicate returned twice](bug-duplicate-returned-twice.md), and that a survivor's void payment was forgotten.
+While 1.3 million IDs were being copied again after a fence, no balance or refusal took over 320 ms. A site with no callers, no accounts and a disk of 76 MiB was filled to the second level by other sites' copies, and turned its own calls away until those expired. The others were unharmed.
+The replay by a steward that never got the report was only read. So was the change to `LongBacklogTest`, which is as strict: its limits on open files and on the loop's work still count the new list's files.

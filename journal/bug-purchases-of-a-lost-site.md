@@ -104,3 +104,5 @@ and the only other course is to leave a connected caller unanswered. The other c
 And a yes could wait for every site that replies promptly. Neither was built, since both would make ordinary purchases slower than the simulator's tests allow.
 
 **An independent reading** agrees for third sites that have just failed. For full disks the argument holds only in the end: such a site could keep copies in memory, or in room set aside for them, until that too is used up. The case stays open.
+
+**An independent attempt to break it** only read the wait for two witnesses in a burst, and found nothing.
