@@ -184,17 +184,21 @@ final class Census {
         aware |= 1 << member;
       }
     }
-    return consent.after(roster, aware);
+    return consent.after(roster, fewestSitesLogged(), aware);
   }
 
-  /** The size of the shortest roster that some member may still have. */
+  /** The size of the shortest roster that some site of the electorate may still have. */
   int fewestSitesLogged() {
     Roster roster = site.topology.roster();
     return IntStream.range(0, roster.size())
-        .filter(roster::has)
-        .mapToObj(member -> steps[member])
-        .mapToInt(step -> step == null ? site.topology.founders() : step.roster().size())
+        .filter(consent.electorate(roster.size())::has)
+        .map(this::sitesLoggedBy)
         .reduce(roster.size(), Math::min);
+  }
+
+  private int sitesLoggedBy(int other) {
+    Step step = steps[other];
+    return step == null ? Math.max(site.topology.founders(), other + 1) : step.roster().size();
   }
 
   /** Takes an operator's word that these sites, which are fenced or about to be, are gone. */

@@ -2,6 +2,7 @@ package dev.escrow.core;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import java.util.stream.IntStream;
 
 /**
  * Which fences may shrink the cluster's quorum. A fence takes effect at the site where it is given,
@@ -12,6 +13,9 @@ import dev.escrow.core.bytes.Encoder;
  * set. Any two such majorities share a site, and a site's set only grows. So of two agreed sets one
  * includes the other, as in lattice agreement (Faleiro et al., 2012), and there is never a second
  * majority.
+ *
+ * <p>A majority with a new site need not meet one without it. So until every site of the electorate
+ * has logged a join, it takes a majority of the shorter roster too, as in Raft's joint consensus.
  *
  * @param agreed the sites whose fences are agreed, a bit each
  * @param waived the fenced sites that an operator has said are gone, by fencing as a minority
@@ -24,11 +28,21 @@ record Consent(int agreed, int waived) {
     return new Roster(size, agreed | waived);
   }
 
-  /** The same, given that these members have logged exactly the roster's fences. */
-  Consent after(Roster roster, int aware) {
-    boolean carried =
-        new Roster(roster.size(), agreed).isMajority(aware)
-            || (aware == roster.members() && electorate(roster.size()).isMajority(aware));
+  /** Whether these sites are a majority of the electorate at every size in this range. */
+  boolean isMajority(int sites, int fewest, int most) {
+    return IntStream.rangeClosed(fewest, most)
+        .mapToObj(this::electorate)
+        .allMatch(voters -> voters.isMajority(sites & voters.members()));
+  }
+
+  /**
+   * This consent, given that these members have logged exactly the roster's fences.
+   *
+   * @param fewest the size of the shortest roster that a site of the electorate may have
+   */
+  Consent after(Roster roster, int fewest, int aware) {
+    Consent rule = aware == roster.members() ? this : new Consent(agreed, 0);
+    boolean carried = rule.isMajority(aware, fewest, roster.size());
     return carried ? new Consent(roster.fenced(), waived) : this;
   }
 

@@ -71,7 +71,6 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -380,7 +379,7 @@ public final class Ledger {
     if (other != roster.size() && site.view.of(other) != Reach.CUT) {
       return Answer.No.NOT_CUT_OFF;
     }
-    if (!order.asMinority() && !roster.isMajority(site.upSites())) {
+    if (!order.asMinority() && !isMajority(site.upSites(), roster.size())) {
       return Answer.No.NO_MAJORITY;
     }
     if (!order.asMinority() && !fencesAreKnown()) {
@@ -403,16 +402,18 @@ public final class Ledger {
    * others may agree to a fence with or without it, so this takes a majority either way.
    */
   public boolean isQuorum(int sites) {
-    Roster roster = site.topology.roster();
-    return IntStream.rangeClosed(census.fewestSitesLogged(), site.listings.mostSitesPossible())
-        .mapToObj(census.consent()::electorate)
-        .allMatch(voters -> voters.isMajority(sites & roster.members() & voters.members()));
+    return isMajority(sites, site.listings.mostSitesPossible());
+  }
+
+  private boolean isMajority(int sites, int mostSites) {
+    int members = sites & site.topology.roster().members();
+    return census.consent().isMajority(members, census.fewestSitesLogged(), mostSites);
   }
 
   /** Whether fences that were given at once have left too few sites to agree to them. */
   public boolean lacksQuorum() {
     Roster roster = site.topology.roster();
-    return !census.consent().electorate(roster.size()).isMajority(roster.members());
+    return !isMajority(roster.members(), roster.size());
   }
 
   /** Takes in news of sites that have joined or are fenced. The census spreads it. */

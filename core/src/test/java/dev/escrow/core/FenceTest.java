@@ -553,7 +553,10 @@ class FenceTest {
     pair.isolate(STEWARD);
     pair.settle(
         newcomer, new Request.Purchase(ACME, "acme", pair.minted("a", newcomer), 5, newcomer));
-    pair.settle(HEIR, new Request.Fence(STEWARD, false));
+    // The first site could fence the second, so the second must not be able to fence the first.
+    assertThat(pair.settle(HEIR, new Request.Fence(STEWARD, false))).isEqualTo(No.NO_MAJORITY);
+    assertThat(pair.ledger(HEIR).isQuorum(1 << HEIR | 1 << newcomer)).isFalse();
+    pair.settle(HEIR, new Request.Fence(STEWARD, true));
 
     assertThat(pair.ledger(HEIR).fencesAreKnown()).isTrue();
     assertThat(pair.ledger(HEIR).isQuorum(1 << HEIR | 1 << newcomer)).isTrue();
@@ -576,6 +579,48 @@ class FenceTest {
     for (int site : List.of(STEWARD, newcomer)) {
       assertThat(sites.ledger(site).isQuorum(firstSide)).isFalse();
     }
+  }
+
+  /** The first site and the new one on one side, and the other two on the other. */
+  private void cutBetweenTheNewSiteAndThoseThatMissIt(int newcomer) {
+    int firstSide = 1 << STEWARD | 1 << newcomer;
+    List.of(STEWARD, newcomer).forEach(site -> sites.see(site, 0, 0b1111 & ~firstSide));
+    List.of(HEIR, WEST).forEach(site -> sites.see(site, 0, firstSide));
+    sites.settle(newcomer, redeem("job", 10));
+    assertThat(sites.ledger(STEWARD).topology().size()).isEqualTo(4);
+  }
+
+  @Test
+  void whileASiteJoinsOnlyOneSideOfACutCanFence() {
+    int newcomer = sites.join();
+    List.of(HEIR, WEST).forEach(member -> sites.deliver(member, STEWARD, Lane.URGENT));
+    cutBetweenTheNewSiteAndThoseThatMissIt(newcomer);
+
+    for (int site : List.of(STEWARD, newcomer)) {
+      assertThat(sites.settle(site, new Request.Fence(HEIR, false))).isEqualTo(No.NO_MAJORITY);
+    }
+    assertThat(sites.settle(HEIR, new Request.Fence(STEWARD, false))).isInstanceOf(Yes.class);
+  }
+
+  /** The site that is fenced first never lists the new one, and goes on with the second. */
+  @Test
+  void aNewSiteCannotAgreeToAFenceInPlaceOfTheOldOnes() {
+    int newcomer = sites.joinUnlistedAt(1 << WEST);
+    sites.deliver(HEIR, STEWARD, Lane.URGENT);
+    sites.see(STEWARD, 0, 1 << WEST);
+    assertThat(sites.send(STEWARD, new Request.Fence(WEST, false)).isYes()).isTrue();
+    cutBetweenTheNewSiteAndThoseThatMissIt(newcomer);
+
+    assertThat(sites.ledger(WEST).isQuorum(1 << HEIR | 1 << WEST)).isTrue();
+    for (int site : List.of(STEWARD, newcomer)) {
+      sites.reload(site);
+      assertThat(sites.ledger(site).fencesAreKnown()).isFalse();
+      assertThat(sites.settle(site, new Request.Fence(HEIR, false))).isEqualTo(No.NO_MAJORITY);
+    }
+
+    sites.isolate(WEST);
+    sites.runUntilSettled();
+    assertThat(sites.ledger(STEWARD).fencesAreKnown()).isTrue();
   }
 
   @Test
