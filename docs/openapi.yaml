@@ -243,7 +243,7 @@ paths:
         called node's cluster file gives its site the very same nodes.
       parameters:
         - {name: site, in: path, required: true, schema: {type: string}, description: The called node's site.}
-        - {name: names, in: path, required: true, schema: {type: string}, description: "All of the site's nodes by the newest cluster file, with commas between, and a `~` before each that is retired. Each name in the site's `returned` follows, with a `*` before it."}
+        - {name: names, in: path, required: true, schema: {type: string}, description: "All of the site's nodes by the newest cluster file, with commas between, and a `~` before each that is retired. If the site's `returned` is not empty, its length follows, with a `*` before it."}
       responses:
         "200":
           description: The called node no longer waits for another site.

@@ -139,6 +139,10 @@ In a cut, the first of three sites and a newcomer fenced the second, while the o
 With the join before the cut, or with the first fence heard, neither happened. Two fences at once among four sites raised the alarm, and `--as-minority` ended it and changed no balance.
 By reading, the replaced test is as strict about a second majority. The simulated operator now asks the ledger's own `isQuorum` whether a site can vouch, so it would hide a quorum that is too strict.
 
+A fence is now accepted and agreed only by a majority of every roster that a site may still have, and a fenced site's roster counts until its fence is agreed. Of two sites with different rosters, both then need a majority of the shorter one.
+`FenceTest.whileASiteJoinsOnlyOneSideOfACutCanFence` and `.aNewSiteCannotAgreeToAFenceInPlaceOfTheOldOnes` failed before.
+So did `.aSiteThatHasMissedAJoinIsNoSecondMajority` in its present form: it used to let the second of two sites and a newcomer fence the first, which could have fenced the second just as well. Such a fence now takes `--as-minority`, as it would have before the join.
+
 ## A confirmation after a fence
 
 A review found that an operator's word also gave the confirmed site a lease, so that one site could start all the others. A word that reached a fenced site, because it was held up, left running or given by mistake,
@@ -175,7 +179,7 @@ The cost is one more number in goals, checkpoints and answers to a roll call, an
 If the edits since the images had only taken retired nodes back, and an unfinished one retired them again, the newest file was the very one that the images had. So the operator's word started them.
 
 A site's entry in the file now has a list `returned`, which only grows, and the log records its length with each goal. A node that has left is taken back only if it is in the part of that list which the log has not taken up.
-Otherwise the site ignores the edit, and an alarm says what to write. The operator's word carries the list, and counts only once every node in the part that the best log lacks has answered or been declared lost.
+Otherwise the site ignores the edit, and an alarm says what to write. The operator's word carries the list's length, and counts only once every node in the part that the best log lacks has answered or been declared lost.
 So a return is now treated just like an addition. It also keeps a leader with an older file from taking a retired node back.
 
 `OldImagesTest.norIfTheEditsSinceHaveOnlyTakenRetiredNodesBack` failed before. Its harness now records each return, as the guide asks, and `MembershipTest.aNodeThatHasLeftComesBackOnlyOnceTheListRecordsThat` shows what happens otherwise.
@@ -185,6 +189,7 @@ A rule that a retired name never returns would have been simpler, but a site has
 
 **An independent attempt to break it** took a node back twice on real processes, once across a loss of power, and the alarm and the command did as the guide says. By reading it found no old images that still start.
 But `confirm-nodes` sent every return in its URL, so with 600 of them the nodes refused it as too long, in 2 of 2 runs. With 100 it worked.
+It now sends only their number (`ConfirmNodesCommandTest.theWordDoesNotGrowWithEveryReturn`).
 
 ## Detours
 

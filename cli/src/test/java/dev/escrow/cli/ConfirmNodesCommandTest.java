@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -65,6 +66,22 @@ class ConfirmNodesCommandTest {
     assertThat(run("confirm-nodes iad fra --dir DIR")).isZero();
 
     assertThat(orders).containsOnly("/v1/sites/iad/nodes/iad-0,iad-1", "/v1/sites/fra/nodes/fra-0");
+  }
+
+  /** A node refuses a request line of more than 4 KiB, and the list may never shrink. */
+  @Test
+  void theWordDoesNotGrowWithEveryReturn() throws IOException {
+    hung.close();
+    Path file = dir.resolve("cluster.json");
+    String returns = String.join(",", Collections.nCopies(600, "\"iad-1\""));
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replaceFirst("\"name\" ?: \"iad\",", "$0 \"returned\": [" + returns + "],"));
+
+    assertThat(run("confirm-nodes iad --dir DIR")).isZero();
+
+    assertThat(orders).containsOnly("/v1/sites/iad/nodes/iad-0,iad-1,*600");
   }
 
   @Test

@@ -82,14 +82,14 @@ public record ClusterFile(
     }
 
     /**
-     * The same, with a tilde before the name of each node that is retired, and then each return
-     * with a star before it.
+     * The same, with a tilde before the name of each node that is retired, and then the number of
+     * returns, if any, with a star before it. That list only grows, so its length will do.
      */
     public List<String> markedNodeNames() {
       return Stream.concat(
               nodeNames().stream()
                   .map(node -> retired != null && retired.contains(node) ? "~" + node : node),
-              returns().stream().map(number -> "*" + nodes.get(number).name()))
+              returns().isEmpty() ? Stream.empty() : Stream.of("*" + returns().size()))
           .toList();
     }
 
