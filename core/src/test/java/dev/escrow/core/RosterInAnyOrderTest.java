@@ -93,7 +93,6 @@ class RosterInAnyOrderTest {
   private static class Game extends RosterGame {
     private final boolean tidy;
     private final List<Sent> unansweredPurchases = new ArrayList<>();
-    private final List<Sent> waitedAtSeller = new ArrayList<>();
 
     /** The purchases that their sellers acknowledged while another site was not cut off. */
     private final Map<Key, Request.Purchase> acknowledgedInReach = new HashMap<>();
@@ -144,9 +143,6 @@ class RosterInAnyOrderTest {
         return;
       }
       sent.add(new Sent(decider, request, send(decider, request)));
-      if (buying && sent.getLast().pending().answer == null) {
-        waitedAtSeller.add(sent.getLast());
-      }
       if (buying && decider == site) {
         unansweredPurchases.add(sent.getLast());
       }
@@ -212,7 +208,7 @@ class RosterInAnyOrderTest {
         if (attempt.request() instanceof Request.Purchase p && p.account().equals(account)) {
           int seller =
               attempt.pending().answer instanceof Answer.Yes yes ? yes.site() : attempt.site();
-          if (mayBeCredited(attempt)) {
+          if (!(attempt.pending().answer instanceof Answer.No)) {
             sales.put(p.id().key() + " by " + seller, p.units());
           }
         }
@@ -225,20 +221,11 @@ class RosterInAnyOrderTest {
       for (Sent attempt : sent) {
         if (attempt.request() instanceof Request.Purchase p
             && p.account().equals(account)
-            && mayBeCredited(attempt)) {
+            && !(attempt.pending().answer instanceof Answer.No)) {
           sales.put(p.id().key(), p.units());
         }
       }
       return sales.values().stream().reduce(0L, Long::sum);
-    }
-
-    /**
-     * A seller credits a purchase before it waits, and may then withhold its yes from a new site.
-     */
-    private boolean mayBeCredited(Sent attempt) {
-      Answer answer = attempt.pending().answer;
-      return !(answer instanceof Answer.No)
-          || (answer == Answer.No.UNDECIDED && waitedAtSeller.contains(attempt));
     }
 
     private boolean isPaidBySurvivor(Sent attempt) {
