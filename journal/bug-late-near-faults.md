@@ -15,3 +15,13 @@ We have not shown that they have the same causes as the real ones.
 Three of those six have since stopped showing it, and we did not trace why. In seeds 62 and 66 a partitioned site is over 150 ms from the steward, so a retry can only be refused in time by a [kept refusal](bug-kept-refusal-after-a-top-up.md).
 Each top-up ends that, though its units are spent again before the retry comes. `LateAfterFaultsTest.soDoesOneAfterATopUpThatHasBeenSpent` shows this alone, and is expected to fail.
 The site could ask again as it hears of the top-up; that has not been built. In seed 100 a request that was sent just after its steward went down is told `unavailable` at once on a later retry, as a [racer](racers.md) would be. We did not trace it further.
+
+## A handover taken for a suspension
+
+**How it shows** (open). The random seeds found it: in `./escrow simulate --seed 930044`, a follower at pnq holds two calls that jnb must decide, and whose IDs were sent to jnb too. Just then pnq hands over the lead, after ten idle seconds.
+Both are told `unavailable` after one round trip, with every site in reach. `LateSeedsTest.noFarCallIsGivenUpAtAHandOver` runs that seed, and is expected to fail.
+
+**Cause.** The follower is asked whether the callers still wait, and gives the calls up because it believes that [its machine was suspended](bug-suspended-machines.md) (`Attempt.sleptOn`). That much was traced.
+By our reading, it dates a call across an election by the last entry before it, which at an idle site is seconds old.
+
+**Why it is open.** That caution keeps a call from being charged after its refusal, so a cure must tell idle time from a suspension. A few scripted stories of a handover did not show the bug.

@@ -21,11 +21,20 @@ class LateSeedsTest {
   void noAnswerIsLateOnOneCoreMachines() {
     LongStream tried = LongStream.of(94_000_121, 94_000_953, 94_001_092, 94_001_786);
 
-    assertThat(tried.parallel().filter(this::isLate).boxed().toList()).isEmpty();
+    assertThat(tried.parallel().filter(seed -> isLate(seeds, seed)).boxed().toList()).isEmpty();
+  }
+
+  /** See journal/bug-late-near-faults.md. */
+  @Test
+  @ExpectedToFail(
+      value = "a follower takes a handover at its idle site for a suspension of its own",
+      withExceptions = AssertionError.class)
+  void noFarCallIsGivenUpAtAHandOver() {
+    assertThat(isLate(new Seeds(Story.NETWORK, Policies.SHIPPED, false), 930_044)).isFalse();
   }
 
   /** Anything worse is no expected failure. */
-  private boolean isLate(long seed) {
+  private static boolean isLate(Seeds seeds, long seed) {
     Outcome outcome = new Simulation(seeds.scenario(seed)).run();
     if (!outcome.passed() && !(outcome instanceof Outcome.Finished run && run.wasOnlyLate())) {
       throw new IllegalStateException("seed " + seed + ": " + outcome.reason());
