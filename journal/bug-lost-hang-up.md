@@ -40,14 +40,16 @@ The cost is a retry for a caller who really has waited so long, if its ID was re
 ## Holes in that limit
 An independent tester found these on real processes. Each has a test in `FinalRefusalsTest`, which is expected to fail while its case is open.
 
-**A wait is counted from when the call is read.** A call with `Prefer: wait=1` lay for 2.5 s in a paused or suspended follower's socket. A lookup said 404 after 2.35 s, and the call was then charged, in 6 rounds of 6. This is open (`norIsOneBehindAProxyWhoseWaitEndedInASuspension`).
-For a pause, the door could count the wait from the call's earliest arrival. A suspension needs the age of the entries too. We have tried neither.
+**A wait is counted from when the call is read.** A call with `Prefer: wait=1` lay for 2.5 s in a paused or suspended follower's socket. A lookup said 404 after 2.35 s, and the call was then charged, in 6 rounds of 6.
+Now a node adds up the time that a call lay unread and the time that its machine was seen to stand still. If that is 200 ms or more, and uses up the rest of the wait, a stale call is told `unavailable` (`Attempts.isGivenUp`).
+`norIsOneBehindAProxyWhoseWaitEndedInASuspension` and `norIsOneWhoseWaitEndedWhileItLayUnread` failed before. The cost is that a stale call's wait can end early where a slew looks like a suspension.
+By reading, a suspension that [goes unseen](bug-suspended-machines.md#a-far-call-at-a-follower) is still not counted, and a later try of the same call does not count the time that the first lay unread.
 
-**Any slow link extends the limit.** `Leader.isOverdue` allows for the slowest link anywhere. With 400 ms added each way between two other sites, a local call that was paused for 0.9 s was charged after a 404, in 4 rounds of 4.
-This is open (`norIsAnOverdueLocalOneWhileALinkBetweenOtherSitesIsSlow`, `norIsAnOverdueFarOneThatDoesNotCrossThatLink`).
+**Any slow link extends the limit.** `Leader.isOverdue` allowed for the slowest link anywhere. With 400 ms added each way between two other sites, a local call that was paused for 0.9 s was charged after a 404, in 4 rounds of 4.
+Now only a call that came from another site, was parked or was sent again gets that allowance, and `norIsAnOverdueLocalOneWhileALinkBetweenOtherSitesIsSlow` failed before. For those calls the case is open (`norIsAnOverdueFarOneThatDoesNotCrossThatLink`).
 
 **The limit turned honest calls away.** With 200 ms added each way between iad and sin, a redemption for sin just after its lookup was told `unavailable` after 1.28 s. Before the limit it got a yes. It is stale, and the round trip that confirms it counted towards its age.
-This is open (`aFarIdThatWasJustLookedUpIsChargedOverASlowLink`).
+Now that round trip is allowed for, up to the added delay, and `aFarIdThatWasJustLookedUpIsChargedOverASlowLink` failed before. With no slow link nothing changes. None of these three fixes was rerun on real processes.
 
 **Such a call is also late,** as it was before the limit, since its verdict is due after 1.136 s. This is open (`aFarIdThatWasJustLookedUpIsAnsweredInTimeOverASlowLink`).
 Over that link the library's plain far call took 1.25 s too, with no lookup. That is not traced, and has no test of its own.

@@ -92,6 +92,11 @@ final class Attempt {
   /** Whether this machine stood still for so long that its caller must be taken to have gone. */
   boolean sleptOn;
 
+  /**
+   * What its deadline has not counted: the time that it lay unread, or this machine stood still.
+   */
+  long missedNanos;
+
   /** Whether a copy may be charged although an earlier one was refused. */
   boolean outlivesRefusals;
 
@@ -106,6 +111,9 @@ final class Attempt {
 
   /** Under which the deciding site's ledger has parked its latest copy. */
   long ticket = NO_TICKET;
+
+  /** Whether it has ever had a ticket here, and so may have waited for another site. */
+  boolean wasParked;
 
   /** Whether another site must decide it. */
   boolean goesElsewhere;

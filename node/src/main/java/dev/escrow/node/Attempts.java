@@ -155,8 +155,9 @@ final class Attempts {
    * @param attempt null for one that this node no longer has
    */
   void confirmWaiting(@Nullable Attempt attempt, Consumer<Boolean> reply) {
-    if (attempt != null && attempt.sleptOn && !attempt.awaitsDecision) {
-      answer(attempt, Answer.No.UNDECIDED);
+    if (attempt != null && !attempt.done && isGivenUp(attempt)) {
+      drop(attempt);
+      tell(attempt, Answer.No.UNDECIDED);
     }
     if (attempt == null || attempt.done) {
       reply.accept(false);
@@ -178,6 +179,14 @@ final class Attempts {
     flushSoon(attempt.origin);
   }
 
+  /** Whether its caller must be taken to have gone, whatever its door says. */
+  private boolean isGivenUp(Attempt attempt) {
+    return attempt.awaitsDecision
+        ? attempt.missedNanos
+            >= Math.max(OtherClock.LONG_NANOS, attempt.deadlineNanos - loop.nanos())
+        : attempt.sleptOn;
+  }
+
   private void tell(Attempt attempt, Answer answer) {
     attempt.origin.answer(attempt, answer);
     flushSoon(attempt.origin);
@@ -186,6 +195,7 @@ final class Attempts {
   void parked(Attempt attempt, long ticket) {
     if (!attempt.isRead()) {
       attempt.ticket = ticket;
+      attempt.wasParked = true;
       attempt.origin.parked(attempt.tag, ticket);
       flushSoon(attempt.origin);
     }

@@ -241,9 +241,19 @@ final class Leader {
     return Math.max(attempt.ageMillis(nowNanos), nowMillis - unseenMillis);
   }
 
-  /** Whether the time is over in which the contract promises the attempt a verdict. */
-  private boolean isOverdue(Attempt attempt, long nowNanos) {
-    long dueNanos = OVERDUE_NANOS + attempt.origin.roundTripNanos() + links.addedDelayNanos();
+  /**
+   * Whether the time is over in which the contract promises the attempt a verdict. A slow link may
+   * hold up the question whether its caller still waits too, and that is not counted against it.
+   */
+  private boolean isOverdue(Attempt attempt, long questionedNanos) {
+    long nowNanos = loop.nanos();
+    long addedNanos = links.addedDelayNanos();
+    long dueNanos = OVERDUE_NANOS + attempt.origin.roundTripNanos();
+    if (attempt.source == Attempt.Source.OTHER_SITE) {
+      dueNanos += addedNanos + Math.min(addedNanos, nowNanos - questionedNanos);
+    } else if (attempt.wasParked || attempt.isResent()) {
+      dueNanos += addedNanos;
+    }
     // A date can hide a suspension. The entries cannot, but they overstate an age somewhat.
     boolean byEntries =
         attempt.seenEntries != SeenEntries.NONE

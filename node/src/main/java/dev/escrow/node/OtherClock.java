@@ -15,7 +15,7 @@ final class OtherClock {
   static final long UNSEEN_NANOS = Millis.toNanos(50);
 
   /** After a longer one the door is not believed, since it times its callers by the same clock. */
-  private static final long LONG_NANOS = Millis.toNanos(200);
+  static final long LONG_NANOS = Millis.toNanos(200);
 
   private static final long DRIFT_ONE_IN = 1_000;
 
@@ -46,6 +46,7 @@ final class OtherClock {
     long missedNanos =
         attempt.sleptOn ? 0 : missedNanos(attempt.awaitedNanos, latest, steadyMillis);
     attempt.awaitedNanos -= missedNanos;
+    attempt.missedNanos += missedNanos;
     attempt.sleptOn |= missedNanos >= LONG_NANOS;
   }
 

@@ -85,7 +85,7 @@ final class StaleAttempts {
           if (!waiting || !doubt.equals(doubts.get(attempt))) {
             return;
           }
-          if (isOverdue.test(attempt, loop.nanos())) {
+          if (isOverdue.test(attempt, askedNanos)) {
             attempts.answer(attempt, Answer.No.UNDECIDED);
           } else {
             attempt.confirmedAt(askedNanos);

@@ -368,9 +368,6 @@ class FinalRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a wait is counted on the clock that stood still: see journal/bug-lost-hang-up.md",
-      withExceptions = AssertionError.class)
   void norIsOneBehindAProxyWhoseWaitEndedInASuspension() {
     var story = new Story(3, "iad");
     story.buy("iad", story.ownId(), 1000).answer();
@@ -387,10 +384,30 @@ class FinalRefusalsTest {
     assertThat(lookUp(story, "iad", id).answer()).isEqualTo("not_found");
   }
 
+  /** A door counts a wait from when it reads the call, and says how early that can have come. */
+  @ParameterizedTest
+  @CsvSource({"1, not_found", "5, yes"})
+  void norIsOneWhoseWaitEndedWhileItLayUnread(int waitSeconds, String found) {
+    var story = new Story(3, "iad");
+    story.buy("iad", story.ownId(), 1000).answer();
+    NodeRef sleeper = story.follower("iad", 1);
+    var running = requireNonNull(story.cluster.node(sleeper).running());
+    String id = story.mintedId("iad");
+    long cameNanos = running.loop().nanos();
+    story.cluster.setPaused(sleeper, true);
+    story.pass(2350);
+    lookUp(story, "iad", id).gets("not_found", 50);
+    story.cluster.setPaused(sleeper, false);
+    Intake intake = running.node().intake(story.new Asked());
+    long deadlineNanos = running.loop().nanos() + Duration.ofSeconds(waitSeconds).toNanos();
+    intake.add(Call.redeem(ACCOUNT, id, 10).awaitingDecision(), cameNanos, deadlineNanos, 0);
+    running.loop().execute(intake::submit);
+    story.pass(3000);
+
+    assertThat(lookUp(story, "iad", id).answer()).isEqualTo(found);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "any slow link extends the limit: see journal/bug-lost-hang-up.md",
-      withExceptions = AssertionError.class)
   void norIsAnOverdueLocalOneWhileALinkBetweenOtherSitesIsSlow() {
     assertThat(afterAPauseBesideASlowLink("iad")).isEqualTo("not_found");
   }
@@ -420,9 +437,6 @@ class FinalRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "its confirmation makes it overdue: see journal/bug-lost-hang-up.md",
-      withExceptions = AssertionError.class)
   void aFarIdThatWasJustLookedUpIsChargedOverASlowLink() {
     var story = new Story(3, "iad", "sin");
     story.buy("sin", story.mintedId("sin"), 1000).answer();
