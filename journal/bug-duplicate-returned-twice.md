@@ -32,3 +32,16 @@ So **this is open in part.** With too few units such a retry stays `unavailable`
 
 **An independent attempt to break it** reran the first two cases on real processes, and both now hold. The void payment's retry is `unavailable`, or is paid again, as described above.
 It found a third way to make units, in both of its runs: a next heir that was cut off during a recount read the old `Recounted` messages after the heir's fence, and returned the same duplicates again. With the cure for that, the case held.
+
+## A payer that only the lost steward knew
+
+**An independent attempt to break it** made 4,100 units be spent of 4,000 with one lost site and no credit, in 2 of 2 runs on real processes.
+
+1. Three sites have the file that adds a fourth. One charges an own ID, and a cut then parts it and the heir from the steward and the new site.
+2. The new site joins through the steward, and charges the same ID. The steward lends it the duplicate, behind the `Read`, and is lost.
+3. The other two fence the steward. Their census ends without the new site, so nobody has the `Read`, and the first charge is recounted as unreturned.
+4. At the heal the new site joins them, and recounts its charge. The heir pairs the two, and returns the duplicate again.
+
+With the heal before the fence, exactly 4,000 were spent.
+
+**The fix.** While a site has announced a new site that it has not heard from, only a charge that never left it pays for a refund. No site is admitted before every member has announced it. The test is `WithheldChargesTest.whatANewSiteWasSentUnseenIsNotReturnedAgain`, which failed before. The cost is that such a duplicate is only listed, as after two losses.

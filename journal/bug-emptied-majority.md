@@ -17,3 +17,6 @@ A site that may be founded, and whose disks show no commit, needs no further wor
 **Cost.** A site that loses most of its disks now waits for an operator even if the remaining one is current. One field of the roll call's answer has a third value.
 
 **What remains.** A node keeps that knowledge in memory. If it copies some entries and restarts, it looks like an old disk, and a majority of those is outside the contract.
+
+**An independent attempt to break it** found nothing, in one run on real processes. A site of three with one stale disk and two empty folders waited with its alarm, and still did after those two had restarted on the same folders.
+`declare-lost` of one of them was refused, and one true disk started the site with its last sale. Larger sites, damaged disks and a leader that still runs were only read.

@@ -16,3 +16,5 @@ That costs the second copy in such a cluster. In `wan-12.json` with every site u
 **A purchase that two sites forward** (fixed). The random seeds found a yes after 560 ms with no fault (`./escrow simulate --seed 770036 --operations`). The witnesses had been asked before the second forwarder's request came,
 so they did not reply to it, and its yes waited for a fourth hop by way of the seller. They are now asked again, in its name (`Purchases.addForwarder`).
 `LateAfterFaultsTest.aPurchaseThatTwoFarSitesForwardIsInTimeAtBoth` took 540 ms without that, and takes 348. It costs one more `Attest` and its replies for each earlier witness of such a purchase.
+
+**An independent attempt to break it** found nothing. On real processes, 60 purchases were each sent to three sites at nearly the same time. Each counted once, and every yes came within 500 ms. With three sites that hardly needs the second `Attest`, so that change and the spare witness were in effect only read.

@@ -51,6 +51,8 @@ Now only a call that came from another site, was parked or was sent again gets t
 **The limit turned honest calls away.** With 200 ms added each way between iad and sin, a redemption for sin just after its lookup was told `unavailable` after 1.28 s. Before the limit it got a yes. It is stale, and the round trip that confirms it counted towards its age.
 Now that round trip is allowed for, up to the added delay, and `aFarIdThatWasJustLookedUpIsChargedOverASlowLink` failed before. With no slow link nothing changes. None of these three fixes was rerun on real processes.
 
+**An independent attempt to break it** only read these three fixes. The last widens the open case: the time that the question takes is allowed for even if the slow link is not on its way. So a far call's limit can now be extended by up to twice what an unrelated link adds.
+
 **Such a call is also late,** as it was before the limit, since its verdict is due after 1.136 s. This is open (`aFarIdThatWasJustLookedUpIsAnsweredInTimeOverASlowLink`).
 Over that link the library's plain far call took 1.25 s too, with no lookup. That is not traced, and has no test of its own.
 

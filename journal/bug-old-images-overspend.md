@@ -143,6 +143,9 @@ A fence is now accepted and agreed only by a majority of every roster that a sit
 `FenceTest.whileASiteJoinsOnlyOneSideOfACutCanFence` and `.aNewSiteCannotAgreeToAFenceInPlaceOfTheOldOnes` failed before.
 So did `.aSiteThatHasMissedAJoinIsNoSecondMajority` in its present form: it used to let the second of two sites and a newcomer fence the first, which could have fenced the second just as well. Such a fence now takes `--as-minority`, as it would have before the join.
 
+**An independent attempt to break it** reran both cases once on real processes, and the fences that had done the harm were refused. So was that of the first of two sites by the second and a newcomer, until `--as-minority` was given. By reading it found no second majority.
+It read the changed test as no less strict: it keeps its three assertions and adds two, though the first two now hold by the operator's word. The old one was wrong, since it required a fence in a state in which the first site could fence the second, and would then have been a quorum too.
+
 ## A confirmation after a fence
 
 A review found that an operator's word also gave the confirmed site a lease, so that one site could start all the others. A word that reached a fenced site, because it was held up, left running or given by mistake,
@@ -190,6 +193,8 @@ A rule that a retired name never returns would have been simpler, but a site has
 **An independent attempt to break it** took a node back twice on real processes, once across a loss of power, and the alarm and the command did as the guide says. By reading it found no old images that still start.
 But `confirm-nodes` sent every return in its URL, so with 600 of them the nodes refused it as too long, in 2 of 2 runs. With 100 it worked.
 It now sends only their number (`ConfirmNodesCommandTest.theWordDoesNotGrowWithEveryReturn`).
+
+**An independent attempt to break it** only read that last change, and found nothing.
 
 ## Detours
 

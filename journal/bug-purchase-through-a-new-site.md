@@ -11,3 +11,6 @@
 **The first fix was wrong.** It took any site that is no member for a new one, but a purchase that an heir's own caller makes names the fenced steward. A lone heir then credited such purchases and never said yes. `SimulationTest` showed that, and `.butALoneHeirStillSellsToItsOwnCallers` guards it. It also answered a waiting purchase with `unavailable` when its seller came to be alone, which the checkers took for one that was never credited. Such a purchase now waits on for a witness.
 
 **The cost.** Those purchases are `unavailable` at a new site for as long as their seller reaches no member and has not taken it in.
+
+**An independent attempt to break it** found nothing, in one run on real processes. Four callers bought through a new site from its start, while the steward reached no member. They were told `unavailable` at first, the steward was killed at the first yes, and all four purchases that had a yes outlived its fence.
+By reading, a purchase that a new site has asked for while it waited goes on waiting for a witness even if its retry comes from the lone seller's own caller.

@@ -18,3 +18,8 @@ A node that never had the new file also answered every balance `unavailable`, fo
 And since [the commands compare each site's fences](bug-stale-losses.md), such a node made `fence` and `credit` exit 4 until its restart. After a census they now compare the numbers of fences, not their names (`CreditCommandTest.butOneFromANodeThatHasNoNameForTheFencedSiteIs`).
 
 **An independent attempt to break it** was only by reading the change, and found nothing.
+
+## A site that is added in place of one that was given up
+
+**An independent attempt to break it** saw the 503s end on real processes when a site was given up. But when another site was then added, they came back, in both runs in which the newcomer was nearest to the steward. They did not in two runs with a far newcomer, or if no site had been given up.
+A site that first hears a newcomer directly takes in a roster with no fences (`Ledger.receive`), so `Site.everMembers` gains every earlier position. By reading, the 503s then last for the retention period from the fence, as before the fix. **This is open.** That roster should name only the speaker as a member.

@@ -149,6 +149,34 @@ class WithheldChargesTest {
     assertThat(cost()).isEqualTo(5);
   }
 
+  /** The new site has joined through the steward alone, and only it has heard how much was read. */
+  @Test
+  void whatANewSiteWasSentUnseenIsNotReturnedAgain() {
+    int newcomer = sites.join();
+    int others = (1 << newcomer) - 1 - (1 << STEWARD);
+    for (int site = HEIR; site < newcomer; site++) {
+      sites.deliver(site, STEWARD, Lane.URGENT);
+    }
+    charge(WEST, 5);
+    sites.deliver(WEST, STEWARD, Lane.BULK);
+    sites.see(STEWARD, 0, others);
+    sites.see(newcomer, 0, others);
+    for (int site = HEIR; site < newcomer; site++) {
+      sites.see(site, 0, 1 << STEWARD | 1 << newcomer);
+    }
+    var sale = new Request.Purchase(ACME, "acme", sites.minted("more", newcomer), 5, newcomer);
+    sites.runUntilQuiet();
+    assertThat(sites.settle(newcomer, sale)).isInstanceOf(Answer.Yes.class);
+    charge(newcomer, 5);
+    sites.runUntilQuiet();
+    sites.cutOff(1 << STEWARD | 1 << newcomer);
+    beginToFence(STEWARD);
+    sites.runUntilSettled();
+    lose(STEWARD);
+
+    assertThat(cost() + sale.units()).isGreaterThanOrEqualTo(5);
+  }
+
   @Test
   void norIsWhatItReturnedAfterACutHadHealed() {
     sites.isolate(STEWARD);
