@@ -517,13 +517,14 @@ final class Census {
 
   /**
    * A grant may have been shared, so only a charge counts. An heir that is lost too may have been
-   * told of that, and have returned its duplicate. And any other lost site may have been the only
-   * one to hear how far the steward had read, so then the charge must never have left this site.
+   * told of that, and have returned its duplicate. And any other lost site, or a new one, may have
+   * been the only one to hear how far the steward had read, so then the charge must never have left
+   * this site.
    */
   private boolean isUnreturned(Place place, long record, Payment payment) {
     int lostHeirs = site.topology.roster().fenced() & ~(1 << place.fencedSite);
     long read =
-        lostHeirs == 0
+        lostHeirs == 0 && !site.listings.hasAnnouncedANewSite()
             ? site.returns.readBy(place.fencedSite, place.lane)
             : site.streams.outbox(place.fencedSite, place.lane).sendableEnd();
     return payment instanceof Message.Charged
