@@ -24,13 +24,19 @@ After two losses, a duplicate that the steward never read is listed in the write
 ## A void payment whose twin is lost
 
 The same tester had a retry told `insufficient` although a survivor had charged it. A lost site had charged the ID first, and its copies had not left. The steward made the survivor's payment void, and was lost too. The heir's inquiry then found only a payment that it knew to be void, and kept no record.
-Such a claim is now never called insufficient (`KeepersTest.theRetryOfASurvivorsVoidPaymentIsNotToldInsufficient`, which failed before).
+With enough units, the retry was paid for again.
 
-**An attempt that failed** was to replay the void payment. The asker then recorded it, and if that was the heir, the payment that really counted came back as its duplicate. The game above showed that this made rights.
+**The fix.** Each `Voided` names the payment that counts, and now dates it. The heir keeps that as a keeper would, so it can speak for the lost payer (`Keepers.onVoided`). This adds no new way to a refund, since the heir might have been sent the same copy by the payer.
 
-So **this is open in part.** With too few units such a retry stays `unavailable`, except at the survivor that charged it, and with enough it is paid again (`.andARetryThatAThirdSitePaysForIsReturned`). The heir would have to keep the counted payment that each `Voided` names.
+**The tests** are `KeepersTest.theRetryOfASurvivorsVoidPaymentIsNotToldInsufficient` and `.andARetryThatAThirdSitePaysForIsReturned`, which both failed before.
+`ReturnsAfterSeveralLossesTest.norIfTheStewardIsLostLater` loses payers ahead of the steward, and ends by retrying all that the survivors had charged. It failed in 6 of 3,000 games before.
 
-**An independent attempt to break it** reran the first two cases on real processes, and both now hold. The void payment's retry is `unavailable`, or is paid again, as described above.
+**The cost.** For each duplicate, `Voided` takes up to four more bytes, and the heir looks one key up and may store one copy.
+
+**Two attempts failed.** The first was to replay the void payment. The asker then recorded it, and if that was the heir, the payment that really counted came back as its duplicate. The game above showed that this made rights.
+The second was never to call such a claim insufficient. That left the retry `unavailable`, and a new use of the ID too, until the void payment's own period was over (`KeepersTest.aLaterVoidPaymentDoesNotLengthenThePeriod`). It has been removed.
+
+**An independent attempt to break it** reran the first two cases on real processes, and both now hold. That was before the fix for the void payment.
 It found a third way to make units, in both of its runs: a next heir that was cut off during a recount read the old `Recounted` messages after the heir's fence, and returned the same duplicates again. With the cure for that, the case held.
 
 ## A payer that only the lost steward knew

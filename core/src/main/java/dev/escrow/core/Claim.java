@@ -76,9 +76,6 @@ final class Claim {
   /** How much of its line's {@link Line#inDoubt} the first of those rounds settles. */
   long doubtSettled;
 
-  /** Whether an heir has found a void payment for its ID. It is then never called insufficient. */
-  boolean wasToldYes;
-
   boolean granted;
   boolean closed;
 
@@ -157,7 +154,6 @@ final class Claim {
         .count(copiedTo)
         .count(confirmsMillis)
         .flag(yielded)
-        .flag(wasToldYes)
         .flag(promiser != null);
     if (promiser != null) {
       out.count(promiser.site).count(promiser.ticket);
@@ -182,7 +178,6 @@ final class Claim {
     claim.copiedTo = (int) in.count();
     claim.confirmsMillis = in.count();
     claim.yielded = in.flag();
-    claim.wasToldYes = in.flag();
     Supplier<Asker> asker = () -> new Asker(in.below(Topology.MAX_SITES), in.count());
     claim.promiser = in.flag() ? asker.get() : null;
     in.all(asker).forEach(claim::addAsker);

@@ -268,9 +268,7 @@ final class Claims {
    * round.
    */
   void refuseTheBeaten(Claim claim, Line line, long ceiling) {
-    if (claim.wasToldYes
-        || !inquiries.isAnswered(claim.round)
-        || !inquiries.isAnswered(claim.idRound, claim.id)) {
+    if (!inquiries.isAnswered(claim.round) || !inquiries.isAnswered(claim.idRound, claim.id)) {
       return;
     }
     long booked = line.inDoubt - claim.doubtSettled;
@@ -496,12 +494,6 @@ final class Claims {
       long extra = paidTwice(payment.payer(), payment, dating);
       book.charge(-extra, 0);
       site.returns.passOn(book, laterPayer, extra);
-    } else if (isOfPresentUse && ids.anywhere(id, payment.lapsedSecond()) == null) {
-      // It is void, and the one that counts may be lost. To record it would let that one return.
-      Claim claim = claimSince(id, payment.lapsedSecond());
-      if (claim != null) {
-        claim.wasToldYes = true;
-      }
     }
   }
 

@@ -78,6 +78,7 @@ public final class EntryIds {
       redemptions.add(ask.id());
     } else if (message instanceof Message.Voided payment) {
       redemptions.add(payment.id());
+      addCopies(payment.id(), 1 << payment.countedPayer());
     } else if (message instanceof Message.Poll poll && poll.id() != null) {
       redemptions.add(poll.id());
       addCopies(poll.id(), poll.lost());

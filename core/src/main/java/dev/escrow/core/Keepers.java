@@ -148,6 +148,19 @@ final class Keepers {
     keep(payment.id(), payment.units(), steward, steward, made);
   }
 
+  /**
+   * An heir never books a payment that it knows to be void. So it keeps the one that counts, whose
+   * payer may be lost before its own copies have left.
+   */
+  void onVoided(int steward, Message.Voided news) {
+    int payer = news.countedPayer();
+    long second = site.clocks.latestAtTheirs(steward, news.countedSecond());
+    var counted = new IdCopy(news.id(), news.countedUnits(), payer, steward, 0, true);
+    if (payer != news.payer() && payer != site.self && !ids.hasCopy(counted, second)) {
+      keep(counted.id(), counted.units(), payer, steward, new Made(second, second));
+    }
+  }
+
   private void keep(Key id, long units, int payer, int steward, Made made) {
     ids.rememberCopy(id, units, payer, steward, made);
     onHeardOf(id, units, payer, steward, made);

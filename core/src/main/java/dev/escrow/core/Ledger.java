@@ -618,7 +618,10 @@ public final class Ledger {
       case Gifted m -> losses.onGifted(m);
       case Holding m -> steward.onHolding(from, m);
       case Bequest m -> estates.onBequest(m);
-      case Voided m -> estates.onVoided(from, m);
+      case Voided m -> {
+        estates.onVoided(from, m);
+        keepers.onVoided(from, m);
+      }
       case Settled m -> estates.onSettled(m);
       case Restated m -> estates.onRestated(m);
       case Recounted m -> census.onRecounted(from, m);

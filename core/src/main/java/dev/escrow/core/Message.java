@@ -234,6 +234,7 @@ sealed interface Message {
    * @param second it had been paid by then, on the steward's clock
    * @param payersSecond and by then on its payer's
    * @param countedPayer who made the payment that it gave way to, or else its own payer
+   * @param countedSecond that one had been made by then, on the steward's clock
    * @param total all that the steward has now made void of the account
    */
   record Voided(
@@ -245,12 +246,13 @@ sealed interface Message {
       long payersSecond,
       int countedPayer,
       long countedUnits,
+      long countedSecond,
       long total)
       implements About, Leisurely {
     void encode(Encoder out) {
       id.encode(out);
       out.count(payer).count(units).signed(second).count(payersSecond);
-      out.count(countedPayer).count(countedUnits).count(total);
+      out.count(countedPayer).count(countedUnits).signed(countedSecond).count(total);
     }
 
     static Voided decode(Key account, Decoder in) {
@@ -263,6 +265,7 @@ sealed interface Message {
           in.count(),
           in.below(Topology.MAX_SITES),
           Units.decodePositive(in),
+          in.signed(),
           in.count());
     }
   }

@@ -86,13 +86,13 @@ final class Payments {
       return 0;
     }
     var arriving = new Charge(payment.units(), payer, site.nowSecond());
+    Made made = ids.madeBetween(id);
     if (payment.units() <= earlier.units()) {
-      makeVoid(id, payment, arriving, dating.made(), earlier);
+      makeVoid(id, payment, arriving, dating.made(), earlier, made);
       return payment.units();
     }
-    Made made = ids.madeBetween(id);
     ids.rememberAnywhere(id, payment, payer, dating);
-    makeVoid(id, payment, earlier, made, arriving);
+    makeVoid(id, payment, earlier, made, arriving, dating.made());
     return earlier.units();
   }
 
@@ -132,10 +132,12 @@ final class Payments {
   /** Some units of a payment from a grant are void, though no record says which payment counts. */
   void makeVoid(int payer, Message.Taken payment, long units) {
     var part = new Charge(units, payer, site.nowSecond());
-    makeVoid(payment.id(), payment, part, site.clocks.arrival(payer).made(), part);
+    Made made = site.clocks.arrival(payer).made();
+    makeVoid(payment.id(), payment, part, made, part, made);
   }
 
-  private void makeVoid(Key use, Payment arriving, Charge smaller, Made made, Charge counted) {
+  private void makeVoid(
+      Key use, Payment arriving, Charge smaller, Made made, Charge counted, Made countedMade) {
     boolean isArriving =
         smaller.units() == arriving.units() && !(arriving instanceof Message.Found);
     var payment =
@@ -144,17 +146,22 @@ final class Payments {
             arriving.id(),
             smaller.site(),
             smaller.units(),
-            // The heir counts back along this site's clock, so lost time makes the second earlier.
-            site.nowSecond() - site.timeline.leastAge(made.latestSecond()),
+            secondOf(made),
             site.clocks.theirSecond(smaller.site(), isArriving),
             counted.site(),
             counted.units(),
+            secondOf(countedMade),
             estates.addVoided(arriving.account(), smaller.units()));
     ids.rememberVoided(use, payment);
     if (site.counting && site.topology.isInherited(payment.account())) {
       ids.rememberVoidedInCensus(payment, made);
     }
     estates.bequests.add(payment);
+  }
+
+  /** The heir counts back along this site's clock, so lost time makes the second earlier. */
+  private long secondOf(Made made) {
+    return site.nowSecond() - site.timeline.leastAge(made.latestSecond());
   }
 
   /**

@@ -235,19 +235,32 @@ class KeepersTest {
     Sites.Pending retry = sites.sendAll(survivors()[0], jobs("job", 1)).getFirst();
     pass(30_000);
 
-    assertThat(retry.answer).isNotNull().isNotEqualTo(Answer.No.INSUFFICIENT);
+    assertThat(retry.answer).isEqualTo(new Yes(1, WEST, true));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an heir keeps no record of an ID of which it has found only a void payment",
-      withExceptions = AssertionError.class)
   void andARetryThatAThirdSitePaysForIsReturned() {
     loseAllThatKnowOfTheFirstOfTwoPayments();
     charge(survivors()[0], "job", 1);
     pass(30_000);
 
     assertThat(held()).isEqualTo(1);
+  }
+
+  /** As under a steward that lives, the ID's period runs from the payment that counts. */
+  @Test
+  void aLaterVoidPaymentDoesNotLengthenThePeriod() {
+    charge(WEST, "job", 1);
+    pass(20 * HOUR);
+    charge(EAST, "job", 1);
+    pass(30_000);
+    sites.settle(EAST, new Request.Redeem(ACME, own("the duplicate's unit"), 1));
+    fence(STEWARD, WEST);
+    pass(10 * HOUR);
+    Sites.Pending anew = sites.sendAll(HEIR, jobs("job", 1)).getFirst();
+    pass(30_000);
+
+    assertThat(anew.answer).isEqualTo(No.INSUFFICIENT);
   }
 
   /** The heir will have both reports, and must not be told of either by a keeper too. */

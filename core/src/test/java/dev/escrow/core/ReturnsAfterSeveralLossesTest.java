@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.core.Sites.Pending;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -21,16 +24,27 @@ class ReturnsAfterSeveralLossesTest {
 
   @Test
   void noDuplicateIsReturnedTwice() {
-    for (int seed = 0; seed < Integer.getInteger("seeds", 1_500); seed++) {
+    forEachSeed(1_500, Game::play);
+  }
+
+  /** Payers are lost ahead of the steward, a census may end in between, and amounts differ. */
+  @Test
+  void norIfTheStewardIsLostLater() {
+    forEachSeed(600, Game::playInAnyOrder);
+  }
+
+  private static void forEachSeed(int seeds, Consumer<Game> rules) {
+    int first = Integer.getInteger("first", 0);
+    for (int seed = first; seed < first + Integer.getInteger("seeds", seeds); seed++) {
       try {
-        new Game(new SplittableRandom(seed)).play();
+        rules.accept(new Game(new SplittableRandom(seed)));
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed, e);
       }
     }
   }
 
-  private record Attempt(int job, Pending pending) {}
+  private record Attempt(int job, int site, long units, Pending pending) {}
 
   private static final class Game {
     private final SplittableRandom random;
@@ -39,6 +53,7 @@ class ReturnsAfterSeveralLossesTest {
     private final long bought;
     private int lost;
     private int cut;
+    private boolean amountsDiffer;
 
     Game(SplittableRandom random) {
       this.random = random;
@@ -47,34 +62,87 @@ class ReturnsAfterSeveralLossesTest {
     }
 
     void play() {
+      buy();
+      for (int victim = STEWARD, losses = random.nextInt(1, 4); losses > 0; losses--) {
+        lose(victim);
+        victim = random.nextBoolean() ? steward() : anyBut(lost);
+      }
+      finish();
+      assertThatNoRightWasMade();
+    }
+
+    void playInAnyOrder() {
+      amountsDiffer = random.nextBoolean();
+      buy();
+      for (int losses = random.nextInt(2, 4); losses > 0; losses--) {
+        boolean isStewardsTurn = losses == 1 || (lost != 0 && random.nextBoolean());
+        int victim = isStewardsTurn ? steward() : anyBut(lost | 1 << STEWARD);
+        if (!isStewardsTurn && random.nextBoolean()) {
+          redeem(victim, anyJob());
+          sites.deliver(victim, steward(), Lane.BULK); // Its copies have not left yet.
+        }
+        lose(victim);
+        if (random.nextBoolean()) {
+          sites.runUntilSettled();
+          act();
+        }
+      }
+      finish();
+      assertThatNoRightWasMade();
+      if (!amountsDiffer) {
+        retryWhatSurvivorsCharged();
+      }
+    }
+
+    private void buy() {
       sites.settle(
           STEWARD, new Request.Purchase(ACME, "acme", Sites.own("order"), bought, STEWARD));
       act();
-      for (int victim = STEWARD, losses = random.nextInt(1, 4); losses > 0; losses--) {
-        lost |= 1 << victim;
-        sites.cutOff(lost | cut);
+    }
+
+    private int steward() {
+      return sites.topology.with(new Roster(SITES, lost)).stewardOf(ACME);
+    }
+
+    private void lose(int victim) {
+      lost |= 1 << victim;
+      sites.cutOff(lost | cut);
+      act();
+      if (random.nextBoolean()) {
+        fenceTheLost();
         act();
-        if (random.nextBoolean()) {
-          fenceTheLost();
-          act();
-        }
-        int heir = sites.topology.with(new Roster(SITES, lost)).stewardOf(ACME);
-        victim = random.nextBoolean() ? heir : anyBut(lost);
       }
+    }
+
+    private void finish() {
       cut = 0;
       sites.cutOff(lost);
       fenceTheLost();
       act();
       sites.cutOff(lost);
       sites.runUntilSettled();
+    }
 
-      long jobs =
-          attempts.stream()
-              .filter(each -> each.pending.isYes())
-              .map(Attempt::job)
-              .distinct()
-              .count();
-      assertThat(UNITS * jobs + sites.heldEverywhere(ACME)).isLessThanOrEqualTo(bought);
+    private void assertThatNoRightWasMade() {
+      Map<Integer, Long> costs = new HashMap<>();
+      attempts.stream()
+          .filter(each -> each.pending.isYes())
+          .forEach(each -> costs.merge(each.job, each.units, Math::max));
+      long cost = costs.values().stream().mapToLong(units -> units).sum();
+      assertThat(cost + sites.heldEverywhere(ACME)).isLessThanOrEqualTo(bought);
+    }
+
+    private void retryWhatSurvivorsCharged() {
+      long held = sites.heldEverywhere(ACME);
+      for (Attempt first : List.copyOf(attempts)) {
+        if (new Answer.Yes(UNITS, first.site, false).equals(first.pending.answer)
+            && (lost >> first.site & 1) == 0) {
+          redeem(anyBut(lost), first.job);
+          sites.runUntilSettled();
+          assertThat(attempts.getLast().pending.answer).isInstanceOf(Answer.Yes.class);
+          assertThat(sites.heldEverywhere(ACME)).as("after a retry").isEqualTo(held);
+        }
+      }
     }
 
     private void fenceTheLost() {
@@ -98,7 +166,7 @@ class ReturnsAfterSeveralLossesTest {
       for (int step = random.nextInt(25); step > 0; step--) {
         int site = anyBut(lost);
         switch (random.nextInt(12)) {
-          case 0, 1, 2, 3 -> redeem(site, random.nextInt(1 + attempts.size() / 4));
+          case 0, 1, 2, 3 -> redeem(site, anyJob());
           case 4 -> sites.reload(site);
           case 5, 6 -> sites.elapse(500);
           case 7 -> {
@@ -122,9 +190,14 @@ class ReturnsAfterSeveralLossesTest {
       }
     }
 
+    private int anyJob() {
+      return random.nextInt(1 + attempts.size() / 4);
+    }
+
     private void redeem(int site, int job) {
-      var request = new Request.Redeem(ACME, Sites.own("job" + job), UNITS);
-      attempts.add(new Attempt(job, sites.send(site, request)));
+      long units = amountsDiffer ? random.nextLong(1, UNITS + 1) : UNITS;
+      var request = new Request.Redeem(ACME, Sites.own("job" + job), units);
+      attempts.add(new Attempt(job, site, units, sites.send(site, request)));
     }
   }
 }
