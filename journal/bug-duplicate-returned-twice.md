@@ -51,3 +51,11 @@ It found a third way to make units, in both of its runs: a next heir that was cu
 With the heal before the fence, exactly 4,000 were spent.
 
 **The fix.** While a site has announced a new site that it has not heard from, only a charge that never left it pays for a refund. No site is admitted before every member has announced it. The test is `WithheldChargesTest.whatANewSiteWasSentUnseenIsNotReturnedAgain`, which failed before. The cost is that such a duplicate is only listed, as after two losses.
+
+## A payer that joined with an older file
+
+**An independent attempt to break that** made 4,300 units be spent of 4,200, on real processes. Two new sites had been listed at once, and the first joined with a file that lacked the second.
+The other members had admitted both by then. So the first had announced nothing, took its charge for unreturned, and the story above ran again.
+
+**The fix.** Each member tells a site that joins of any further one that it has announced (`Expected`), ahead of its census's markers. The new site then treats that as its own announcement, for refunds, refusals, lookups and quorums alike, but does not admit the further site.
+The test is `WithheldChargesTest.norIfTheOtherPayerHasJoinedWithAnOlderFile`, which failed before. The cost is that the new site is as cautious as the others until the further one has joined or is fenced.

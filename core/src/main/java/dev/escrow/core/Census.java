@@ -524,7 +524,7 @@ final class Census {
   private boolean isUnreturned(Place place, long record, Payment payment) {
     int lostHeirs = site.topology.roster().fenced() & ~(1 << place.fencedSite);
     long read =
-        lostHeirs == 0 && !site.listings.hasAnnouncedANewSite()
+        lostHeirs == 0 && !site.listings.expectsANewSite()
             ? site.returns.readBy(place.fencedSite, place.lane)
             : site.streams.outbox(place.fencedSite, place.lane).sendableEnd();
     return payment instanceof Message.Charged

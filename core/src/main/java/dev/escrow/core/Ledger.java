@@ -434,6 +434,7 @@ public final class Ledger {
     setRoster(roster);
     suspensions.suspendInherited(site.topology.with(before));
     headroom.onJoined(roster.members() & ~before.members());
+    site.listings.onJoined(roster.members() & ~before.members());
     census.begin();
     for (int other = 0; other < roster.size(); other++) {
       if ((lost >> other & 1) != 0) {
@@ -614,6 +615,7 @@ public final class Ledger {
       case Message.Undated _ -> site.clocks.onUndated(from);
       case Previewed m -> site.clocks.onPreviewed(from, m.millis());
       case Listed m -> site.listings.record(from, m.sites());
+      case Message.Expected m -> site.listings.onExpected(m.sites());
       case Tally m -> estates.onTally(from, m);
       case Gifted m -> losses.onGifted(m);
       case Holding m -> steward.onHolding(from, m);

@@ -20,6 +20,9 @@ final class Listings {
   /** Sites below this position may join. It never falls, since nodes queue frames by it. */
   private int admitted;
 
+  /** The most sites that the other members had announced when this one joined them. */
+  private int expected;
+
   Listings(Site site) {
     this.site = site;
   }
@@ -39,6 +42,20 @@ final class Listings {
     admitMore();
   }
 
+  /**
+   * A further site may have been admitted without the word of these, whose cluster files need not
+   * name it. This comes ahead of the census's markers.
+   */
+  void onJoined(int newcomers) {
+    if (expectsANewSite()) {
+      site.sendToAll(newcomers, new Message.Expected(mostSitesPossible()));
+    }
+  }
+
+  void onExpected(int sites) {
+    expected = Math.max(expected, sites);
+  }
+
   private void admitMore() {
     if (listedBy[site.self] > admitted) {
       IntStream members =
@@ -55,22 +72,23 @@ final class Listings {
    * Whether another member may have admitted a site that this one has not heard from. A leader with
    * an older cluster file does not change that, since an announcement cannot be taken back.
    */
-  boolean hasAnnouncedANewSite() {
-    return listedBy[site.self] > site.topology.size();
+  boolean expectsANewSite() {
+    return mostSitesPossible() > site.topology.size();
   }
 
   /** How many sites may have joined by some other member's roster. */
   int mostSitesPossible() {
-    return Math.max(listedBy[site.self], site.topology.size());
+    return Math.max(Math.max(listedBy[site.self], expected), site.topology.size());
   }
 
   void save(Encoder out) {
     Arrays.stream(listedBy).forEach(out::count);
-    out.count(admitted);
+    out.count(admitted).count(expected);
   }
 
   void load(Decoder in) {
     Arrays.setAll(listedBy, _ -> in.below(Topology.MAX_SITES + 1));
     admitted = in.below(Topology.MAX_SITES + 1);
+    expected = in.below(Topology.MAX_SITES + 1);
   }
 }

@@ -687,6 +687,9 @@ sealed interface Message {
   /** The sender's cluster file names this many sites: see {@link Listings}. */
   record Listed(int sites) implements Message {}
 
+  /** To a site that has just joined: so many may have been admitted without its word. */
+  record Expected(int sites) implements Message {}
+
   /** A marker of a {@link Census}, with how long the sender's bulk lane then was. */
   record Step(Roster roster, Consent consent, long round, Census.Stage stage, long bulkEnd)
       implements Message {

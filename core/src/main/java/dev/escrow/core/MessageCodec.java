@@ -225,6 +225,7 @@ final class MessageCodec {
               .count(m.bulk())
               .count(m.urgent());
       case Listed m -> out.tag(CENSUS).tag(6).count(m.sites());
+      case Message.Expected m -> out.tag(CENSUS).tag(33).count(m.sites());
       case Sale m -> m.encode(begin(CENSUS, m).tag(10));
       case Attest m when m.forwarders() == 0 -> m.sale().encode(begin(CENSUS, m.sale()).tag(11));
       case Attest m -> m.sale().encode(begin(CENSUS, m.sale()).tag(18).count(m.forwarders()));
@@ -475,6 +476,7 @@ final class MessageCodec {
           new Settled(
               in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 6 -> new Listed(in.below(Topology.MAX_SITES + 1));
+      case 33 -> new Message.Expected(in.below(Topology.MAX_SITES + 1));
       case 7 -> {
         int missing = decodeSites(in);
         yield new Probe(named(account), Key.decode(in), missing);

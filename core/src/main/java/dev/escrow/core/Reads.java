@@ -129,7 +129,7 @@ final class Reads {
     // A new site takes calls before this one has heard from it, and cannot be polled until then.
     // It can spend only what a member gave it, which a balance hears of unless that one is lost.
     boolean missesASite =
-        site.listings.hasAnnouncedANewSite()
+        site.listings.expectsANewSite()
             && (request instanceof Request.Lookup || site.mayMissANewSitesRights());
     begin(ticket, new Read(request, site.uncutSites(), 0, !site.partitioned() && !missesASite));
     if (request instanceof Request.Lookup lookup) {
@@ -288,7 +288,7 @@ final class Reads {
     if (charge != null) {
       boolean heardAll =
           (site.topology.roster().members() & ~read.heardSites) == 0
-              && !(site.listings.hasAnnouncedANewSite() && site.mayMissANewSitesRights());
+              && !(site.listings.expectsANewSite() && site.mayMissANewSitesRights());
       if (heardAll && charge.units() >= read.untold.units()) {
         return Answer.replay(charge, charge.units());
       }

@@ -166,7 +166,7 @@ final class Site {
    * it.
    */
   boolean mayMissANewSitesRights() {
-    return (listings.hasAnnouncedANewSite() || counting) && hasFencedLately();
+    return (listings.expectsANewSite() || counting) && hasFencedLately();
   }
 
   /** Whether an ID of that moment must still be remembered. */

@@ -20,15 +20,15 @@ class WithheldChargesTest {
   private static final int WEST = 2;
   private static final int EAST = 3;
   private static final int SOUTH = 4;
-  private static final long BOUGHT = 600;
   private static final Key ACME = Sites.key("acme");
 
   private final Sites sites = new Sites(5, 50, new EvenSplit());
+  private long bought = 600;
   private int lost;
 
   @BeforeEach
   void buy() {
-    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), BOUGHT, STEWARD));
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), bought, STEWARD));
   }
 
   private void charge(int site, long units) {
@@ -47,7 +47,7 @@ class WithheldChargesTest {
   /** What no site holds, and so could not be spent even if the lost ones were still running. */
   private long cost() {
     sites.runUntilSettled();
-    return BOUGHT - sites.heldEverywhere(ACME);
+    return bought - sites.heldEverywhere(ACME);
   }
 
   @ParameterizedTest
@@ -153,12 +153,33 @@ class WithheldChargesTest {
   @Test
   void whatANewSiteWasSentUnseenIsNotReturnedAgain() {
     int newcomer = sites.join();
-    int others = (1 << newcomer) - 1 - (1 << STEWARD);
     for (int site = HEIR; site < newcomer; site++) {
       sites.deliver(site, STEWARD, Lane.URGENT);
     }
-    charge(WEST, 5);
-    sites.deliver(WEST, STEWARD, Lane.BULK);
+    assertThatALoanToAnUnseenSiteIsNotRepeated(WEST, newcomer);
+  }
+
+  /** The first payer joined after the others had announced the second, which its file lacks. */
+  @Test
+  void norIfTheOtherPayerHasJoinedWithAnOlderFile() {
+    int first = sites.join();
+    int second = sites.joinUnlistedAt(1 << first);
+    for (int site = HEIR; site < first; site++) {
+      sites.deliver(site, STEWARD, Lane.URGENT);
+    }
+    sites.see(second, 0, (1 << second) - 1);
+    sites.runUntilSettled();
+    var sale = new Request.Purchase(ACME, "acme", sites.minted("first", first), 5, first);
+    assertThat(sites.settle(first, sale)).isInstanceOf(Answer.Yes.class);
+    bought += sale.units();
+    sites.reload(first);
+    assertThatALoanToAnUnseenSiteIsNotRepeated(first, second);
+  }
+
+  private void assertThatALoanToAnUnseenSiteIsNotRepeated(int payer, int newcomer) {
+    int others = (1 << newcomer) - 1 - (1 << STEWARD);
+    charge(payer, 5);
+    sites.deliver(payer, STEWARD, Lane.BULK);
     sites.see(STEWARD, 0, others);
     sites.see(newcomer, 0, others);
     for (int site = HEIR; site < newcomer; site++) {
@@ -172,6 +193,7 @@ class WithheldChargesTest {
     sites.cutOff(1 << STEWARD | 1 << newcomer);
     beginToFence(STEWARD);
     sites.runUntilSettled();
+    sites.elect(payer, sites.topology);
     lose(STEWARD);
 
     assertThat(cost() + sale.units()).isGreaterThanOrEqualTo(5);
