@@ -28,5 +28,22 @@ A node now shortens its log at its start, to a third of the margin that its disk
 It changes nothing on a disk of 832 MiB or more. A smaller one saves checkpoints more often. It was not run on real processes.
 
 **An independent attempt to break the shorter log** ran a steward of one node on small disks, on real processes, behind a cut's backlog of own IDs. On 104 MiB it recovered, even from a million IDs.
-On 72 MiB it ran past its reserve at the heal, took no more entries, and so forgot nothing (2 runs of 2). The likely cause is that tables and spools are written later, and in steps that are larger than its margin of 2 MiB. That is open, and no test shows it yet.
-An idle site on 76 MiB also turned its own callers away until the copies that other sites had sent it expired.
+On 72 MiB it ran past its reserve at the heal, took no more entries, and so forgot nothing (2 runs of 2). The likely cause is that tables and spools are written later, and in steps that are larger than its margin of 2 MiB. The next section cures that.
+
+## What waits in memory
+
+**The cause.** That guess was right. A node keeps up to a million IDs, and 4 MiB of each spool, in memory until a checkpoint. It did not count them against its free space, so it went on taking IDs for which it had no room.
+
+**The fix.** They now count, like the output of a merge that is under way (`Store.promisedBytes`).
+
+**The test** is `TightDisksTest.andFromOneThatIsLargerThanThatDisksRoom`, in which the steward stayed below its reserve for good without the fix. With it, eight more backlogs of 500,000 to 900,000 IDs were all taken in, on disks of 68 to 80 MiB.
+A checkpoint can still dip into the reserve for a while.
+
+**Rerun.** On real processes, the steward on 72 MiB took its backlog in over several periods, and had its totals after about seven minutes. A first run was stopped after four, while it was still doing so.
+
+**What it cost.** A node reaches each level of shortage earlier, by what it has yet to write, which is usually under 30 MB. No format changed.
+
+## A keeper's disks
+
+The same tester saw an idle site on 76 MiB turn its own callers away until the copies that other sites had sent it expired. A site takes others' IDs for one level of shortage longer than its callers', so that it can settle their books.
+Copies share that lane, so it cannot leave them out. **This is open** (`TightDisksTest.otherSitesCopiesLeaveAnIdleSiteRoomForItsOwnCallers`, expected to fail), and no cure was tried. `escrow size` allows for the copies.

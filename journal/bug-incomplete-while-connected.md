@@ -22,4 +22,5 @@ A cure must compare the IDs without storing them, which [a design for long backl
 - It could rely on `Previews`, which show it each waiting ID. Those compare a backlog only with the steward's store, so they would miss a duplicate between two sites' backlogs.
 
 **An independent attempt to break it** found that this is wider at an heir, in 2 of 2 runs on real processes. With its disk at level 2, one own ID that waited for one account made another inherited account incomplete, though that had never had such an ID. The balance took 1.3 s.
-A first steward in the same state gave its totals, and so did the heir once it had room. For an inherited account a holder names the end of its whole bulk lane (`Holdings.bulkEndFor`). **This is open.**
+A first steward in the same state gave its totals, and so did the heir once it had room. For an inherited account a holder names the end of its whole bulk lane (`Holdings.bulkEndFor`). **This is open** (`TightDisksTest.aFullHeirHasTheTotalsOfAnAccountThatHasNoOwnIds`, expected to fail).
+Naming only the account's own last ID would not do, since the replies to the heir's inquiries wait in one queue for that lane, and a balance without them could say `complete` wrongly.

@@ -294,10 +294,13 @@ final class Charges implements Shelf.Charges {
    * How many charges take up room, the expired ones of a generation that is still kept included.
    */
   long size() {
+    return unwritten() + runs.all().stream().mapToLong(run -> run.extent().puts()).sum();
+  }
+
+  /** How many charges are only in memory. */
+  long unwritten() {
     Table oldest = sealed.isEmpty() ? active : sealed.getFirst();
-    return active.endPut()
-        - oldest.firstPut()
-        + runs.all().stream().mapToLong(run -> run.extent().puts()).sum();
+    return active.endPut() - oldest.firstPut();
   }
 
   /** Hands over the charges as they are now, once they are all in runs. */

@@ -343,6 +343,11 @@ final class SpillingSpool implements Shelf.Spool {
     return end - tail.size();
   }
 
+  /** The size of the records that are only in memory. */
+  long unwrittenBytes() {
+    return tailBytes - (long) RECORD_OVERHEAD_BYTES * tail.size();
+  }
+
   private static int weight(byte[] record) {
     return record.length + RECORD_OVERHEAD_BYTES;
   }

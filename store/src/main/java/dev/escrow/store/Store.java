@@ -149,9 +149,12 @@ public final class Store {
     return workspace.bytesExcept(names);
   }
 
-  /** What the merges that are under way have yet to write. */
+  /** What the merges that are under way have yet to write, and what waits in memory to be. */
   public long promisedBytes() {
-    return workspace.promisedBytes();
+    long charges = chargesByKind.stream().mapToLong(Charges::unwritten).sum();
+    return workspace.promisedBytes()
+        + (long) (charges * Sizing.DISK_BYTES_PER_ID)
+        + spools.values().stream().mapToLong(SpillingSpool::unwrittenBytes).sum();
   }
 
   /** The time is the ledger's. */
