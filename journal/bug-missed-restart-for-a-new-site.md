@@ -11,3 +11,13 @@
 **The cost.** The names are in each leader's first entry and in checkpoints. An ID for a site that does not exist gets `unavailable` instead of `invalid` at a node that has no leader.
 
 **An independent attempt to break it** reran the first case on real processes, where the follower replayed the new site's charge and named that site. Reading the change found nothing more.
+
+## A node that was paused
+
+**How it showed.** An independent tester paused a node while a site joined. For about 100 ms after it woke, it called IDs `invalid` which the new site had charged, in 3 runs of 3.
+
+**The cause.** The node took itself for in step, since it still led or had just read old heartbeats.
+
+**The fix.** A node says `invalid` only after a read that it has sent through the log and applied itself (`Barriers`). `SlipsInAddingASiteTest.norDoesOneThatWasPausedWhileTheSiteJoined` failed before for a leader. Its case for a follower passed before too, though real processes showed that one.
+
+**The cost.** An ID for a site that does not exist takes a commit, and up to 2 s to be told `unavailable` at a node that has just lost its majority.

@@ -227,8 +227,17 @@ public final class Node {
         origin.flush();
       }
       case Submission.ForUnknownSite(String name) -> {
-        origin.caller.reply(offer.tag, translator.replyForUnknownSite(name, isLed()));
-        origin.flush();
+        Consumer<Boolean> reply =
+            current -> {
+              origin.caller.reply(offer.tag, translator.replyForUnknownSite(name, current));
+              origin.flush();
+            };
+        if (isLed()) {
+          // A node that wakes from a pause takes itself for led, though it may have missed a join.
+          orders().catchUp(reply);
+        } else {
+          reply.accept(false);
+        }
       }
       case Submission.Valid(Request request, boolean awaitsDecision, boolean retry) -> {
         var attempt =

@@ -3,6 +3,7 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.Code;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
 import dev.escrow.core.Topology;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator adds a site, and does not quite follow the guide. */
 final class SlipsInAddingASiteTest {
@@ -180,6 +183,36 @@ final class SlipsInAddingASiteTest {
 
     assertThat(rig.ask(IAD, odd, minted)).isEqualTo("unavailable");
     assertThat(rig.ask(IAD, odd, Call.lookup("acme", minted.id()))).isEqualTo("unavailable");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatWasPausedWhileTheSiteJoined(boolean asLeader) {
+    assertThat(rig.insist(IAD, Call.purchase("acme", "opening", 900))).isEqualTo("yes");
+    int leader = rig.leader(IAD);
+    int sleeper = asLeader ? leader : (leader + 1) % 3;
+    listDub(1);
+    restart(IAD, (leader + 2) % 3);
+    if (asLeader) {
+      restart(IAD, (leader + 1) % 3);
+    }
+    rig.machine(IAD, sleeper).pause();
+    rig.pass(1000);
+    if (!asLeader) {
+      rig.machine(IAD, leader).execute(() -> rig.node(IAD, leader).handOver(() -> {}));
+    }
+    startDub();
+    Call minted = Call.redeem("acme", mint("dub"), 5);
+    assertThat(rig.insist(DUB, minted)).isEqualTo("yes");
+
+    List<Reply> held = rig.send(IAD, sleeper, minted);
+    rig.machine(IAD, sleeper).resume();
+    rig.pass(2500);
+
+    assertThat(held)
+        .singleElement()
+        .matches(reply -> !(reply instanceof Reply.Problem no && no.code() == Code.INVALID));
+    assertThat(rig.ask(IAD, sleeper, Call.redeem("acme", mint("syd"), 5))).isEqualTo("invalid");
   }
 
   @Test
