@@ -31,3 +31,13 @@ The log's view now lists the sites whose round trips take over 420 ms by any rou
 Beacons could have carried it too, but a node that has just started, or one of sixty, may have seen none. It costs a byte in each entry, and an entry whenever a slow round trip changes by 100 ms.
 
 **An independent attempt to break it** on a slow detour found nothing. On real processes, with 2 s of delay on the detour, the seller's leader was killed as the cut began or 350 ms later. In all four rounds the purchase waited for over 3 s, and the steward then said `cut_off`, not `insufficient`.
+
+## A seller's later sales
+
+**How it showed.** An independent tester bought under a minted ID at a site that had sold to that account before, as a slow link to the steward was cut. The steward then said `insufficient`, in 3 cuts of 3.
+
+**The cause.** In a cut, all but a seller's first sale to an account are [held back as one total](bug-settling-after-a-cut.md). Such a sale awaits no steward, so it skipped the wait for one that may not have noticed the cut.
+
+**The fix.** News is held back only for a site that has had time to notice (`Deferrals.applyTo`). `UnawareStewardTest.norIfTheSellerHasSoldToThatAccountBefore` failed before.
+
+**What it cost.** On a slow route those purchases now wait as a cut begins, as first ones did. The ledger's rules have a new version.

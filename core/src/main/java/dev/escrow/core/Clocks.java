@@ -110,6 +110,9 @@ final class Clocks {
     final Absences absences = new Absences();
   }
 
+  /** A shorter one fits between a leader's trust in an echo and another site's proof of a cut. */
+  private static final long SUSPENSION_MILLIS = 100;
+
   private final Site site;
   private final Timeline timeline;
   private final IntToLongFunction overdueAskMillis;
@@ -133,6 +136,9 @@ final class Clocks {
   // The wall clock's lead over this one when it was last above suspicion, and when that was.
   private long trustedLeadMillis;
   private long trustedMillis = -1;
+
+  /** The wall clock's least lead over this one since the last suspension that it showed. */
+  private long leastLeadMillis;
 
   /** It is a step after a lane was last held up, so that a steward has time to tell its heir. */
   private long behindUntilMillis;
@@ -271,6 +277,11 @@ final class Clocks {
     long own = site.topology.retentionSeconds();
     long[] walls = new long[Integer.bitCount(others()) + 1];
     walls[0] = wallMillis;
+    if (trustedMillis < 0) {
+      // This is the first entry. The figure so far is this node's cluster file's, not the log's.
+      retentionSeconds = own;
+      leastLeadMillis = wallMillis - site.nowMillis;
+    }
     long before = retentionSeconds;
     retentionSeconds = own;
     for (int rest = others(), count = 1; rest != 0; rest &= rest - 1) {
@@ -294,6 +305,17 @@ final class Clocks {
     if (aLaneIsHeldUp()) {
       behindUntilMillis = site.nowMillis + 1000 * stepSeconds();
     }
+  }
+
+  /**
+   * Follows {@link #advance}. Tells whether the wall clock has gained on this one, at once or in
+   * steps, as it does when a machine is suspended with its monotonic clock.
+   */
+  boolean takeSuspension() {
+    long leadMillis = wallMillis - site.nowMillis;
+    boolean gained = leadMillis - leastLeadMillis >= SUSPENSION_MILLIS;
+    leastLeadMillis = gained ? leadMillis : Math.min(leastLeadMillis, leadMillis);
+    return gained;
   }
 
   /** Tells whether the wall clock has lately jumped far ahead while the site was running. */
@@ -760,6 +782,7 @@ final class Clocks {
         out.count(formerRetentionSeconds).signed(shortenedSecond).count(datesDueMillis));
     timeline.save(out.count(steadySinceMillis).count(lostMillis).signed(wallMillis));
     out.count(behindUntilMillis).signed(trustedLeadMillis).signed(trustedMillis);
+    out.signed(leastLeadMillis);
     for (int other = 0; other < site.topology.size(); other++) {
       Peer peer = peers[other];
       out.signed(peer.lateUntilSecond);
@@ -794,6 +817,7 @@ final class Clocks {
     behindUntilMillis = in.count();
     trustedLeadMillis = in.signed();
     trustedMillis = in.signed();
+    leastLeadMillis = in.signed();
     for (int other = 0; other < site.topology.size(); other++) {
       Peer peer = peers[other];
       peer.lateUntilSecond = in.signed();

@@ -45,10 +45,11 @@ final class Deferrals {
 
   /**
    * Whether news for the site should be held back. A census counts on a strict site's news leaving
-   * at once, and a site that does not know of this one would not ask for a {@link Pong}.
+   * at once, and a site that does not know of this one would not ask for a {@link Pong}. A sale
+   * that is held back is acknowledged without its steward, which must first have noticed the cut.
    */
   boolean applyTo(int to) {
-    return site.view.of(to) == Reach.CUT && !site.strict && !site.mayBeUnknownTo(to);
+    return site.view.knowsItIsCut(to) && !site.strict && !site.mayBeUnknownTo(to);
   }
 
   /** Has the account's holding reported to its steward after the cut. */

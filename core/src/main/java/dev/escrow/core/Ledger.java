@@ -228,8 +228,9 @@ public final class Ledger {
     redemptionIds.advance(entry.disksFull());
     purchaseIds.advance(entry.disksFull());
     View view = viewOf(entry.view());
-    if (wasAway || !view.steersLike(site.view)) {
-      changeView(view, wasAway ? ~(1 << site.self) : site.view.notUp());
+    boolean wasUnheard = site.clocks.takeSuspension() || wasAway;
+    if (wasUnheard || !view.steersLike(site.view)) {
+      changeView(view, wasUnheard ? ~(1 << site.self) : site.view.notUp());
     } else {
       site.view = view;
     }

@@ -9,8 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two replicas of one site, of which the second may be made wrong. */
 class DigestTest {
@@ -29,15 +32,39 @@ class DigestTest {
   void aReplicaThatIsLoadedFromAnImageInMidRoundAgrees() {
     finishRound(ORDER);
     List.of(first, second).forEach(ledger -> ledger.apply(entry(null, JOB)));
-    Image image = second.image();
-    List<byte[]> blocks = new ArrayList<>();
-    for (byte[] block; (block = image.next()) != null; ) {
-      blocks.add(block);
-    }
+    List<byte[]> blocks = blocksOf(second);
     second = ledgerOn(secondShelf);
     second.load(blocks.iterator());
     finishRound();
     assertThat(second.digest()).isEqualTo(first.digest());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_600, 864_000})
+  void soDoesOneThatReplaysTheLogUnderAFileWithAnotherPeriod(long editedSeconds) {
+    List<String> names = List.of("lab", "far");
+    var logged = new Topology(names, List.of(0), new int[2][2], 86_400);
+    var edited = new Topology(names, List.of(0), new int[2][2], editedSeconds);
+    List<Ledger> replicas =
+        Stream.of(logged, edited)
+            .map(file -> new Ledger(file, 0, new EvenSplit(), new MemoryShelf(), new Observer() {}))
+            .toList();
+
+    for (Entry entry : List.of(entryWith(logged.timing(), null, ORDER), entry(null, JOB))) {
+      replicas.forEach(replica -> replica.apply(entry));
+    }
+
+    assertThat(blocksOf(replicas.getLast()))
+        .containsExactlyElementsOf(blocksOf(replicas.getFirst()));
+  }
+
+  private static List<byte[]> blocksOf(Ledger ledger) {
+    Image image = ledger.image();
+    List<byte[]> blocks = new ArrayList<>();
+    for (byte[] block; (block = image.next()) != null; ) {
+      blocks.add(block);
+    }
+    return blocks;
   }
 
   @Test
@@ -91,6 +118,11 @@ class DigestTest {
   }
 
   private static Entry entry(@Nullable Digest agreed, Request... requests) {
+    return entryWith(null, agreed, requests);
+  }
+
+  private static Entry entryWith(
+      Topology.@Nullable Timing timing, @Nullable Digest agreed, Request... requests) {
     var entry =
         new Entry(
             0,
@@ -98,7 +130,7 @@ class DigestTest {
             View.CONNECTED,
             false,
             Objections.News.NONE,
-            null,
+            timing,
             List.of(),
             List.of(),
             List.of(requests),

@@ -2,13 +2,20 @@ package dev.escrow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.api.Call;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.world.Machine;
+import dev.escrow.world.Wires;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A site that is cut off from the steward acknowledges minted purchases without it. By then the
@@ -45,6 +52,68 @@ class UnawareStewardTest {
     }
 
     assertNoRefusalOfABoughtUnit();
+  }
+
+  /** Only a seller's first sale to an account is sent at once in a cut. */
+  @Test
+  void norIfTheSellerHasSoldToThatAccountBefore() {
+    story.buy("sin", story.mintedId("sin"), 10).gets("yes", 1000);
+    slowTheWayToTheSteward();
+    story.cutOneWay("iad", "fra");
+    story.cutOneWay("iad", "sin");
+
+    assertNoRefusalOfABoughtUnit(
+        () -> Call.purchase(Story.ACCOUNT, story.mintedId("sin"), 1_000).awaitingDecision());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3500, false", "3500, true", "90, true"})
+  void norDoesOneThatWakesFromASuspension(long eachMillis, boolean inACut) {
+    assertThat(answersAfterSuspensions(eachMillis, inACut, /* wallClockStops= */ false))
+        .doesNotContain("insufficient");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing tells the steward that it was away, until it hears from another site",
+      withExceptions = AssertionError.class)
+  void evenIfItsWallClocksStoodStillToo() {
+    assertThat(answersAfterSuspensions(3500, /* inACut= */ true, /* wallClockStops= */ true))
+        .doesNotContain("insufficient");
+  }
+
+  /** The steward's machines sleep, with their monotonic clocks, until another site has sold. */
+  private List<String> answersAfterSuspensions(
+      long eachMillis, boolean inACut, boolean wallClockStops) {
+    story.buy("iad", story.ownId(), 10).answer();
+    story.pass(2_000);
+    NodeRef leader = story.leader("iad");
+    Wires.Fault cut = story.isolate("iad");
+    Call purchase = Call.purchase(Story.ACCOUNT, story.mintedId("sin"), 1_000).awaitingDecision();
+    Asked sale = story.ask(story.leader("sin"), purchase, Duration.ofSeconds(10));
+    var machines = story.cluster.site(0).stream().map(SimulatedNode::machine).toList();
+    while (!sale.isAnswered()) {
+      story.pass(3);
+      machines.forEach(Machine::pause);
+      story.pass(eachMillis);
+      for (Machine machine : machines) {
+        machine.stepClock(wallClockStops ? -eachMillis : 0);
+        machine.resumeUnaware(eachMillis * 1_000_000);
+      }
+    }
+    if (!sale.answer().equals("yes")) {
+      throw new IllegalStateException("the purchase was told " + sale.answer());
+    }
+    if (!inACut) {
+      cut.heal();
+    }
+
+    List<Asked> later = new ArrayList<>();
+    for (int millis = 0; millis < 2_500; millis += 20) {
+      later.add(story.ask(leader, Call.redeem(Story.ACCOUNT, story.mintedId("iad"), 500)));
+      story.pass(20);
+    }
+    return later.stream().map(Asked::answer).limit(inACut ? later.size() : 2).toList();
   }
 
   @Test
@@ -123,11 +192,15 @@ class UnawareStewardTest {
   }
 
   private void assertNoRefusalOfABoughtUnit() {
+    String id = story.mintedId("sin");
+    assertNoRefusalOfABoughtUnit(() -> Call.purchase(Story.ACCOUNT, id, 1_000));
+  }
+
+  private void assertNoRefusalOfABoughtUnit(Supplier<Call> nextPurchase) {
     List<Asked> purchases = new ArrayList<>();
     List<Asked> later = new ArrayList<>();
-    String id = story.mintedId("sin");
     for (int millis = 0; millis < 6_000; millis += 20) {
-      purchases.add(story.buy("sin", id, 1_000));
+      purchases.add(story.ask(story.leader("sin"), nextPurchase.get()));
       story.pass(20);
       if (purchases.stream().anyMatch(call -> call.isAnswered() && call.answer().equals("yes"))) {
         later.add(story.redeem("iad", story.mintedId("iad"), 500));

@@ -1,0 +1,21 @@
+# A steward that woke from a suspension said `insufficient`
+
+**How it showed.** An independent tester suspended a steward's only machine for 3.5 s, with its monotonic clock. Another site took it for cut off, and acknowledged minted purchases.
+For 20 to 140 ms after waking, the steward called those units `insufficient`, in 10 wakings of 10.
+
+**The cause.** A steward catches up with the other sites before it refuses, if it may have been away. It judged that only by its monotonic clock.
+
+**The fix.** Each entry already carries the wall clock. Once that has gained 100 ms on the ledger's clock, at once or in steps, the steward catches up as after any absence (`Clocks.takeSuspension`).
+The time does not count as lost, so a wall clock that is merely wrong changes no date.
+
+**The test** is `UnawareStewardTest.norDoesOneThatWakesFromASuspension`. Its three cases failed before.
+
+**What it cost.** After a wall clock's step forward, or a handover to a node whose clock is ahead, refusals wait for one round trip to every site. The ledger's rules and its checkpoint have changed.
+
+## What remains
+
+If the wall clocks of a steward's majority stand still too, nothing at that site shows the absence until another site is heard from or missed (`evenIfItsWallClocksStoodStillToo`, expected to fail).
+A refusal is then safe only if every site has been heard from since its request came.
+
+**An attempt that failed.** We had the steward ping every site for each such refusal, and that test passed. But with no suspension at all, refusals that need a far site then took 692 to 1,059 ms in `TimeBoundsTest`, where 500 are promised,
+and over a slow route the caller got `unavailable` after 2 s. That would break a promise for ordinary calls every day, so it was not kept. A design in which the caller's site asks all the others itself might do both. It was not built.
