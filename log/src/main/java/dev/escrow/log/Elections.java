@@ -124,6 +124,14 @@ final class Elections {
     patienceTicks = 3 * SILENCE_TICKS;
   }
 
+  /**
+   * This node has led, and is to be removed. If its disk is the fastest, it would stand before a
+   * successor's votes were synced, and win. So it goes by what a sync took at a majority.
+   */
+  void awaitSuccessor(int majoritySyncTicks) {
+    patienceTicks += SYNCS_PER_ELECTION * Math.min(majoritySyncTicks, LONGEST_SYNC_TICKS);
+  }
+
   /** Whether the node that it expects to lead is owed more time because of those. */
   private boolean forbears() {
     return mistakes > 0

@@ -77,6 +77,7 @@ final class Leadership {
   private int turn;
   private int slowDiskTicks;
   private int stalledTicks;
+  private int openingTicks;
   private int handOverTicksLeft;
   private long nextHandOverTick;
   private long nextUrgeTick;
@@ -134,6 +135,11 @@ final class Leadership {
   /** Whether every entry of earlier terms has been applied. */
   boolean established() {
     return replica.committed().index() >= opening.index();
+  }
+
+  /** How long a majority took to sync the first entry of this term. */
+  int openingTicks() {
+    return openingTicks;
   }
 
   /**
@@ -261,6 +267,7 @@ final class Leadership {
     tickedNanos = loop.nanos();
     peers.pulseWhileBusy(replica.members().nodes());
     watchOwnDisk();
+    openingTicks += established() ? 0 : 1;
     followers.tick();
     resendAllowanceBytes = Math.min(0, resendAllowanceBytes) + RESEND_BYTES_PER_TICK;
     recentCommits[(int) (followers.now() % NEAR_TICKS)] = replica.committed().index();

@@ -643,6 +643,9 @@ public final class RaftLog implements ReplicatedLog {
       if (leadership.stalled()) {
         elections.letOthersGoFirst();
       }
+      if (!replica.membership().goal().contains(peers.self())) {
+        elections.awaitSuccessor(leadership.openingTicks());
+      }
       leadership = null;
       if (ousted) {
         elections.noteMistake();
