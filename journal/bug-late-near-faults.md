@@ -22,6 +22,6 @@ The site could ask again as it hears of the top-up; that has not been built. In 
 Both are told `unavailable` after one round trip, with every site in reach. `LateSeedsTest.noFarCallIsGivenUpAtAHandOver` runs that seed, and is expected to fail.
 
 **Cause.** The follower is asked whether the callers still wait, and gives the calls up because it believes that [its machine was suspended](bug-suspended-machines.md) (`Attempt.sleptOn`). That much was traced.
-By our reading, it dates a call across an election by the last entry before it, which at an idle site is seconds old.
+It dates a call across an election by the last entry before it, which at an idle site is seconds old. A trace of seed 6200676 shows that.
 
 **Why it is open.** That caution keeps a call from being charged after its refusal, so a cure must tell idle time from a suspension. A few scripted stories of a handover did not show the bug.

@@ -146,6 +146,14 @@ So did `.aSiteThatHasMissedAJoinIsNoSecondMajority` in its present form: it used
 **An independent attempt to break it** reran both cases once on real processes, and the fences that had done the harm were refused. So was that of the first of two sites by the second and a newcomer, until `--as-minority` was given. By reading it found no second majority.
 It read the changed test as no less strict: it keeps its three assertions and adds two, though the first two now hold by the operator's word. The old one was wrong, since it required a fence in a state in which the first site could fence the second, and would then have been a quorum too.
 
+### A wait while a site is listed
+
+**Open.** While a fourth site is listed and has not joined, a lease takes a majority of three sites and of four. Of four, half is a majority only with the first site. So if that one loses power, the other two cannot vouch for it, and it waits for `confirm-nodes`.
+`SlipsInAddingASiteTest.soDoesTheFirst` shows that, and is expected to fail.
+
+**An attempt that failed.** Since an ordinary fence now needs a majority of the shorter roster too, we let a site that has not logged the join go by that roster alone. The test then passed, but `FenceTest.aSiteThatHasMissedAJoinIsNoSecondMajority` failed:
+after a fence with `--as-minority` by one of two sites and a newcomer, the fenced site was still a quorum by itself, and so could vouch for old images. A wait that one command ends is the lesser harm, so we took the change back. It is not shown that every design must wait.
+
 ## A confirmation after a fence
 
 A review found that an operator's word also gave the confirmed site a lease, so that one site could start all the others. A word that reached a fenced site, because it was held up, left running or given by mistake,

@@ -8,7 +8,7 @@ Each node allows an election as long as its *own* disk would need, so the retire
 **The fix.** A leader notes how long a majority took to sync the first entry of its term. If it is to be removed, it waits three times that long after it has lost the lead, besides its usual wait (`Elections.awaitSuccessor`).
 If the disks slowed during its term, it can win once more, and then knows.
 
-**The test.** `RetiringLeaderTest.oneWithTheOnlyFastDiskDoesNotKeepWinningTheLeadBack` fails without the fix. With four disks of 550 ms, 10 of 30 runs had not removed the node after 200 s, and the most was 298 terms.
+**The test.** `RetiringLeaderTest.oneWithTheOnlyFastDiskDoesNotKeepWinningTheLeadBack` fails without the fix. With four disks of 550 ms, 11 of 30 runs had not removed the node after 200 s, and the most was 298 terms.
 Now all 30 take 6 to 43 s, and at most six terms. The first search, extended to 1,500 runs, had two that took over 40 s, with eight terms each. We did not run this on real processes.
 
 **The cost.** If the successor dies during that handover, and only the retired node can be elected, the site waits for up to 3 s longer. On fast disks it waits a tick or two (`.onFastDisksItStillStandsAtOnceIfItsSuccessorDies`).

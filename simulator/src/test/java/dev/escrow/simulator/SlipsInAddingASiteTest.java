@@ -12,9 +12,11 @@ import dev.escrow.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator adds a site, and does not quite follow the guide. */
 final class SlipsInAddingASiteTest {
@@ -130,6 +132,67 @@ final class SlipsInAddingASiteTest {
     String id = MintedId.mint("fra", fresh.world.wallMillis(), fresh.world.splitRandom());
 
     assertThat(fresh.ask(1, 0, Call.purchase("acme", id, 50))).isEqualTo("yes");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it sees just what a new site sees whose file wrongly calls it a founder",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatIsCutOffFromItsFirstStart() {
+    Rig fresh = new Rig(1, List.of(3, 3), "iad", "fra");
+    fresh.world.wires().unplug(id -> id.site() == 1);
+    foundAfresh(fresh);
+    String id = MintedId.mint("fra", fresh.world.wallMillis(), fresh.world.splitRandom());
+
+    String answer = fresh.insist(1, Call.purchase("acme", id, 50));
+    if (!List.of("yes", "replayed", "unavailable").contains(answer)) {
+      throw new IllegalStateException("the answer is " + answer);
+    }
+    assertThat(answer).isNotEqualTo("unavailable");
+  }
+
+  private static void foundAfresh(Rig fresh) {
+    List<Machine> all = Stream.concat(fresh.site(0).stream(), fresh.site(1).stream()).toList();
+    all.forEach(Machine::losePower);
+    all.forEach(machine -> machine.disk().wipe());
+    all.forEach(Machine::start);
+    fresh.pass(30_000);
+  }
+
+  @Test
+  void theSecondOfThreeSitesStartsAfterALossOfPowerWhileAFourthIsOnlyListed() {
+    assertThat(startsWhileAFourthIsListed(1)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "two sites of what may be four are no majority without the first",
+      withExceptions = AssertionError.class)
+  void soDoesTheFirst() {
+    assertThat(startsWhileAFourthIsListed(0)).isTrue();
+  }
+
+  private static boolean startsWhileAFourthIsListed(int site) {
+    var three = new Rig(1, List.of(1, 1, 1), "iad", "fra", "sjc");
+    List<String> names = List.of("iad", "fra", "sjc", "dub");
+    var grown =
+        new Topology(
+            names,
+            List.of(IAD),
+            Scenario.rttMillis(Story.NETWORK.only(names)),
+            Topology.DEFAULT_RETENTION_SECONDS);
+    three.file = Cluster.of(grown.foundedBy(3), "secret", List.of(1, 1, 1, 1));
+    for (int each = 0; each < 3; each++) {
+      three.machine(each, 0).kill();
+      three.machine(each, 0).start();
+      three.pass(5_000);
+    }
+
+    three.machine(site, 0).losePower();
+    three.pass(5_000);
+    three.machine(site, 0).start();
+    three.pass(30_000);
+    return three.node(site, 0).serving();
   }
 
   @Test
