@@ -59,3 +59,6 @@ The other members had admitted both by then. So the first had announced nothing,
 
 **The fix.** Each member tells a site that joins of any further one that it has announced (`Expected`), ahead of its census's markers. The new site then treats that as its own announcement, for refunds, refusals, lookups and quorums alike, but does not admit the further site.
 The test is `WithheldChargesTest.norIfTheOtherPayerHasJoinedWithAnOlderFile`, which failed before. The cost is that the new site is as cautious as the others until the further one has joined or is fenced.
+
+**An independent attempt to break it** reran the last two cases on real processes with their fixes, and exactly what was bought was spent. It also credited a write-off that held an unknown new site's rights, let that site arrive, and then lost the heir: the credits counted once, and nothing more was spent.
+Nine random games of 120 accounts, with duplicates, one-way cuts, a hidden join and up to two losses, overspent nothing. They had one node to a site, and a write-off can hide a surplus in them.

@@ -9,3 +9,5 @@
 **Test.** `BlockedConnectionTest.norDoThoseThatAreDroppedForAsLongAsANodeIsStarved` starves either end for 20 s, and failed before. It was not run on real processes.
 
 **Cost.** A port that really is closed is reported only once both leaders have run steadily for 5 s.
+
+**An independent attempt to break it** blocked UDP between two real sites, once. Both raised the alarm in 7 s, and dropped it with the block. A leader that was stopped for 350 ms of every 400, for 20 s, caused none.

@@ -9,3 +9,5 @@ The bound of 65,536 is unchanged, but a site now reaches it at 6,500 a second, a
 
 ## What remains
 From about 17,000 refusals and lookups a second, that bound makes every try stale again (`norAmidAFloodOfThem`, which is expected to fail). The answer is then an early `unavailable`, and its retry starts afresh. gRPC's probes have no limit.
+
+**An independent attempt to break it** had two calls with `Prefer: wait=60` wait through a cut of 50 s on real processes, amid lookups and refusals. Both got their yes at the heal. A slow holder, as in the first case, was not tried.

@@ -49,7 +49,7 @@ By reading, a suspension that [goes unseen](bug-suspended-machines.md#a-far-call
 Now only a call that came from another site, was parked or was sent again gets that allowance, and `norIsAnOverdueLocalOneWhileALinkBetweenOtherSitesIsSlow` failed before. For those calls the case is open (`norIsAnOverdueFarOneThatDoesNotCrossThatLink`).
 
 **The limit turned honest calls away.** With 200 ms added each way between iad and sin, a redemption for sin just after its lookup was told `unavailable` after 1.28 s. Before the limit it got a yes. It is stale, and the round trip that confirms it counted towards its age.
-Now that round trip is allowed for, up to the added delay, and `aFarIdThatWasJustLookedUpIsChargedOverASlowLink` failed before. With no slow link nothing changes. None of these three fixes was rerun on real processes.
+Now that round trip is allowed for, up to the added delay, and `aFarIdThatWasJustLookedUpIsChargedOverASlowLink` failed before. With no slow link nothing changes.
 
 **An independent attempt to break it** only read these three fixes. The last widens the open case: the time that the question takes is allowed for even if the slow link is not on its way. So a far call's limit can now be extended by up to twice what an unrelated link adds.
 
@@ -66,3 +66,5 @@ One could keep the second alone, at the price of the first option above. The cli
 One with `Prefer: wait=1` was charged after a 404 at 2.35 s, in 3 of 3 pauses and 3 of 3 suspensions. The latter is a regression, from 0 of 3. And with 200 ms added each way, an honest far call that followed a lookup was `unavailable` in 4 of 4, where it had got a late yes.
 
 **An independent reading** could not refute the argument for the time until the verdict is due. It does not cover a charge after that, such as the one with `Prefer: wait=1`.
+
+**An independent attempt to break it** reran the three cases of [the holes in that limit](#holes-in-that-limit) on real processes. No call was charged after its 404, in 6 rounds with `Prefer: wait` and 4 beside a slow link between other sites. A far ID that had just been looked up got its yes in 4 rounds of 4, though late.

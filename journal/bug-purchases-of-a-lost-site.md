@@ -106,3 +106,5 @@ And a yes could wait for every site that replies promptly. Neither was built, si
 **An independent reading** agrees for third sites that have just failed. For full disks the argument holds only in the end: such a site could keep copies in memory, or in room set aside for them, until that too is used up. The case stays open.
 
 **An independent attempt to break it** only read the wait for two witnesses in a burst, and found nothing.
+
+**An independent attempt to break it** then cut two near sites of five off amid direct and forwarded purchases, on real processes, and destroyed both 0.1 s later. Every yes was kept, in one run with the steward and its heir and in one with two other sellers.

@@ -48,6 +48,8 @@ If those were a majority while another node was dead, the site then [waited for 
 Now the time that a loop spends in its files does not count towards halting. After a minute such a node only stops its beacons, so it is down as a paused one is, and it goes on when the storage does.
 `PulseTest.aLoopThatWaitsForItsStorageFallsSilentAndGoesOnWithIt` failed before. The cost is a look at a stuck loop's stack five times a second.
 
+**An independent attempt to break it** killed one real node of three, and froze the file systems of the other two for 80 s under load. Neither halted or said yes meanwhile. The site served within a second of the thaw, and every yes replayed. That was one run, in which only writes hung.
+
 ## A busy site without UDP
 **The fix.** Each fifth beacon of a busy node, so one a second, also goes over TCP as a *note*. The node's connections belong to its loop, so each note has one of its own, and is sealed as a datagram is (`BusyNotes`).
 A connection may hold a note up, so it disproves no cut. But while a majority of some site's nodes has been noted in the last 4 s, no silence grows into a cut (`Lookout.sawBusyNote`).
