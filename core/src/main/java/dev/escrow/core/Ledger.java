@@ -536,7 +536,8 @@ public final class Ledger {
       return;
     }
     if (frame.from() >= site.topology.size()) {
-      hearOf(new Roster(frame.from() + 1, 0)); // A site joins by speaking.
+      // A site joins by speaking.
+      hearOf(new Roster(frame.from() + 1, site.topology.roster().fenced()));
     }
     site.clocks.beginFrame(frame);
     site.streams.receive(frame, this::expect, message -> receive(frame.from(), message));

@@ -16,6 +16,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each story begins with 100 units: 25 at each site, and 25 in the steward's pool. */
 class FenceTest {
@@ -727,6 +729,23 @@ class FenceTest {
   void andLookupsThenSayAgainThatAnIdWasNotCharged() {
     fence(sites.join(), WEST);
     sites.reload(STEWARD);
+
+    assertThat(sites.settle(STEWARD, new Request.Lookup(ACME, own("job"))))
+        .isEqualTo(No.NOT_CHARGED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {STEWARD, HEIR, WEST})
+  void andStillDoOnceAnotherSiteIsAddedInItsPlace(int firstToHear) {
+    int givenUp = sites.join();
+    fence(givenUp, WEST);
+    int newcomer = sites.join();
+    sites.isolate(givenUp);
+    List.of(STEWARD, HEIR, WEST).forEach(member -> sites.deliver(member, firstToHear, Lane.URGENT));
+    sites.elapse(60_000);
+    sites.deliver(newcomer, firstToHear, Lane.URGENT);
+    assertThat(sites.ledger(firstToHear).topology().roster().has(newcomer)).isTrue();
+    sites.runUntilSettled();
 
     assertThat(sites.settle(STEWARD, new Request.Lookup(ACME, own("job"))))
         .isEqualTo(No.NOT_CHARGED);
