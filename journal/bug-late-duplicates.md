@@ -195,6 +195,26 @@ The allowance for a clock that is an hour out between two restarts covered only 
 Now the records between a site's restarts have two hours of slack either way, if no other site heard it in between (`Timeline.Slack`), and a date's earliest moment allows for as much.
 `andThoughThatClockIsTheStewards` and `andThoughItIsAnHourFastBetweenThem…` failed before. Such a payment's ID can count as a retry for that much longer.
 
+## Time that both sites lost
+
+**How it showed.** A steward and a payer each lost time in one cut, and met before any third site did. If they had been suspended, a retry was paid for twice, and if they had been off, a new use was free.
+In a cluster of two that retry was paid for twice though both wall clocks had run on. An independent reading showed that all three could be cured.
+
+**The causes.** The steward judged each report after at most 1.5 s, though only a third site's clock could show the time that both had lost. And a wall clock counted only across a restart.
+
+**The fix** has two parts.
+- While some member has not answered a ping, a steward *postpones* a report whose verdict that member's clock could change (`Postponements`). That is one which seems over a period away from another site's payment, if its payer was out of touch or an outage between the two is in doubt.
+  It counts as still on its way, and is booked by its own date once every member has answered or is fenced. So no verdict is ever taken back, and all other reports pass it. Its payer keeps it for a census, and a census waits for it.
+- A site that is pinged after a cut tells when its wall clock has leapt ahead by over two hours (`Leaps`). If the receiver's has leapt too, at another moment since they were in touch, the lesser leap goes on its timeline as a gap in doubt.
+  One clock alone, or both at once, change nothing, which is where [the earlier attempt](#a-backlog-that-came-ahead-of-the-time) failed.
+
+**Tests.** `LateDuplicatesTest.orAMinuteLater`, `evenIfNoThirdSiteIsThenInReach` and `orThereIsNoThirdSite` were expected to fail, and pass unchanged. `UnseenTimeInAnyOrderTest` plays such cuts, and then heals them or loses any one site. Without the fix, 95 of its 400 games failed.
+It also showed that a payment must wait though it seems near a use of another amount. None of this was run on real processes.
+
+**What it cost.** If an ID is used again at another site in a long cut, and a further site is still out of reach at the heal, the report waits for that site or its fence, even if nobody lost any time.
+Meanwhile the account's ceiling is too high by those units, so a request that they decide gets `cut_off` and not `insufficient`. The payer keeps all of its reports on disk, and the steward forgets no ID, even if its disks are full.
+Postponed reports are then booked at 200 an entry, and until the last is, the steward's balances are `unavailable`. The two twin histories of [the next section](#what-cannot-be-cured) were right before, and are now the ones that go wrong: a return is late, or a new use is free, if two wall clocks are hours out in one cut.
+
 ## What cannot be cured
 
 A site charges an ID while it is cut off from every running site, and is suspended. Take two histories. In the first it pays, sleeps for 30 hours, and wakes with its wall clock right. In the second it sleeps first, wakes with its wall clock as it left it, pays, and then has that clock set right.
@@ -213,26 +233,24 @@ If that payer comes back from 36 hours off with its clock five hours slow, its t
 
 Now let a steward and a payer be cut off from all others. The payer charges an ID, the steward is off for 30 hours and then charges it, and the payer is off for the next 30. In the twin history neither is off for more than a moment, both charges are made at once,
 and each site restarts with its wall clock 30 hours ahead, the steward at the start of those hours and the payer at their end. Only a third site's clock tells the two apart. If none is in reach when the two meet, the contract wants the twin's retry returned
-"as soon as both sites have reported", and those units can then be spent. So the new use is free (`evenIfNoThirdSiteIsThenInReach`).
+"as soon as both sites have reported", and those units can then be spent. In the first history that spends more than was bought. So no design is right in both. Ours waits for the other sites, which makes the twin's return late (`orAsSoonAsBothHaveReported`).
+If no other site ran in that time, or all that did are fenced, nothing will ever tell the two apart. A wrong clock may drop no ID early, so the charge returns, and the new use is free (`orEverSpeaks`).
 
-If the payer is instead suspended for 30 hours, both charge the ID, and the steward is suspended for the next 30, each clock shows what it would if nobody had slept and the charges had been 30 hours apart. Wall clocks that stood still show the same, and ones that ran on may just have been stepped.
-In a cluster of two no site can ever tell, and to return the charge would make rights after a plain cut. So that retry is paid for twice (`orThereIsNoThirdSite`).
+If the payer is instead suspended for 30 hours, both charge the ID, and the steward is suspended for the next 30, each ledger's clock shows what it would if nobody had slept and the charges had been 30 hours apart.
+Let there be no third site that ran meanwhile. If the wall clocks stood still too, the twin is a new use in a plain cut, which must cost, so that retry is paid for twice (`andIfTheirWallClocksStoodStillToo`).
+If they ran on, the twin is a new use in a cut in which each clock was stepped ahead in turn. Its clocks are wrong and the retry's are right, so we return the charge, and that new use is free (`orIfEachLeapsInTurn`).
+Leaps of up to two hours are what tolerable errors give, which may change no answer, so those are not believed.
 
 **An independent attempt to break it** could not refute the argument for a site that is cut off from all others. It does not cover one that still reaches a running site, whose clock shows when it was away.
 On real processes a new use was free in such a case too, after an outage from which the payer came back with a slow clock.
 
-**An independent reading** tried to refute the last four arguments. In each, the twin histories do look the same. Two of the conclusions follow, and two do not.
+**An independent reading** tried to refute an earlier version of the last four arguments. In each, the twin histories do look the same. Two of the conclusions followed, and two did not.
 - `orFiveHoursSlow` holds: its twin's retry must be returned, since a wrong clock may drop no ID early.
 - `soIsAPromptOne…` holds, but only as a choice between two wrong answers. It rests on the contract's "treated as new". By P72, which lets a cut put that off, the other choice would break no promise.
-- `evenIfNoThirdSiteIsThenInReach` is open. The argument shows only that the two cannot tell *when they meet*. A design could return the charge, and charge it again when the third site speaks, which fails only if the units are gone by then.
-  Or it could wait for that site, which costs only time, and only in a twin whose clocks are 30 hours out. The argument holds where no third site ever speaks.
-- `orThereIsNoThirdSite` is open. In that test both wall clocks run on, are right, and date the two charges alike. Its twin is no plain cut: both clocks must be stepped by 30 hours, and of such errors the contract asks only that they drop no ID early.
-  So a design could take two charges for one if the wall clocks say so and agree when the sites meet. The argument holds where the wall clocks stood still too.
+- The other two claimed too much, since a design can wait for a third site, or believe two wall clocks. [Ours now does both](#time-that-both-sites-lost), and the arguments above are narrowed to what is left.
 
 ## What remains
 
-- If a steward and a payer are both suspended in one cut, and meet again well before a third site does, a retry can be paid for twice (`orAMinuteLater`, expected to fail). No design could return it at once, but one could keep each pair that it had taken for two uses, and judge it again when the third site speaks.
-- If both were off instead, a new use can be free (`evenIfNoThirdSiteIsThenInReach`). And in a cluster of two, that retry is paid for twice though both wall clocks ran on (`orThereIsNoThirdSite`). Both are expected to fail, and [the reading above](#what-cannot-be-cured) names cures that were not built.
 - A census takes two equal payments by one site for the same, if their dates overlap, and then misses a duplicate (`soItIsThoughThatPayerWasSuspended…`, expected to fail). The heir's records would need the second on the payer's clock, as `Voided` has it.
 - A site whose disks are full keeps no record for a fence, so a duplicate is missed if either charge was made before the cut (`andThoughTheFirstChargeHadReachedTheSteward`, expected to fail), or next to an outage.
   Keeping all would turn every new ID away through a long cut, for a fence that may never come. The period before the cut would do, but the store forgets only its oldest records. It can spare some seconds, but replicas may then differ about an ID that was used again, so own IDs cannot use that as it is.

@@ -84,11 +84,12 @@ final class Bequests {
 
   private void settle() {
     settledMillis = site.nowMillis;
-    for (; unsettled != 0; unsettled &= unsettled - 1) {
-      int holder = Integer.numberOfTrailingZeros(unsettled);
+    for (int rest = unsettled & ~site.postponedPayers; rest != 0; rest &= rest - 1) {
+      int holder = Integer.numberOfTrailingZeros(rest);
       long bulk = site.streams.cursor(holder, Lane.BULK);
       add(new Settled(site.self, holder, bulk, site.streams.cursor(holder, Lane.URGENT)));
     }
+    unsettled &= site.postponedPayers;
   }
 
   /**

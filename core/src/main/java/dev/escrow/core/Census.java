@@ -288,7 +288,7 @@ final class Census {
       if (site.nowMillis - connectedMillis >= lostMillis - LOSABLE_MILLIS) {
         startAgain();
       }
-    } else if (allReached(stage)) {
+    } else if (allReached(stage) && site.postponedPayers == 0) {
       site.strict = true;
       Stage next = Stage.ALL[stage.ordinal() + 1];
       if (workTowards(next, unsettled)) {

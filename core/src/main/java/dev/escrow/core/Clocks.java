@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.escrow.core.Message.Absent;
 import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Dated;
+import dev.escrow.core.Message.Leapt;
 import dev.escrow.core.Message.Preview;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -115,6 +116,7 @@ final class Clocks {
 
   private final Site site;
   private final Timeline timeline;
+  private final Leaps leaps;
   private final IntToLongFunction overdueAskMillis;
   private final Peer[] peers = new Peer[Topology.MAX_SITES];
   private long retentionSeconds;
@@ -163,6 +165,7 @@ final class Clocks {
   Clocks(Site site, IntToLongFunction overdueAskMillis) {
     this.site = site;
     timeline = site.timeline;
+    leaps = new Leaps(site);
     this.overdueAskMillis = overdueAskMillis;
     Arrays.setAll(peers, _ -> new Peer());
     retentionSeconds = site.topology.retentionSeconds();
@@ -302,7 +305,8 @@ final class Clocks {
     long median = walls[(walls.length - 1) / 2];
     agreedWallMillis = Math.clamp(median, wallMillis - WALL_ERROR_MILLIS, wallMillis);
     farAhead = followJumps() || wallMillis - median > 2 * WALL_ERROR_MILLIS;
-    if (aLaneIsHeldUp()) {
+    leaps.follow(wallMillis, lostMillis);
+    if (aLaneIsHeldUp() || site.postponedPayers != 0) {
       behindUntilMillis = site.nowMillis + 1000 * stepSeconds();
     }
   }
@@ -444,12 +448,14 @@ final class Clocks {
     long likely = sure + date.offSeconds() + (newest.lostMillis() - date.lostMillis()) / 1000;
     if (sure > timeline.now() + stepSeconds()) {
       // The clock runs slow, or stood still while the whole site was suspended.
+      var _ = leaps.placeSince(reading, sure - timeline.now());
       timeline.stretch(reading, sure - timeline.now(), /* surely= */ true);
       steadySinceMillis = Math.max(steadySinceMillis, site.nowMillis + 1);
       forEachOther(this::date);
     }
     if (likely > timeline.now() + stepSeconds()) {
       // It may have, while the peer was off.
+      var _ = leaps.placeSince(reading, likely - timeline.now());
       timeline.stretch(reading, likely - timeline.now(), /* surely= */ false);
     }
     timeline.bearOut(reading, sure - reading);
@@ -463,6 +469,31 @@ final class Clocks {
     if (lostSeconds > toldSeconds + overdueSeconds()) {
       toldAbsence = new Absent(second, site.nowSecond(), lostSeconds);
       site.sendToAll(others(), toldAbsence);
+    }
+  }
+
+  /** Tells a site that is back in touch of the leaps since its last reading, ahead of the pong. */
+  void onPing(int from) {
+    Peer peer = peers[from];
+    for (Leaps.Leap leap : leaps.aheadSince(peer.heardMillis)) {
+      long sinceMillis =
+          leap.millis() + leap.lostMillis() - peer.heardMillis - peer.heardLostMillis;
+      site.send(
+          from,
+          new Leapt(
+              peer.readingMillis / 1000,
+              Math.max(0, sinceMillis) / 1000,
+              Math.min(leap.seconds(), Age.UNBOUNDED)));
+    }
+  }
+
+  /** Leaps at one moment shift both sites' payments alike, and so hide no retry. */
+  void onLeapt(Leapt news) {
+    if (!leaps.anyNear(news.reading() + news.afterSeconds(), overdueSeconds())) {
+      long seconds = leaps.placeSince(news.reading(), news.seconds());
+      if (seconds > 0) {
+        timeline.stretch(news.reading(), seconds, /* surely= */ false);
+      }
     }
   }
 
@@ -533,6 +564,29 @@ final class Clocks {
     return new Dating(
         new Made(Math.min(earliestAfter(peer, date), latestSecond), latestSecond),
         lapsedForArrival(from));
+  }
+
+  /** The date before the message that is being received, if that came in a bulk lane. */
+  @Nullable Dated bulkDateOfArrival(int from) {
+    return from != site.self && arrivingLane == Lane.BULK
+        ? peers[from].dates[Lane.BULK.ordinal()]
+        : null;
+  }
+
+  /** Takes in a message that came earlier, behind that date in the site's bulk lane. */
+  void asIfArriving(int from, Dated date, Runnable receipt) {
+    Lane lane = arrivingLane;
+    Dated present = peers[from].dates[Lane.BULK.ordinal()];
+    arrivingLane = Lane.BULK;
+    peers[from].dates[Lane.BULK.ordinal()] = date;
+    receipt.run();
+    peers[from].dates[Lane.BULK.ordinal()] = present;
+    arrivingLane = lane;
+  }
+
+  /** Whether the date rests on a reading of this site's that is overdue. */
+  boolean isOutOfTouch(Dated date) {
+    return date.readingMillis() / 1000 < timeline.now() - overdueSeconds();
   }
 
   /** The moment of a date, counted back from the peer's newest by how far its clock has run. */
@@ -734,7 +788,7 @@ final class Clocks {
 
   /** The same for all that has yet to come from any site. A census may bring any payment. */
   long lapsedForAll() {
-    long second = site.counting ? 0 : momentBefore(retentionSeconds);
+    long second = site.counting || site.postponedPayers != 0 ? 0 : momentBefore(retentionSeconds);
     for (int rest = others(); rest != 0; rest &= rest - 1) {
       for (Lane lane : Lane.ALL) {
         second = Math.min(second, lapsedFor(Integer.numberOfTrailingZeros(rest), lane));
@@ -783,6 +837,7 @@ final class Clocks {
     timeline.save(out.count(steadySinceMillis).count(lostMillis).signed(wallMillis));
     out.count(behindUntilMillis).signed(trustedLeadMillis).signed(trustedMillis);
     out.signed(leastLeadMillis);
+    leaps.save(out);
     for (int other = 0; other < site.topology.size(); other++) {
       Peer peer = peers[other];
       out.signed(peer.lateUntilSecond);
@@ -818,6 +873,7 @@ final class Clocks {
     trustedLeadMillis = in.signed();
     trustedMillis = in.signed();
     leastLeadMillis = in.signed();
+    leaps.load(in);
     for (int other = 0; other < site.topology.size(); other++) {
       Peer peer = peers[other];
       peer.lateUntilSecond = in.signed();

@@ -138,7 +138,9 @@ public final class Ledger {
         new Claims(
             site, redemptionIds, new Payments(site, redemptionIds, estates), inquiries, keepers);
     holdings = new Holdings(site, placement, claims, ownPayments, keepers, deferrals);
-    steward = new Steward(site, books, placement, claims, estates);
+    steward =
+        new Steward(
+            site, books, placement, claims, estates, redemptionIds, shelf.spool(idSpools + 2));
     asks = new Asks(site, holdings);
     suspensions = new Suspensions(site, purchaseIds);
     reads = new Reads(site, holdings, steward, claims, redemptionIds, inquiries);
@@ -254,6 +256,7 @@ public final class Ledger {
     asks.beginEntry();
     entry.confirmations().forEach(redemptions::onConfirmation);
     entry.frames().forEach(this::receive);
+    steward.postponements.bookSomeIfDue();
     headroom.flush();
     heldLeases.flush();
     if (givenLeases.flush()) {
@@ -546,7 +549,7 @@ public final class Ledger {
 
   private void receive(int from, Message message) {
     switch (message) {
-      case Charged m -> steward.onCharged(from, m);
+      case Charged m -> steward.postponements.onCharged(from, m);
       case Taken m -> steward.onTaken(from, m);
       case Report m -> steward.onReport(from, m);
       case Ask m -> steward.onAsk(from, m);
@@ -601,7 +604,10 @@ public final class Ledger {
       case Copy m -> estates.onCopy(from, m);
       case Poll m -> reads.onPoll(from, m, redemptions.onPoll(m));
       case Polled m -> reads.onPolled(from, m);
-      case Ping _ -> deferrals.onPing(from);
+      case Ping _ -> {
+        site.clocks.onPing(from);
+        deferrals.onPing(from);
+      }
       case Trace _ -> {}
       case Intent m -> headroom.onIntent(from, m);
       case Message.Large m -> headroom.onLarge(from, m);
@@ -614,6 +620,7 @@ public final class Ledger {
       case Dated m -> site.clocks.onDated(from, m);
       case Preview m -> redemptionIds.renew(m.id(), site.clocks.lapsedFor(from, m));
       case Message.Absent m -> site.clocks.onAbsent(from, m);
+      case Message.Leapt m -> site.clocks.onLeapt(m);
       case Message.Undated _ -> site.clocks.onUndated(from);
       case Previewed m -> site.clocks.onPreviewed(from, m.millis());
       case Listed m -> site.listings.record(from, m.sites());

@@ -284,6 +284,9 @@ final class Reads {
   }
 
   private Answer lookUp(Key id, Read read) {
+    if (steward.postponements.holds(id)) {
+      return No.UNDECIDED;
+    }
     Charge charge = ids.anywhere(id);
     if (charge != null) {
       boolean heardAll =
@@ -302,6 +305,9 @@ final class Reads {
   }
 
   private Answer balance(Read read) {
+    if (read.complete && site.postponedPayers != 0) {
+      return No.UNDECIDED;
+    }
     Book book = steward.read(read.request.account());
     List<Long> held = read.complete ? allotCeiling(book, read) : heldAsReported(book, read);
     return new Answer.Balance(steward.purchased(book.account), held, read.complete);

@@ -130,7 +130,7 @@ final class RequestIds {
       int holder = Integer.numberOfTrailingZeros(rest);
       needlessSecond = Math.min(needlessSecond, timeline.secondAt(clocks.owedSince(holder)));
     }
-    if (needlessSecond > forgottenSecond) {
+    if (needlessSecond > forgottenSecond && !isKeptForPostponements()) {
       forgottenSecond = needlessSecond;
       charges.forgetBefore(needlessSecond);
     }
@@ -179,8 +179,15 @@ final class RequestIds {
     return kind == IdKind.REDEMPTION && site.topology.isSteward(site.self) ? clocks.others() : 0;
   }
 
+  private boolean isKeptForPostponements() {
+    return kind == IdKind.REDEMPTION && site.postponedPayers != 0;
+  }
+
   /** The sites for whose sake alone records are kept that could otherwise be forgotten. */
   int keptFor() {
+    if (isKeptForPostponements()) {
+      return holders();
+    }
     int sites = 0;
     for (int rest = endedSecond > forgottenSecond ? holders() : 0; rest != 0; rest &= rest - 1) {
       int holder = Integer.numberOfTrailingZeros(rest);
@@ -350,6 +357,37 @@ final class RequestIds {
     Made use = madeBetween(id);
     return payment.latestSecond() - use.earliestSecond() <= retentionSeconds()
         && use.latestSecond() - payment.earliestSecond() <= retentionSeconds();
+  }
+
+  /**
+   * Whether another site's payment for the ID lies over a period from this one, and none of the
+   * same amount lies within it, if every gap of the {@link Timeline} is believed.
+   */
+  boolean seemsApartFromOthersUses(Key id, int payer, long units, Made payment) {
+    boolean any = false;
+    Key use = id;
+    for (Charge counted; (counted = anywhere(use, 0)) != null; use = earlierKey(use)) {
+      if (counted.site() != payer) {
+        Made made = madeBetween(use);
+        if (payment.earliestSecond() - made.latestSecond() > retentionSeconds()
+            || made.earliestSecond() - payment.latestSecond() > retentionSeconds()) {
+          any = true;
+        } else if (counted.units() == units) {
+          return false;
+        }
+      }
+    }
+    return any;
+  }
+
+  /** The number of the ID's last report among the {@link Postponements}, or -1. */
+  long lastPostponed(Key id) {
+    Charge note = charges.get(id) == null ? null : charges.get(postponedKey(id));
+    return note == null ? -1 : note.units() - 2;
+  }
+
+  void setLastPostponed(Key id, long number) {
+    charges.put(postponedKey(id), new Charge(number + 2, site.self, site.nowSecond()));
   }
 
   /**
@@ -826,6 +864,10 @@ final class RequestIds {
 
   private static Key inquiredKey(Key id) {
     return payerKey(id, Topology.MAX_SITES + 5);
+  }
+
+  private static Key postponedKey(Key id) {
+    return payerKey(id, Topology.MAX_SITES + 12);
   }
 
   private static Key refundKey(Key id, int payer) {

@@ -54,6 +54,9 @@ final class Site {
   /** The heirs that an inquiry or a census has told of any payment of this site's, a bit each. */
   int heirsTold;
 
+  /** The sites whose reports are among this steward's {@link Postponements}, a bit each. */
+  int postponedPayers;
+
   Site(
       Topology topology,
       int self,

@@ -50,6 +50,7 @@ final class Steward {
 
   final Table books;
   final Notes notes;
+  final Postponements postponements;
 
   private final Site site;
   private final Placement placement;
@@ -77,7 +78,14 @@ final class Steward {
   /** The accounts in whose lines the last entry stopped at a full {@link Line#BATCH}. */
   private final Set<Key> behind = new LinkedHashSet<>();
 
-  Steward(Site site, Table books, Placement placement, Claims claims, Estates estates) {
+  Steward(
+      Site site,
+      Table books,
+      Placement placement,
+      Claims claims,
+      Estates estates,
+      RequestIds ids,
+      Shelf.Spool postponed) {
     this.site = site;
     this.placement = placement;
     this.claims = claims;
@@ -85,6 +93,7 @@ final class Steward {
     this.books = books;
     notes = new Notes(placement.notes(site.topology.size()));
     catchUps = new CatchUps(site);
+    postponements = new Postponements(site, ids, postponed, catchUps, this::onCharged);
   }
 
   /** The account's book. One that was never bought gets a blank that is not kept. */
@@ -161,7 +170,7 @@ final class Steward {
     return book;
   }
 
-  void onCharged(int from, Charged charged) {
+  private void onCharged(int from, Charged charged) {
     // It may overtake the news of the purchase that paid for it.
     Book book = open(charged.account());
     if (claims.onCharged(book, from, charged) || claims.lines.containsKey(charged.account())) {
@@ -170,6 +179,7 @@ final class Steward {
   }
 
   void onTaken(int from, Taken taken) {
+    postponements.bookEarlierOf(from, taken.id());
     claims.onTaken(read(taken.account()), from, taken);
     reviewLine(taken.account());
   }
@@ -192,12 +202,14 @@ final class Steward {
   }
 
   void onRecounted(int from, Recounted charged) {
+    postponements.bookAllOf(charged.id());
     estates.onRecounted(charged);
     claims.onRecounted(open(charged.account()), from, charged);
     reviewLine(charged.account());
   }
 
   void onRecountedFor(int keeper, Message.RecountedFor payment) {
+    postponements.bookAllOf(payment.id());
     Clocks.Made made = site.clocks.arrival(keeper, payment.age()).made();
     claims.recountLost(
         open(payment.account()), payment.id(), payment.payer(), payment.units(), made);
@@ -205,6 +217,7 @@ final class Steward {
   }
 
   void onFound(Found payment, Clocks.Made made) {
+    postponements.bookAllOf(payment.id());
     claims.onFound(open(payment.account()), payment, made);
     changed.add(payment.account());
   }
@@ -342,7 +355,7 @@ final class Steward {
   }
 
   boolean isBehind() {
-    return !behind.isEmpty();
+    return !behind.isEmpty() || postponements.areDue();
   }
 
   /** Has every line examined in full, since a claim behind a line's front may be decidable. */
@@ -649,6 +662,7 @@ final class Steward {
   void save(Encoder out) {
     out.count(lastReviewMillis).all(behind, account -> account.encode(out));
     catchUps.save(out);
+    postponements.save(out);
     notes.save(out);
     settling.save(out);
     out.all(offered.entrySet(), entry -> entry.getKey().encode(out.count(entry.getValue())));
@@ -658,6 +672,7 @@ final class Steward {
     lastReviewMillis = in.count();
     in.repeat(() -> behind.add(Key.decode(in)));
     catchUps.load(in);
+    postponements.load(in);
     notes.load(in);
     settling.load(in);
     in.repeat(
