@@ -95,7 +95,9 @@ final class GrpcConnector implements Connector {
   }
 
   private ManagedChannel channel(int node) {
-    return Grpc.newChannelBuilder("dns:///" + addresses.get(node), credentials)
+    // The address is the path of a URI, in which an IPv6 address's brackets must be escaped.
+    String path = addresses.get(node).replace("[", "%5B").replace("]", "%5D");
+    return Grpc.newChannelBuilder("dns:///" + path, credentials)
         .disableRetry()
         .disableServiceConfigLookUp()
         .build();

@@ -2,6 +2,7 @@ package dev.escrow.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.escrow.api.NodeHint;
 import dev.escrow.api.Reply;
@@ -37,6 +38,13 @@ class GrpcConnectorTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> EscrowClient.builder("iad", List.of("[::1]:1", "iad-1.a:1", address)))
         .withMessageContaining(address);
+  }
+
+  @Test
+  void aClientIsBuiltForAnIpv6Address() {
+    assertThatNoException()
+        .isThrownBy(
+            () -> EscrowClient.builder("iad", List.of("[::1]:1")).token("t").build().close());
   }
 
   private static final class CountingCall extends ClientCall<CallBatch, ReplyBatch> {
