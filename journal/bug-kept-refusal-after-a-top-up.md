@@ -58,6 +58,12 @@ An independent tester found three more on real processes, none of which needed a
 **An independent attempt to break it** ran 360 stories on four real sites in a cut, under added delays and lost packets: a refusal, then a top-up or fewer units, then a retry. No retry for fewer units was refused, nor one after a neighbour's short silence. Heals were only read, and the changed tests are as strict as before.
 But 5 of 248 retries after a top-up were told `cut_off`, all in runs where one of the two stewards was cut off. That needs no kept refusal: a new ID got it in 6 of 24 tries when the purchase had been forwarded and a third site spent it, and in none of 48 others. By reading, the forwarder says yes while the seller still withholds the units from borrowers (`Ledger.lend`).
 
+## A top-up as the cut is declared
+An independent tester topped up about a second into a plain cut. Three seconds later the retry of a request that the cut had interrupted was still told `cut_off`, for 20 of 180 accounts.
+Its refusal was dated at the end of the round of borrowing, though it rested on replies from earlier in that round. So a top-up in between was in neither.
+
+It is now dated from the attempt's beginning, like any other (`Borrowing.Withdrawn`). `RefusalsTest.unlessATopUpCameWhileItsRoundWasOpen` failed before. The checkpoint has changed, and such a retry can need one more round.
+
 ## What all this costs
 Four new messages, a few bytes in each packet of a partition, and a changed checkpoint. A repeated refusal waits for up to about 100 ms, and a purchase's yes for up to 115 ms and any added delay.
 While a site in reach is silent, no refusal is repeated. A retry is `unavailable` once more after any heal, or if a top-up is counted twice.

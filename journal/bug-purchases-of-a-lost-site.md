@@ -52,7 +52,7 @@ And a witness that was sent a copy as well fell behind 20,000 minted purchases a
 
 **Rerun.** On real processes, `check/spot two_sites_lost` and `last_purchases_of_a_lost_steward` hold. Neither checks the purchases after two losses.
 
-**What remains.** A purchase is [lost with all the sites that it has reached](bug-what-only-a-lost-site-knew.md). A site that joins later is not sent the earlier copies, but it inherits only when no older site is left.
+**What remains.** A purchase is [lost with all the sites that it has reached](bug-what-only-a-lost-site-knew.md).
 
 **An independent attempt to break it** found three faults, which are fixed. Each has a test in `SurvivorsKnowledgeTest` that fails without its fix. None was run on real processes.
 - The copies had replaced a steward's bequest of its own sales. So what it had acknowledged alone waited behind the cut's IDs after the heal, and was lost with it in that time, which it had not been before.
@@ -108,3 +108,16 @@ And a yes could wait for every site that replies promptly. Neither was built, si
 **An independent attempt to break it** only read the wait for two witnesses in a burst, and found nothing.
 
 **An independent attempt to break it** then cut two near sites of five off amid direct and forwarded purchases, on real processes, and destroyed both 0.1 s later. Every yes was kept, in one run with the steward and its heir and in one with two other sellers.
+
+## Sites that joined later
+
+**How it showed.** An independent tester grew a cluster from two sites to five, and then lost both founders. The 9,000 units that had been bought before were gone from `purchased`, no loss was listed, and `credit` refused the account.
+
+**Cause.** A new site had no copy of the earlier sales. It was sent their totals only by the sweep, ten minutes later, and the accounts' names never.
+
+**Fix.** In a join's census each steward sends the new site every account's name and totals (`Estates.introduce`). The census ends only when they have arrived.
+
+**Test.** `SurvivorsKnowledgeTest.soTheyDoWhereOnlySitesThatJoinedLaterAreLeft` failed before, both just after the joins and an hour later.
+
+**Cost.** A join's census carries one more message for each account, of about 50 bytes. The checkpoint has changed.
+A new site still does not know the earlier purchases' own IDs, so [the guide](../docs/operating.md#reopening-a-lost-stewards-accounts) has the operator compare `purchased` before settling one.

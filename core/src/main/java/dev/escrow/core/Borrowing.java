@@ -50,13 +50,25 @@ final class Borrowing {
     }
   }
 
+  /** An ask, with what a {@link LateRefusals.Refusal} must know of its beginning. */
+  record Withdrawn(Redeem request, long sinceMillis, long toppedUp) {
+    void encode(Encoder out) {
+      request.encode(out);
+      out.count(sinceMillis).word(toppedUp);
+    }
+
+    static Withdrawn decode(Decoder in) {
+      return new Withdrawn((Redeem) Request.decode(in), in.count(), in.word());
+    }
+  }
+
   final NavigableSet<Long> tickets = new TreeSet<>();
 
   /**
    * Asks that the cut has ended, by ticket. They are never charged, but their callers were told
    * that rights are being fetched, and the retry must not have to begin again.
    */
-  final NavigableMap<Long, Redeem> withdrawn = new TreeMap<>();
+  final NavigableMap<Long, Withdrawn> withdrawn = new TreeMap<>();
 
   /** What the short requests ask for, of those that were last examined. */
   long shortUnits;
@@ -150,7 +162,7 @@ final class Borrowing {
     borrowing.shortUnits = in.count();
     borrowing.insisting = in.flag();
     borrowing.tickets.addAll(in.all(in::count));
-    in.repeat(() -> borrowing.withdrawn.put(in.count(), (Redeem) Request.decode(in)));
+    in.repeat(() -> borrowing.withdrawn.put(in.count(), Withdrawn.decode(in)));
     in.repeat(() -> borrowing.rounds.put(in.count(), Round.load(in)));
     return borrowing;
   }

@@ -113,6 +113,9 @@ final class Census {
   /** The sites that were fenced when a census last ended. */
   private int writtenOff;
 
+  /** The sites that have joined since then. */
+  private int newcomers;
+
   private Consent consent = Consent.NONE;
 
   // When this round began to count, when it last saw every member, and what earlier ones took.
@@ -150,7 +153,7 @@ final class Census {
                 position -> estates.tellOfLostSales(names.get(position))));
     counting =
         List.of(over(holdings.table, holdings::handIn), over(estates.table, this::inheritIfDue));
-    closing = List.of(over(steward.books, losses::close), overNames(this::nameToHeir));
+    closing = List.of(over(steward.books, losses::close), overNames(this::passOnName));
   }
 
   /** The fenced sites that must still count as cut off. */
@@ -220,7 +223,8 @@ final class Census {
     return reached(site.self, roster, Stage.CALLED);
   }
 
-  void begin() {
+  void begin(int joined) {
+    newcomers |= joined;
     call();
     site.returns.tellMembersOf(missedSites());
     // At once, so that a new site's few sales reach their stewards ahead of its first pong.
@@ -326,6 +330,7 @@ final class Census {
     site.counted = true;
     site.strict = false;
     lostMillis = 0;
+    newcomers = 0;
     writtenOff = site.topology.roster().fenced();
     losses.endCensus();
     estates.copies.dropOrphans();
@@ -612,14 +617,15 @@ final class Census {
     }
   }
 
-  private void nameToHeir(Names.Name name) {
+  private void passOnName(Names.Name name) {
     if (site.topology.stewardOf(name.account()) == site.self) {
       estates.bequests.add(Bequest.ofName(name.account(), name.text()));
+      estates.introduce(name, newcomers);
     }
   }
 
   void save(Encoder out) {
-    out.flag(site.counting).flag(site.counted).flag(site.strict).count(writtenOff);
+    out.flag(site.counting).flag(site.counted).flag(site.strict).count(writtenOff).count(newcomers);
     consent.encode(out).count(site.censusRound).count(pass).count(position).count(site.heirsTold);
     out.count(datedMillis).count(begunMillis).count(connectedMillis).count(lostMillis);
     for (Step step : Arrays.copyOf(steps, site.topology.size())) {
@@ -635,6 +641,7 @@ final class Census {
     site.counted = in.flag();
     site.strict = in.flag();
     writtenOff = (int) in.count();
+    newcomers = (int) in.count();
     consent = Consent.decode(in);
     site.censusRound = in.count();
     pass = (int) in.count();

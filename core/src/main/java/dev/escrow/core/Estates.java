@@ -274,19 +274,33 @@ final class Estates {
       return;
     }
     untold &= bystanders();
+    boolean withVoids = tellTotals(untold & site.upSites(), account, "");
+    estate.set(UNTOLD, withVoids ? untold & ~site.upSites() : untold);
+    if (estate.get(UNTOLD) != 0) {
+      sweep.schedule();
+    }
+  }
+
+  /** Sites that have just joined were sent no copy of the account's earlier sales. */
+  void introduce(Names.Name name, int newcomers) {
+    if ((newcomers & bystanders()) != 0) {
+      var _ = tellTotals(newcomers & bystanders(), name.account(), name.text());
+    }
+  }
+
+  /** Tells whether the void payments could be included. */
+  private boolean tellTotals(int sites, Key account, String name) {
+    Row estate = table.findOrBlank(account);
     boolean withVoids = estate.get(voidedBy(site.self)) == 0 || bequests.isEmpty();
     List<Totals> totals =
         totalsIn(estate).stream()
             .map(each -> withVoids ? each : new Totals(each.site(), each.sold(), each.spent()))
             .toList();
-    var news = new Bequest(account, false, 0, 0, totals, credited(account), "");
-    for (int rest = untold & site.upSites(); rest != 0; rest &= rest - 1) {
+    var news = new Bequest(account, false, 0, 0, totals, credited(account), name);
+    for (int rest = sites; rest != 0; rest &= rest - 1) {
       site.streams.send(Integer.numberOfTrailingZeros(rest), Lane.BULK, news);
     }
-    estate.set(UNTOLD, withVoids ? untold & ~site.upSites() : untold);
-    if (estate.get(UNTOLD) != 0) {
-      sweep.schedule();
-    }
+    return withVoids;
   }
 
   long maxIdleMillis() {
@@ -312,7 +326,7 @@ final class Estates {
     List<Totals> totals = totalsIn(table.findOrBlank(account));
     bequests.add(new Bequest(account, true, purchased, unspent, totals, credited(account), ""));
     if (!totals.isEmpty()) {
-      tellLater(table.findOrAdd(account)); // A new site has heard nothing yet.
+      tellLater(table.findOrAdd(account)); // A new site may lack the void payments.
     }
   }
 

@@ -437,9 +437,10 @@ public final class Ledger {
     inquiries.giveUpOn(lost);
     setRoster(roster);
     suspensions.suspendInherited(site.topology.with(before));
-    headroom.onJoined(roster.members() & ~before.members());
-    site.listings.onJoined(roster.members() & ~before.members());
-    census.begin();
+    int joined = roster.members() & ~before.members();
+    headroom.onJoined(joined);
+    site.listings.onJoined(joined);
+    census.begin(joined);
     for (int other = 0; other < roster.size(); other++) {
       if ((lost >> other & 1) != 0) {
         site.fencedMillis = site.nowMillis;
@@ -450,7 +451,7 @@ public final class Ledger {
       keepers.onFence();
     }
     if (roster.size() > before.size()) {
-      reads.onJoined(roster.members() & ~before.members());
+      reads.onJoined(joined);
     }
     changeView(viewOf(site.view), ~before.members());
   }

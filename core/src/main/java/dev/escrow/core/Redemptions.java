@@ -774,7 +774,8 @@ final class Redemptions {
       if (borrowing(attempt) != stewardCut && !asks.isBound(attempt.ticket)) {
         abandon(attempt, No.UNDECIDED);
         if (stewardCut) {
-          borrowingFor(attempt.request.account()).withdrawn.put(attempt.ticket, attempt.request);
+          var ask = new Borrowing.Withdrawn(attempt.request, attempt.sinceMillis, attempt.toppedUp);
+          borrowingFor(attempt.request.account()).withdrawn.put(attempt.ticket, ask);
         }
       }
     }
@@ -799,8 +800,8 @@ final class Redemptions {
     borrowing.examine(
         borrowing.withdrawn.navigableKeySet(),
         ticket -> {
-          Redeem request = requireNonNull(borrowing.withdrawn.get(ticket));
-          if (needsNoMoreRounds(request, inReach(account, borrowing, ticket))) {
+          Borrowing.Withdrawn ask = requireNonNull(borrowing.withdrawn.get(ticket));
+          if (needsNoMoreRounds(ask, inReach(account, borrowing, ticket))) {
             borrowing.withdrawn.remove(ticket);
           }
         });
@@ -840,7 +841,7 @@ final class Redemptions {
     long wanted = 0;
     long last = borrowing.lastAskedFor();
     for (var withdrawn : borrowing.withdrawn.tailMap(borrowing.lastAskedFor(), false).entrySet()) {
-      wanted = Units.addWants(wanted, withdrawn.getValue().units());
+      wanted = Units.addWants(wanted, withdrawn.getValue().request().units());
       last = Math.max(last, withdrawn.getKey());
     }
     for (long ticket : borrowing.tickets.tailSet(borrowing.lastAskedFor(), false)) {
@@ -866,7 +867,8 @@ final class Redemptions {
    * Whether a withdrawn ask has its rights here, or has had its round, or is the steward's affair
    * again. If the round has shown too few units, the refusal is kept for its retry.
    */
-  private boolean needsNoMoreRounds(Redeem request, long inReach) {
+  private boolean needsNoMoreRounds(Borrowing.Withdrawn ask, long inReach) {
+    Redeem request = ask.request();
     Key account = request.account();
     if (site.stewardReach(account) != Reach.CUT || holdings.held(account) >= request.units()) {
       return true;
@@ -875,11 +877,7 @@ final class Redemptions {
       lateRefusals.keep(
           request.id().key(),
           new LateRefusals.Refusal(
-              No.CUT_OFF,
-              request.units(),
-              inReach,
-              site.nowMillis,
-              lateRefusals.toppedUp(account)));
+              No.CUT_OFF, request.units(), inReach, ask.sinceMillis(), ask.toppedUp()));
     }
     return inReach != UNCOUNTED;
   }

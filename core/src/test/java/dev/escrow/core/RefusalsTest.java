@@ -54,6 +54,29 @@ class RefusalsTest {
     assertThat(sites.send(EAST, job(60)).answer).isEqualTo(No.CUT_OFF);
   }
 
+  @Test
+  void unlessATopUpCameWhileItsRoundWasOpen() {
+    int far = 3;
+    sites = new Sites(4, 50, new EvenSplit());
+    sites.meet();
+    sites.send(EAST, job(50));
+    sites.isolate(STEWARD);
+    sites.elapse(10);
+    for (int trip = 0; trip < 3; trip++) {
+      sites.deliver(EAST, WEST, Lane.URGENT);
+      sites.deliver(WEST, EAST, Lane.URGENT);
+    }
+    var topUp = new Request.Purchase(ACME, "acme", sites.minted("top-up", WEST), 100, WEST);
+    Pending sale = sites.send(WEST, topUp);
+    sites.deliver(WEST, EAST, Lane.URGENT);
+    sites.elapse(10);
+    sites.deliver(EAST, far, Lane.URGENT);
+    sites.runUntilQuiet();
+    Invariants.check(sale.isYes(), "it is acknowledged");
+
+    assertThat(sites.settle(EAST, job(50))).isInstanceOf(Answer.Yes.class);
+  }
+
   private void askAndCutOffTheSteward(long units) {
     buy("first", 100);
     Pending asked = sites.send(EAST, job(units));
