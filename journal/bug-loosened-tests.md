@@ -70,4 +70,27 @@ Of the rest we read a few. They were retries that still found no verdict 500 ms 
 | `SuspensionsTest`'s operator | Yes, the command does not reopen while a purchase is undecided | Yes. Each game must still end with the accounts reopened |
 
 The changes to `check/selftest.py` are stricter, and those to `FreePorts` judge nothing. With `CI=true`, a missing browser, compiler, Node.js or JDK 17 fails its test.
-`DisksIT` is still skipped without the right to mount, and `ArrivalsTest` without enough file descriptors.
+So does a missing `mount`. One test of `DisksIT` is still skipped without the right to mount, and `ArrivalsTest` with 8,400 file descriptors or fewer, since a build cannot install either.
+
+## Every change since `07b9ba7`
+
+**An independent reading** covered each line that a test, a check or a script lost between `07b9ba7` and `8b297955`, also in tests that were added meanwhile.
+Where a change looked looser and the old form was easy to bring back, it ran that form. It found no new wrong answer. What is not named here or above is as strict or stricter.
+
+| Change | The old form, run again | Now |
+|---|---|---|
+| `CensusTest.aBookThatClosesBetweenTheEndsOfAGiftIsExact` was deleted, with no reason given | Passes | Restored |
+| `TimeBoundsTest.aRequestThatBeatNobody…` no longer required the rival's yes in 500 ms, nor `SettlingAfterACutTest.anAccountThatWasIdle…` its purchase's. Both had been narrowed as expected failures, and stayed so after their fixes | Pass | Restored |
+| `RefusalsTest.aRetryIsNotCutOffWhileAnEarlierAttemptIsBound` got a far racer in place of a near one | Passes | It plays both |
+| `LateSeedsTest` dropped seeds 1643 and 93009084 once they passed | The second is late again | [A known issue](bug-traced-late-answers.md#a-duplicates-units-go-to-its-payer-first), which has its own expected failure |
+| A purchase's limit rose in `FloodedSiteTest`, `FoundBySeedsTest`, `HostileTenantTest` and `WaitingInAPartitionTest` | Fail: 102 ms against 100, 209 against 50, 447 against 300, 369 against 273, and 329 against 200 | Looser, and the old limits were not wrong. This is [the cost of witnesses](bug-purchases-of-a-lost-site.md). The last is in a partition, and its caller now asks to wait |
+| `DispatcherTest` lets an idle stream take 46 ms from a deadline, not 2 | Not run | Looser. This is [the cost of allowing for slewed clocks](bug-slewed-clocks.md) |
+| `RecoveryTest`'s slowest calls after a heal | Not run | The assertion is unchanged, but is now an expected failure and a known issue |
+| `MembersIT`, `OldImagesIT`, `MembershipTest` and `RestartTest` retire a founder as the site grows, and the log's and the simulator's sites have an operator who confirms their nodes | Not run | They ask for less. This is [the cost of refusing old images](bug-old-images-overspend.md) |
+| `BackpressureTest` fills the lane from another account, and `RacesTest` forces its second fence | Fail | Their assertions are the same. A fix now turns the old stories' calls away, or refuses that fence |
+| `LedgerTest` bounds what 3,000 unknown accounts add to an image by 40 bytes, and not the image by 500 | Fails, as three accounts leave 550 bytes | Stricter for a leak, and blind to a fixed size |
+| `ReusedIdsInAnyOrderTest` has no upper bound on the cost once a survivor's disks fill and the steward is fenced. `ExpiringIdsInAnyOrderTest` lets a use in doubt be free | Exact bounds fail, at seeds 1 and 2 | Only their newer cases are loose, for [known issues](bug-late-duplicates.md#what-remains). We did not trace those seeds, and the loose bounds could hide another bug |
+| `check/loss.py` lets a lookup get 503 after a fence on any account, and not only on an inherited one | Not run | The old rule was wrong, since a lost site may have charged any own ID. A survivor's yes must now be found, which is stricter |
+| `check/lateness.py` gives a verdict 500 ms if the one site that seemed down gave a fresh yes meanwhile | Not run | The old rule was wrong, since that yes shows that there was no partition |
+
+The other new excuses in `check/` apply only to new kinds of call or fault.

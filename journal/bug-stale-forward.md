@@ -28,6 +28,7 @@ An ask now says how long its grant would be held (`Stale`). If a loser would be 
 `TimeBoundsTest.aRaceWithAStaleFarAttemptAtTheStewardIsDecidedInTime` has the winner at the steward, and `.theLoserOfARaceWithAStaleFarAttemptIsRefusedInTime` at another site. Both failed before.
 
 **Reruns.** Seeds 1151, 1643, 93002617, 93005270, 93008461, 93009084 and 93011315 had failed on `late`, and now pass. Seed 1643 began to pass with other changes, and we did not trace it.
+Seed 93009084 has since become late again, because [a duplicate's units go to its payer first](bug-traced-late-answers.md#a-duplicates-units-go-to-its-payer-first). The other six still pass.
 
 ## What is left
 - A stale winner at another site than the steward gives way only in a race of two. With more, the losers still wait for its confirmation, and can be late (`TimeBoundsTest.twoLosersOfARaceWithAStaleFarAttemptAreRefusedInTime`, which is expected to fail).

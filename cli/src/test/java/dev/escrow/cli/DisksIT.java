@@ -39,6 +39,7 @@ class DisksIT {
 
   @Test
   void aFullDiskIsExplainedLosesNothingAndIsUsedAgainOnceThereIsRoom() throws Exception {
+    Tools.require(succeeds("command -v mount"), "install mount to test a full disk");
     try (var cluster = LocalCluster.start(folder, Layout.of(List.of("iad"), 1));
         EscrowClient client = client(cluster, "iad")) {
       NodeProcess node = cluster.nodes().getFirst();

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each story begins with 10,000 units in the steward's pool, which lends none unasked. */
 class CensusTest {
@@ -120,6 +122,58 @@ class CensusTest {
     sitOutACutOfTheSteward();
 
     assertThat(sites.settle(EAST, redeem("job", 10))).isInstanceOf(Yes.class);
+  }
+
+  /** Only the borrower sees a cut. Over the trips, each end's report comes late at every stage. */
+  @ParameterizedTest
+  @ValueSource(ints = {WEST, EAST})
+  void aBookThatClosesBetweenTheEndsOfAGiftIsExact(int late) {
+    buyAt(WEST, 500);
+    int gifts = 9;
+    for (int trips = 0; trips < gifts; trips++) {
+      loseFiveMinutesOfACensus();
+      for (int trip = 0; trip < trips; trip++) {
+        deliverEachLinkOnce();
+      }
+      sites.see(EAST, 0, 1 << STEWARD);
+      long units = sites.ledger(EAST).held(ACME) + 1;
+      Sites.Pending job = sites.send(EAST, redeem("job" + trips, units));
+      sites.deliver(EAST, WEST, Lane.URGENT);
+      sites.deliver(WEST, EAST, Lane.URGENT);
+      assertThat(job.isYes()).isTrue();
+      sites.heal();
+      sites.deliver(WEST + EAST - late, STEWARD, Lane.URGENT);
+      sites.reload(STEWARD);
+      letOnlyTheOthersReachTheSteward(late);
+      sites.runUntilSettled();
+
+      assertThat(sites.ledger(STEWARD).writtenOff(0).losses()).isEmpty();
+      assertThat(sites.settle(STEWARD, new Request.Balance(ACME)))
+          .extracting("purchased")
+          .isEqualTo(BOUGHT + 500);
+    }
+  }
+
+  private void loseFiveMinutesOfACensus() {
+    sites.join();
+    for (int trip = 0; trip < 3; trip++) {
+      deliverEachLinkOnce();
+    }
+    sites.elapse(300_000);
+    sites.isolate(STEWARD);
+    sites.runUntilQuiet();
+    sites.heal();
+  }
+
+  private void letOnlyTheOthersReachTheSteward(int late) {
+    for (int link = 0; link < 3 * sites.count() * sites.count(); link++) {
+      int from = link / sites.count() % sites.count();
+      int to = link % sites.count();
+      if (from != late || to != STEWARD) {
+        sites.deliver(from, to, Lane.URGENT);
+      }
+      sites.confirm(from, to, Lane.URGENT);
+    }
   }
 
   /** A cut takes five minutes of a join's census, and the next one finds the sites strict again. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Refusals that a review found to be wrong, each in the one order of events that showed it. */
@@ -259,14 +260,16 @@ class RefusalsTest {
     assertThat(sites.settle(WEST, topUp)).isInstanceOf(Answer.Yes.class);
   }
 
-  @Test
-  void aRetryIsNotCutOffWhileAnEarlierAttemptIsBound() {
-    sites = new Sites(3, 250, new EvenSplit()); // Only a far site's request binds another's.
+  /** Only a far site's request binds another's, but a near one must do no harm either. */
+  @ParameterizedTest
+  @CsvSource({"250, " + WEST, "50, " + STEWARD})
+  void aRetryIsNotCutOffWhileAnEarlierAttemptIsBound(int rttMillis, int racer) {
+    sites = new Sites(3, rttMillis, new EvenSplit());
     buy("first", 100);
     sites.send(EAST, job(90));
     Pending bound = sites.send(EAST, job(40));
-    sites.send(WEST, new Request.Redeem(ACME, own("racer"), 99));
-    sites.deliver(WEST, EAST, Lane.URGENT);
+    sites.send(racer, new Request.Redeem(ACME, own("racer"), 99));
+    sites.deliver(racer, EAST, Lane.URGENT);
     sites.elapse(150);
     sites.isolate(WEST);
     Pending retry = sites.send(EAST, job(40));
