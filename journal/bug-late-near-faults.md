@@ -18,10 +18,14 @@ The site could ask again as it hears of the top-up; that has not been built. In 
 
 ## A handover taken for a suspension
 
-**How it shows** (open). The random seeds found it: in `./escrow simulate --seed 930044`, a follower at pnq holds two calls that jnb must decide, and whose IDs were sent to jnb too. Just then pnq hands over the lead, after ten idle seconds.
-Both are told `unavailable` after one round trip, with every site in reach. `LateSeedsTest.noFarCallIsGivenUpAtAHandOver` runs that seed, and is expected to fail.
+**How it showed.** The random seeds found it: in `./escrow simulate --seed 930044`, a follower at pnq holds two calls that jnb must decide, and whose IDs were sent to jnb too. Just then pnq hands over the lead, after ten idle seconds.
+Both are told `unavailable` after one round trip, with every site in reach.
 
-**Cause.** The follower is asked whether the callers still wait, and gives the calls up because it believes that [its machine was suspended](bug-suspended-machines.md) (`Attempt.sleptOn`). That much was traced.
-It dates a call across an election by the last entry before it, which at an idle site is seconds old. A trace of seed 6200676 shows that.
+**Cause.** The follower is asked whether the callers still wait, and gives the calls up because it believes that [its machine was suspended](bug-suspended-machines.md) (`Attempt.sleptOn`).
+Since the ledger's clock can lose time in an election, it dated a call across one by the last entry before the call. But if the old leader logged one more entry, that clock moved on by all of its idle time, which then passed for a suspension.
 
-**Why it is open.** That caution keeps a call from being charged after its refusal, so a cure must tell idle time from a suspension. A few scripted stories of a handover did not show the bug.
+**Fix.** The ledger's clock is taken to have kept up with the node's own until the call came, as far as the next entry and the end of the term show it to have got (`OtherClock.missedNanos`). Time that was really lost still counts against the call.
+
+**Tests.** `FinalRefusalsTest.aHandOverAtAnIdleSiteIsNotTakenForASuspension` and `LateSeedsTest.noFarCallIsGivenUpAtAHandOver`, which runs that seed, failed before.
+
+**Cost.** None was found.

@@ -43,7 +43,7 @@ An independent tester found these on real processes. Each has a test in `FinalRe
 **A wait is counted from when the call is read.** A call with `Prefer: wait=1` lay for 2.5 s in a paused or suspended follower's socket. A lookup said 404 after 2.35 s, and the call was then charged, in 6 rounds of 6.
 Now a node adds up the time that a call lay unread and the time that its machine was seen to stand still. If that is 200 ms or more, and uses up the rest of the wait, a stale call is told `unavailable` (`Attempts.isGivenUp`).
 `norIsOneBehindAProxyWhoseWaitEndedInASuspension` and `norIsOneWhoseWaitEndedWhileItLayUnread` failed before. The cost is that a stale call's wait can end early where a slew looks like a suspension.
-By reading, a suspension that [goes unseen](bug-suspended-machines.md#a-far-call-at-a-follower) is still not counted, and a later try of the same call does not count the time that the first lay unread.
+By reading, a suspension that is too short to see is still not counted, and a later try of the same call does not count the time that the first lay unread.
 
 **Any slow link extends the limit.** `Leader.isOverdue` allowed for the slowest link anywhere. With 400 ms added each way between two other sites, a local call that was paused for 0.9 s was charged after a 404, in 4 rounds of 4.
 Now only a call that came from another site, was parked or was sent again gets that allowance, and `norIsAnOverdueLocalOneWhileALinkBetweenOtherSitesIsSlow` failed before. For those calls the case is open (`norIsAnOverdueFarOneThatDoesNotCrossThatLink`).

@@ -30,7 +30,7 @@ and when a leader was suspended while its follower's call was on its way. In eac
 So the deciding leader takes it to be no newer than the first entry that was not seen. That needs no clock of the sender's to agree with any other, and entries keep their numbers under a new leader.
 - A follower counts the entries that it has applied. A leader learns another site's count from each packet.
 - A new leader knows no count of another site's from before its term, so an older call counts as older than any refusal there.
-- A far call that came through a follower is still placed among the packets by its date. So the leader looks 50 ms further back, for a suspension too short to see, and further by any time that it has itself been seen to miss.
+- A far call that came through a follower was at first still placed among the packets by its date, with a margin of 50 ms. That [was not enough](#a-far-call-at-a-follower).
 - The door times a stream's calls by a clock that may have stood still. So the library sends a dated batch when it gives an attempt up, and the door says that a caller waits only if the caller's own latest date allows it too. That batch is ahead of the reply to the door's probe.
 
 **Tests.** In `FinalRefusalsTest`: `norIfThatSiteHasChangedItsLeaderMeanwhile`, `norAfterASuspensionThatIsTooShortToSee`, `norIfItsLeaderWasSuspendedWhileItWasOnItsWay`, `norIfAnotherSiteDecidesItThen`,
@@ -56,18 +56,24 @@ Dating every call by the last entry seen, and not by the first unseen, would mak
 **Cost.** A dated retry is stale for 200 ms longer after its refusal, and then waits for one ping before it is charged. An attempt at a node that has been silent for over 250 ms has less time to enter the log.
 
 ## A far call at a follower
-**How it shows.** An independent tester suspended one real follower for 0.2 s, with a call for another site in its socket, after its own site had been quiet for 200 s. The caller closed its socket, the other site said 404, and the call was then charged, in 5 rounds of 5.
-With the follower's clock slewed, a suspension of 0.5 s did the same on HTTP, and one of 1.5 s with the library. A pause with a running clock charged nothing. The bug is open.
+**How it showed.** An independent tester suspended one real follower for 0.2 s, with a call for another site in its socket, after its own site had been quiet for 200 s. The caller closed its socket, the other site said 404, and the call was then charged, in 5 rounds of 5.
+With the follower's clock slewed, a suspension of 0.5 s did the same on HTTP, and one of 1.5 s with the library. A pause with a running clock charged nothing.
 
-**Cause, by reading.** The leader places a follower's far call among the other site's packets by its date, which is right only if `OtherClock` has seen the suspension. That allows a thousandth of a reading's age for drift, and believes whichever reading shows least.
-A quiet site's readings span minutes, so the oldest hides the suspension. The newest alone would not do, since it can be old too.
+**Cause.** The leader placed a follower's far call among the other site's packets by its date, which is right only if `OtherClock` has seen the suspension. That allows a thousandth of a reading's age for drift, and believes whichever reading shows least.
+A quiet site's readings span minutes, so the oldest hid the suspension. The newest alone would not have done, since it can be old too.
 
-**A cure that we have not tried.** The follower could send the last reading of its leader's clock that it had before the call came, with no extrapolation. An idle follower's far calls would then be stale, unless the leader first confirmed them with it.
+**Fix.** This step now rests on order as well. Every heartbeat and entry carries a reading of the leader's clock. With a far call, a follower sends the last reading that it had got before the call can have come, and adds nothing to it (`LeaderReadings`).
+The leader counts the other site's entries that it had heard of by then. A call that is older than every reading of the term counts as older than any refusal. The margins for unseen suspensions are gone.
 
-**Test.** `FinalRefusalsTest.norIsAFarCallAtAQuietSitesSuspendedFollower` is expected to fail. It has the quiet site; no test has the slew.
+A suspension must still be noticed, so that an overdue call behind a proxy is not charged. Within a term a follower now judges that by its last 32 readings, which span under a second, and not by the entries of a quiet log.
+
+**Tests.** `FinalRefusalsTest.norIsAFarCallAtAQuietSitesSuspendedFollower` and `.norIsAnOverdueOneBehindAProxyThere`, and `DriftingClocksTest.norIsAFarOneAtASuspendedFollowerWhoseClockIsSlewed`, failed before.
+
+**Cost.** Each of the log's appends is eight bytes longer, and a forwarded call is one byte longer, or nine on a far call's way to its own leader. The log's messages, the peers' messages and the briefing have new versions.
+A far retry through a follower is stale for up to a heartbeat's 25 ms longer than one at the leader, where it was 50 ms.
 
 ## What remains
-A deadline is on the clock that stood still, so an attempt can still enter the log after a deadline that passed in a suspension. It is not charged if a refusal or a 404 has overtaken it, except in the case above.
+A deadline is on the clock that stood still, so an attempt can still enter the log after a deadline that passed in a suspension. It is not charged if a refusal or a 404 has overtaken it.
 `FinalRefusalsTest.anAttemptDoesNotEnterAfterADeadlineThatPassedInASuspension` shows it, and is expected to fail. No design cures that for a lone node, which can be suspended just after its last check.
 A follower could shorten the deadline by the time that it seems to have missed. We have not built that, since on an idle site a slew looks the same, and would fail every call there.
 

@@ -160,7 +160,7 @@ final class Consensus {
         "MicroRaft takes the leader's entries");
     finishCall();
     Stretch stretch = new Stretch(previous, List.of(replica.tail().getLast()));
-    return new Append(replica.term(), commitIndex(), stretch);
+    return new Append(replica.term(), commitIndex(), loop.nanos(), stretch);
   }
 
   /** Everything after the index for a member, or null if some of it has left the heap. */

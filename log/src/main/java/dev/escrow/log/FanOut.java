@@ -129,7 +129,7 @@ final class FanOut {
    * Called once a tick. A heartbeat that overtook the entry that it names would have that entry
    * sent again, to each node directly, just when the leader is busiest.
    */
-  void heartbeat(List<Integer> nodes, int term, long staleIndex) {
+  void heartbeat(List<Integer> nodes, int term, long nowNanos, long staleIndex) {
     while (!passages.isEmpty() && passages.element().dueTick <= followers.now()) {
       due = passages.remove().entry;
     }
@@ -137,7 +137,8 @@ final class FanOut {
       due = replica.last();
       delayTicks = 0;
     }
-    var heartbeat = new Append(term, replica.committed().index(), Stretch.emptyAfter(due));
+    var heartbeat =
+        new Append(term, replica.committed().index(), nowNanos, Stretch.emptyAfter(due));
     if (!relayed()) {
       peers.sendAll(nodes, heartbeat);
       return;

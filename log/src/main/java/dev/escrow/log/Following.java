@@ -115,7 +115,9 @@ final class Following {
     // A new leader may know of fewer commits than this node, and MicroRaft ignores what starts
     // there.
     Stretch news = stretch.after(consensus.commitIndex());
-    long matched = consensus.follow(sender, new Append(append.term(), append.commitIndex(), news));
+    long matched =
+        consensus.follow(
+            sender, new Append(append.term(), append.commitIndex(), append.leaderNanos(), news));
     matchedIndex = Math.max(append.term() == leaderTerm ? matchedIndex : 0, matched);
     adrift = matched == Consensus.MISMATCH;
     unansweredTicks = append.term() == leaderTerm ? unansweredTicks : 0;

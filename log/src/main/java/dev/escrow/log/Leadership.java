@@ -282,7 +282,7 @@ final class Leadership {
       return; // Followers that hear it but cannot answer must be free to elect another.
     }
     Members audience = replica.members().and(replica.membership().goal()).and(file.wanted());
-    fanOut.heartbeat(audience.nodes(), term(), committedAMomentAgo());
+    fanOut.heartbeat(audience.nodes(), term(), loop.nanos(), committedAMomentAgo());
     if (followers.now() % Following.PROBE_EVERY_TICKS == 0) {
       peers.sendAll(followers.members(node -> !followers.heardLately(node)), new Message.Probe());
     }
@@ -345,7 +345,7 @@ final class Leadership {
     Stretch rest = stretch;
     do {
       Stretch slice = rest.firstSlice();
-      sender.accept(new Append(term(), replica.committed().index(), slice));
+      sender.accept(new Append(term(), replica.committed().index(), loop.nanos(), slice));
       rest = rest.after(slice.last().index());
     } while (!rest.isEmpty());
   }

@@ -5,8 +5,12 @@ import java.util.Optional;
 
 /** What a site's nodes say to each other about their log. {@link Wire} encodes it. */
 sealed interface Message {
-  /** Raft's AppendEntries. Without entries it is a heartbeat. */
-  record Append(int term, long commitIndex, Stretch stretch) implements Message {}
+  /**
+   * Raft's AppendEntries. Without entries it is a heartbeat.
+   *
+   * @param leaderNanos see {@link StateMachine#heardLeader}
+   */
+  record Append(int term, long commitIndex, long leaderNanos, Stretch stretch) implements Message {}
 
   /**
    * A follower's report to its leader.

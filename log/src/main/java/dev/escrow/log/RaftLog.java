@@ -549,6 +549,7 @@ public final class RaftLog implements ReplicatedLog {
     following.take(from, courier, append);
     rivals.heard(from, replica.runs().of(from));
     heardLeader(from);
+    machine.heardLeader(append.term(), append.leaderNanos());
     settle();
     // The first entry names the founders, who may not be those that MicroRaft was built with.
     if (!append.stretch().isEmpty() && append.stretch().previous().equals(Position.ORIGIN)) {

@@ -73,4 +73,10 @@ public interface StateMachine {
    * applied.
    */
   void leadershipChanged();
+
+  /**
+   * The leader of that term has sent entries or a heartbeat, when its monotonic clock showed so
+   * much. Such messages can come late, and out of order.
+   */
+  void heardLeader(long term, long leaderNanos);
 }

@@ -28,7 +28,7 @@ import java.util.Optional;
 
 /** Messages as bytes: a version, a tag, and the fields. The network adds the checksum. */
 final class Wire {
-  static final int VERSION = 7;
+  static final int VERSION = 8;
   private static final Footing[] FOOTINGS = Footing.values();
   private static final Poll[] POLLS = Poll.values();
 
@@ -101,7 +101,8 @@ final class Wire {
   }
 
   private static void write(Append append, Encoder out) {
-    append.stretch().write(out.count(append.term()).count(append.commitIndex()));
+    out.count(append.term()).count(append.commitIndex()).word(append.leaderNanos());
+    append.stretch().write(out);
   }
 
   private static void write(Standing standing, Encoder out) {
@@ -115,7 +116,7 @@ final class Wire {
   }
 
   private static Append readAppend(Decoder in) {
-    return new Append(Position.readTerm(in), in.count(), Stretch.read(in));
+    return new Append(Position.readTerm(in), in.count(), in.word(), Stretch.read(in));
   }
 
   private static Standing readStanding(Decoder in) {

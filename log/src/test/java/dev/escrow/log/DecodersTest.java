@@ -50,7 +50,7 @@ class DecodersTest {
 
   static Stream<Message> messages() {
     return Stream.of(
-        new Message.Append(9, 299, STRETCH),
+        new Message.Append(9, 299, -7, STRETCH),
         new Message.Standing(
             9,
             -1,

@@ -142,6 +142,9 @@ final class Tally implements StateMachine {
   }
 
   @Override
+  public void heardLeader(long term, long leaderNanos) {}
+
+  @Override
   public void leadershipChanged() {
     inFlight.clear();
     leading = log.leads();

@@ -89,6 +89,12 @@ final class Attempt {
    */
   long seenEntries = DATED_HERE;
 
+  /**
+   * Nor before this node's clock showed so much, if a follower has passed it on for another site.
+   * No clock can make that too late either: see {@link LeaderReadings}.
+   */
+  OptionalLong seenNanos = OptionalLong.empty();
+
   /** Whether this machine stood still for so long that its caller must be taken to have gone. */
   boolean sleptOn;
 
@@ -152,6 +158,7 @@ final class Attempt {
     attempt.awaitedNanos = copy.awaitedNanos();
     attempt.datedByCaller = copy.datedByCaller();
     attempt.seenEntries = copy.seenEntries();
+    attempt.seenNanos = copy.seenNanos();
     attempt.ticket = copy.ticket();
     attempt.priority = copy.priority();
     attempt.awaitsDecision = copy.awaitsDecision();
@@ -197,6 +204,12 @@ final class Attempt {
     awaitedNanos = nanos;
     datedByCaller = false;
     seenEntries = DATED_HERE;
+    seenNanos = OptionalLong.of(nanos);
+  }
+
+  /** A moment of this leader's before which its caller had not given up, if any is known. */
+  OptionalLong notGivenUpBefore() {
+    return source == Source.CALLER ? OptionalLong.of(surelyAwaitedNanos()) : seenNanos;
   }
 
   /** Its age by that date, rounded up, since the ledger's clock has whole milliseconds. */
@@ -207,15 +220,21 @@ final class Attempt {
   /**
    * @param theirAwaitedNanos a lower bound on their clock at {@link #awaitedNanos}
    * @param theirEntries how many entries of their ledger were known before that moment
+   * @param theirSeenNanos see {@link #seenNanos}
    */
   Forwarded copy(
-      long deadlineNanos, long theirClockAheadNanos, long theirAwaitedNanos, long theirEntries) {
+      long deadlineNanos,
+      long theirClockAheadNanos,
+      long theirAwaitedNanos,
+      long theirEntries,
+      OptionalLong theirSeenNanos) {
     return new Forwarded(
         number,
         deadlineNanos + theirClockAheadNanos,
         theirAwaitedNanos,
         datedByCaller,
         theirEntries,
+        theirSeenNanos,
         isResent()
             ? OptionalLong.of(firstSentNanos.getAsLong() + theirClockAheadNanos)
             : firstSentNanos,

@@ -7,6 +7,7 @@ import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
@@ -204,25 +205,16 @@ final class FarLeader {
   Forwarded copy(Attempt attempt, long deadlineNanos) {
     var latest = new OtherClock.Reading(latestArrivedNanos(), clockMillis());
     clock.backdate(attempt, latest, Long.MIN_VALUE);
-    long entries = seen.before(attempt.surelyAwaitedNanos() - mostLateNanos(attempt, latest));
+    OptionalLong sinceNanos = attempt.notGivenUpBefore();
+    long entries = sinceNanos.isEmpty() ? SeenEntries.NONE : seen.before(sinceNanos.getAsLong());
     // The caller has allowed for slewed clocks from its call on, but the reading may be older.
     long driftNanos = NodeClock.mostDrift(Math.max(0, attempt.arrivedNanos - latest.nanos()));
     return attempt.copy(
         deadlineNanos - driftNanos,
         clockAheadNanos,
         attempt.awaitedNanos + clockAheadNanos,
-        entries);
-  }
-
-  /**
-   * By how much a follower's date may be too late: by a suspension too short to be seen, and by any
-   * of this machine's since the follower read its clock.
-   */
-  private long mostLateNanos(Attempt attempt, OtherClock.Reading latest) {
-    long readNanos = attempt.surelyAwaitedNanos() - NodeClock.FRESH_NANOS;
-    return attempt.source == Attempt.Source.CALLER
-        ? 0
-        : OtherClock.UNSEEN_NANOS + clock.missedNanos(readNanos, latest, Long.MIN_VALUE);
+        entries,
+        OptionalLong.empty());
   }
 
   /**

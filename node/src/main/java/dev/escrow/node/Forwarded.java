@@ -16,6 +16,7 @@ import java.util.OptionalLong;
  * @param awaitedNanos on that clock, and never too late, see {@link Attempt#awaitedNanos}
  * @param datedByCaller see {@link Attempt#datedByCaller}
  * @param seenEntries of that leader's ledger, see {@link Attempt#seenEntries}
+ * @param seenNanos on that clock, and only from a follower, see {@link Attempt#seenNanos}
  * @param firstSentNanos on that clock, and never too late, if an earlier leader had a copy
  * @param ticket under which an earlier copy was parked, or {@link Attempt#NO_TICKET}
  * @param awaitsDecision see {@link Attempt#awaitsDecision}
@@ -26,6 +27,7 @@ record Forwarded(
     long awaitedNanos,
     boolean datedByCaller,
     long seenEntries,
+    OptionalLong seenNanos,
     OptionalLong firstSentNanos,
     long ticket,
     boolean awaitsDecision,
@@ -75,27 +77,30 @@ record Forwarded(
 
   /** The same with its times on a clock that is so far behind. */
   Forwarded onClockBehindBy(long nanos) {
-    OptionalLong sentNanos =
-        firstSentNanos.isEmpty()
-            ? firstSentNanos
-            : OptionalLong.of(firstSentNanos.getAsLong() - nanos);
     return new Forwarded(
         number,
         deadlineNanos - nanos,
         awaitedNanos - nanos,
         datedByCaller,
         seenEntries,
-        sentNanos,
+        less(seenNanos, nanos),
+        less(firstSentNanos, nanos),
         ticket,
         awaitsDecision,
         priority,
         request);
   }
 
+  private static OptionalLong less(OptionalLong time, long nanos) {
+    return time.isEmpty() ? time : OptionalLong.of(time.getAsLong() - nanos);
+  }
+
   void encode(Encoder out) {
     out.count(number).word(deadlineNanos);
     out.signed(Math.ceilDiv(deadlineNanos - awaitedNanos, Millis.toNanos(1)));
-    out.flag(datedByCaller).count(seenEntries).flag(firstSentNanos.isPresent());
+    out.flag(datedByCaller).count(seenEntries).flag(seenNanos.isPresent());
+    seenNanos.ifPresent(out::word);
+    out.flag(firstSentNanos.isPresent());
     firstSentNanos.ifPresent(out::word);
     request.encode(out.count(ticket).flag(awaitsDecision).count(priority.ordinal()));
   }
@@ -109,6 +114,7 @@ record Forwarded(
         deadlineNanos - Millis.toNanos(in.signed()),
         in.flag(),
         in.count(),
+        in.flag() ? OptionalLong.of(in.word()) : OptionalLong.empty(),
         in.flag() ? OptionalLong.of(in.word()) : OptionalLong.empty(),
         in.count(),
         in.flag(),

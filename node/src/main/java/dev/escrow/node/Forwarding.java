@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +105,7 @@ final class Forwarding {
   private LedgerTime ledgerTime = LedgerTime.UNKNOWN;
 
   private long ledgerReadNanos;
+  private LeaderReadings readings = new LeaderReadings(-1);
 
   // As the leader.
   private final Map<Long, Follower> followers = new HashMap<>();
@@ -150,6 +152,13 @@ final class Forwarding {
   void forward(Attempt attempt) {
     unsent.add(attempt);
     flushSoon();
+  }
+
+  void heardLeader(long term, long leaderNanos) {
+    if (term != readings.term) {
+      readings = new LeaderReadings(term);
+    }
+    readings.note(host.loop().nanos(), leaderNanos);
   }
 
   Behind behind() {
@@ -214,7 +223,9 @@ final class Forwarding {
       return;
     }
     long now = host.loop().nanos();
-    if (clockTerm != log.term() || now - clockReadNanos >= NodeClock.FRESH_NANOS) {
+    if (clockTerm != log.term()
+        || readings.term != clockTerm
+        || now - clockReadNanos >= NodeClock.FRESH_NANOS) {
       sendBatch(List.of(), now); // It asks for the leader's clock.
       return;
     }
@@ -224,7 +235,9 @@ final class Forwarding {
     unsent.release(
         now,
         attempt -> {
-          ledgerClock.backdate(attempt, latest, ledgerTime.electedMillis);
+          if (!readings.backdate(attempt, ledgerReadNanos, leaderClock.atLeast(ledgerReadNanos))) {
+            ledgerClock.backdate(attempt, latest, ledgerTime.electedMillis);
+          }
           attempt.passOn();
           sent.put(attempt.number, attempt);
           copies.add(
@@ -232,7 +245,10 @@ final class Forwarding {
                   attempt.deadlineNanos,
                   leaderAheadNanos(now),
                   dateOf(attempt),
-                  seen.before(attempt.surelyAwaitedNanos())));
+                  seen.before(attempt.surelyAwaitedNanos()),
+                  attempt.goesElsewhere
+                      ? readings.before(attempt.surelyAwaitedNanos())
+                      : OptionalLong.empty()));
         });
     for (int first = 0; first < copies.size(); first += MAX_BATCH) {
       probeNanos = now;
@@ -365,6 +381,7 @@ final class Forwarding {
   }
 
   private void readClock(long leaderNanos, LedgerTime time, long nowNanos) {
+    heardLeader(log.term(), leaderNanos);
     boolean first = clockTerm != log.term();
     if (first) {
       clockTerm = log.term();

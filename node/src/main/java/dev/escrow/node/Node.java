@@ -732,6 +732,11 @@ public final class Node {
     }
 
     @Override
+    public void heardLeader(long term, long leaderNanos) {
+      forwarding.heardLeader(term, leaderNanos);
+    }
+
+    @Override
     public void leadershipChanged() {
       ticker.wake();
       loop.execute(onNewLeader);

@@ -3,16 +3,16 @@ package dev.escrow.node;
 import java.util.ArrayDeque;
 
 /**
- * Recent readings of a clock that runs on while this machine is suspended: its site's ledger's, or
- * another site's. This node's own clocks may stand still then, so that a call which it holds would
- * look new. The other clock shows how much older the call is.
+ * Recent readings of a clock that runs on while this machine is suspended: its site's ledger's, its
+ * leader's, or another site's. This node's own clocks may stand still then, so that a call which it
+ * holds would look new. The other clock shows how much older the call is.
  */
 final class OtherClock {
   private static final long SPACING_NANOS = Millis.toNanos(20);
   private static final int MAX_READINGS = 256;
 
   /** A reading takes time to come, so a shorter suspension cannot be told from none. */
-  static final long UNSEEN_NANOS = Millis.toNanos(50);
+  private static final long UNSEEN_NANOS = Millis.toNanos(50);
 
   /** After a longer one the door is not believed, since it times its callers by the same clock. */
   static final long LONG_NANOS = Millis.toNanos(200);
@@ -23,14 +23,27 @@ final class OtherClock {
   record Reading(long nanos, long millis) {}
 
   private final ArrayDeque<Reading> readings = new ArrayDeque<>();
+  private final int mostReadings;
+
+  OtherClock() {
+    this(MAX_READINGS);
+  }
+
+  OtherClock(int mostReadings) {
+    this.mostReadings = mostReadings;
+  }
 
   void note(long nowNanos, long millis) {
     if (readings.isEmpty() || nowNanos - readings.getLast().nanos >= SPACING_NANOS) {
       readings.add(new Reading(nowNanos, millis));
-      if (readings.size() > MAX_READINGS) {
+      if (readings.size() > mostReadings) {
         readings.removeFirst();
       }
     }
+  }
+
+  boolean wasReadBefore(long nanos) {
+    return !readings.isEmpty() && nanos - readings.getFirst().nanos > 0;
   }
 
   void forget() {
@@ -50,18 +63,28 @@ final class OtherClock {
     attempt.sleptOn |= missedNanos >= LONG_NANOS;
   }
 
-  /** Each reading from before that moment gives a bound, and the least counts. */
-  long missedNanos(long sinceNanos, Reading latest, long steadyMillis) {
+  /**
+   * Each reading from before that moment gives a bound, and the least counts. Where the other clock
+   * may have lost time, it is taken to have kept up with this one only as far as it is known to
+   * have got.
+   */
+  private long missedNanos(long sinceNanos, Reading latest, long steadyMillis) {
     long leastNanos = Long.MAX_VALUE;
+    long reachedMillis = steadyMillis;
     for (Reading earlier : readings.reversed()) {
       if (sinceNanos - earlier.nanos > 0) {
-        long ownNanos = latest.nanos - (earlier.millis > steadyMillis ? earlier.nanos : sinceNanos);
+        long ownNanos = latest.nanos - earlier.nanos;
+        if (earlier.millis <= steadyMillis) {
+          long keptUpNanos = Millis.toNanos(reachedMillis - earlier.millis);
+          ownNanos = Math.min(ownNanos, latest.nanos - sinceNanos + keptUpNanos);
+        }
         long missedNanos = Millis.toNanos(latest.millis - earlier.millis) - ownNanos;
         if (missedNanos < UNSEEN_NANOS + ownNanos / DRIFT_ONE_IN) {
           return 0;
         }
         leastNanos = Math.min(leastNanos, missedNanos);
       }
+      reachedMillis = Math.min(reachedMillis, earlier.millis);
     }
     return leastNanos == Long.MAX_VALUE ? 0 : leastNanos;
   }

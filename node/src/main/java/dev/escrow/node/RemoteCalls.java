@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -302,7 +303,12 @@ final class RemoteCalls implements Attempt.Origin {
           if (call.attempt != null) {
             Attempt open = call.attempt;
             open.noteResent();
-            open.copy(open.deadlineNanos, -nowNanos, open.awaitedNanos - nowNanos, open.seenEntries)
+            open.copy(
+                    open.deadlineNanos,
+                    -nowNanos,
+                    open.awaitedNanos - nowNanos,
+                    open.seenEntries,
+                    OptionalLong.empty())
                 .encode(out);
           } else {
             requireNonNull(call.answer).encode(out);

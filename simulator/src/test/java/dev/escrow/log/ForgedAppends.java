@@ -8,7 +8,7 @@ public final class ForgedAppends {
 
   public static byte[] heartbeatOfTerm(int term) {
     return Wire.encode(
-        new Message.Append(term, 0, Stretch.emptyAfter(Position.ORIGIN)), new Encoder());
+        new Message.Append(term, 0, 0, Stretch.emptyAfter(Position.ORIGIN)), new Encoder());
   }
 
   public static byte[] rollCallDemandingTerm(int term) {

@@ -80,6 +80,7 @@ public final class Forgeries {
             false,
             SeenEntries.NONE,
             OptionalLong.empty(),
+            OptionalLong.empty(),
             Attempt.NO_TICKET,
             false,
             Priority.FRESH,

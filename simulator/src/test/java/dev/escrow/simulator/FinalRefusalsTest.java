@@ -346,9 +346,6 @@ class FinalRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an old reading hides a suspension: see journal/bug-suspended-machines.md",
-      withExceptions = AssertionError.class)
   void norIsAFarCallAtAQuietSitesSuspendedFollower() {
     var story = new Story(3, "iad", "ord");
     story.buy("ord", story.mintedId("ord"), 1000).answer();
@@ -365,6 +362,43 @@ class FinalRefusalsTest {
     story.pass(3000);
 
     assertThat(lookUp(story, "ord", id).answer()).isEqualTo("not_found");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"iad", "ord"})
+  void norIsAnOverdueOneBehindAProxyThere(String home) {
+    var story = new Story(3, "iad", "ord");
+    story.buy(home, story.mintedId(home), 1000).answer();
+    story.pass(600_000);
+    NodeRef sleeper = story.follower("iad", 1);
+    String id = story.mintedId(home);
+    Runnable wake = suspend(story, sleeper);
+    Asked held = story.ask(sleeper, Call.redeem(ACCOUNT, id, 10));
+    story.pass(600);
+    lookUp(story, home, id).gets("not_found", 30);
+    wake.run();
+    story.pass(3000);
+
+    assertThat(held.answer()).isEqualTo("unavailable");
+    assertThat(lookUp(story, home, id).answer()).isEqualTo("not_found");
+  }
+
+  /** The old leader's last entry moves the ledger's clock on by all the time that it was idle. */
+  @Test
+  void aHandOverAtAnIdleSiteIsNotTakenForASuspension() {
+    var story = new Story(3, "iad", "sin");
+    story.buy("sin", story.mintedId("sin"), 1000).answer();
+    for (int nth = 1; nth <= 2; nth++) {
+      story.pass(15_000);
+      String id = story.mintedId("sin");
+      Asked waiting = story.ask(story.follower("iad", nth), Call.redeem(ACCOUNT, id, 10));
+      story.pass(5);
+      lookUp(story, "sin", id);
+      story.ask(story.leader("iad"), Call.lookup(ACCOUNT, story.mintedId("iad"))).answer();
+      story.passTheLead(story.leader("iad"));
+
+      waiting.gets("yes", 500 + 236);
+    }
   }
 
   @Test

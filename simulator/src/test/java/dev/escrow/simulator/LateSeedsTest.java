@@ -26,9 +26,6 @@ class LateSeedsTest {
 
   /** See journal/bug-late-near-faults.md. */
   @Test
-  @ExpectedToFail(
-      value = "a follower takes a handover at its idle site for a suspension of its own",
-      withExceptions = AssertionError.class)
   void noFarCallIsGivenUpAtAHandOver() {
     assertThat(isLate(new Seeds(Story.NETWORK, Policies.SHIPPED, false), 930_044)).isFalse();
   }
