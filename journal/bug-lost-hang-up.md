@@ -33,7 +33,7 @@ The changed tests keep their assertions on Linux, and the old `WithoutEpollTest`
 The argument below holds for a caller that gives up before its verdict is due. It does not cover a call that a paused node has held for over 500 ms, as in HAProxy's case. That call is late already, and could be told `unavailable`.
 
 ## A yes that comes too late
-A node now refuses that charge. A leader takes no yes for a stale attempt that is over 500 ms old, plus its way to another site and any delay that has been added to the links. It answers `unavailable`, and the retry is decided afresh (`StaleAttempts`).
+A node now refuses that charge. A leader takes no yes for a stale attempt that is over 500 ms old, plus its way to another site and the delay that has been added to that. It answers `unavailable`, and the retry is decided afresh (`StaleAttempts`).
 A caller who has sent `Prefer: wait` is exempt, since it is owed its verdict for that long. `FinalRefusalsTest.norIsOneBehindAProxyThatANodeHasHeldUntilItsVerdictWasOverdue` failed before.
 The cost is a retry for a caller who really has waited so long, if its ID was refused or looked up meanwhile, or if it has waited for over 3 s at a site that refuses others. The regression under a slew is [fixed too](bug-slewed-clocks.md#the-rest-of-it).
 
@@ -46,12 +46,14 @@ Now a node adds up the time that a call lay unread and the time that its machine
 By reading, a suspension that is too short to see is still not counted, and a later try of the same call does not count the time that the first lay unread.
 
 **Any slow link extends the limit.** `Leader.isOverdue` allowed for the slowest link anywhere. With 400 ms added each way between two other sites, a local call that was paused for 0.9 s was charged after a 404, in 4 rounds of 4.
-Now only a call that came from another site, was parked or was sent again gets that allowance, and `norIsAnOverdueLocalOneWhileALinkBetweenOtherSitesIsSlow` failed before. For those calls the case is open (`norIsAnOverdueFarOneThatDoesNotCrossThatLink`).
+A first fix kept that allowance for every call that came from another site, was parked or was sent again. Now a call is allowed only what the links on its way to the deciding site add, a relay's two included.
+Any other link counts only for as long as the call had really been parked when it was first doubted. `norIsAnOverdueLocalOneWhileALinkBetweenOtherSitesIsSlow`, `norIsAnOverdueFarOneThatDoesNotCrossThatLink` and `norIsOneThatIsOverdueAlreadyAsItAsksForOtherSitesUnits` failed before.
+The cost is that a stale call which waited for a slow link under an earlier leader can be told `unavailable`, since the new leader does not know how long it was parked.
 
 **The limit turned honest calls away.** With 200 ms added each way between iad and sin, a redemption for sin just after its lookup was told `unavailable` after 1.28 s. Before the limit it got a yes. It is stale, and the round trip that confirms it counted towards its age.
 Now that round trip is allowed for, up to the added delay, and `aFarIdThatWasJustLookedUpIsChargedOverASlowLink` failed before. With no slow link nothing changes.
 
-**An independent attempt to break it** only read these three fixes. The last widens the open case: the time that the question takes is allowed for even if the slow link is not on its way. So a far call's limit can now be extended by up to twice what an unrelated link adds.
+**An independent attempt to break it** only read these three fixes. The last widened the second hole: the time that the question takes is allowed for even if the slow link is not on its way. So a far call's limit could be extended by up to twice what an unrelated link adds, until the allowance was confined to its own way.
 
 **Such a call is also late,** as it was before the limit, since its verdict is due after 1.136 s. This is open (`aFarIdThatWasJustLookedUpIsAnsweredInTimeOverASlowLink`).
 Over that link the library's plain far call took 1.25 s too, with no lookup. That is not traced, and has no test of its own.

@@ -41,6 +41,11 @@ final class Attempt {
       return 0;
     }
 
+    /** What slow links on that way now add to it. */
+    default long addedDelayNanos() {
+      return 0;
+    }
+
     /** Only a sender that may send the attempt again has a use for its ticket. */
     default void parked(long tag, long ticket) {}
 
@@ -118,8 +123,8 @@ final class Attempt {
   /** Under which the deciding site's ledger has parked its latest copy. */
   long ticket = NO_TICKET;
 
-  /** Whether it has ever had a ticket here, and so may have waited for another site. */
-  boolean wasParked;
+  /** When it first got a ticket here. From then on it may have waited for other sites. */
+  OptionalLong parkedNanos = OptionalLong.empty();
 
   /** Whether another site must decide it. */
   boolean goesElsewhere;

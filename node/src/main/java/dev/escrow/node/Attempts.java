@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -195,7 +196,7 @@ final class Attempts {
   void parked(Attempt attempt, long ticket) {
     if (!attempt.isRead()) {
       attempt.ticket = ticket;
-      attempt.wasParked = true;
+      attempt.parkedNanos = OptionalLong.of(attempt.parkedNanos.orElse(loop.nanos()));
       attempt.origin.parked(attempt.tag, ticket);
       flushSoon(attempt.origin);
     }

@@ -242,18 +242,21 @@ final class Leader {
   }
 
   /**
-   * Whether the time is over in which the contract promises the attempt a verdict. A slow link may
-   * hold up the question whether its caller still waits too, and that is not counted against it.
+   * Whether the time is over in which the contract promises the attempt a verdict. A slow link
+   * extends that only if it is on the attempt's way here, or for as long as the attempt had been
+   * parked when it was first doubted. On that way it also holds up the question whether the caller
+   * still waits, which is not counted against the attempt.
    */
-  private boolean isOverdue(Attempt attempt, long questionedNanos) {
+  private boolean isOverdue(Attempt attempt, long doubtedNanos, long questionedNanos) {
     long nowNanos = loop.nanos();
-    long addedNanos = links.addedDelayNanos();
-    long dueNanos = OVERDUE_NANOS + attempt.origin.roundTripNanos();
-    if (attempt.source == Attempt.Source.OTHER_SITE) {
-      dueNanos += addedNanos + Math.min(addedNanos, nowNanos - questionedNanos);
-    } else if (attempt.wasParked || attempt.isResent()) {
-      dueNanos += addedNanos;
-    }
+    long onItsWayNanos = attempt.origin.addedDelayNanos();
+    long parkedForNanos = doubtedNanos - attempt.parkedNanos.orElse(doubtedNanos);
+    long dueNanos =
+        OVERDUE_NANOS
+            + attempt.origin.roundTripNanos()
+            + onItsWayNanos
+            + Math.min(onItsWayNanos, nowNanos - questionedNanos)
+            + Math.clamp(parkedForNanos, 0, links.addedDelayNanos());
     // A date can hide a suspension. The entries cannot, but they overstate an age somewhat.
     boolean byEntries =
         attempt.seenEntries != SeenEntries.NONE

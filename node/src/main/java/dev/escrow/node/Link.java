@@ -183,7 +183,9 @@ final class Link {
             .toList();
     urgent = lanes.get(Lane.URGENT.ordinal());
     bulk = lanes.get(Lane.BULK.ordinal());
-    calls = new RemoteCalls(home.attempts, pacer, home.streams, site, this::rttNanos, now);
+    calls =
+        new RemoteCalls(
+            home.attempts, pacer, home.streams, site, this::rttNanos, this::addedDelayNanos, now);
     beaconNanos = now - Pacer.HEARTBEAT_NANOS;
     followersBeaconNanos = now;
     connectionNanos = now - KEEP_ALIVE_NANOS;
@@ -337,6 +339,16 @@ final class Link {
 
   private long rttNanos() {
     return reachability.rttNanos(relay, site);
+  }
+
+  /** What slow links now add to that round trip. */
+  private long addedDelayNanos() {
+    int self = home.host.self().site();
+    long now = home.host.loop().nanos();
+    return relay == Reachability.NO_RELAY
+        ? home.lookout.addedDelayNanos(self, site, now)
+        : home.lookout.addedDelayNanos(self, relay, now)
+            + home.lookout.addedDelayNanos(relay, site, now);
   }
 
   private void send(long nowNanos) {

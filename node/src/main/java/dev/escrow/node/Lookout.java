@@ -222,12 +222,15 @@ final class Lookout {
     long mostNanos = 0;
     for (int a = 0; a < sites.length; a++) {
       for (int b = 0; b < a; b++) {
-        mostNanos =
-            Math.max(
-                mostNanos, addedNanos(legs[a][b], nowNanos) + addedNanos(legs[b][a], nowNanos));
+        mostNanos = Math.max(mostNanos, addedDelayNanos(a, b, nowNanos));
       }
     }
     return mostNanos;
+  }
+
+  /** The same for the link between those two sites. */
+  long addedDelayNanos(int a, int b, long nowNanos) {
+    return addedNanos(legs[a][b], nowNanos) + addedNanos(legs[b][a], nowNanos);
   }
 
   private static long addedNanos(Leg leg, long nowNanos) {

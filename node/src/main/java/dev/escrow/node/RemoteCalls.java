@@ -87,6 +87,7 @@ final class RemoteCalls implements Attempt.Origin {
   private final Streams streams;
   private final int site;
   private final LongSupplier roundTripNanos;
+  private final LongSupplier addedDelayNanos;
 
   // Those that this site sends.
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
@@ -120,8 +121,10 @@ final class RemoteCalls implements Attempt.Origin {
       Streams streams,
       int site,
       LongSupplier roundTripNanos,
+      LongSupplier addedDelayNanos,
       long nowNanos) {
     this.roundTripNanos = roundTripNanos;
+    this.addedDelayNanos = addedDelayNanos;
     throttle = new Throttle(attempts, nowNanos);
     this.attempts = attempts;
     this.pacer = pacer;
@@ -378,6 +381,11 @@ final class RemoteCalls implements Attempt.Origin {
   @Override
   public long roundTripNanos() {
     return roundTripNanos.getAsLong();
+  }
+
+  @Override
+  public long addedDelayNanos() {
+    return addedDelayNanos.getAsLong();
   }
 
   @Override

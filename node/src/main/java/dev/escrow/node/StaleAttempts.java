@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ToLongBiFunction;
 
@@ -27,7 +26,13 @@ final class StaleAttempts {
   /** A question or its reply may be lost. Each wait is twice the last. */
   private static final long FIRST_WAIT_NANOS = Millis.toNanos(100);
 
-  private static final class Doubt {
+  /** Says whether a yes to a question about the attempt comes too late. */
+  interface Limit {
+    boolean isOverdue(Attempt attempt, long doubtedNanos, long questionedNanos);
+  }
+
+  private final class Doubt {
+    final long sinceNanos = loop.nanos();
     long ticket = Attempt.NO_TICKET;
     int questions;
     long askAgainNanos;
@@ -37,7 +42,7 @@ final class StaleAttempts {
   private final Ledger ledger;
   private final Attempts attempts;
   private final ToLongBiFunction<Attempt, Long> ageMillis;
-  private final BiPredicate<Attempt, Long> isOverdue;
+  private final Limit limit;
   private final Consumer<Attempt> enterAgain;
   private final Runnable proposeSoon;
   private final Map<Attempt, Doubt> doubts = new LinkedHashMap<>();
@@ -50,14 +55,14 @@ final class StaleAttempts {
       Ledger ledger,
       Attempts attempts,
       ToLongBiFunction<Attempt, Long> ageMillis,
-      BiPredicate<Attempt, Long> isOverdue,
+      Limit limit,
       Consumer<Attempt> enterAgain,
       Runnable proposeSoon) {
     this.loop = loop;
     this.ledger = ledger;
     this.attempts = attempts;
     this.ageMillis = ageMillis;
-    this.isOverdue = isOverdue;
+    this.limit = limit;
     this.enterAgain = enterAgain;
     this.proposeSoon = proposeSoon;
   }
@@ -85,7 +90,7 @@ final class StaleAttempts {
           if (!waiting || !doubt.equals(doubts.get(attempt))) {
             return;
           }
-          if (isOverdue.test(attempt, askedNanos)) {
+          if (limit.isOverdue(attempt, doubt.sinceNanos, askedNanos)) {
             attempts.answer(attempt, Answer.No.UNDECIDED);
           } else {
             attempt.confirmedAt(askedNanos);

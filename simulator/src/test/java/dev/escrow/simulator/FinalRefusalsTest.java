@@ -447,21 +447,27 @@ class FinalRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "any slow link extends the limit: see journal/bug-lost-hang-up.md",
-      withExceptions = AssertionError.class)
   void norIsAnOverdueFarOneThatDoesNotCrossThatLink() {
     assertThat(afterAPauseBesideASlowLink("ord")).isEqualTo("not_found");
   }
 
+  @Test
+  void norIsOneThatIsOverdueAlreadyAsItAsksForOtherSitesUnits() {
+    assertThat(afterAPauseBesideASlowLink("iad", "ord", 1000)).isEqualTo("not_found");
+  }
+
   private static String afterAPauseBesideASlowLink(String home) {
+    return afterAPauseBesideASlowLink(home, home, 10);
+  }
+
+  private static String afterAPauseBesideASlowLink(String home, String seller, long units) {
     var story = new Story(3, "iad", "ord", "sjc");
-    story.buy(home, story.mintedId(home), 1000).answer();
+    story.buy(seller, story.mintedId(seller), 1000).answer();
     slowDown(story, "ord", "sjc", 400);
     NodeRef sleeper = story.follower("iad", 1);
     story.cluster.setPaused(sleeper, true);
     String id = story.mintedId(home);
-    story.ask(sleeper, Call.redeem(ACCOUNT, id, 10), Duration.ofSeconds(2));
+    story.ask(sleeper, Call.redeem(ACCOUNT, id, units), Duration.ofSeconds(2));
     story.pass(750);
     lookUp(story, home, id).answer();
     story.pass(150);
@@ -480,6 +486,19 @@ class FinalRefusalsTest {
     story.ask(node, Call.lookup(ACCOUNT, id), Duration.ofSeconds(2)).gets("not_found", 700);
 
     story.ask(node, Call.redeem(ACCOUNT, id, 10), Duration.ofSeconds(2)).gets("yes", 1400);
+  }
+
+  @Test
+  void soIsOneWhoseWayThereIsSlowBeyondARelay() {
+    var story = new Story(3, "iad", "ord", "sjc");
+    story.buy("sjc", story.mintedId("sjc"), 1000).answer();
+    story.cutOneWay("iad", "sjc");
+    story.cutOneWay("sjc", "iad");
+    slowDown(story, "ord", "sjc", 200);
+    String id = story.mintedId("sjc");
+    lookUp(story, "sjc", id).gets("not_found", 50);
+
+    story.ask(story.follower("iad", 1), Call.redeem(ACCOUNT, id, 10)).gets("yes", 1200);
   }
 
   @Test
