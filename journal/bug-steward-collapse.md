@@ -127,8 +127,11 @@ In the simulator, where a refusal costs the steward nothing, the new limit lengt
 Where the sites' leaders are starved of processor time, one of them is nearly always silent, and a refusal takes longer than a caller waits. Few calls for an empty account then get a verdict until the starvation ends. That is the README's leader with too little processor time.
 
 ## A slow link to a third site
-**An independent attempt to break it** (the relapses), on real processes, found a regression. With 400 ms added each way between the steward and a third site, a refusal takes 1.1 s, which `Asks.areOverdue` does not allow for.
+**An independent attempt to break it** (the relapses), on real processes, found a regression. With 400 ms added each way between the steward and a third site, a refusal takes 1.1 s, which `Asks.areOverdue` did not allow for.
 After one burst of 300 calls that had to fail, a call that the account covered was told `overloaded`, in 4 rounds of 4. It got its yes in 0.3 to 0.4 s after a burst of 200, or before the fix. The batches and the timers were only read, and the overload was not rerun.
 
-`Asks.areOverdue` allows for the way to the steward, but not for the steward's round to its slowest site, which the asking site's ledger does not know. The steward could report it. A longer allowance for everyone would weaken the limit where it is needed,
-and admitting whatever is smaller than all the overdue asks would serve only the first such request. We have tried none of these. The bug is open, and `FinalRefusalsTest.refusalsThatASlowLinkHoldsUpTurnNoCoveredCallAway` is expected to fail.
+`Asks.areOverdue` allowed for the way to the steward, but not for the steward's round to its slowest site, which the asking site's ledger did not know. Its leader does know from the beacons what each link adds.
+It now puts the most that any working link adds into the log with its view (`View.SlowRoutes`), if that is 80 ms or more, and asks are overdue that much later. `FinalRefusalsTest.refusalsThatASlowLinkHoldsUpTurnNoCoveredCallAway` failed before.
+
+**Cost.** Each entry is a byte longer, a change of 80 ms in a link's delay costs every site an entry, and the ledger's rules have a new version. While any link is slow, an overloaded steward gets that much more of a backlog before its callers are turned away, up to 2.15 s in all.
+A longer allowance at all times would have weakened the limit where it is needed.

@@ -121,7 +121,12 @@ final class Asks {
     if (open == null || open.count < MOST_OVERDUE) {
       return false;
     }
-    long allowedMillis = site.backpressure.allowedMillis(site.topology.stewardOf(account));
+    // The steward's round of recalls may cross any link.
+    long allowedMillis =
+        Math.min(
+            site.backpressure.allowedMillis(site.topology.stewardOf(account))
+                + site.view.slow().addedMillis(),
+            Backpressure.STUCK_MILLIS);
     return open.count - open.recent.since(site.nowMillis - allowedMillis - DECIDING_MILLIS)
         >= MOST_OVERDUE;
   }

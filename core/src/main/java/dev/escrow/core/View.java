@@ -19,9 +19,11 @@ public record View(int notUp, int cut, int watched, int blocked, int unaware, Sl
    * The sites that would notice a cut late, since their round trips are long.
    *
    * @param millis the longest of those round trips
+   * @param addedMillis about the most that a working link between any two sites adds to its usual
+   *     round trip. It only says how long to wait for a verdict
    */
-  public record SlowRoutes(int sites, long millis) {
-    public static final SlowRoutes NONE = new SlowRoutes(0, 0);
+  public record SlowRoutes(int sites, long millis, long addedMillis) {
+    public static final SlowRoutes NONE = new SlowRoutes(0, 0, 0);
 
     /** At most how long a round trip to the site takes if it is one of these, and otherwise 0. */
     public long millisTo(int site) {
@@ -74,6 +76,7 @@ public record View(int notUp, int cut, int watched, int blocked, int unaware, Sl
     if (slow.sites != 0) {
       out.count(slow.millis);
     }
+    out.count(slow.addedMillis);
   }
 
   static View decode(Decoder in) {
@@ -89,6 +92,6 @@ public record View(int notUp, int cut, int watched, int blocked, int unaware, Sl
 
   private static SlowRoutes decodeSlow(Decoder in) {
     int sites = in.below(1 << Topology.MAX_SITES);
-    return sites == 0 ? SlowRoutes.NONE : new SlowRoutes(sites, in.count());
+    return new SlowRoutes(sites, sites == 0 ? 0 : in.count(), in.count());
   }
 }

@@ -28,6 +28,8 @@ final class Reachability {
   /** A slow round trip is rounded up to this, so that its jitter seldom needs an entry. */
   private static final long TRIP_STEP_MILLIS = 100;
 
+  private static final long ADDED_STEP_MILLIS = 80;
+
   private final Topology topology;
   private final int self;
   private final PeerLiveness[] peers;
@@ -129,7 +131,19 @@ final class Reachability {
       longestNanos = Math.max(longestNanos, tripNanos);
     }
     return new View.SlowRoutes(
-        sites, Math.ceilDiv(longestNanos, Millis.toNanos(TRIP_STEP_MILLIS)) * TRIP_STEP_MILLIS);
+        sites,
+        Math.ceilDiv(longestNanos, Millis.toNanos(TRIP_STEP_MILLIS)) * TRIP_STEP_MILLIS,
+        addedMillis(nowNanos));
+  }
+
+  /** Each change costs an entry, so a small one is ignored. */
+  private long addedMillis(long nowNanos) {
+    long millis = lookout.addedDelayNanos(nowNanos) / Millis.toNanos(1);
+    long lastMillis = view.slow().addedMillis();
+    if (millis < ADDED_STEP_MILLIS) {
+      return 0;
+    }
+    return Math.abs(millis - lastMillis) < ADDED_STEP_MILLIS ? lastMillis : millis;
   }
 
   private int sitesWhere(Predicate<PeerLiveness> test) {

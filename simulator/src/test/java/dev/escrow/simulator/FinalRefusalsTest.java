@@ -518,9 +518,6 @@ class FinalRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the way to the steward is allowed for: see journal/bug-steward-collapse.md",
-      withExceptions = AssertionError.class)
   void refusalsThatASlowLinkHoldsUpTurnNoCoveredCallAway() {
     var story = new Story(3, "fra", "iad", "sin");
     story.buy("fra", story.ownId(), 900).answer();
