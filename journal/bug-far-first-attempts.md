@@ -12,3 +12,16 @@ Its deadline is put on a lower bound of that site's clock, which lags by one way
 **The cost.** If such an attempt is lost, as when a leader fails, its retry leaves after 500 ms instead of 250. Redemptions that the caller's own site decides are as before.
 
 **An independent attempt to break it** reran the case on real processes at gru, sin and fra, not at all 12 sites. The library's far purchases and forwarded redemptions took as long as single attempts, 366 ms at most. The slower retry after a leader's failure was not measured.
+
+## Over a slow link
+**How it showed.** An independent tester added 200 ms each way between iad and sin, on real processes. The library's call for sin took 1.25 s, where 1.14 s are allowed.
+
+**The cause** is the same. The round trip was 636 ms, so a first attempt with 500 ms had always expired when it came to the far log.
+
+**The fix.** With each batch of replies a node says what the slowest working link adds to a round trip, as [its site's log has it](bug-steward-collapse.md#a-slow-link-to-a-third-site).
+The library adds that to the first attempt of a call that another site may have to decide, up to 2 s in all.
+
+**The test** is `FinalRefusalsTest.theLibrarysFarCallIsAnsweredInTimeOverASlowLink`, which failed before.
+
+**The cost.** `ReplyBatch` has a new field, `added_delay_nanos`, which older clients ignore. While any link is slow, a far attempt that is lost is retried that much later.
+A call that is made before the library has heard from any node still gets 500 ms at first.

@@ -56,7 +56,7 @@ Now that round trip is allowed for, up to the added delay, and `aFarIdThatWasJus
 **An independent attempt to break it** only read these three fixes. The last widened the second hole: the time that the question takes is allowed for even if the slow link is not on its way. So a far call's limit could be extended by up to twice what an unrelated link adds, until the allowance was confined to its own way.
 
 **Such a call is also late,** as it was before the limit, since its verdict is due after 1.136 s. This is open (`aFarIdThatWasJustLookedUpIsAnsweredInTimeOverASlowLink`).
-Over that link the library's plain far call took 1.25 s too, with no lookup. That is not traced, and has no test of its own.
+Over that link the library's plain far call took 1.25 s too, with no lookup. That had [another cause](bug-far-first-attempts.md#over-a-slow-link), and is fixed.
 
 ## What cannot be cured
 A caller may give up, before its verdict is due, while a proxy keeps its connection to the node open. Or it may keep its own socket open, with nothing said, or with only a TLS `close_notify` that the network has lost. The probe is then answered for a caller that has gone.

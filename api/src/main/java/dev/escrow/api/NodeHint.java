@@ -8,6 +8,13 @@ package dev.escrow.api;
  * @param ready false while it catches up or is about to stop
  * @param nanos its monotonic clock, on which the client states its deadlines
  * @param behind how long this stream's calls now wait in its queues; see {@link Window}
+ * @param addedDelayNanos what a slow link between sites now adds to a round trip
  */
 public record NodeHint(
-    String site, int number, int leader, boolean ready, long nanos, Behind behind) {}
+    String site,
+    int number,
+    int leader,
+    boolean ready,
+    long nanos,
+    Behind behind,
+    long addedDelayNanos) {}

@@ -59,10 +59,11 @@ public final class ReplyBatches {
     }
 
     /** Returns what was added since the last batch, which may be nothing, and starts the next. */
-    public ReplyBatch take(int leader, boolean ready, long nowNanos, Behind behind) {
+    public ReplyBatch take(
+        int leader, boolean ready, long nowNanos, Behind behind, long addedDelayNanos) {
       batch.setSite(site).setNumber(number).setLeader(leader).setReady(ready);
       batch.setBehindNanos(behind.freshNanos()).setOverdueBehindNanos(behind.overdueNanos());
-      ReplyBatch taken = batch.setNodeNanos(nowNanos).build();
+      ReplyBatch taken = batch.setNodeNanos(nowNanos).setAddedDelayNanos(addedDelayNanos).build();
       batch = ReplyBatch.newBuilder();
       return taken;
     }
@@ -83,7 +84,8 @@ public final class ReplyBatches {
         batch.getLeader(),
         batch.getReady(),
         batch.getNodeNanos(),
-        new Behind(batch.getBehindNanos(), batch.getOverdueBehindNanos()));
+        new Behind(batch.getBehindNanos(), batch.getOverdueBehindNanos()),
+        batch.getAddedDelayNanos());
   }
 
   public static void read(ReplyBatch batch, Receiver receiver) {

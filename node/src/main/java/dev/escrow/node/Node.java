@@ -273,6 +273,11 @@ public final class Node {
     return leader != null ? leader.behind() : forwarding.behind();
   }
 
+  /** About the most that a working link between sites now adds to its usual round trip. */
+  public long addedDelayNanos() {
+    return Millis.toNanos(ledger.view().slow().addedMillis());
+  }
+
   public void handOver(Runnable done) {
     log.handOver(done);
   }
@@ -353,6 +358,7 @@ public final class Node {
         log.term(),
         progress,
         reach,
+        addedDelayNanos(),
         fenced,
         ledger.isCounting(),
         log.obstacle(),

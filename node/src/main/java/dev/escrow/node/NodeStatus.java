@@ -12,6 +12,7 @@ import java.util.Optional;
  *
  * @param leader the number of the node believed to lead, or -1
  * @param reach how this site sees each member of the cluster, by name
+ * @param addedDelayNanos see {@link Node#addedDelayNanos}
  * @param fenced the sites that are fenced
  * @param counting whether a fence or a new site is still being settled
  * @param obstacle what has kept this node from voting for some seconds
@@ -25,6 +26,7 @@ public record NodeStatus(
     long term,
     ReplicatedLog.Progress progress,
     Map<String, Reach> reach,
+    long addedDelayNanos,
     List<String> fenced,
     boolean counting,
     Optional<ReplicatedLog.Obstacle> obstacle,

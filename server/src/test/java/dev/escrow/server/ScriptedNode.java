@@ -213,6 +213,7 @@ public final class ScriptedNode implements Backend, Orders {
         3,
         progress,
         Map.of("fra", Reach.UP),
+        0,
         List.of(),
         false,
         Optional.empty(),

@@ -111,7 +111,8 @@ final class ClientStream implements Connector.Connection {
               running.node().leaderNumber(),
               running.node().serving(),
               running.loop().nanos(),
-              running.node().behind());
+              running.node().behind(),
+              running.node().addedDelayNanos());
       List<Tagged> batch = replies;
       replies = new ArrayList<>();
       Runnable arrive =

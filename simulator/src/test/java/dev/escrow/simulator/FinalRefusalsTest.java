@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.Reply;
+import dev.escrow.client.core.Retrier;
 import dev.escrow.node.Intake;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
@@ -515,6 +517,21 @@ class FinalRefusalsTest {
 
     assertThat(story.ask(node, Call.redeem(ACCOUNT, id, 10)).tookMillis())
         .isLessThanOrEqualTo(500 + 236 + 400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 400})
+  void theLibrarysFarCallIsAnsweredInTimeOverASlowLink(int addedMillis) {
+    var story = new Story(3, "iad", "sin");
+    story.buy("sin", story.mintedId("sin"), 1000).answer();
+    Retrier library = story.library("iad");
+    slowDown(story, "iad", "sin", addedMillis);
+    List<Reply> replies = new ArrayList<>();
+    Call call = Call.redeem(ACCOUNT, story.mintedId("sin"), 10);
+    library.call(call, story.world.nanos() + 5_000_000_000L, replies::add);
+    story.pass(500 + 236 + 2 * addedMillis);
+
+    assertThat(replies).singleElement().isInstanceOf(Reply.Yes.class);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
 import dev.escrow.api.NodeClock;
+import dev.escrow.api.NodeHint;
 import dev.escrow.api.Priority;
 import dev.escrow.api.Reply;
 import dev.escrow.api.Window;
@@ -135,6 +136,12 @@ public final class Dispatcher {
    */
   public long batchGapNanos() {
     return Math.max(paceNanos, CallBatches.MIN_GAP_NANOS);
+  }
+
+  /** What the node that was last tried says that a slow link between sites adds to a round trip. */
+  long addedDelayNanos() {
+    NodeHint hint = links.get(router.lastTried()).hint();
+    return hint == null ? 0 : Math.max(0, hint.addedDelayNanos());
   }
 
   /** For people: why a node was last found unreachable. */

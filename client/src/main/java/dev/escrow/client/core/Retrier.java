@@ -114,7 +114,11 @@ public final class Retrier {
         minted == null
             ? call.kind() == Call.Kind.PURCHASE
             : !minted.site().equals(dispatcher.site());
-    return mayBeForwarded ? FIRST_FORWARDED_WRITE_NANOS : FIRST_WRITE_NANOS;
+    if (!mayBeForwarded) {
+      return FIRST_WRITE_NANOS;
+    }
+    long roomNanos = MAX_ATTEMPT_NANOS - FIRST_FORWARDED_WRITE_NANOS;
+    return FIRST_FORWARDED_WRITE_NANOS + Math.min(dispatcher.addedDelayNanos(), roomNanos);
   }
 
   /** One call, across its attempts. */

@@ -198,7 +198,7 @@ final class FakeSite implements Connector, Timers {
       busyUntilNanos = nowNanos + busyNanos;
       long clockNanos = nowNanos + busyNanos + clockOffsetNanos;
       Behind behind = Behind.NONE.plus(behindNanos);
-      var hint = new NodeHint(site, number, leader, ready, clockNanos, behind);
+      var hint = new NodeHint(site, number, leader, ready, clockNanos, behind, 0);
       schedule(busyNanos + MS, () -> stream.hint(hint));
       for (TimedCall timed : calls) {
         long deadlineNanos = sentNodeNanos + timed.timeoutNanos() - clockOffsetNanos;

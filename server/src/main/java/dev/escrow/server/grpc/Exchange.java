@@ -286,7 +286,12 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private void send() {
     View view = lobby.view();
     ReplyBatch batch =
-        replies.take(view.status().leader(), view.ready(), lobby.nanos(), session.behind());
+        replies.take(
+            view.status().leader(),
+            view.ready(),
+            lobby.nanos(),
+            session.behind(),
+            view.status().addedDelayNanos());
     if (!ended) {
       out.onNext(batch);
     }
