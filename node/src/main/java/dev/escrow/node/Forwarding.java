@@ -232,17 +232,19 @@ final class Forwarding {
     flushedNanos = now;
     List<Forwarded> copies = new ArrayList<>();
     var latest = new OtherClock.Reading(ledgerReadNanos, ledgerTime.millis);
+    long leaderNanos = leaderClock.atLeast(ledgerReadNanos);
     unsent.release(
         now,
         attempt -> {
-          if (!readings.backdate(attempt, ledgerReadNanos, leaderClock.atLeast(ledgerReadNanos))) {
+          long deadlineNanos = readings.deadlineOf(attempt, ledgerReadNanos, leaderNanos);
+          if (!readings.backdate(attempt, ledgerReadNanos, leaderNanos)) {
             ledgerClock.backdate(attempt, latest, ledgerTime.electedMillis);
           }
           attempt.passOn();
           sent.put(attempt.number, attempt);
           copies.add(
               attempt.copy(
-                  attempt.deadlineNanos,
+                  deadlineNanos,
                   leaderAheadNanos(now),
                   dateOf(attempt),
                   seen.before(attempt.surelyAwaitedNanos()),

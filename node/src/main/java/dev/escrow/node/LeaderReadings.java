@@ -47,6 +47,19 @@ final class LeaderReadings {
     return true;
   }
 
+  /**
+   * The attempt's deadline, brought forward by any time that this machine has been seen to miss
+   * since the reading by which its caller set it. The other parameters are as in {@link #backdate}.
+   */
+  long deadlineOf(Attempt attempt, long readNanos, long leaderNanos) {
+    long sinceNanos = attempt.surelyAwaitedNanos();
+    if (!attempt.datedByCaller || attempt.awaitsDecision || readNanos - sinceNanos < 0) {
+      return attempt.deadlineNanos;
+    }
+    var latest = new OtherClock.Reading(readNanos, millisOf(leaderNanos));
+    return attempt.deadlineNanos - recent.missedNanos(sinceNanos, latest, Long.MIN_VALUE);
+  }
+
   private static long millisOf(long nanos) {
     return Math.floorDiv(nanos, Millis.toNanos(1));
   }

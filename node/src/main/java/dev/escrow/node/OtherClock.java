@@ -68,7 +68,7 @@ final class OtherClock {
    * may have lost time, it is taken to have kept up with this one only as far as it is known to
    * have got.
    */
-  private long missedNanos(long sinceNanos, Reading latest, long steadyMillis) {
+  long missedNanos(long sinceNanos, Reading latest, long steadyMillis) {
     long leastNanos = Long.MAX_VALUE;
     long reachedMillis = steadyMillis;
     for (Reading earlier : readings.reversed()) {

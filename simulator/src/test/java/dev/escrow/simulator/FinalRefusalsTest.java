@@ -283,17 +283,37 @@ class FinalRefusalsTest {
       withExceptions = AssertionError.class)
   void anAttemptDoesNotEnterAfterADeadlineThatPassedInASuspension() {
     var story = new Story(1, "iad");
+
+    assertThat(afterADeadlineInASuspension(story, story.leader("iad"), 0)).isEqualTo("not_found");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 300})
+  void norAfterOneThatPassedWhileAFollowerWasSuspended(int millisAfterWaking) {
+    var story = new Story(3, "iad");
+    NodeRef sleeper = story.follower("iad", 1);
+
+    assertThat(afterADeadlineInASuspension(story, sleeper, millisAfterWaking))
+        .isEqualTo("not_found");
+    Asked fresh = story.new Asked();
+    datedAhead(story, sleeper, story.ownId()).accept(fresh);
+    fresh.gets("yes", 50);
+  }
+
+  private static String afterADeadlineInASuspension(
+      Story story, NodeRef sleeper, int millisAfterWaking) {
     story.buy("iad", story.ownId(), 1000).answer();
     String id = story.ownId();
-    NodeRef sleeper = story.leader("iad");
     Consumer<Asked> arrive = datedAhead(story, sleeper, id);
     Runnable wake = suspend(story, sleeper);
     story.pass(1500);
     wake.run();
-    arrive.accept(story.new Asked());
+    story.pass(millisAfterWaking);
+    Asked gone = story.new Asked();
+    gone.hangUp();
+    arrive.accept(gone);
     story.pass(1000);
-
-    assertThat(lookUp(story, "iad", id).answer()).isEqualTo("not_found");
+    return lookUp(story, "iad", id).answer();
   }
 
   /** Returns what delivers a redemption that is dated 190 ms from now, with a timeout of 500 ms. */
