@@ -71,12 +71,14 @@ public record View(int notUp, int cut, int watched, int blocked, int unaware, Sl
         new View(other.notUp, other.cut, other.watched, other.blocked, other.unaware, slow));
   }
 
+  /** Every entry holds a view, so its slow routes take one byte while there are none. */
   void encode(Encoder out) {
-    out.count(notUp).count(cut).count(watched).count(blocked).count(unaware).count(slow.sites);
-    if (slow.sites != 0) {
-      out.count(slow.millis);
+    out.count(notUp).count(cut).count(watched).count(blocked).count(unaware);
+    boolean anySlow = !slow.equals(SlowRoutes.NONE);
+    out.flag(anySlow);
+    if (anySlow) {
+      out.count(slow.sites).count(slow.millis).count(slow.addedMillis);
     }
-    out.count(slow.addedMillis);
   }
 
   static View decode(Decoder in) {
@@ -91,7 +93,8 @@ public record View(int notUp, int cut, int watched, int blocked, int unaware, Sl
   }
 
   private static SlowRoutes decodeSlow(Decoder in) {
-    int sites = in.below(1 << Topology.MAX_SITES);
-    return new SlowRoutes(sites, sites == 0 ? 0 : in.count(), in.count());
+    return in.flag()
+        ? new SlowRoutes(in.below(1 << Topology.MAX_SITES), in.count(), in.count())
+        : SlowRoutes.NONE;
   }
 }
