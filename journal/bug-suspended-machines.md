@@ -72,10 +72,16 @@ A suspension must still be noticed, so that an overdue call behind a proxy is no
 **Cost.** Each of the log's appends is eight bytes longer, and a forwarded call is one byte longer, or nine on a far call's way to its own leader. The log's messages, the peers' messages and the briefing have new versions.
 A far retry through a follower is stale for up to a heartbeat's 25 ms longer than one at the leader, where it was 50 ms.
 
+## A deadline at a follower
+A deadline is on the clock that stood still, so a library's attempt could enter the log long after it. A follower now brings such a deadline forward by the time that its leader's clock shows it to have missed since the reading by which the caller set it (`LeaderReadings.deadlineOf`).
+That was not safe while its readings were a quiet log's entries, between which a slew looks like a suspension. `FinalRefusalsTest.norAfterOneThatPassedWhileAFollowerWasSuspended` failed before.
+
+**Cost.** A library's attempt that is made within 200 ms of a follower's waking can be `unavailable`, and is retried. So can one at a follower whose heartbeats have all come late for most of a second.
+
 ## What remains
-A deadline is on the clock that stood still, so an attempt can still enter the log after a deadline that passed in a suspension. It is not charged if a refusal or a 404 has overtaken it.
-`FinalRefusalsTest.anAttemptDoesNotEnterAfterADeadlineThatPassedInASuspension` shows it, and is expected to fail. No design cures that for a lone node, which can be suspended just after its last check.
-A follower could shorten the deadline by the time that it seems to have missed. We have not built that, since on an idle site a slew looks the same, and would fail every call there.
+An attempt can still enter the log after its deadline if the suspended machine is a leader, if the leader changes meanwhile, if the suspension is under 50 ms, or if the attempt reaches the follower more than about half a second after its waking. It is not charged if a refusal or a 404 has overtaken it.
+`FinalRefusalsTest.anAttemptDoesNotEnterAfterADeadlineThatPassedInASuspension` shows it for a lone node, and is expected to fail. Its caller has now hung up by then. While it said that it still waited, no design could have passed.
+We first argued that no design cures a lone node, which can be suspended just after its last check.
 
 **An independent reading** refuted the argument for a lone node, so that case is open too. A node could check *after* it has logged the attempt, and let it count only if the library then answers that its deadline has not passed.
 A suspension after that check is harmless, since an attempt that is already in the log may still commit. That would cost a round trip to the caller and a second entry for each attempt.
