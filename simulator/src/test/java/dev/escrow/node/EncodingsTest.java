@@ -40,7 +40,7 @@ class EncodingsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "core.Entry, core.Entry, decode, Rules.VERSION, 978fb624",
+    "core.Entry, core.Entry, decode, Rules.VERSION, 7276f7fd",
     "core.Request, core.Request, decode, Rules.VERSION, e68efbc5",
     "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
     "core.Message, core.MessageCodec, skim, Rules.VERSION, ba47c669",
