@@ -7,20 +7,28 @@ For as long as the cut's backlog took to cross, a request that needed the duplic
 - A holder's report of its spending overtakes the IDs. A partitioned steward refused by the reports alone, whereas a connected one goes by the ceiling, which falls only with the IDs.
 - A kept refusal ended only with a top-up, a heal or enough local rights. Units that came back to the pool were announced to nobody.
 
-**The fix.** A `Pong`, which a site sends whenever it has been out of reach, now says where its IDs end. Until the steward has read that far, it adds the spending whose IDs it lacks to what may be in reach, and a request within that sum waits.
+**The fix.** For each account and holder, the steward keeps the spending on own IDs that has been reported, less that whose IDs have arrived (`Book.unread`). It adds that to what may be in reach, and a request within the sum waits.
 And all units that come back to a pool, from a duplicate, a withdrawn grant or a census, are announced like a top-up.
 
 **The tests** are `ReturnedUnitsTest.aRequestThatOnlyTheDuplicateCoversWaitsForTheBacklog` and `.noRefusalIsKeptOnceADuplicateHasComeBack`, which both failed before.
 
-An independent tester then got `cut_off` for a duplicate that was charged just after the heal, and had queued behind the backlog. So a partitioned steward pings again for as long as the IDs trail the pong by over 500 ms (`.andForOneThatHasQueuedBehindTheBacklog`, which failed before).
-
 The first tester also saw from the code that a partitioned steward refused without waiting for the purchases of a healed site, however long they took. It now waits while any site that is up owes it a pong for over a round trip and 150 ms (`.oneThatNeedsAPurchaseFromTheCutWaitsForThatToo`, which failed before).
 
-**The cost.** Such a request is `unavailable` until the backlog has crossed, and for a round trip after any site in reach was silent. In a partition, each entry that returns units to an account sends a message to the other sites.
+**The cost.** Such a request is `unavailable` until the IDs have crossed, which lasts for as long as a steward's disks are too full to take them. In a partition, each entry that returns units to an account sends a message to the other sites.
+An account with own IDs takes one more column at each holder, and one for each holder at its steward, each as wide as one report's spending. A `Report` that includes a gift can take two more numbers.
 
-## What is left
+## What failed
 
-A duplicate whose ID is on its way with no absence, which takes about 100 ms more than its report unless the steward is overloaded or its disks are full, still leads to one `cut_off` (`.aRequestWaitsForADuplicateThatNoCutHasHeldUp`). The retry is served.
-The steward could ask every site in reach where the account's IDs end, as `Audits` does. But a site that is cut off has usually reported spending whose IDs have not come, so every refusal on a busy account would then wait for a round trip for the whole cut. We have not built that.
+At first a `Pong` said where a site's IDs ended, and until it had read that far the steward allowed for the difference between an account's ceiling and its rights. That missed three cases, whose tests all failed with it.
+- A duplicate that no cut had held up (`.aRequestWaitsForADuplicateThatNoCutHasHeldUp`). An independent tester also found one that had queued behind a backlog, on 9 and 16 of 36 accounts, which repeated pings cured.
+- Any spending that a site had not reported before it was cut off, though its IDs had come, cancelled the difference (`.soItDoesThoughTheSiteThatIsDownHasSpendingToReport`).
+- A duplicate that was paid from a gift, just after a view in which its payer alone missed the steward (`.andThoughTheDuplicateWasPaidFromAGift`).
 
-**An independent attempt to break it** reran the first case on real processes, where all 13 accounts of the live steward were served. It found the duplicate that queues behind the backlog, on 9 and 16 of 36 accounts, and on none without a backlog. Retries 8 s later were all served. With the repeated ping, all 36 were served at once, in one run.
+Counting by holder needs no round trip, and has replaced both the `Pong`'s cursor and the repeated pings.
+
+`LeasesTest.retriesDoNotKeepALeaseThatHasBecomeUntrue` had got its lease from this very bug. It now gets it from a grant that is later withdrawn, and asserts the same.
+
+## At an heir
+
+For a day after a fence, an heir finds some duplicates only by asking the members. A partitioned heir did not wait for their replies (`.andThoughAnHeirHasYetToFindTheFirstPayment`, which failed before).
+It now waits for those in reach, by the rule that it follows before it says `insufficient` (`Claims.awaitsInquiries`). So its `cut_off` takes a round trip more if the account has just paid for an own ID, and waits for any member whose disks are too full to take the inquiry.

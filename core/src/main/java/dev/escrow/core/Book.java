@@ -22,7 +22,11 @@ public final class Book {
   /** A running sum, which may wrap round, of every rise of the ceiling. */
   private static final int RISEN = 7;
 
+  // From here on, two columns for each site.
   private static final int OUT = 8;
+
+  /** The spending on own IDs that the site has reported, less that whose IDs have arrived. */
+  private static final int UNREAD = 9;
 
   final Key account;
   final Table.Row row;
@@ -101,7 +105,7 @@ public final class Book {
 
   /** What the site holds or is about to, as far as the steward knows. */
   public long out(int holder) {
-    return row.get(OUT + holder);
+    return row.get(OUT + 2 * holder);
   }
 
   /** Lends up to this many units from the pool. */
@@ -167,7 +171,20 @@ public final class Book {
 
   void addOut(int holder, long change) {
     check(out(holder) + change >= 0, "a site parts with no more than it had");
-    row.add(OUT + holder, change);
+    row.add(OUT + 2 * holder, change);
+  }
+
+  void addUnread(int holder, long change) {
+    row.add(UNREAD + 2 * holder, change);
+  }
+
+  /** The most that duplicates could bring back of the spending that these sites have reported. */
+  long unread(int holders) {
+    long units = 0;
+    for (int holder = 0; holder < sites(); holder++) {
+      units += (holders >> holder & 1) * Math.max(0, row.get(UNREAD + 2 * holder));
+    }
+    return units;
   }
 
   /** Moves rights from a site's column to the pool. */

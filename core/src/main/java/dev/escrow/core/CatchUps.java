@@ -12,9 +12,6 @@ import java.util.stream.Stream;
  * have taken some while out of reach, so it is sent a {@link Ping} when it is back.
  */
 final class CatchUps {
-  /** IDs that trail their site's pong by more than this have had others queue up behind them. */
-  private static final long BACKLOG_MILLIS = 500;
-
   /** A {@code cut_off} may ignore a heal for a round trip and about this long. */
   private static final long PONG_MILLIS = 150;
 
@@ -26,13 +23,6 @@ final class CatchUps {
 
   /** For each site, a time before which it acknowledged no purchase that is unknown here. */
   private final long[] knownMillis = new long[Topology.MAX_SITES];
-
-  /**
-   * For each site, where its IDs ended in the bulk lane at its last pong, or 0 once they are in.
-   */
-  private final long[] backlogEnds = new long[Topology.MAX_SITES];
-
-  private final long[] pongMillis = new long[Topology.MAX_SITES];
 
   CatchUps(Site site) {
     this.site = site;
@@ -46,9 +36,7 @@ final class CatchUps {
     }
   }
 
-  void onPong(int from, long bulkEnd) {
-    backlogEnds[from] = bulkEnd;
-    pongMillis[from] = site.nowMillis;
+  void onPong(int from) {
     if (!pings.get(from).isEmpty()) {
       knownMillis[from] = pings.get(from).remove();
     }
@@ -61,12 +49,6 @@ final class CatchUps {
   /** Follows an entry's change of view, and its pongs. */
   void advance() {
     for (int other = 0; other < site.topology.size(); other++) {
-      if (backlogEnds[other] != 0 && site.streams.cursor(other, Lane.BULK) >= backlogEnds[other]) {
-        backlogEnds[other] = 0;
-        if (site.partitioned() && site.nowMillis - pongMillis[other] > BACKLOG_MILLIS) {
-          ping(1 << other & site.upSites());
-        }
-      }
       if (site.view.up(other) && pings.get(other).isEmpty()) {
         knownMillis[other] = site.nowMillis;
       }
@@ -102,12 +84,11 @@ final class CatchUps {
     return false;
   }
 
-  /** Whether a site in reach may have a backlog of IDs from when it was not. */
-  boolean awaitABacklog() {
+  /** Whether a site in reach has yet to tell of all that it did while it was not. */
+  boolean awaitAPong() {
     for (int rest = site.uncutSites() & ~(1 << site.self); rest != 0; rest &= rest - 1) {
       int other = Integer.numberOfTrailingZeros(rest);
-      if (!pings.get(other).isEmpty()
-          || site.streams.cursor(other, Lane.BULK) < backlogEnds[other]) {
+      if (!pings.get(other).isEmpty()) {
         return true;
       }
     }
@@ -126,18 +107,13 @@ final class CatchUps {
 
   void save(Encoder out) {
     for (int other = 0; other < site.topology.size(); other++) {
-      out.count(knownMillis[other])
-          .count(backlogEnds[other])
-          .count(pongMillis[other])
-          .all(pings.get(other), out::count);
+      out.count(knownMillis[other]).all(pings.get(other), out::count);
     }
   }
 
   void load(Decoder in) {
     for (int other = 0; other < site.topology.size(); other++) {
       knownMillis[other] = in.count();
-      backlogEnds[other] = in.count();
-      pongMillis[other] = in.count();
       pings.get(other).addAll(in.all(in::count));
     }
   }

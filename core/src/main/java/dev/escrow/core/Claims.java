@@ -271,12 +271,31 @@ final class Claims {
     if (!inquiries.isAnswered(claim.round) || !inquiries.isAnswered(claim.idRound, claim.id)) {
       return;
     }
-    long booked = line.inDoubt - claim.doubtSettled;
-    long doubt = booked < 0 ? Units.MAX : Math.min(booked, Units.MAX);
+    long doubt = doubtSinceItsRound(claim, line);
     refuseBelow(claim, ceiling + doubt);
     if (doubt > 0 && !claim.closed && claim.lacking(ceiling) > 0) {
       awaitInquiries(claim, inquiries.openRound());
     }
+  }
+
+  /**
+   * The same in a partition: whether the claim must wait, since the members in reach may yet tell
+   * an heir of duplicates that make up what it lacks.
+   */
+  boolean awaitsInquiries(Claim claim, Line line, long lacking) {
+    if (!inquiries.isAnsweredBy(site.uncutSites(), claim.round)) {
+      return true;
+    }
+    boolean maySuffice = lacking <= doubtSinceItsRound(claim, line);
+    if (maySuffice) {
+      awaitInquiries(claim, inquiries.openRound());
+    }
+    return maySuffice;
+  }
+
+  private static long doubtSinceItsRound(Claim claim, Line line) {
+    long booked = line.inDoubt - claim.doubtSettled;
+    return booked < 0 ? Units.MAX : Math.min(booked, Units.MAX);
   }
 
   private void refuseBelow(Claim claim, long ceiling) {

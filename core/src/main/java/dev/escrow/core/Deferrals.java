@@ -139,7 +139,7 @@ final class Deferrals {
 
   private void pongIfDone(int to) {
     for (; owedPongs[to] > 0 && !waitFor(to); owedPongs[to]--) {
-      site.send(to, new Pong(site.streams.bulkEnd(to)));
+      site.send(to, new Pong());
     }
   }
 

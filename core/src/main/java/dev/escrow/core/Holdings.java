@@ -73,6 +73,9 @@ final class Holdings {
   /** The next Sold. It goes ahead of any other news of the account in the urgent lane. */
   private static final int SOLD_UNTOLD = 12;
 
+  /** The rest of the next Report. */
+  private static final int SPENT_NAMED = 13;
+
   final Table table = new Table();
   final Gifts gifts = new Gifts();
 
@@ -177,8 +180,9 @@ final class Holdings {
     addSpent(row, request);
     site.leaveTrace();
     int steward = site.topology.stewardOf(account);
-    if (!needsNaming(request, steward)) {
-      row.add(SPENT_UNNAMED, units);
+    boolean named = needsNaming(request, steward);
+    row.add(named ? SPENT_NAMED : SPENT_UNNAMED, units);
+    if (!named) {
       if (site.strict) {
         handIn(account);
       }
@@ -322,9 +326,16 @@ final class Holdings {
     if (row.get(CHANGE) == 0 && row.get(REQUESTS) == 0) {
       return null;
     }
-    var report = new Report(account, row.get(CHANGE), row.get(SPENT_UNNAMED), row.get(REQUESTS));
+    var report =
+        new Report(
+            account,
+            row.get(CHANGE),
+            row.get(SPENT_UNNAMED),
+            row.get(SPENT_NAMED),
+            row.get(REQUESTS));
     row.set(CHANGE, 0);
     row.set(SPENT_UNNAMED, 0);
+    row.set(SPENT_NAMED, 0);
     row.set(REQUESTS, 0);
     return report;
   }

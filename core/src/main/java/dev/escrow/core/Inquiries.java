@@ -151,7 +151,7 @@ final class Inquiries {
     return isAnsweredBy(denial == null ? members : members & ~denial.sites, awaited);
   }
 
-  private boolean isAnsweredBy(int members, long awaited) {
+  boolean isAnsweredBy(int members, long awaited) {
     if (awaited == 0) {
       return true;
     }

@@ -568,7 +568,7 @@ public final class Ledger {
         steward.onSold(from, m, "");
         reads.onSold(from, m.account(), m.units());
       }
-      case Pong m -> steward.onPong(from, m);
+      case Pong _ -> steward.onPong(from);
       case Message.Audit m -> holdings.onAudit(from, m);
       case Message.Audited m -> steward.onAudited(from, m);
       case Lend m -> holdings.onLend(m);

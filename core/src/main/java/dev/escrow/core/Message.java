@@ -39,8 +39,9 @@ sealed interface Message {
    *
    * @param change the net change, leaving out loans and returns, which the steward knows
    * @param spentUnnamed what went on IDs that no {@link Charged} names
+   * @param spentNamed what went on the others
    */
-  record Report(Key account, long change, long spentUnnamed, long requests)
+  record Report(Key account, long change, long spentUnnamed, long spentNamed, long requests)
       implements About, Leisurely {}
 
   record Ask(Key account, long ticket, Key id, boolean minted, long units) implements About {}
@@ -120,8 +121,8 @@ sealed interface Message {
     }
   }
 
-  /** The reply to a {@link Ping}: the sender's IDs so far end at this cursor of the bulk lane. */
-  record Pong(long bulkEnd) implements Message {}
+  /** The reply to a {@link Ping}. */
+  record Pong() implements Message {}
 
   /** The reply to {@link Audit}: the account's IDs so far end at this cursor of the bulk lane. */
   record Audited(Key account, long millis, long bulkEnd) implements About {}

@@ -94,6 +94,7 @@ final class MessageCodec {
   private static final int NONE_UNNAMED = 0;
   private static final int ALL_UNNAMED = 1;
   private static final int SOME_UNNAMED = 2;
+  private static final int NOT_ONLY_SPENDING = 3;
   private static final Form[] FORMS = Form.values();
   private static final Key ANYONE = new Key(0, 1);
 
@@ -166,7 +167,7 @@ final class MessageCodec {
         m.charged().encode(out);
         out.all(m.gifts(), each -> each.encode(out));
       }
-      case Pong m -> out.tag(9).count(m.bulkEnd());
+      case Pong _ -> out.tag(9);
       case Lend m -> begin(10, m).count(m.units());
       case Recall m -> {
         unanswered.add(m);
@@ -279,10 +280,20 @@ final class MessageCodec {
   private void encodeReport(Report report) {
     int unnamed = report.spentUnnamed() == 0 ? NONE_UNNAMED : SOME_UNNAMED;
     unnamed = report.spentUnnamed() == -report.change() ? ALL_UNNAMED : unnamed;
+    if (report.spentNamed() != impliedNamed(report.change(), report.spentUnnamed())) {
+      unnamed = NOT_ONLY_SPENDING;
+    }
     begin(1, report).signed(report.change()).count(report.requests() << 2 | unnamed);
-    if (unnamed == SOME_UNNAMED) {
+    if (unnamed >= SOME_UNNAMED) {
       out.count(report.spentUnnamed());
     }
+    if (unnamed == NOT_ONLY_SPENDING) {
+      out.count(report.spentNamed());
+    }
+  }
+
+  private static long impliedNamed(long change, long spentUnnamed) {
+    return Math.max(0, -change - spentUnnamed);
   }
 
   private static Report decodeReport(Key account, Decoder in) {
@@ -294,7 +305,9 @@ final class MessageCodec {
           case ALL_UNNAMED -> -change;
           default -> in.count();
         };
-    return new Report(account, change, spentUnnamed, requests >> 2);
+    long spentNamed =
+        (requests & 3) == NOT_ONLY_SPENDING ? in.count() : impliedNamed(change, spentUnnamed);
+    return new Report(account, change, spentUnnamed, spentNamed, requests >> 2);
   }
 
   private void encodeReturn(Return returned) {
@@ -431,7 +444,7 @@ final class MessageCodec {
               in.flag(),
               Polled.Cost.decode(in),
               in.all(() -> Polled.Exchange.decode(in)));
-      case 9 -> new Pong(in.count());
+      case 9 -> new Pong();
       case 10 -> new Lend(named(account), in.count());
       case 11 -> new Recall(named(account), in.count());
       case 12 -> new Release(named(account));

@@ -173,6 +173,7 @@ final class Steward {
   private void onCharged(int from, Charged charged) {
     // It may overtake the news of the purchase that paid for it.
     Book book = open(charged.account());
+    book.addUnread(from, -charged.units());
     if (claims.onCharged(book, from, charged) || claims.lines.containsKey(charged.account())) {
       changed.add(charged.account());
     }
@@ -189,6 +190,7 @@ final class Steward {
     Book book = open(report.account());
     changed.add(report.account());
     book.addOut(from, report.change());
+    book.addUnread(from, report.spentNamed());
     book.moveCeiling(-report.spentUnnamed());
     if (report.requests() > 0) {
       placement.demanded(book, from, report.requests(), Math.max(0, -report.change()));
@@ -335,8 +337,8 @@ final class Steward {
     notes.setWords(placement.notes(site.topology.size()));
   }
 
-  void onPong(int from, Message.Pong pong) {
-    catchUps.onPong(from, pong.bulkEnd());
+  void onPong(int from) {
+    catchUps.onPong(from);
     if (catchUps.areComplete()) {
       reviewAll();
     }
@@ -459,7 +461,7 @@ final class Steward {
             continue;
           }
         }
-        No refusal = refusal(claim, book, notCut);
+        No refusal = refusal(claim, book, line, notCut);
         if (refusal != null) {
           tellWhatIsCounted(refusal == No.CUT_OFF ? claim.askerSites : 0);
           claims.refuse(claim, refusal, Math.max(0, claim.units - notCut));
@@ -541,9 +543,12 @@ final class Steward {
     }
   }
 
-  private @Nullable No refusal(Claim claim, Book book, long notCut) {
-    if (site.partitioned() && claim.units > notCut && claim.units - notCut > mayYetCome(book)) {
-      return No.CUT_OFF;
+  private @Nullable No refusal(Claim claim, Book book, Line line, long notCut) {
+    if (site.partitioned() && claim.units > notCut) {
+      long lacking = claim.units - notCut - mayYetCome(book);
+      if (lacking > 0 && !claims.awaitsInquiries(claim, line, lacking)) {
+        return No.CUT_OFF;
+      }
     }
     return site.nowMillis - claim.dueMillis > MAX_WAIT_MILLIS ? No.UNDECIDED : null;
   }
@@ -558,14 +563,15 @@ final class Steward {
   }
 
   /**
-   * Spending that has been reported ahead of a backlog of its IDs may prove to be duplicates, and a
-   * backlog of purchases may hold any number of units.
+   * Spending that has been reported ahead of its IDs may prove to be duplicates. A site that owes a
+   * pong may have gifts to report, and a backlog of purchases may hold any number of units.
    */
   private long mayYetCome(Book book) {
     if (catchUps.awaitOverduePurchases()) {
       return Units.PLENTY;
     }
-    return catchUps.awaitABacklog() ? book.ceiling() - book.rights() : 0;
+    long unaccounted = catchUps.awaitAPong() ? book.ceiling() - book.rights() : 0;
+    return Math.max(unaccounted, book.unread(site.uncutSites()));
   }
 
   private boolean awaitsConfirmation(Claim claim, long ceiling) {

@@ -102,30 +102,33 @@ class LeasesTest {
     assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.UNDECIDED);
   }
 
-  /** A duplicate's units return to the steward's pool, and nobody is told of a top-up. */
+  /** A withdrawn grant's units return to the steward's pool, and nobody is told of a top-up. */
   @ParameterizedTest
   @CsvSource({"0, 1", "1, 61"})
   void retriesDoNotKeepALeaseThatHasBecomeUntrue(int decider, int seconds) {
     sites =
         new Sites(
-            4,
+            5,
             250,
             new EvenSplit() {
               @Override
               public void place(Book book) {}
             });
-    List<Integer> payers = List.of(DECIDER, FORWARDER);
-    payers.forEach(site -> topUp(site, "order at " + site, 10));
+    int winner = 4;
+    sites.send(STEWARD, new Request.Purchase(ACME, "acme", Sites.own("order"), 10, STEWARD));
     sites.runUntilQuiet();
     sites.isolate(AWAY);
     sites.elapse(10);
-    payers.forEach(site -> sites.send(site, new Redeem(ACME, Sites.own("twice"), 10)));
+    sites.send(winner, new Redeem(ACME, sites.minted("withdrawn", winner), 10));
+    sites.deliver(winner, STEWARD, Lane.URGENT);
+    sites.see(winner, 0, 1 << STEWARD | 1 << AWAY);
     var retry = new Redeem(ACME, sites.minted("job", decider), 10);
     sites.send(FORWARDER, retry);
     sites.runUntilQuiet(List.of(Lane.URGENT));
     sites.send(decider, new Redeem(ACME, retry.id(), 10, true));
     sites.runUntilQuiet(List.of(Lane.URGENT));
     assertThat(sites.send(FORWARDER, retry).answer).isEqualTo(No.CUT_OFF);
+    sites.see(winner, 0, 1 << AWAY);
     sites.runUntilQuiet();
 
     for (int tick = 0; tick < seconds * 1000L / Ledger.TICK_MILLIS; tick++) {

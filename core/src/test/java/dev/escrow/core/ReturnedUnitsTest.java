@@ -8,7 +8,8 @@ import dev.escrow.core.Answer.Yes;
 import dev.escrow.core.Sites.Pending;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One site is down, and two others charge the same job of 100 units. See
@@ -115,10 +116,78 @@ class ReturnedUnitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a steward waits only for the IDs of a site that has been out of reach",
-      withExceptions = AssertionError.class)
   void aRequestWaitsForADuplicateThatNoCutHasHeldUp() {
     assertThat(askJustBehindADuplicate().answer).isNotEqualTo(No.CUT_OFF);
+  }
+
+  /** The IDs of the site that is down had arrived, but not the report of that spending. */
+  @Test
+  void soItDoesThoughTheSiteThatIsDownHasSpendingToReport() {
+    sites.heal();
+    sites.settle(DOWN, job("unreported", 100));
+    sites.isolate(DOWN);
+    chargeItAgainInACutThatHeals();
+    Pending all = sites.send(EAST, job("all", inReach));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    sites.runUntilQuiet();
+
+    assertThat(all.answer).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void andThoughTheDuplicateWasPaidFromAGift() {
+    sites.see(WEST, 0, 1 << STEWARD | 1 << DOWN);
+    long held = sites.ledger(WEST).held(ACME);
+    assertThat(sites.settle(WEST, job("all that is here", held))).isInstanceOf(Yes.class);
+    assertThat(sites.settle(WEST, job("twice", 100))).isInstanceOf(Yes.class);
+    sites.isolate(DOWN);
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    while (sites.ledger(STEWARD).streams().cursor(WEST, Lane.BULK) + 1
+        < sites.ledger(WEST).streams().outbox(STEWARD, Lane.BULK).end()) {
+      sites.deliverOneRecord(WEST, STEWARD, Lane.BULK);
+    }
+    Pending all = sites.send(EAST, job("all", inReach - held));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    sites.runUntilQuiet();
+
+    assertThat(all.answer).isInstanceOf(Yes.class);
+  }
+
+  /** The first payment is known only to its payer and to a steward that is lost. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void andThoughAnHeirHasYetToFindTheFirstPayment(boolean idComesFirst) {
+    Sites five = new Sites(5, 50, new EvenSplit());
+    int south = 4;
+    five.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 6_000, STEWARD));
+    five.settle(south, job("twice", 100));
+    five.elapse(5_000);
+    five.runUntilSettled();
+    five.isolate(STEWARD);
+    five.send(EAST, new Request.Fence(STEWARD, true));
+    five.runUntilSettled();
+    five.cutOff(1 << STEWARD | 1 << DOWN);
+    long left = List.of(EAST, WEST, south).stream().mapToLong(s -> five.ledger(s).held(ACME)).sum();
+    five.send(WEST, job("twice", 100));
+    if (idComesFirst) {
+      five.deliver(WEST, EAST, Lane.BULK);
+    }
+    Pending all = five.send(EAST, job("all", left));
+    five.runUntilQuiet(List.of(Lane.URGENT));
+    five.deliver(WEST, EAST, Lane.BULK);
+    five.runUntilQuiet(List.of(Lane.URGENT));
+    five.runUntilQuiet();
+
+    assertThat(all.answer).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void noRequestWaitsForIdsThatACutHasCaught() {
+    sites.heal();
+    sites.send(DOWN, job("reported", sites.ledger(DOWN).held(ACME)));
+    sites.deliver(DOWN, STEWARD, Lane.URGENT);
+    sites.isolate(DOWN);
+
+    assertThat(sites.settle(EAST, job("too much", inReach + 1))).isEqualTo(No.CUT_OFF);
   }
 }
