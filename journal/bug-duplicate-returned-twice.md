@@ -17,9 +17,20 @@
 **An independent attempt to break it** found both cases cured on real processes, and a third way to overspend, which is probably as old as the refunds. A recount goes to every member, and one that was held up on its way to the next heir was booked there after the first heir had been lost, as if nobody had returned it.
 A recount now pays for a refund only at an heir that knows of exactly the fences under which it was sent (`WithheldChargesTest.theNextHeirDoesNotActOnTheRecountsThatWereMeantForTheLast`, which failed before).
 
+## A site that was fenced earlier
+
+The first rule applied for ever after a cluster's first fence, so from then on no duplicate of a steward's last second was returned.
+
+**The fix.** Each `Read` names the sites that its steward has fenced, and a first steward sends one to every member when it hears of a fence. That one covers all that those sites were ever told, so they no longer count against a refund (`Returns.coversNewsTo`).
+This is only for the accounts of which the lost site was the first steward. An heir's census can leave a refund in its own pool, with no `Read`.
+
+**The tests** are `WithheldChargesTest.aDuplicateThatTheStewardNeverReadReturnsThoughAnotherSiteWasFencedEarlier`, which failed before, and `.butNotOneThatItHadLentToThatSite`. That one and `ReturnsAfterSeveralLossesTest.norIfTheStewardIsLostLater` both find rights made if the `Read` leaves its cursors out, the game in 1 of 3,000 seeds.
+The cost is one message from each steward to each member at a fence, and a byte or two in each `Read`.
+
 ## What remains
 
-After two losses, a duplicate that the steward never read is listed in the write-off, and not returned (`WithheldChargesTest.aDuplicateThatTheStewardNeverReadReturnsThoughAnotherSiteIsLostToo`). To return it, a steward would have to wait until two survivors knew how far it had read.
+A duplicate that the steward never read is listed in the write-off, and not returned, if the steward had not yet fenced another lost site (`WithheldChargesTest.aDuplicateThatTheStewardNeverReadReturnsThoughAnotherSiteIsLostToo`), if a site is joining, or if the steward had inherited the account.
+To return it in every case, a steward would have to wait until two survivors knew how far it had read.
 
 ## A void payment whose twin is lost
 
@@ -29,7 +40,7 @@ With enough units, the retry was paid for again.
 **The fix.** Each `Voided` names the payment that counts, and now dates it. The heir keeps that as a keeper would, so it can speak for the lost payer (`Keepers.onVoided`). This adds no new way to a refund, since the heir might have been sent the same copy by the payer.
 
 **The tests** are `KeepersTest.theRetryOfASurvivorsVoidPaymentIsNotToldInsufficient` and `.andARetryThatAThirdSitePaysForIsReturned`, which both failed before.
-`ReturnsAfterSeveralLossesTest.norIfTheStewardIsLostLater` loses payers ahead of the steward, and ends by retrying all that the survivors had charged. It failed in 6 of 3,000 games before.
+`ReturnsAfterSeveralLossesTest.norIfTheStewardIsLostLater` loses payers ahead of the steward, and ends by retrying all that the survivors had charged. It failed before too.
 
 **The cost.** For each duplicate, `Voided` takes up to four more bytes, and the heir looks one key up and may store one copy.
 

@@ -522,14 +522,18 @@ final class Census {
 
   /**
    * A grant may have been shared, so only a charge counts. An heir that is lost too may have been
-   * told of that, and have returned its duplicate. And any other lost site, or a new one, may have
-   * been the only one to hear how far the steward had read, so then the charge must never have left
-   * this site.
+   * told of that, and have returned its duplicate. And a new site, or a lost one that the steward
+   * had not fenced, may have been the only one to hear how far it had read. Then the charge must
+   * never have left this site, and so too if that steward was an heir, which keeps some returns.
    */
   private boolean isUnreturned(Place place, long record, Payment payment) {
     int lostHeirs = site.topology.roster().fenced() & ~(1 << place.fencedSite);
+    boolean knowsOfAllReturns =
+        site.topology.firstStewardOf(payment.account()) == place.fencedSite
+            && site.returns.coversNewsTo(place.fencedSite, lostHeirs)
+            && !site.listings.expectsANewSite();
     long read =
-        lostHeirs == 0 && !site.listings.expectsANewSite()
+        knowsOfAllReturns
             ? site.returns.readBy(place.fencedSite, place.lane)
             : site.streams.outbox(place.fencedSite, place.lane).sendableEnd();
     return payment instanceof Message.Charged

@@ -449,6 +449,7 @@ public final class Ledger {
     }
     if (lost != 0) {
       keepers.onFence();
+      site.returns.onFence();
     }
     if (roster.size() > before.size()) {
       reads.onJoined(joined);

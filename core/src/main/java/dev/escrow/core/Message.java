@@ -413,8 +413,10 @@ sealed interface Message {
   /**
    * The steward has returned a duplicate, and had then read so many records of each site's lanes.
    * If it is fenced, the members tell each other the same: see {@link Returns}.
+   *
+   * @param fenced the sites that it had fenced, a bit each, none of which has heard of more
    */
-  record Read(int steward, List<Long> cursors) implements Leisurely {
+  record Read(int steward, int fenced, List<Long> cursors) implements Leisurely {
     long cursor(int index) {
       return index < cursors.size() ? cursors.get(index) : 0;
     }
@@ -422,17 +424,19 @@ sealed interface Message {
     Read furthest(Read other) {
       return new Read(
           steward,
+          fenced | other.fenced,
           IntStream.range(0, Math.max(cursors.size(), other.cursors.size()))
               .mapToObj(index -> Math.max(cursor(index), other.cursor(index)))
               .toList());
     }
 
     void encode(Encoder out) {
-      out.count(steward).all(cursors, out::count);
+      out.count(steward).count(fenced).all(cursors, out::count);
     }
 
     static Read decode(Decoder in) {
-      return new Read(in.below(Topology.MAX_SITES), in.all(in::count));
+      return new Read(
+          in.below(Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES), in.all(in::count));
     }
   }
 

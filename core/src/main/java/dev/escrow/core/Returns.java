@@ -47,11 +47,22 @@ final class Returns {
       loans.putLast(
           book.account,
           new Loan(Units.addWants(unconfirmedUnits(book.account, payer), units), end));
-      var read = new Read(site.self, site.streams.cursors());
+      Read read = readSoFar();
       if (!read.equals(told.put(payer, read))) {
         site.send(payer, read);
       }
       book.lend(payer, units);
+    }
+  }
+
+  private Read readSoFar() {
+    return new Read(site.self, site.topology.roster().fenced(), site.streams.cursors());
+  }
+
+  /** The site that has been fenced may have been the only one to hear of the last {@link Read}. */
+  void onFence() {
+    if (site.topology.stewards().contains(site.self)) {
+      site.sendToAll(site.clocks.others(), readSoFar());
     }
   }
 
@@ -100,6 +111,12 @@ final class Returns {
   long readBy(int steward, Lane lane) {
     Read read = known.get(steward);
     return read == null ? 0 : read.cursor(Streams.index(site.self, lane));
+  }
+
+  /** Whether that covers whatever the steward has told these sites. */
+  boolean coversNewsTo(int steward, int lostSites) {
+    Read read = known.get(steward);
+    return (lostSites & ~(read == null ? 0 : read.fenced())) == 0;
   }
 
   void save(Encoder out) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -55,6 +56,9 @@ class ReturnsAfterSeveralLossesTest {
     private int cut;
     private boolean amountsDiffer;
 
+    /** Whether a steward's news of void payments is slow to reach its heir. */
+    private boolean heirLags;
+
     Game(SplittableRandom random) {
       this.random = random;
       sites = new Sites(SITES, 50, new EvenSplit());
@@ -73,16 +77,25 @@ class ReturnsAfterSeveralLossesTest {
 
     void playInAnyOrder() {
       amountsDiffer = random.nextBoolean();
+      heirLags = random.nextBoolean();
       buy();
       for (int losses = random.nextInt(2, 4); losses > 0; losses--) {
         boolean isStewardsTurn = losses == 1 || (lost != 0 && random.nextBoolean());
         int victim = isStewardsTurn ? steward() : anyBut(lost | 1 << STEWARD);
         if (!isStewardsTurn && random.nextBoolean()) {
-          redeem(victim, anyJob());
-          sites.deliver(victim, steward(), Lane.BULK); // Its copies have not left yet.
+          int job = anyJob();
+          int other = anyBut(lost);
+          for (int payer : random.nextBoolean() ? List.of(victim, other) : List.of(other, victim)) {
+            redeem(payer, job);
+            sites.deliver(payer, steward(), Lane.BULK);
+          }
+          if (random.nextBoolean()) {
+            sites.elapse(500); // Otherwise its copies never leave.
+            IntStream.range(0, SITES).forEach(keeper -> sites.deliver(victim, keeper, Lane.BULK));
+          }
         }
         lose(victim);
-        if (random.nextBoolean()) {
+        if (!heirLags && random.nextBoolean()) {
           sites.runUntilSettled();
           act();
         }
@@ -179,9 +192,11 @@ class ReturnsAfterSeveralLossesTest {
     }
 
     private void deliverMostLinks() {
+      int slow = heirLags ? STEWARD * SITES + sites.topology.heirOf(STEWARD) : -1;
       for (int link = 0; link < SITES * SITES; link++) {
         for (Lane lane : Lane.ALL) {
           if (random.nextInt(4) > 0
+              && link != slow
               && sites.deliver(link / SITES, link % SITES, lane)
               && random.nextBoolean()) {
             sites.confirm(link / SITES, link % SITES, lane);

@@ -133,10 +133,55 @@ class WithheldChargesTest {
     assertThat(cost()).isEqualTo(5);
   }
 
+  @Test
+  void aDuplicateThatTheStewardNeverReadReturnsThoughAnotherSiteWasFencedEarlier() {
+    lose(SOUTH);
+    beginToFence(SOUTH);
+    sites.runUntilSettled();
+    charge(WEST, 5);
+    charge(EAST, 5);
+    sites.reload(WEST);
+    sites.reload(EAST);
+    lose(STEWARD);
+    beginToFence(STEWARD);
+
+    assertThat(cost()).isEqualTo(5);
+  }
+
+  /**
+   * The steward hears of that fence, and each bit lets one of its lanes through, but not to its
+   * heir.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void butNotOneThatItHadLentToThatSite(int lanes) {
+    for (int payer : List.of(WEST, SOUTH)) {
+      charge(payer, 5);
+      sites.deliver(payer, STEWARD, Lane.BULK);
+    }
+    sites.deliver(STEWARD, SOUTH, Lane.URGENT);
+    sites.elapse(500);
+    for (int keeper = HEIR; keeper < SOUTH; keeper++) {
+      sites.deliver(SOUTH, keeper, Lane.BULK);
+    }
+    lose(SOUTH);
+    sites.send(STEWARD, new Request.Fence(SOUTH, true));
+    for (Lane lane : Lane.ALL) {
+      for (int site = WEST; site < SOUTH && (lanes >> lane.ordinal() & 1) != 0; site++) {
+        sites.deliver(STEWARD, site, lane);
+      }
+    }
+    lose(STEWARD);
+    beginToFence(SOUTH);
+    beginToFence(STEWARD);
+
+    assertThat(cost()).isEqualTo(5);
+  }
+
   /** See journal/bug-duplicate-returned-twice.md. */
   @Test
   @ExpectedToFail(
-      value = "after two losses only a charge that never left its site pays for a refund",
+      value = "after two losses at once only a charge that never left its site pays for a refund",
       withExceptions = AssertionError.class)
   void aDuplicateThatTheStewardNeverReadReturnsThoughAnotherSiteIsLostToo() {
     charge(WEST, 5);
