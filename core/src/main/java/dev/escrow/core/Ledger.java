@@ -551,7 +551,7 @@ public final class Ledger {
 
   private void receive(int from, Message message) {
     switch (message) {
-      case Charged m -> steward.postponements.onCharged(from, m);
+      case Charged m -> steward.onCharged(from, m);
       case Taken m -> steward.onTaken(from, m);
       case Report m -> steward.onReport(from, m);
       case Ask m -> steward.onAsk(from, m);

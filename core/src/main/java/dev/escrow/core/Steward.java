@@ -93,7 +93,7 @@ final class Steward {
     this.books = books;
     notes = new Notes(placement.notes(site.topology.size()));
     catchUps = new CatchUps(site);
-    postponements = new Postponements(site, ids, postponed, catchUps, this::onCharged);
+    postponements = new Postponements(site, ids, postponed, catchUps, this::bookCharge);
   }
 
   /** The account's book. One that was never bought gets a blank that is not kept. */
@@ -170,10 +170,16 @@ final class Steward {
     return book;
   }
 
-  private void onCharged(int from, Charged charged) {
+  /** No refusal waits for a report that is postponed, since that may last for a whole cut. */
+  void onCharged(int from, Charged charged) {
+    open(charged.account()).addUnread(from, -charged.units());
+    reviewLine(charged.account());
+    postponements.onCharged(from, charged);
+  }
+
+  private void bookCharge(int from, Charged charged) {
     // It may overtake the news of the purchase that paid for it.
     Book book = open(charged.account());
-    book.addUnread(from, -charged.units());
     if (claims.onCharged(book, from, charged) || claims.lines.containsKey(charged.account())) {
       changed.add(charged.account());
     }
