@@ -409,6 +409,15 @@ public final class Ledger {
     return isMajority(sites, site.listings.mostSitesPossible());
   }
 
+  /**
+   * Whether no site beyond the first so many can have joined. One that is new here may have been
+   * passed by a later one, and knows of those only once its census has ended.
+   */
+  public boolean rulesOutSitesBeyond(int count) {
+    return site.listings.mostSitesPossible() <= count
+        && (site.self < site.topology.founders() || site.counted);
+  }
+
   private boolean isMajority(int sites, int mostSites) {
     int members = sites & site.topology.roster().members();
     return census.consent().isMajority(members, census.fewestSitesLogged(), mostSites);

@@ -229,7 +229,7 @@ public final class Node {
       case Submission.ForUnknownSite(String name) -> {
         Consumer<Boolean> reply =
             current -> {
-              origin.caller.reply(offer.tag, translator.replyForUnknownSite(name, current));
+              origin.caller.reply(offer.tag, translator.replyForUnknownSite(name, current, ledger));
               origin.flush();
             };
         if (isLed()) {

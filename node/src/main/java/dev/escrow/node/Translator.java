@@ -7,6 +7,7 @@ import dev.escrow.api.Reply;
 import dev.escrow.core.Answer;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Key;
+import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
 import dev.escrow.core.RequestId;
 import dev.escrow.core.Roster;
@@ -60,13 +61,13 @@ public final class Translator {
    *
    * @param current whether this node is in step with its site's log
    */
-  Reply replyForUnknownSite(String site, boolean current) {
-    return current && !sites.contains(site)
+  Reply replyForUnknownSite(String site, boolean current, Ledger ledger) {
+    return current && !sites.contains(site) && ledger.rulesOutSitesBeyond(sites.size())
         ? new Reply.Problem(
             Code.INVALID, "the ID names site " + site + ", which is not among " + sites)
         : new Reply.Problem(
             Code.UNAVAILABLE,
-            "this node is catching up or has no leader, and knows of no site "
+            "this node is catching up, has no leader or has an old cluster file, and knows of no site "
                 + site
                 + "; retry with the same ID, at another node if you can");
   }

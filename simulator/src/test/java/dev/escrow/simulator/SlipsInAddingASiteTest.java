@@ -278,6 +278,41 @@ final class SlipsInAddingASiteTest {
     assertThat(rig.ask(IAD, sleeper, Call.redeem("acme", mint("syd"), 5))).isEqualTo("invalid");
   }
 
+  /** Both new sites were admitted before the first had joined, so its file had no say. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesANewSiteWhoseFileLacksTheNext(boolean cutOff) {
+    assertThat(rig.insist(IAD, Call.purchase("acme", "opening", 900))).isEqualTo("yes");
+    var topology =
+        new Topology(
+            List.of("iad", "dub", "syd"),
+            List.of(IAD),
+            new int[3][3],
+            Topology.DEFAULT_RETENTION_SECONDS);
+    Cluster both = Cluster.of(topology.foundedBy(1), "secret", List.of(3, 1, 1));
+    rig.file = both;
+    IntStream.range(0, 3).forEach(number -> restart(IAD, number));
+    rig.world.wires().unplug(id -> cutOff && id.site() == DUB);
+    listDub(1);
+    startDub();
+    rig.file = both;
+    rig.machine(2, 0).start();
+    rig.pass(8000);
+    Call minted = Call.redeem("acme", mint("syd"), 5);
+    assertThat(rig.insist(2, minted)).isEqualTo("yes");
+
+    assertThat(rig.ask(DUB, 0, minted)).isEqualTo("unavailable");
+    assertThat(rig.ask(IAD, 0, Call.redeem("acme", mint("gru"), 5))).isEqualTo("invalid");
+  }
+
+  @Test
+  void aNewSiteThatHasJoinedCallsAnIdForNoSiteInvalid() {
+    restartAllButOne();
+    startDub();
+
+    assertThat(rig.ask(DUB, 0, Call.redeem("acme", mint("gru"), 5))).isEqualTo("invalid");
+  }
+
   @Test
   void norDoesOneThatWasUnpluggedWhileTheSiteJoined() {
     rig.world.wires().unplug(id -> id.site() == IAD && id.number() == 2);
