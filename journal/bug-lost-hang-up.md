@@ -48,7 +48,7 @@ By reading, a suspension that is too short to see is still not counted, and a la
 **Any slow link extends the limit.** `Leader.isOverdue` allowed for the slowest link anywhere. With 400 ms added each way between two other sites, a local call that was paused for 0.9 s was charged after a 404, in 4 rounds of 4.
 A first fix kept that allowance for every call that came from another site, was parked or was sent again. Now a call is allowed only what the links on its way to the deciding site add, a relay's two included.
 Any other link counts only for as long as the call had really been parked when it was first doubted. `norIsAnOverdueLocalOneWhileALinkBetweenOtherSitesIsSlow`, `norIsAnOverdueFarOneThatDoesNotCrossThatLink` and `norIsOneThatIsOverdueAlreadyAsItAsksForOtherSitesUnits` failed before.
-The cost is that a stale call which waited for a slow link under an earlier leader can be told `unavailable`, since the new leader does not know how long it was parked.
+The cost is that a stale call which waited for a slow link under an earlier leader can be told `unavailable`, since the new leader does not know how long it was parked. On real processes, a far call beside a slow link was then charged in none of four rounds.
 
 **The limit turned honest calls away.** With 200 ms added each way between iad and sin, a redemption for sin just after its lookup was told `unavailable` after 1.28 s. Before the limit it got a yes. It is stale, and the round trip that confirms it counted towards its age.
 Now that round trip is allowed for, up to the added delay, and `aFarIdThatWasJustLookedUpIsChargedOverASlowLink` failed before. With no slow link nothing changes.

@@ -68,6 +68,7 @@ The leader counts the other site's entries that it had heard of by then. A call 
 A suspension must still be noticed, so that an overdue call behind a proxy is not charged. Within a term a follower now judges that by its last 32 readings, which span under a second, and not by the entries of a quiet log.
 
 **Tests.** `FinalRefusalsTest.norIsAFarCallAtAQuietSitesSuspendedFollower` and `.norIsAnOverdueOneBehindAProxyThere`, and `DriftingClocksTest.norIsAFarOneAtASuspendedFollowerWhoseClockIsSlewed`, failed before.
+On real processes the tester's cases then charged nothing: in four rounds at the quiet site, and in three with the library and a slew.
 
 **Cost.** Each of the log's appends is eight bytes longer, and a forwarded call is one byte longer, or nine on a far call's way to its own leader. The log's messages, the peers' messages and the briefing have new versions.
 A far retry through a follower is stale for up to a heartbeat's 25 ms longer than one at the leader, where it was 50 ms.
@@ -85,6 +86,9 @@ We first argued that no design cures a lone node, which can be suspended just af
 
 **An independent reading** refuted the argument for a lone node, so that case is open too. A node could check *after* it has logged the attempt, and let it count only if the library then answers that its deadline has not passed.
 A suspension after that check is harmless, since an attempt that is already in the log may still commit. That would cost a round trip to the caller and a second entry for each attempt.
+
+**An attempt that failed.** We built the cheap half of that: the node asks the library whether it still waits before it passes any write on. In the simulator the lone node's test then passed, but a suspension just after the library's yes still let the attempt in a second late.
+So every call would have paid a round trip, and the hole would only have been narrower. We took it out. We have not built the check after logging, which would also add a second trip between sites to every far call.
 
 **An independent attempt to break it** (the dates by entries), on real processes, found a charge after a 404. A follower was suspended with a far call in its socket, at a site that had logged little for 200 s, and 0.2 s was enough in 5 rounds of 5.
 While its clock was slewed, HTTP was charged in 4 of 4 at 0.5 s, and the library in 3 of 3 at 1.5 s. No mere pause was. By reading, `OtherClock` sees no gap if any of its readings allows it, and an old one allows a thousandth of its age, or all of a slew.
