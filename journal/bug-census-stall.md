@@ -62,6 +62,8 @@ That failed while level 3 still had no pace. `soDoesOneThatMustCompareThemWithIt
 **Cost.** In such a census a node saves up to eight times as many checkpoints, and a follower that falls behind needs a copy of one sooner. A census at level 3 is slower than it was. No format changed. It was not run on real processes.
 
 **What remains.** A steward stores the IDs that it takes in, and an heir every one that is recounted. No trimming gives that room back, so at level 4 such a site still takes only a trickle (`soDoesOneWhoseHeirMustTakeThemIn`, expected to fail).
-An heir could store only the IDs that a second site has paid for too. That was not tried.
+
+**An attempt that failed.** We had the heir store a recounted ID only if another payment for it was known, with the second payer passing on the first one's. That test then passed.
+But what is passed on cannot show that the lost steward had not returned the duplicate, so duplicates stayed paid twice in five other tests, and it was not kept. Passing that word on too would need the checks that [prevent a second refund](bug-duplicate-returned-twice.md) at a third site.
 
 **An independent attempt to break it** only read the short log, and found nothing. It ran no census on full disks.

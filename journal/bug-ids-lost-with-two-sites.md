@@ -36,8 +36,9 @@ This replaces the resending to a new heir, and the heir's separate record of its
 
 ## What remains
 
-**Three sites that are lost together** take the IDs that only they had (`KeepersTest.anIdOutlivesThreeSitesThatAreLostTogether`, expected to fail). Only a copy at every site would cure that,
-and each of twelve sites would then need the memory and disk for the whole cluster's IDs. Fewer losses are enough while a copy is on its way, since a yes from local rights waits for no other site.
+**Three sites that are lost together** take the IDs that only they had (`KeepersTest.anIdOutlivesThreeSitesThatAreLostTogether`, expected to fail). Only a copy at every site cures that.
+We built it, and that test passed. But every node then stores the whole cluster's own IDs. For `peak`'s 228,000 a second, at an average of 120,000, `escrow size` asks for 24 GiB of memory and 460 GB of disk on each node of even the smallest site.
+The customer's small nodes would fill, and turn callers away every day, so it was not kept. It also raised the wide-area traffic from 205 to 301 bytes a request. Fewer losses are enough while a copy is on its way, since a yes from local rights waits for no other site.
 A site sends at most 10,000 new IDs a second for each other site, so a busier one falls behind.
 
 ## A steward that never got the report

@@ -101,7 +101,11 @@ against none before the fix, because any reply, however old, ends a witness's be
 
 **What no design can cure.** A site with full disks stores nothing, for as long as they stay full, and one that has just failed stores nothing either. If all third sites are like that, a yes has at most two copies,
 and the only other course is to leave a connected caller unanswered. The other cases are open. In a partition a design could answer `unavailable` and give the yes to a retry, as this one does when its first witness is far.
-And a yes could wait for every site that replies promptly. Neither was built, since both would make ordinary purchases slower than the simulator's tests allow.
+That was not built, since it would make ordinary purchases slower than the simulator's tests allow.
+
+**An attempt that failed.** We had a connected seller's yes wait for every site that replies promptly, unless the purchase was forwarded. `soDoesOneWhoseThreeSitesAreAllLost` then passed.
+But among twelve simulated sites an ordinary purchase took 245 to 348 ms instead of 82 to 147, and any site's trouble became every seller's. When a bystander's leader died, purchases took up to 868 ms, and with 100 ms added each way on one link all of a far seller's were late.
+Neither had made any late before, so it was not kept. A limit on that wait would avoid the lateness, and narrow the loss without ending it. That was not tried.
 
 **An independent reading** agrees for third sites that have just failed. For full disks the argument holds only in the end: such a site could keep copies in memory, or in room set aside for them, until that too is used up. The case stays open.
 
