@@ -27,6 +27,9 @@ This is only for the accounts of which the lost site was the first steward. An h
 **The tests** are `WithheldChargesTest.aDuplicateThatTheStewardNeverReadReturnsThoughAnotherSiteWasFencedEarlier`, which failed before, and `.butNotOneThatItHadLentToThatSite`. That one and `ReturnsAfterSeveralLossesTest.norIfTheStewardIsLostLater` both find rights made if the `Read` leaves its cursors out, the game in 1 of 3,000 seeds.
 The cost is one message from each steward to each member at a fence, and a byte or two in each `Read`.
 
+**A review** then found a way to make units where this meets [a postponed report](bug-late-duplicates.md#time-that-both-sites-lost). One from a site that had been fenced could be booked after a strict site's later charge of the same ID.
+Its duplicate stayed in the pool, with no `Read`, so the heir returned it again. It is now lent to the other payer like any return (`WithheldChargesTest.norOneThatItFoundInThatSitesPostponedReport`, which failed before). That costs one lookup, and was not run on real processes.
+
 ## What remains
 
 A duplicate that the steward never read is listed in the write-off, and not returned, if the steward had not yet fenced another lost site (`WithheldChargesTest.aDuplicateThatTheStewardNeverReadReturnsThoughAnotherSiteIsLostToo`), if a site is joining, or if the steward had inherited the account.

@@ -438,9 +438,11 @@ final class Claims {
   /** Books a charge that a site made from its own rights, and tells whether any return. */
   boolean onCharged(Book book, int from, Charged charged) {
     inquireAbout(from, charged);
+    // A postponed report can outlive its site, and be booked behind a member's later charge.
+    int receiver = site.topology.roster().has(from) ? from : payerOnRecord(charged.id());
     long extra = paidTwice(from, charged, site.clocks.arrival(from));
     book.charge(charged.units() - extra, charged.units());
-    site.returns.passOn(book, from, extra);
+    site.returns.passOn(book, receiver, extra);
     return extra > 0;
   }
 

@@ -178,6 +178,48 @@ class WithheldChargesTest {
     assertThat(cost()).isEqualTo(5);
   }
 
+  /** EAST's clock is heard last, after WEST has become strict in the census of SOUTH's fence. */
+  @Test
+  void norOneThatItFoundInThatSitesPostponedReport() {
+    charge(HEIR, 5);
+    sites.runUntilSettled();
+    sites.cutOff(1 << SOUTH | 1 << EAST);
+    for (int hour = 0; hour < 30; hour++) {
+      sites.elapse(3_600_000);
+      sites.runUntilSettled();
+    }
+    charge(SOUTH, 5);
+    sites.isolate(EAST);
+    for (int round = 0; round < 3; round++) {
+      sites.elapse(2_000);
+      sites.runUntilSettled();
+    }
+    sites.cutOff(1 << SOUTH | 1 << EAST);
+    sites.settle(STEWARD, new Request.Fence(SOUTH, false));
+    lose(SOUTH);
+    for (int round = 0; round < 4; round++) {
+      deliverAllBut(EAST, STEWARD);
+      sites.elapse(500);
+    }
+    charge(WEST, 5);
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    lose(STEWARD);
+    beginToFence(STEWARD);
+
+    assertThat(cost()).isEqualTo(10);
+  }
+
+  private void deliverAllBut(int from, int to) {
+    for (int link = 0; link < sites.count() * sites.count(); link++) {
+      for (Lane lane : Lane.ALL) {
+        if (link != from * sites.count() + to) {
+          sites.deliver(link / sites.count(), link % sites.count(), lane);
+        }
+      }
+    }
+  }
+
   /** See journal/bug-duplicate-returned-twice.md. */
   @Test
   @ExpectedToFail(
