@@ -21,7 +21,7 @@ Its deadline is put on a lower bound of that site's clock, which lags by one way
 **The fix.** With each batch of replies a node says what the slowest working link adds to a round trip, as [its site's log has it](bug-steward-collapse.md#a-slow-link-to-a-third-site).
 The library adds that to the first attempt of a call that another site may have to decide, up to 2 s in all.
 
-**The test** is `FinalRefusalsTest.theLibrarysFarCallIsAnsweredInTimeOverASlowLink`, which failed before.
+**The test** is `FinalRefusalsTest.theLibrarysFarCallIsAnsweredInTimeOverASlowLink`, which failed before. On real processes four such calls then took 0.65 to 0.66 s.
 
 **The cost.** `ReplyBatch` has a new field, `added_delay_nanos`, which older clients ignore. While any link is slow, a far attempt that is lost is retried that much later.
 A call that is made before the library has heard from any node still gets 500 ms at first.

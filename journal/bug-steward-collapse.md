@@ -132,6 +132,8 @@ After one burst of 300 calls that had to fail, a call that the account covered w
 
 `Asks.areOverdue` allowed for the way to the steward, but not for the steward's round to its slowest site, which the asking site's ledger did not know. Its leader does know from the beacons what each link adds.
 It now puts the most that any working link adds into the log with its view (`View.SlowRoutes`), if that is 80 ms or more, and asks are overdue that much later. `FinalRefusalsTest.refusalsThatASlowLinkHoldsUpTurnNoCoveredCallAway` failed before.
+In the tester's case on real processes, the covered call then got its yes in about 0.3 s after each of four bursts of 300.
 
 **Cost.** An entry is a few bytes longer while a link is slow, a change of 80 ms in a link's delay costs every site an entry, and the ledger's rules have a new version. While any link is slow, an overloaded steward gets that much more of a backlog before its callers are turned away, up to 2.15 s in all.
 A longer allowance at all times would have weakened the limit where it is needed.
+At first every entry was a byte longer, which was enough to delay a very small disk's recovery in `FullDisksTest.itRecoversThoughTheOtherSiteGoesOnForLonger` by over a minute. That test has little to spare.
