@@ -35,6 +35,12 @@ Its duplicate stayed in the pool, with no `Read`, so the heir returned it again.
 A duplicate that the steward never read is listed in the write-off, and not returned, if the steward had not yet fenced another lost site (`WithheldChargesTest.aDuplicateThatTheStewardNeverReadReturnsThoughAnotherSiteIsLostToo`), if a site is joining, or if the steward had inherited the account.
 To return it in every case, a steward would have to wait until two survivors knew how far it had read.
 
+**Two attempts** at the first case were built. One let any charge beyond the survivors' `Read`s pay for a refund. It made rights in 5 of 3,000 games of `.norIfTheStewardIsLostLater`, since a keeper speaks for a lost payer that may have had the duplicate.
+The other let such a charge pay only while the heir had booked no lost site's payment for the ID, and ended that ID's refunds if one came later. It passed the test above and 8,000 games. We did not keep it, for three reasons.
+- It takes away a refund that is made today, where a lost site, an unread charge and a withheld one share an ID.
+- It rests on the lost steward lending each duplicate to its own payer and keeping none. A postponed report has already broken that once.
+- It adds a note and a lookup for each recounted ID, and leaves the other cases listed.
+
 ## A void payment whose twin is lost
 
 The same tester had a retry told `insufficient` although a survivor had charged it. A lost site had charged the ID first, and its copies had not left. The steward made the survivor's payment void, and was lost too. The heir's inquiry then found only a payment that it knew to be void, and kept no record.

@@ -55,6 +55,9 @@ A duplicate is also listed there, and not returned, in these cases. `LateDuplica
 - The census's dates leave it open whether the two charges were a retention period apart. That was so in 6 of 1,000 games in which sites join and the clocks jump by days.
 - A first heir that had heard of the payments is lost too, a payer has used the ID in two periods, or three sites charged it with different amounts.
 
+**An attempt that failed** matched each withheld charge with a use by its date and amount, and had `Refunds` keep its notes under that use's key. The test above then passed. But in a game of four payers, two periods and censuses that began again, it made rights in 15 of 1,500 runs, where the present code made none.
+By reading, a use's key changes when a later use is booked, and the note that a charge has paid for a refund stays behind. The notes would have to move with their use, and a repeated recount would have to find the same use however its dates have blurred.
+
 **An independent attempt to break it** killed a steward on real processes, charged ten IDs at each of three survivors, and fenced it. Every duplicate was returned. But if the payers' leaders were killed and restarted before the fence, none was (3 of 3 runs), and all were in the write-off, as before the fix.
 By reading, a new leader doubts the cut for a moment, and `Streams.withholdFrom` released a lane as soon as its site was not cut off, though it was not up. The changed tests were read, and are at least as strict as the old ones.
 
