@@ -32,3 +32,7 @@ and must refuse what exceeds the balance that it knows. So a yes to a purchase w
 
 **An independent attempt to break it** found nothing. On real processes, founders that were cut off before any call sold in the cut. A new site with a wrong file was only read.
 By reading, the changed stories keep their assertions, and the sale that `.aNewSiteRestartsOnceItsFoundersAreFilledIn` had expected was the bug itself.
+
+**An independent attempt to break it** later refuted the argument that no design can spare the wait, by reasoning only. That the two sites have the same file depends on the design.
+`escrow init` could derive the cluster's secret from a salt and the founders' names, and a site could believe `founders` only if that hash matches. A file that wrongly calls a site a founder would fail the check, and one with another secret belongs to another cluster.
+A true founder could then sell from its first moment. So the argument holds only for files without such a seal. That was not built.

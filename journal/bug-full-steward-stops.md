@@ -43,6 +43,9 @@ A checkpoint can still dip into the reserve for a while.
 
 **What it cost.** A node reaches each level of shortage earlier, by what it has yet to write, which is usually under 30 MB. No format changed.
 
+**An independent attempt to break it** found nothing. On real processes the steward on 72 MiB took in a backlog of 364,000 IDs in about three and a half minutes, and was at the last level of shortage at one of 29 looks.
+It also recovered from 132,000 while it was killed and restarted three times. By reading, the older test has kept its figures.
+
 ## A keeper's disks
 
 The same tester saw an idle site on 76 MiB turn its own callers away until the copies that other sites had sent it expired. A site takes others' IDs for one level of shortage longer than its callers', so that it can settle their books.

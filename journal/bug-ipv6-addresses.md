@@ -7,3 +7,5 @@
 **The fix** escapes them (`GrpcConnector`). It costs nothing.
 
 **The test** is `GrpcConnectorTest.aClientIsBuiltForAnIpv6Address`, which failed before.
+
+**An independent attempt to break it** found nothing. On real processes the five commands of the first case now work. So did `buy`, `redeem`, `confirm-nodes`, `fence` and `credit` with TLS, on two sites that had only IPv6 addresses. Addresses with a zone were not tried.

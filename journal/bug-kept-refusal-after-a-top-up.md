@@ -64,6 +64,8 @@ Its refusal was dated at the end of the round of borrowing, though it rested on 
 
 It is now dated from the attempt's beginning, like any other (`Borrowing.Withdrawn`). `RefusalsTest.unlessATopUpCameWhileItsRoundWasOpen` failed before. The checkpoint has changed, and such a retry can need one more round.
 
+**An independent attempt to break it** reran the first case on real processes, where none of 180 retries was told `cut_off`. Beyond that it only read the change, and found nothing.
+
 ## What all this costs
 Four new messages, a few bytes in each packet of a partition, and a changed checkpoint. A repeated refusal waits for up to about 100 ms, and a purchase's yes for up to 115 ms and any added delay.
 While a site in reach is silent, no refusal is repeated. A retry is `unavailable` once more after any heal, or if a top-up is counted twice.

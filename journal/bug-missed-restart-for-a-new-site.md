@@ -22,6 +22,9 @@
 
 **The cost.** An ID for a site that does not exist takes a commit, and up to 2 s to be told `unavailable` at a node that has just lost its majority.
 
+**An independent attempt to break it** found nothing. On real processes the first case now gives `unavailable` and then the yes, at a leader and at a follower.
+Followers answered all of 5,205 calls for a site that does not exist with `invalid` within 350 ms, while their leader was paused and then killed. One without a majority said `unavailable`.
+
 ## A new site whose file lacks the next
 
 **How it showed.** A review found it. Two new sites are listed at once, and the first starts with a file that lacks the second. The first then called IDs `invalid` which the second had charged.

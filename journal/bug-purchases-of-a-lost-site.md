@@ -125,3 +125,7 @@ Neither had made any late before, so it was not kept. A limit on that wait would
 
 **Cost.** A join's census carries one more message for each account, of about 50 bytes. The checkpoint has changed.
 A new site still does not know the earlier purchases' own IDs, so [the guide](../docs/operating.md#reopening-a-lost-stewards-accounts) has the operator compare `purchased` before settling one.
+
+**An independent attempt to break it** reran the first case on real processes: the 9,000 units were kept, and the account could be credited. It then found two faults.
+- A new site is told what was spent, but not of returned duplicates if any bequest is waiting, as some are in a census of many accounts (`Estates.tellTotals`). After the founders' loss, 800 of 900 unspent units were written off in each of 400 accounts, and the rest could not be credited (2 runs of 2). With five accounts, or with five founders, nothing was missing.
+- The retry of an earlier own-ID purchase does not replay. `reopen` blocks it as unknown, though its units are in the write-off, so an operator who settles it as the guide says pays for it twice.

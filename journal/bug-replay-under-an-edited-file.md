@@ -10,3 +10,6 @@ Before the first entry, the last was that of the node's own cluster file. So the
 **The test** is `DigestTest.soDoesOneThatReplaysTheLogUnderAFileWithAnotherPeriod`, which failed before for a shorter period and for a longer one.
 
 **What it cost.** Nothing.
+
+**An independent attempt to break it** found nothing. On real processes the first cases now hold: one node and a whole site under a shorter period, and all sites under a longer one after a shortening, also after faults under load.
+Three sites also replayed their logs under files with other round trips, and with two further sites. By reading, the ledger's constructors take nothing else from the file that the first entry does not replace, but for the stewards, which may never change.

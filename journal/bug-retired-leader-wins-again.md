@@ -12,3 +12,6 @@ If the disks slowed during its term, it can win once more, and then knows.
 Now all 30 take 6 to 43 s, and at most six terms. The first search, extended to 1,500 runs, had two that took over 40 s, with eight terms each. We did not run this on real processes.
 
 **The cost.** If the successor dies during that handover, and only the retired node can be elected, the site waits for up to 3 s longer. On fast disks it waits a tick or two (`.onFastDisksItStillStandsAtOnceIfItsSuccessorDies`).
+
+**An independent attempt to break it** found nothing. On real processes, a leader of five was retired under light load while the others' syncs took 550 ms. In three runs it left within 16 s, was never seen to lead again, and every yes was kept.
+The longest gap between two yeses was 3.8 s. The build before the fix was not run so.

@@ -12,6 +12,10 @@ The time does not count as lost, so a wall clock that is merely wrong changes no
 
 **What it cost.** After a wall clock's step forward, or a handover to a node whose clock is ahead, refusals wait for one round trip to every site. The ledger's rules and its checkpoint have changed.
 
+**An independent attempt to break it** found nothing. On real processes the two first cases now hold, with no `insufficient` in 200 calls.
+A steward of three nodes was then suspended six times, for 1 to 6 s. None of 144 redemptions and balances missed a purchase, whether they came to its leader, a follower or a third site, under own or minted IDs.
+By reading, a wall clock that is set back with no entry before the suspension hides as much of it.
+
 ## What remains
 
 If the wall clocks of a steward's majority stand still too, nothing at that site shows the absence until another site is heard from or missed (`evenIfItsWallClocksStoodStillToo`, expected to fail).

@@ -41,3 +41,5 @@ Beacons could have carried it too, but a node that has just started, or one of s
 **The fix.** News is held back only for a site that has had time to notice (`Deferrals.applyTo`). `UnawareStewardTest.norIfTheSellerHasSoldToThatAccountBefore` failed before.
 
 **What it cost.** On a slow route those purchases now wait as a cut begins, as first ones did. The ledger's rules have a new version.
+
+**An independent attempt to break it** reran the first case on real processes. In three cuts, 108 of 120 purchases were told `unavailable`, and no yes was followed by `insufficient`. The other paths that hold news back were only read, which found nothing.
