@@ -215,6 +215,24 @@ It also showed that a payment must wait though it seems near a use of another am
 Meanwhile the account's ceiling is too high by those units, so a request that they decide gets `cut_off` and not `insufficient`. The payer keeps all of its reports on disk, and the steward forgets no ID, even if its disks are full.
 Postponed reports are then booked at 200 an entry, and until the last is, the steward's balances are `unavailable`. The two twin histories of [the next section](#what-cannot-be-cured) were right before, and are now the ones that go wrong: a return is late, or a new use is free, if two wall clocks are hours out in one cut.
 
+## Equal payments in a census
+
+**How it showed.** A site charged the same ID and amount in two periods, lost time blurred their dates, and the steward was fenced. A duplicate of one use stayed paid twice, and was not listed.
+With equal amounts and a lost steward, 62 of 2,000 games of `ReusedIdsInAnyOrderTest` failed under suspensions or wrong clocks.
+
+**The cause.** A census tells of a payment many times, so the heir must recognise it. It went by the payer, the amount and the date, and so took one payment for the other.
+
+**The fix.** A site tells of its equal payments in order, each with its *rank*. If the heir has booked fewer than that, one is missing (`Payments.isOneMore`). A repeat then finds the count full, so none is booked twice.
+Two records had hidden payments in the same way. A payer's record now keeps the second on its own clock when it is set aside, and `Voided` gives that second for the payment that counts too.
+
+**Tests.** `LateDuplicatesTest.soItIsThoughThatPayerWasSuspendedBetweenItsUses` was expected to fail, and passes unchanged. `ReusedIdsInAnyOrderTest.alsoIfAllAmountsAreEqualAndTheStewardIsLost` failed before.
+Two of its 2,000 games still fail, [as they did before](#what-remains). None of this was run on real processes.
+
+**What it cost.** `Voided` is up to five bytes longer, and a site keeps one more record for each of its own uses that it sets aside. Ranked payments take the urgent lane. A site that tells of over 31 uses of one ID ranks none.
+Blurred equal payments are now judged like unequal ones, so both can pass for retries of one use where one used to be overlooked.
+
+**An attempt that failed.** Keeping two of a site's payments out of one use seemed to prevent that. But a steward's note of a void payment lies beside the present use, whichever it is about, so payments were pushed into wrong uses, and more duplicates were missed.
+
 ## What cannot be cured
 
 A site charges an ID while it is cut off from every running site, and is suspended. Take two histories. In the first it pays, sleeps for 30 hours, and wakes with its wall clock right. In the second it sleeps first, wakes with its wall clock as it left it, pays, and then has that clock set right.
@@ -251,6 +269,9 @@ On real processes a new use was free in such a case too, after an outage from wh
 
 ## What remains
 
-- A census takes two equal payments by one site for the same, if their dates overlap, and then misses a duplicate (`soItIsThoughThatPayerWasSuspended…`, expected to fail). The heir's records would need the second on the payer's clock, as `Voided` has it.
+- An heir ignores a reply to its inquiry if the ID's next use was reported first (`butItReturnsTheHeirsRetryThoughTheIdHasBeenUsedAgain`, expected to fail). The game with equal amounts found that, in seed 544 of its suspensions, but it needs no lost time.
 - A site whose disks are full keeps no record for a fence, so a duplicate is missed if either charge was made before the cut (`andThoughTheFirstChargeHadReachedTheSteward`, expected to fail), or next to an outage.
   Keeping all would turn every new ID away through a long cut, for a fence that may never come. The period before the cut would do, but the store forgets only its oldest records. It can spare some seconds, but replicas may then differ about an ID that was used again, so own IDs cannot use that as it is.
+  **An attempt that failed.** We had a full site keep its IDs during a cut or a census, if any own ID among them had been reported before the cut. That test then passed.
+  But with a single such ID added to `TightDisksTest.aHolderWhoseDisksFillInALongCutForgetsItsIdsAndServesOn`, the site turned new IDs away, though it had room for all that it needed. Nearly every site has such an ID, so any long cut would stop a full site's sales until the heal.
+  Sparing only the earlier seconds was not built. Besides a change to the store's merges, the heir would have to spare every note of a void payment from those seconds, however late that came, or it would list a duplicate that the steward had returned.

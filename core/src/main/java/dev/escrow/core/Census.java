@@ -492,9 +492,10 @@ final class Census {
             ? List.of(inOutbox)
             : known;
     boolean isThatUse = uses.size() == 1 && predatesFence(uses.getFirst());
-    for (RequestIds.Use ours : uses) {
+    for (int use = 0; use < uses.size(); use++) {
       tellMembers(
-          recounted(payment, ours, isThatUse && wasWithheld, isThatUse && unreturned), ours);
+          recounted(payment, uses, use, isThatUse && wasWithheld, isThatUse && unreturned),
+          uses.get(use));
     }
   }
 
@@ -547,12 +548,14 @@ final class Census {
 
   /**
    * The ID may have been used again since, and then its strict report must reach the heir first.
+   * Ranked payments must reach it in their order.
    */
   private void tellMembers(Recounted news, RequestIds.Use ours) {
     int members = site.topology.roster().members();
     int heir = site.topology.stewardOf(news.account());
     site.heirsTold |= 1 << heir;
-    if (ours.made().latestSecond() >= site.timeline.earliest(begunMillis / 1000)) {
+    if (news.rank() > 0
+        || ours.made().latestSecond() >= site.timeline.earliest(begunMillis / 1000)) {
       site.streams.send(heir, Lane.URGENT, news);
       members &= ~(1 << heir);
     }
@@ -577,14 +580,14 @@ final class Census {
       steward.onRecounted(from, isOfEarlierFences ? payment.asMaybeReturned() : payment);
     } else if (from != site.self && isOfThisRound) {
       long lapsedSecond = site.clocks.arrival(from, payment.age()).lapsedSecond();
-      for (RequestIds.Use ours : ids.paidHere(payment.id())) {
-        if (ours.made().latestSecond() >= lapsedSecond) {
-          site.heirsTold |= 1 << heir;
-          site.streams.send(
-              heir,
-              Lane.URGENT,
-              recounted(payment, ours, /* withheld= */ false, /* unreturned= */ false));
-        }
+      List<RequestIds.Use> uses = ids.paidHere(payment.id());
+      uses.removeIf(ours -> ours.made().latestSecond() < lapsedSecond);
+      for (int use = 0; use < uses.size(); use++) {
+        site.heirsTold |= 1 << heir;
+        site.streams.send(
+            heir,
+            Lane.URGENT,
+            recounted(payment, uses, use, /* withheld= */ false, /* unreturned= */ false));
       }
     }
   }
@@ -603,7 +606,14 @@ final class Census {
   }
 
   private Recounted recounted(
-      Payment payment, RequestIds.Use ours, boolean withheld, boolean unreturned) {
+      Payment payment, List<RequestIds.Use> uses, int use, boolean withheld, boolean unreturned) {
+    RequestIds.Use ours = uses.get(use);
+    int equal = 0;
+    int rank = 0;
+    for (int other = 0; other < uses.size(); other++) {
+      equal += uses.get(other).units() == ours.units() ? 1 : 0;
+      rank = other == use ? equal : rank;
+    }
     Age age = site.clocks.ageOf(ours);
     return new Recounted(
         payment.account(),
@@ -612,7 +622,8 @@ final class Census {
         age,
         withheld,
         unreturned,
-        site.topology.roster().fenced());
+        site.topology.roster().fenced(),
+        equal == 1 || uses.size() > RequestIds.MAX_RANK ? 0 : rank);
   }
 
   private void inheritIfDue(Key account) {

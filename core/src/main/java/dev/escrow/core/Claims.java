@@ -546,7 +546,8 @@ final class Claims {
 
   /** The same for a payment whose own site is lost. */
   void recountLost(Book book, Key id, int payer, long units, Made made) {
-    var theirs = new Recounted(book.account, id, units, new Age(0, Age.UNBOUNDED), false, false, 0);
+    var theirs =
+        new Recounted(book.account, id, units, new Age(0, Age.UNBOUNDED), false, false, 0, 0);
     recount(book, payer, theirs, site.clocks.datingOf(made));
   }
 

@@ -159,12 +159,21 @@ sealed interface Message {
    * @param unreturned whether it is a charge for which no lost site has given anything back that
    *     could be spent: see {@link Refunds}
    * @param lost the fenced sites, a bit each, whose payments {@link Keepers} should look for
+   * @param rank its place among the equal payments for the ID that its site tells of together, from
+   *     1 for the newest. It is 0 if there is no other
    */
   record Recounted(
-      Key account, Key id, long units, Age age, boolean withheld, boolean unreturned, int lost)
+      Key account,
+      Key id,
+      long units,
+      Age age,
+      boolean withheld,
+      boolean unreturned,
+      int lost,
+      int rank)
       implements Payment {
     Recounted asMaybeReturned() {
-      return new Recounted(account, id, units, age, false, false, lost);
+      return new Recounted(account, id, units, age, false, false, lost, rank);
     }
 
     Found asReply(int payer, long lapsedSecond) {
@@ -236,6 +245,7 @@ sealed interface Message {
    * @param payersSecond and by then on its payer's
    * @param countedPayer who made the payment that it gave way to, or else its own payer
    * @param countedSecond that one had been made by then, on the steward's clock
+   * @param countedPayersSecond and by then on its payer's
    * @param total all that the steward has now made void of the account
    */
   record Voided(
@@ -248,12 +258,14 @@ sealed interface Message {
       int countedPayer,
       long countedUnits,
       long countedSecond,
+      long countedPayersSecond,
       long total)
       implements About, Leisurely {
     void encode(Encoder out) {
       id.encode(out);
       out.count(payer).count(units).signed(second).count(payersSecond);
-      out.count(countedPayer).count(countedUnits).signed(countedSecond).count(total);
+      out.count(countedPayer).count(countedUnits).signed(countedSecond);
+      out.count(countedPayersSecond).count(total);
     }
 
     static Voided decode(Key account, Decoder in) {
@@ -267,6 +279,7 @@ sealed interface Message {
           in.below(Topology.MAX_SITES),
           Units.decodePositive(in),
           in.signed(),
+          in.count(),
           in.count());
     }
   }

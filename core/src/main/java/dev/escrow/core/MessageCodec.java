@@ -209,7 +209,8 @@ final class MessageCodec {
       case Recounted m -> {
         m.id().encode(begin(CENSUS, m).tag(2).count(m.units()));
         m.age().encode(out);
-        out.count((m.withheld() ? 1 : 0) | (m.unreturned() ? 2 : 0)).count(m.lost());
+        out.count((m.withheld() ? 1 : 0) | (m.unreturned() ? 2 : 0) | m.rank() << 2)
+            .count(m.lost());
       }
       case Message.RecountedFor m -> {
         m.id().encode(begin(CENSUS, m).tag(32).count(m.units()));
@@ -481,9 +482,16 @@ final class MessageCodec {
         long units = Units.decodePositive(in);
         Key id = Key.decode(in);
         Age age = Age.decode(in);
-        int flags = in.below(4);
+        int flags = in.below(4 * (RequestIds.MAX_RANK + 1));
         yield new Recounted(
-            named(account), id, units, age, (flags & 1) != 0, (flags & 2) != 0, decodeSites(in));
+            named(account),
+            id,
+            units,
+            age,
+            (flags & 1) != 0,
+            (flags & 2) != 0,
+            decodeSites(in),
+            flags >> 2);
       }
       case 3 -> new Restated(in.below(Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES));
       case 4 -> Voided.decode(named(account), in);

@@ -33,6 +33,27 @@ final class Payments {
    * is looked for in every use of the ID that it may belong to.
    */
   boolean isKnown(int payer, Payment payment, Age age, Dating dating) {
+    return fitsAKnownPayment(payer, payment, age, dating) && !isOneMore(payer, payment, age);
+  }
+
+  /**
+   * Lost time may blur a site's equal payments into each other. But it tells of them in order, so
+   * one is missing here if fewer are booked than its rank, and the steward made none of them void.
+   */
+  private boolean isOneMore(int payer, Payment payment, Age age) {
+    return payer != site.self
+        && rankOf(payment) > 0
+        && ids.paymentsBooked(payment.id(), payer, payment.units(), age.payersSecond())
+            < rankOf(payment)
+        && !ids.wasVoidedBySteward(
+            payment.id(), payer, payment.units(), Long.MIN_VALUE, age.payersSecond());
+  }
+
+  private static int rankOf(Payment payment) {
+    return payment instanceof Message.Recounted recounted ? recounted.rank() : 0;
+  }
+
+  private boolean fitsAKnownPayment(int payer, Payment payment, Age age, Dating dating) {
     Charge present = ids.anywhere(payment.id(), dating.lapsedSecond());
     if (payment instanceof Message.Found && present != null && present.site() == payer) {
       return true; // Any other payment by that site is of another use, and is left to the census.
@@ -53,10 +74,17 @@ final class Payments {
       }
     }
     var widest = new Dating(dating.made(), lapsedSecond);
-    return ids.useCounting(payment.id(), payment.units(), 1 << payer, widest) != null
+    return mayBeCounted(payment.id(), payer, payment.units(), age, widest)
         || (payment instanceof Message.Recounted && ids.wasVoidedInCensus(payment, payer, widest))
         || ids.wasVoidedBySteward(
             payment.id(), payer, payment.units(), dating.lapsedSecond(), age.payersSecond());
+  }
+
+  private boolean mayBeCounted(Key newest, int payer, long units, Age age, Dating dating) {
+    Key use = ids.useCounting(newest, units, 1 << payer, dating);
+    return use != null
+        && (ids.mostPayersSecond(use) >= age.payersSecond()
+            || mayBeCounted(RequestIds.earlierKey(use), payer, units, age, dating));
   }
 
   /** Whether the ID has no payment that counts, but for one that this site has just made. */
@@ -151,6 +179,7 @@ final class Payments {
             counted.site(),
             counted.units(),
             secondOf(countedMade),
+            site.clocks.theirSecond(counted.site(), /* arriving= */ false),
             estates.addVoided(arriving.account(), smaller.units()));
     ids.rememberVoided(use, payment);
     if (site.counting && site.topology.isInherited(payment.account())) {

@@ -64,6 +64,9 @@ final class RequestIds {
   /** This bounds the work of a new use, if an ID is used in every period of a very long cut. */
   private static final int MAX_EARLIER_USES = 64;
 
+  /** An heir can count so many of a site's payments for an ID, and keep others' beside them. */
+  static final int MAX_RANK = MAX_EARLIER_USES / 2 - 1;
+
   // The units of a note of a date: none, or two ages of up to two years.
   private static final long NO_DATE = 1;
   private static final int AGE_BITS = 26;
@@ -296,8 +299,11 @@ final class RequestIds {
       long neededSecond = Math.min(clocks.lapsedForAll(), clocks.comparableSince());
       boolean isKept = depth < MAX_EARLIER_USES && made.latestSecond() >= neededSecond;
       if (isKept) {
+        long payersSecond =
+            last.site() == site.self ? payersSecond(id, last) : mostPayersSecond(id);
         beginAnew(earlierKey(id), last.units(), last.site(), depth + 1);
         noteDate(earlierKey(id), last.site(), made);
+        notePayersSecond(earlierKey(id), last.site(), payersSecond);
       }
       if (isKept || depth > 0) {
         removeVoids(id, isKept);
@@ -333,11 +339,14 @@ final class RequestIds {
     }
   }
 
-  /** Puts a record, and cancels the note of its predecessor's date. */
+  /** Puts a record, and cancels the notes of its predecessor's date. */
   private void replace(Key key, long units, int payer) {
     charges.put(key, new Charge(units, payer, site.nowSecond()));
     if (charges.get(dateKey(key)) != null) {
       charges.put(dateKey(key), new Charge(NO_DATE, site.self, site.nowSecond()));
+      if (charges.get(payersSecondKey(key)) != null) {
+        charges.put(payersSecondKey(key), new Charge(1, payer ^ 1, site.nowSecond()));
+      }
     }
   }
 
@@ -540,6 +549,12 @@ final class RequestIds {
   }
 
   private void rewrite(Key key, Charge record) {
+    notePayersSecond(
+        key,
+        record.site(),
+        record.site() == site.self
+            ? ownUse(key, record).payersSecond()
+            : notedPayersSecond(key, record).orElse(Age.UNBOUNDED));
     noteDate(key, record.site(), made(key, record));
     charges.put(key, new Charge(record.units(), record.site(), site.nowSecond()));
   }
@@ -589,6 +604,9 @@ final class RequestIds {
           && payersSecond(use, counted) <= payment.payersSecond()) {
         replace(laterKey(use), payment.countedUnits(), payment.countedPayer());
         noteDate(laterKey(use), payment.countedPayer(), made);
+        if (payment.countedPayer() != site.self) {
+          notePayersSecond(laterKey(use), payment.countedPayer(), payment.countedPayersSecond());
+        }
         return;
       }
     }
@@ -608,12 +626,40 @@ final class RequestIds {
 
   /**
    * A census may tell of a payment again. If its date is in doubt, the note of its use may by then
-   * be about another payment by that site, so this one goes by the amount instead.
+   * be about another payment by that site, so this one goes by the amount instead. Its units count
+   * such payments, and its date covers them all.
    */
   void rememberVoidedInCensus(Message.Voided payment, Made made) {
     Key key = voidedInCensusKey(payment.id(), payment.payer(), payment.units());
-    charges.put(key, new Charge(payment.units(), payment.payer(), site.nowSecond()));
-    noteDate(key, payment.payer(), made);
+    Charge note = charges.get(key);
+    Made others = note == null ? made : made(key, note);
+    charges.put(
+        key, new Charge(note == null ? 1 : note.units() + 1, payment.payer(), site.nowSecond()));
+    noteDate(
+        key,
+        payment.payer(),
+        new Made(
+            Math.min(made.earliestSecond(), others.earliestSecond()),
+            Math.max(made.latestSecond(), others.latestSecond())));
+  }
+
+  /**
+   * How many of the site's payments of that amount count for the ID, or were made void in a census.
+   * Those known to precede that second of its clock are left out.
+   */
+  long paymentsBooked(Key id, int payer, long units, long payersSecond) {
+    Charge voids = charges.get(voidedInCensusKey(id, payer, units));
+    long count = voids == null ? 0 : voids.units();
+    Key use = id;
+    for (Charge counted; (counted = anywhere(use, 0)) != null; use = earlierKey(use)) {
+      count +=
+          counted.site() == payer
+                  && counted.units() == units
+                  && mostPayersSecond(use) >= payersSecond
+              ? 1
+              : 0;
+    }
+    return count;
   }
 
   boolean wasVoidedInCensus(Message.Payment payment, int payer, Dating dating) {
@@ -657,7 +703,36 @@ final class RequestIds {
             site.self,
             record.units(),
             noted,
-            Math.max(0, timeline.secondAt(noted.earliestSecond())));
+            notedPayersSecond(use, record)
+                .orElse(Math.max(0, timeline.secondAt(noted.earliestSecond()))));
+  }
+
+  /**
+   * Lost time can blur a record's date, but not the second on its payer's clock. This site's own is
+   * noted when the record is put again. Of another site's, a steward may tell the most that it can
+   * be.
+   */
+  private void notePayersSecond(Key key, int payer, long second) {
+    if (second < Age.UNBOUNDED) {
+      charges.put(payersSecondKey(key), new Charge(1 + second, payer, site.nowSecond()));
+    }
+  }
+
+  private OptionalLong notedPayersSecond(Key key, Charge record) {
+    Charge note = charges.get(payersSecondKey(key));
+    return note == null || note.site() != record.site() || note.second() != record.second()
+        ? OptionalLong.empty()
+        : OptionalLong.of(note.units() - 1);
+  }
+
+  /** The most that another site's clock showed at its payment that counts for the use. */
+  long mostPayersSecond(Key use) {
+    Charge first = requireNonNull(charges.get(use));
+    Charge later = laterCharge(use, first);
+    Charge counted = requireNonNullElse(later, first);
+    return counted.site() == site.self
+        ? Age.UNBOUNDED
+        : notedPayersSecond(later == null ? use : laterKey(use), counted).orElse(Age.UNBOUNDED);
   }
 
   /** The least that a counted payment's own site's clock showed, as far as is known here. */
@@ -868,6 +943,10 @@ final class RequestIds {
 
   private static Key postponedKey(Key id) {
     return payerKey(id, Topology.MAX_SITES + 12);
+  }
+
+  private static Key payersSecondKey(Key id) {
+    return payerKey(id, Topology.MAX_SITES + 13);
   }
 
   private static Key refundKey(Key id, int payer) {

@@ -52,6 +52,22 @@ class ReusedIdsInAnyOrderTest {
     }
   }
 
+  /** A census must then tell a site's payments apart by their order. */
+  @ParameterizedTest
+  @EnumSource(names = {"SUSPENSIONS", "WRONG_CLOCKS"})
+  void alsoIfAllAmountsAreEqualAndTheStewardIsLost(Fault fault) {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 200); seed++) {
+      var game = new Game(new SplittableRandom(seed), fault);
+      game.losesSteward = true;
+      game.amountsVary = false;
+      try {
+        game.play();
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+  }
+
   private record Use(long units, int firstHour) {}
 
   private record Job(String name, List<Use> uses) {
@@ -65,8 +81,8 @@ class ReusedIdsInAnyOrderTest {
     private final Fault fault;
     private final Sites sites;
     private final int unreliable;
-    private final boolean losesSteward;
-    private final boolean amountsVary;
+    private boolean losesSteward;
+    private boolean amountsVary;
     private final List<Job> jobs =
         IntStream.range(0, 3).mapToObj(job -> new Job("job" + job, new ArrayList<>())).toList();
     private int hour;
@@ -81,7 +97,6 @@ class ReusedIdsInAnyOrderTest {
       sites = new Sites(4, 50, new EvenSplit());
       unreliable = random.nextInt(sites.count());
       losesSteward = random.nextBoolean();
-      // A census cannot yet tell a site's equal payments apart, if their dates are in doubt.
       amountsVary = random.nextBoolean() || (losesSteward && fault.leavesDoubt());
     }
 
