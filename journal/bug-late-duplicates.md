@@ -226,12 +226,21 @@ With equal amounts and a lost steward, 62 of 2,000 games of `ReusedIdsInAnyOrder
 Two records had hidden payments in the same way. A payer's record now keeps the second on its own clock when it is set aside, and `Voided` gives that second for the payment that counts too.
 
 **Tests.** `LateDuplicatesTest.soItIsThoughThatPayerWasSuspendedBetweenItsUses` was expected to fail, and passes unchanged. `ReusedIdsInAnyOrderTest.alsoIfAllAmountsAreEqualAndTheStewardIsLost` failed before.
-Two of its 2,000 games still fail, [as they did before](#what-remains). None of this was run on real processes.
+Two of its 2,000 games still failed, as they did before: one for the next section's reason, and [one that remains](#what-remains). None of this was run on real processes.
 
 **What it cost.** `Voided` is up to five bytes longer, and a site keeps one more record for each of its own uses that it sets aside. Ranked payments take the urgent lane. A site that tells of over 31 uses of one ID ranks none.
 Blurred equal payments are now judged like unequal ones, so both can pass for retries of one use where one used to be overlooked.
 
 **An attempt that failed.** Keeping two of a site's payments out of one use seemed to prevent that. But a steward's note of a void payment lies beside the present use, whichever it is about, so payments were pushed into wrong uses, and more duplicates were missed.
+
+## A reply that came after the ID's next use
+
+**How it showed.** That game found it, but it needs no lost time. An ID was charged before a fence and retried after it, while a cut hid its first payer for over a period. If the ID's next use was reported before that payer's reply to the heir's inquiry, the retry stayed paid twice.
+
+**The cause.** A reply was matched only with the ID's present use.
+
+**The fix.** It is also matched with a use that has been set aside, if it is surely within a period of that use, and the use surely had not lapsed when the inquiry was made. Still only the first reply counts.
+`LateDuplicatesTest.butItReturnsTheHeirsRetryThoughTheIdHasBeenUsedAgain` failed before, and `andReturnsNoneTwiceWhoeverPaysAndRetries` varies it. The fix costs nothing, and was not run on real processes.
 
 ## What cannot be cured
 
@@ -269,7 +278,6 @@ On real processes a new use was free in such a case too, after an outage from wh
 
 ## What remains
 
-- An heir ignores a reply to its inquiry if the ID's next use was reported first (`butItReturnsTheHeirsRetryThoughTheIdHasBeenUsedAgain`, expected to fail). The game with equal amounts found that, in seed 544 of its suspensions, but it needs no lost time.
 - A site whose disks are full keeps no record for a fence, so a duplicate is missed if either charge was made before the cut (`andThoughTheFirstChargeHadReachedTheSteward`, expected to fail), or next to an outage.
   Keeping all would turn every new ID away through a long cut, for a fence that may never come. The period before the cut would do, but the store forgets only its oldest records. It can spare some seconds, but replicas may then differ about an ID that was used again, so own IDs cannot use that as it is.
   **An attempt that failed.** We had a full site keep its IDs during a cut or a census, if any own ID among them had been reported before the cut. That test then passed.

@@ -493,8 +493,8 @@ final class Claims {
    * Only the first counts, since the lost steward may have returned any other.
    *
    * <p>For the same reason it is never matched with a use of the ID that had lapsed when the
-   * inquiry was made, or that has since been set aside. A site that heard of the fence late may
-   * also tell of a later use, which is left to the census.
+   * inquiry was made, and with one that has since been set aside only if no date is in doubt. A
+   * site that heard of the fence late may also tell of a later use, which is left to the census.
    */
   void onFound(Book book, Found payment, Made made) {
     Key id = payment.id();
@@ -502,16 +502,18 @@ final class Claims {
     boolean isOfLaterUse =
         ids.anywhere(id, payment.lapsedSecond()) != null
             && ids.anywhere(id, site.clocks.datingOf(made).lapsedSecond()) == null;
-    boolean isOfPresentUse =
-        !isOfLaterUse
-            && made.latestSecond() >= payment.lapsedSecond()
-            && ids.useRepeatedBy(id, made).equals(id)
-            && !ids.isInUseSinceBefore(id, payment.lapsedSecond(), made);
-    if (isOfPresentUse
+    Key use = ids.useRepeatedBy(id, made);
+    boolean isOfUseInQuestion =
+        use.equals(id)
+            ? !isOfLaterUse && !ids.isInUseSinceBefore(id, payment.lapsedSecond(), made)
+            : ids.isSurelyOfPresentUse(use, made)
+                && ids.madeBetween(use).earliestSecond() >= payment.lapsedSecond();
+    if (isOfUseInQuestion
+        && made.latestSecond() >= payment.lapsedSecond()
         && !payments.isKnown(payment.payer(), payment, payment.age(), dating)
         && !ids.wasPaidBeforeFence(id)) {
       ids.markPaidBeforeFence(id);
-      int laterPayer = payerOnRecord(id);
+      int laterPayer = payerOnRecord(use);
       long extra = paidTwice(payment.payer(), payment, dating);
       book.charge(-extra, 0);
       site.returns.passOn(book, laterPayer, extra);

@@ -54,13 +54,14 @@ final class Payments {
   }
 
   private boolean fitsAKnownPayment(int payer, Payment payment, Age age, Dating dating) {
-    Charge present = ids.anywhere(payment.id(), dating.lapsedSecond());
-    if (payment instanceof Message.Found && present != null && present.site() == payer) {
+    Key repeated = ids.useRepeatedBy(payment.id(), dating.made());
+    Charge counted = ids.anywhere(repeated, dating.lapsedSecond());
+    if (payment instanceof Message.Found && counted != null && counted.site() == payer) {
       return true; // Any other payment by that site is of another use, and is left to the census.
     }
     long lapsedSecond =
         Math.min(dating.lapsedSecond(), site.clocks.datingOf(dating.made()).lapsedSecond());
-    for (Key use = ids.useRepeatedBy(payment.id(), dating.made());
+    for (Key use = repeated;
         ids.anywhere(use, lapsedSecond) != null;
         use = RequestIds.earlierKey(use)) {
       // Outside a census, the use that a note is about may not have been set aside.
