@@ -226,7 +226,7 @@ With equal amounts and a lost steward, 62 of 2,000 games of `ReusedIdsInAnyOrder
 Two records had hidden payments in the same way. A payer's record now keeps the second on its own clock when it is set aside, and `Voided` gives that second for the payment that counts too.
 
 **Tests.** `LateDuplicatesTest.soItIsThoughThatPayerWasSuspendedBetweenItsUses` was expected to fail, and passes unchanged. `ReusedIdsInAnyOrderTest.alsoIfAllAmountsAreEqualAndTheStewardIsLost` failed before.
-Two of its 2,000 games still failed, as they did before: one for the next section's reason, and [one that remains](#what-remains). None of this was run on real processes.
+Two of its 2,000 games still failed, as they did before: for the reasons of the next two sections. None of this was run on real processes.
 
 **What it cost.** `Voided` is up to five bytes longer, and a site keeps one more record for each of its own uses that it sets aside. Ranked payments take the urgent lane. A site that tells of over 31 uses of one ID ranks none.
 Blurred equal payments are now judged like unequal ones, so both can pass for retries of one use where one used to be overlooked.
@@ -241,6 +241,17 @@ Blurred equal payments are now judged like unequal ones, so both can pass for re
 
 **The fix.** It is also matched with a use that has been set aside, if it is surely within a period of that use, and the use surely had not lapsed when the inquiry was made. Still only the first reply counts.
 `LateDuplicatesTest.butItReturnsTheHeirsRetryThoughTheIdHasBeenUsedAgain` failed before, and `andReturnsNoneTwiceWhoeverPaysAndRetries` varies it. The fix costs nothing, and was not run on real processes.
+
+## Doubt in the wrong part of a gap
+
+**How it showed.** That game found this too. A steward was off for hours in a cut, and a payer then charged an ID and restarted with its wall clock far ahead. A retry at a third site within the period was paid for twice.
+
+**The cause.** The true outage and the false one became one gap of the timeline, whose doubtful share was taken to be its first part. The payment's date lay in that part, so the true outage seemed to have come after it.
+
+**The fix.** In judging whether an ID has lapsed, the doubt may be any part of a gap (`Timeline.before`). `LateDuplicatesTest.aRetryIsPaidForOnceThoughItsStewardWasOffAndItsPayerRestarts…` failed before.
+The cost is that an ID which was charged during such a gap can count as a retry for longer, by up to the gap's doubtful share. This was not run on real processes.
+
+**An attempt that failed.** The same change to a payment's least age made a steward's notes of void payments look newer. An heir then took a later payment by that site for the void one, and missed its duplicate (seed 206 of the equal amounts under wrong clocks).
 
 ## What cannot be cured
 

@@ -22,7 +22,7 @@ final class Timeline {
    * Records before {@code fromSecond} precede the gap, and those from {@code toSecond} on follow
    * it. Those between may be on either side.
    *
-   * @param doubtSeconds how much of it may never have passed. That is taken to be its first part
+   * @param doubtSeconds how much of it may never have passed. No ID lapses by any part of it
    */
   private record Gap(long fromSecond, long toSecond, long seconds, long doubtSeconds) {
     Gap join(Gap other) {
@@ -119,14 +119,12 @@ final class Timeline {
       if (result >= start + gap.seconds) {
         break;
       }
-      if (result < start + gap.doubtSeconds) {
-        result -= Math.clamp(moment - start, 0, gap.doubtSeconds);
-      }
+      result -= Math.clamp(moment - start, 0, gap.doubtSeconds);
     }
     return result;
   }
 
-  /** How long ago that moment surely was. */
+  /** How long ago that moment surely was, if each gap's doubt is its first part. */
   long leastAge(long moment) {
     long seconds = now() - moment;
     long earlierSeconds = lostSeconds;
