@@ -25,7 +25,7 @@ Four stories in `LedgerTest`, `DeferralsTest`, `BackpressureTest` and `SilencesI
 **The cost.** A founder that has never heard from such a site sells nothing while it is cut off from the steward. A steward writes to each founder as soon as it reaches it (`.aTrueFounderSellsInACutThatComesBeforeAnyCall`).
 Another founder's word is not enough, since two sites that are added with the same wrong file would give it to each other (`.norDoTwoSuchSitesThatReachEachOther`).
 
-**No design can spare it that wait,** as long as a file may be wrong. Take a site that has never heard from the steward or from any site that was surely there at the start. It may be a founder that was cut off from its first moment.
+**That wait is open.** It cannot be spared as long as a file may be wrong and nothing shows that, though the last paragraph has a design that would. Take a site that has never heard from the steward or from any site that was surely there at the start. It may be a founder that was cut off from its first moment.
 Or it may have been added later with a file that calls it a founder, to a cluster that knows nothing of it. It has the same file, disks and messages in both cases, so it does the same. In the second, the steward sees every site that it knows of in reach,
 and must refuse what exceeds the balance that it knows. So a yes to a purchase would make that refusal wrong, and a wrong answer is worse than a wait. An operator's word would only be a second copy of the file's claim.
 `SlipsInAddingASiteTest.soDoesOneThatIsCutOffFromItsFirstStart` shows the wait, and is expected to fail.

@@ -125,6 +125,10 @@ Neither had made any late before, so it was not kept. A limit on that wait would
 
 **Cost.** A join's census carries one more message for each account, of about 50 bytes. The checkpoint has changed.
 A new site still does not know the earlier purchases' own IDs, so [the guide](../docs/operating.md#reopening-a-lost-stewards-accounts) has the operator compare `purchased` before settling one.
+That is open (`andAnEarlierPurchaseStillReplaysThere`, expected to fail). The store cannot list its IDs, so a cure needs a list of them at each site for 30 days, like the one for redemptions. It was not tried.
+
+**A bug in that fix.** An independent tester found that a new site was told of both charges of a duplicate, and not of its return, so only 800 of 900 unspent units were written off. The totals left out the void payments while bequests were queued, as they are in any large census.
+They now leave out the spending then too, which errs in the customer's favour until the next sweep (`andNoReturnedDuplicateIsTakenForSpentThere`, which failed before).
 
 **An independent attempt to break it** reran the first case on real processes: the 9,000 units were kept, and the account could be credited. It then found two faults.
 - A new site is told what was spent, but not of returned duplicates if any bequest is waiting, as some are in a census of many accounts (`Estates.tellTotals`). After the founders' loss, 800 of 900 unspent units were written off in each of 400 accounts, and the rest could not be credited (2 runs of 2). With five accounts, or with five founders, nothing was missing.

@@ -288,13 +288,16 @@ final class Estates {
     }
   }
 
-  /** Tells whether the void payments could be included. */
+  /**
+   * Tells whether the void payments could be included. If not, neither is the spending, since that
+   * counts a duplicate twice.
+   */
   private boolean tellTotals(int sites, Key account, String name) {
     Row estate = table.findOrBlank(account);
     boolean withVoids = estate.get(voidedBy(site.self)) == 0 || bequests.isEmpty();
     List<Totals> totals =
         totalsIn(estate).stream()
-            .map(each -> withVoids ? each : new Totals(each.site(), each.sold(), each.spent()))
+            .map(each -> withVoids ? each : new Totals(each.site(), each.sold(), 0))
             .toList();
     var news = new Bequest(account, false, 0, 0, totals, credited(account), name);
     for (int rest = sites; rest != 0; rest &= rest - 1) {
