@@ -94,3 +94,7 @@ Where a change looked looser and the old form was easy to bring back, it ran tha
 | `check/lateness.py` gives a verdict 500 ms if the one site that seemed down gave a fresh yes meanwhile | Not run | The old rule was wrong, since that yes shows that there was no partition |
 
 The other new excuses in `check/` apply only to new kinds of call or fault.
+
+**The changes from `8b297955` to `286d008e`** were read too, and none is looser.
+`LeasesTest.retriesDoNotKeepALeaseThatHasBecomeUntrue` had required a `cut_off` that was [itself a bug](bug-cut-off-behind-a-duplicate.md), and its new story has the same assertions.
+`ReturnsAfterSeveralLossesTest` draws other histories in its second game, and its earlier ones still pass.
