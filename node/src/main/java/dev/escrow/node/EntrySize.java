@@ -12,6 +12,7 @@ final class EntrySize {
 
   private static final long SPELL_NANOS = Millis.toNanos(25);
   private static final int SPELLS_IN_FLIGHT = 3;
+  private static final int SPELL_PER_BACKLOG = 6;
 
   /** Cold code on a busy core may take 300 µs for a request, and must not silence a leader. */
   private static final int SMALLEST = 256;
@@ -29,11 +30,11 @@ final class EntrySize {
 
   /**
    * How many overdue calls and other sites' IDs may join so many fresh calls. They fill the entry,
-   * but take at most a quarter of a spell, since later calls wait for it. Even beside a full entry
-   * they get a quarter of its size, so that they never starve.
+   * but take at most a sixth of a spell, since later calls wait for it. Even beside a full entry
+   * they get a sixth of its size, so that they never starve.
    */
   int backlogBeside(int freshCalls) {
-    return Math.clamp(requests() - freshCalls, requests() / 4, perSpell / 4);
+    return Math.clamp(requests() - freshCalls, requests() / SPELL_PER_BACKLOG, perSpell / SPELL_PER_BACKLOG);
   }
 
   int mostInFlight() {
