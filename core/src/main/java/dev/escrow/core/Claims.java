@@ -97,6 +97,16 @@ final class Claims {
         || lacking <= loose.couldGoTo(askerSite, claim.account, askerSite == site.self);
   }
 
+  /** Whether that ceiling is too low for each of the claim's askers, even with those undone. */
+  boolean isRuledOut(Claim claim, long ceiling) {
+    for (int rest = claim.askerSites; rest != 0; rest &= rest - 1) {
+      if (couldStillWin(claim, Integer.numberOfTrailingZeros(rest), claim.lacking(ceiling))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** What the account's open grants add to the cost of the payments made so far. */
   long untalliedUnits(Key account) {
     return untallied.getOrDefault(account, 0L);

@@ -591,6 +591,7 @@ final class Redemptions {
       if (lacking > 0) {
         passOn(attempt, No.CUT_OFF, lacking);
       } else if (isOverdue(attempt)
+          || ids.charge(attempt.request.id()) != null // It replays, and needs no second grant.
           || recentRefusals.anySince(attempt.request, attempt.sinceMillis)) {
         passOn(attempt, No.UNDECIDED, 0);
       } else {

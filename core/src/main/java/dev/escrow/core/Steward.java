@@ -150,7 +150,7 @@ final class Steward {
     Iterator<Claim> waiting = line.claims().iterator();
     for (int examined = 0; examined < Line.FRONT && waiting.hasNext(); examined++) {
       Claim claim = waiting.next();
-      if (claim.boughtTooLate > 0 || claim.lacking(ceiling) > 0) {
+      if (claim.boughtTooLate > 0 || claims.isRuledOut(claim, ceiling)) {
         claim.boughtTooLate += units;
       }
     }
