@@ -125,6 +125,7 @@ In the simulator, where a refusal costs the steward nothing, the new limit lengt
 
 **What is left.** In the run that failed, the first two stops came within 4 s of seconds with 84,000 and 101,000 verdicts. We infer that the library's backlog still overshoots what full cores can carry, since nothing caps the growth of its budget.
 Where the sites' leaders are starved of processor time, one of them is nearly always silent, and a refusal takes longer than a caller waits. Few calls for an empty account then get a verdict until the starvation ends. That is the README's leader with too little processor time.
+We tried to show the relapse in the simulator, with twelve one-core sites of half the usual speed at 45,000 and 60,000 calls a second. Both recovered within 2 s of the pause and did not relapse, so no test in the build shows it.
 
 ## A slow link to a third site
 **An independent attempt to break it** (the relapses), on real processes, found a regression. With 400 ms added each way between the steward and a third site, a refusal takes 1.1 s, which `Asks.areOverdue` did not allow for.
