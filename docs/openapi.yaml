@@ -367,7 +367,7 @@ paths:
       description: Takes any valid token.
       responses:
         "200":
-          description: As it was at most 25 ms ago, unless the node is stuck.
+          description: As it was at most 200 ms ago, unless the node is stuck.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Status"}

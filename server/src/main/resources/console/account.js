@@ -14,12 +14,12 @@ export class Account {
   #watching = true;
 
   /** For each site, its last answer and whether that is fresh. */
-  #holdings;
+  #holdings = [];
+  #cluster;
 
   constructor(cluster, name) {
     this.name = name;
-    this.#holdings = cluster.sites.map(() => ({ held: undefined, fresh: false }));
-    cluster.sites.forEach(({ index }) => this.#follow(cluster, index));
+    this.#cluster = cluster;
   }
 
   close() {
@@ -27,6 +27,7 @@ export class Account {
   }
 
   draw(sites) {
+    sites.slice(this.#holdings.length).forEach(({ index }) => this.#follow(index));
     // A site that does not answer gets no bar, since its last figure may no longer be true.
     const held = this.#holdings.map(({ held, fresh }) => (fresh ? held : 0));
     show(byId("holdings"), sites.map(({ name, index, fenced }) =>
@@ -38,13 +39,14 @@ export class Account {
     this.#history.draw(byId("held"));
   }
 
-  async #follow(cluster, index) {
+  async #follow(index) {
+    const holding = (this.#holdings[index] = { held: undefined, fresh: false });
     for (; this.#watching; await sleep(PERIOD_MS)) {
-      if (document.hidden) continue;
-      const site = cluster.sites[index];
-      const holding = this.#holdings[index];
+      // A node that has yet to hear of a new site does not list it.
+      const site = this.#cluster.sites[index];
+      if (document.hidden || !site) continue;
       const node = site.leader ?? site.ready[0];
-      const view = node && (await cluster.get(node.origin, `/v1/accounts/${this.name}?view=local`).catch(() => null));
+      const view = node && (await this.#cluster.get(node.origin, `/v1/accounts/${this.name}?view=local`).catch(() => null));
       holding.fresh = Boolean(view);
       if (view) {
         if (view.held > holding.held) this.#noteArrival(site, view.held - holding.held);

@@ -62,7 +62,7 @@ export class History {
     const { width, height } = chart.viewBox.baseVal;
     const [left, top, bottom] = [40, 8, height - 20];
     const last = this.#points.at(-1);
-    const level = (bySite, site) => (this.#stacked ? sum(bySite.slice(0, site + 1)) : bySite[site]);
+    const level = (bySite, site) => (this.#stacked ? sum(bySite.slice(0, site + 1)) : (bySite[site] ?? 0));
     const ceiling = roundUp(Math.max(10, ...this.#points.flatMap(({ bySite }) => bySite.map((_, site) => level(bySite, site)))));
     const x = (at) => width - ((last.at - at) / HISTORY_MS) * (width - left);
     const y = (value) => bottom - (value / ceiling) * (bottom - top);

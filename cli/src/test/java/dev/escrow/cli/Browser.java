@@ -48,6 +48,10 @@ final class Browser implements AutoCloseable {
     return String.valueOf(driver.getCurrentUrl());
   }
 
+  void run(String script) {
+    driver.executeScript(script);
+  }
+
   void click(String selector) {
     driver.findElement(By.cssSelector(selector)).click();
   }

@@ -70,4 +70,28 @@ final class ConsoleIT {
         "the page shows what fra holds",
         () -> browser.text("#held-fra").equals("fra" + demo.held("fra", account)));
   }
+
+  /** The demo cannot grow, so a site is added to the layout that the page reads. */
+  @Test
+  void anAccountIsStillWatchedAfterASiteIsAdded() throws Exception {
+    String account = demo.accountSpreadWith(900);
+    browser.open(demo.console());
+    browser.await("#health", "Every site is well");
+    browser.enter("#account", account);
+    browser.await("#held-fra", "fra[1-9].*");
+
+    browser.run(
+        """
+        const fetchFromNode = window.fetch;
+        window.fetch = async (url, options) => {
+          const response = await fetchFromNode(url, options);
+          if (!url.endsWith("/v1/cluster")) return response;
+          const { sites } = await response.json();
+          sites.push({ ...sites.at(-1), name: "ord", steward: false });
+          sites.forEach((site) => (site.rtt_ms = [...site.rtt_ms, 100]));
+          return Response.json({ sites });
+        };
+        """);
+    browser.await("#held-ord", "ord[0-9].*");
+  }
 }
