@@ -35,6 +35,7 @@ node keeps responding to probes.
 During an election the client holds new calls for up to a second instead of sending them to a
 follower that may still believe in the old leader. In `RetrierTest`, on scripted nodes with a 300 ms
 election and a call every millisecond, no call waits over 330 ms, be the leader killed or paused.
+A follower that still names that leader after it would have noticed a death [is believed](bug-lost-route-to-the-leader.md).
 
 **What it still costs.** After a node's own `unavailable` the client also waits out the deadline,
 because a forwarded copy may be on its way. While partitioned that delays a retry by about 80 ms.

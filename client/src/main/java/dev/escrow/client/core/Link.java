@@ -146,8 +146,9 @@ final class Link {
     return Priority.ALL.stream().map(priority -> new Window(priority, timers.nanos())).toList();
   }
 
-  boolean lostWithin(long nanos) {
-    return everLost && hint() == null && timers.nanos() - lostNanos < nanos;
+  /** Whether it is silent, and can have been at work after that time. */
+  boolean wasLostAfter(long nanos) {
+    return everLost && hint() == null && lostNanos - nanos > 0;
   }
 
   boolean unusedFor(long nanos) {
@@ -231,7 +232,7 @@ final class Link {
     } else if (nowNanos - watched.askedNanos >= GIVE_UP_NANOS) {
       watched.closed(new Reply.Problem(Code.UNAVAILABLE, "it does not respond"));
     } else if (nowNanos - watched.askedNanos >= STALL_NANOS) {
-      noteLoss();
+      noteLoss(watched.askedNanos);
       watched.stalled = true;
       watched.holding = false;
     }
@@ -252,11 +253,11 @@ final class Link {
     }
   }
 
-  private void noteLoss() {
+  private void noteLoss(long sinceNanos) {
     failed = true;
     if (hint() != null) {
       everLost = true;
-      lostNanos = timers.nanos();
+      lostNanos = sinceNanos;
     }
   }
 
@@ -336,7 +337,7 @@ final class Link {
       if (stream != this) {
         return;
       }
-      noteLoss();
+      noteLoss(timers.nanos());
       close();
       if (!objects()) {
         firstObjectionNanos = timers.nanos(); // It is read only if this ending is an objection.

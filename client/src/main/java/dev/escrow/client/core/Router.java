@@ -23,6 +23,9 @@ final class Router {
   /** How long an election may take. After it, any node is asked, so that callers hear why not. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1000);
 
+  /** Followers give up on a silent leader within 375 ms, unless their site has been overloaded. */
+  private static final long NOTICING_NANOS = MILLISECONDS.toNanos(380);
+
   private static final long BUSY_QUIET_NANOS = MILLISECONDS.toNanos(40);
   private static final long AVOIDED_NANOS = MILLISECONDS.toNanos(1000);
   private static final long UNUSED_NANOS = MILLISECONDS.toNanos(30_000);
@@ -206,15 +209,19 @@ final class Router {
     if (hint.leader() == hint.number()) {
       return frontCount == 0 ? Fitness.PREFERRED : Fitness.SERVES;
     }
-    if (hint.leader() < 0 || justLost(hint.leader())) {
+    if (hint.leader() < 0 || mayNotKnowOfLoss(link, hint.leader())) {
       return Fitness.LEADERLESS;
     }
     return fronts.contains(link) ? Fitness.PREFERRED : Fitness.SERVES;
   }
 
-  /** We may notice a leader's death before its followers do. */
-  private boolean justLost(int number) {
+  /**
+   * We may notice a leader's death before its followers do. If one still names it after it would
+   * have noticed, only our own route is lost.
+   */
+  private boolean mayNotKnowOfLoss(Link follower, int leader) {
+    long knownNanos = follower.heardNanos() - NOTICING_NANOS;
     return links.stream()
-        .anyMatch(link -> link.number() == number && link.lostWithin(PATIENCE_NANOS));
+        .anyMatch(link -> link.number() == leader && link.wasLostAfter(knownNanos));
   }
 }

@@ -47,6 +47,15 @@ class RetrierTest {
     assertAllYesWithinMillis(330);
   }
 
+  /** To this client the leader seems paused, but its followers still hear it. */
+  @Test
+  void aLostRouteToTheLeaderMakesNoCallLate() {
+    callEachMilli(200);
+    site.node(0).pause();
+    callEachMilli(1500);
+    assertAllYesWithinMillis(500);
+  }
+
   @Test
   void aRollingRestartFailsNoCall() {
     for (int number = 0; number < 3; number++) {
