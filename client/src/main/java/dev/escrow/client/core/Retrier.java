@@ -25,8 +25,11 @@ import java.util.random.RandomGenerator;
 public final class Retrier {
   private static final long FIRST_WRITE_NANOS = MILLISECONDS.toNanos(250);
 
-  /** The log that such a call must enter may be at a far site, whose clock is known only late. */
-  private static final long FIRST_FORWARDED_WRITE_NANOS = MILLISECONDS.toNanos(500);
+  /**
+   * The log that such a call must enter may be at a far site, whose clock is known only late. After
+   * a lookup or a refusal of its ID, that site's question must be answered within this time too.
+   */
+  private static final long FIRST_FORWARDED_WRITE_NANOS = MILLISECONDS.toNanos(800);
 
   /** Longer than a node takes over a call that is in the log. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(700);
