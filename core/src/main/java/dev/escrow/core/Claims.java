@@ -63,7 +63,10 @@ final class Claims {
   private final Refunds refunds;
   private final Map<Key, Claim> byId = new LinkedHashMap<>();
 
-  /** By ID, the open grants that a cut has kept unconfirmed until their IDs were used again. */
+  /**
+   * By ID, the open grants that a cut has kept unconfirmed until their IDs were used again, or
+   * asked for with other units. Each counts in full, so what it repeats returns when it is taken.
+   */
   private final Map<Key, List<Claim>> outdated = new LinkedHashMap<>();
 
   private final Map<Asker, Claim> byAsker = new HashMap<>();
@@ -127,15 +130,26 @@ final class Claims {
   /** The ID's claim, unless it is a grant that was last asked for before that moment. */
   private @Nullable Claim claimSince(Key id, long lapsedSecond) {
     Claim claim = byId.isEmpty() ? null : byId.get(id);
-    if (claim == null
-        || !claim.granted
-        || claim.minted
-        || site.timeline.latest(claim.askedMillis / 1000 + 1) >= lapsedSecond) {
+    if (claim == null || !claim.granted || claim.minted || isAskedSince(claim, lapsedSecond)) {
       return claim;
     }
     byId.remove(id);
     setAside(claim);
     return null;
+  }
+
+  private boolean isAskedSince(Claim claim, long second) {
+    return site.timeline.latest(claim.askedMillis / 1000 + 1) >= second;
+  }
+
+  /** A grant that has made way for a rival is still shared by those who ask for its own units. */
+  private @Nullable Claim claimFor(Ask ask, long lapsedSecond) {
+    for (Claim grant : outdated.getOrDefault(ask.id(), List.of())) {
+      if (grant.units == ask.units() && isAskedSince(grant, lapsedSecond)) {
+        return grant;
+      }
+    }
+    return claimSince(ask.id(), lapsedSecond);
   }
 
   private void setAside(Claim claim) {
@@ -164,7 +178,7 @@ final class Claims {
       replay(asker, ask.units(), charge.units(), charge.site());
       return;
     }
-    Claim claim = claimSince(ask.id(), lapsedSecond);
+    Claim claim = claimFor(ask, lapsedSecond);
     long dueMillis = site.nowMillis - site.topology.rttMillis(from, site.self);
     if (claim == null) {
       if (!waiting.hasRoomFor(ask.account())) {
@@ -402,7 +416,10 @@ final class Claims {
     }
   }
 
-  /** Rivals wait to see what comes of the claim, unless that is sure, or hidden by a cut. */
+  /**
+   * Rivals wait to see what comes of the claim, unless that is sure, or hidden by a cut. An own ID
+   * may be charged on both sides of a cut, so a hidden grant makes way for the rivals in reach.
+   */
   private void settleRivals(Claim claim) {
     if (claim.rivals.isEmpty()) {
       return;
@@ -413,11 +430,17 @@ final class Claims {
       if (sure) {
         sendCopy(claim, rival.site());
       }
-      if (sure || hidden) {
+      boolean inReach = !claim.minted && (site.view.cut() >> rival.site() & 1) == 0;
+      if (sure || (hidden && !inReach)) {
         byAsker.remove(rival);
         claim.rivals.remove(rival);
         site.send(rival.site(), new Refuse(rival.ticket(), sure ? No.ID_REUSED : No.CUT_OFF));
       }
+    }
+    if (hidden && claim.granted && !claim.rivals.isEmpty()) {
+      byId.remove(claim.id);
+      setAside(claim);
+      askAgainForRivals(claim);
     }
   }
 
@@ -466,7 +489,7 @@ final class Claims {
     Claim grant = grantOf(from, taken);
     long uncovered = taken.units() - paidTwice(from, taken, site.clocks.arrival(from));
     if (grant != null && grant.beyondPayments() > 0) {
-      // It repeats a payment that seemed too far from the ask to be of the same use.
+      // It repeats a rival's payment, or one that seemed too far from the ask to be of one use.
       book.charge(-grant.beyondPayments(), 0);
       site.returns.passOn(book, from, grant.beyondPayments());
       cover(grant, grant.beyondPayments());
@@ -603,23 +626,25 @@ final class Claims {
       keepers.onHeardOf(payment.id(), payment.units(), payer, site.self, dating.made());
     }
     long voided = payments.add(payer, payment, dating);
-    Claim claim = payment instanceof Taken taken ? grantOf(payer, taken) : null;
-    if (claim == null) {
-      claim = claimSince(payment.id(), dating.lapsedSecond());
-      if (claim == null || dating.made().latestSecond() < claim.lapsedSecond) {
-        return voided;
+    Claim grant = payment instanceof Taken taken ? grantOf(payer, taken) : null;
+    Claim claim =
+        grant == null ? claimSince(payment.id(), dating.lapsedSecond()) : byId.get(payment.id());
+    if (claim != null && dating.made().latestSecond() >= claim.lapsedSecond) {
+      if (claim.waiting()) {
+        for (Asker asker : claim.askers) {
+          replay(asker, claim.units, payment.units(), payer);
+        }
+        close(claim);
+      } else if (grant == null) {
+        grant = claim;
       }
     }
-    if (claim.granted) {
-      long covered = Math.clamp(payment.units() - voided, 0, claim.beyondPayments());
-      cover(claim, covered);
-      return voided + covered;
+    if (grant == null) {
+      return voided;
     }
-    for (Asker asker : claim.askers) {
-      replay(asker, claim.units, payment.units(), payer);
-    }
-    close(claim);
-    return voided;
+    long covered = Math.clamp(payment.units() - voided, 0, grant.beyondPayments());
+    cover(grant, covered);
+    return voided + covered;
   }
 
   private void cover(Claim grant, long units) {
@@ -639,12 +664,17 @@ final class Claims {
           claim.id, (_, old) -> old.remove(claim) && old.isEmpty() ? null : old);
     }
     claim.askers.forEach(byAsker::remove);
+    askAgainForRivals(claim);
+  }
+
+  private void askAgainForRivals(Claim claim) {
     claim.rivals.forEach(
         (rival, units) -> {
           byAsker.remove(rival);
           onAsk(
               rival.site(), new Ask(claim.account, rival.ticket(), claim.id, claim.minted, units));
         });
+    claim.rivals.clear();
   }
 
   void save(Encoder out) {

@@ -167,7 +167,8 @@ class LedgerTest {
     sites.send(WEST, redeem(own("a"), 30));
     sites.deliver(WEST, STEWARD, Lane.URGENT);
     sites.isolate(WEST);
-    assertThat(sites.settle(EAST, redeem(own("a"), 31))).isEqualTo(No.CUT_OFF);
+    assertThat(sites.settle(EAST, redeem(own("a"), 71))).isEqualTo(No.CUT_OFF);
+    assertThat(sites.settle(EAST, redeem(own("a"), 31))).isEqualTo(new Yes(31, EAST, false));
   }
 
   @Test

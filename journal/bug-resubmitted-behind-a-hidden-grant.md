@@ -1,0 +1,17 @@
+# An ID that was resubmitted with other units was told `cut_off` with enough in reach
+
+**How it showed.** An independent tester sent an own ID to sin just as sin was cut off, on real processes. The steward had granted it, but sin withdrew its ask and said `cut_off`.
+The job was resubmitted at iad for fewer units, and was told `cut_off` for the whole cut. A new ID for the same units got a yes. That happened on 18 of 41 accounts, and breaks P23 and P26.
+
+**The cause.** An attempt that uses an open claim's ID with other units is its *rival*, and waits to see what comes of it. If a cut hid that, `Claims.settleRivals` refused the rival, whatever was in reach.
+
+**The fix.** An own ID may be charged on both sides of a cut anyway, and then costs the larger amount. So a hidden grant now makes way: it is set aside, like one whose ID is used again in a later period, and the rivals in reach ask afresh.
+Both grants count in full until the heal. Then the first is either withdrawn, or taken, in which case the smaller payment returns by the rule that was there already.
+An ask for the first grant's own units still shares it, and a rival that is still waiting when the first payment is reported is told `id_reused`.
+
+We rejected lending the rival's units to its site and saying `unavailable`. That needs a second way of gathering, and a retry.
+
+**The tests** are in `HiddenGrantsTest`, whose last also tries random orders with cuts, checkpoints and fences.
+`LedgerTest.anIdWithOtherUnitsDoesNotWaitOutACutBehindItsRival` had expected the wrong refusal. It now expects `cut_off` for more than is in reach, and a yes for less.
+
+**The cost.** If the cut-off site did say yes, the smaller of the two payments is out of use until the heal. No format changed.
