@@ -15,5 +15,4 @@ In the same way, a record without a note of its date was taken to be at most abo
 
 **An independent attempt to break it** shortened the period to 90 s in a cut on real processes, and each duplicate cost once after the heal. It found two faults.
 A node that restarted with a shorter figure in its file, and replayed its log from the first entry, halted because its state differed (5 of 5 runs, with no other fault). The ledger had compared the first entry's period with the file's. That is mended, and three reruns served.
-And if a steward was fenced just after the shortening, a duplicate from before it was listed in the write-off, and not returned (2 of 2 runs). That is open, and a credit brings it back.
-By reading, `Clocks.madeAt` blurs such a record by two of the old steps, which is 45 minutes for a day, and `Refunds` then cannot be sure that both charges lie within the new period. Suspensions were not tried.
+And if a steward was fenced just after the shortening, a duplicate from before it was listed in the write-off, and not returned (2 of 2 runs). That is [mended too](bug-refund-after-a-shortened-period.md). Suspensions were not tried.

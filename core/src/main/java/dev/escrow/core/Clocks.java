@@ -733,8 +733,9 @@ final class Clocks {
       return new Made(0, latestSecond);
     }
     boolean prompt = record.second() > peers[record.site()].lateUntilSecond;
-    long lateSeconds =
-        prompt ? 2 * stepSecondsAt(record.second()) : undatedSecondsAt(record.second());
+    // This site's own payments waited in no lane, so an earlier period's longer step is no matter.
+    long stepSeconds = record.site() == site.self ? stepSeconds() : stepSecondsAt(record.second());
+    long lateSeconds = prompt ? 2 * stepSeconds : undatedSecondsAt(record.second());
     return new Made(Math.max(0, timeline.earliest(record.second()) - lateSeconds), latestSecond);
   }
 

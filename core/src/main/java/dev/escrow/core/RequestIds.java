@@ -525,6 +525,8 @@ final class RequestIds {
       } else {
         noteDate(key, chargedAt, dating.made());
       }
+    } else if (clocks.stepSecondsAt(site.nowSecond()) > clocks.stepSeconds()) {
+      noteDate(key, chargedAt, dating.made()); // It would pass for one from before a shortening.
     }
   }
 

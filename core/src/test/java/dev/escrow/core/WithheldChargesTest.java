@@ -66,6 +66,38 @@ class WithheldChargesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, 2", "2, 1", "2, 3"})
+  void soItDoesThoughThePeriodIsShortenedToMinutes(int firstPayer, int secondPayer) {
+    assertThat(costUnderAShortenedPeriod(firstPayer, 0, secondPayer)).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 1", "2, 3", "3, 2"})
+  void butNothingReturnsForChargesThatLieOverThatPeriodApart(int firstPayer, int secondPayer) {
+    assertThat(costUnderAShortenedPeriod(firstPayer, 92, secondPayer)).isEqualTo(8);
+  }
+
+  /** The lost steward's longer period stays in force until its fence. */
+  private long costUnderAShortenedPeriod(int firstPayer, int secondsApart, int secondPayer) {
+    passSeconds(200);
+    lose(STEWARD);
+    IntStream.rangeClosed(HEIR, SOUTH).forEach(site -> sites.setRetention(site, 90));
+    charge(firstPayer, 3);
+    passSeconds(secondsApart);
+    charge(secondPayer, 5);
+    passSeconds(3);
+    beginToFence(STEWARD);
+    return cost();
+  }
+
+  private void passSeconds(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      sites.elapse(1_000);
+      sites.runUntilSettled();
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, 2, 3", "2, 1, 3", "2, 3, 1", "2, 3, 4"})
   void whatTheStewardReturnedUnheardIsNotReturnedAgain(int first, int second, int third) {
     for (int payer : List.of(first, second)) {
