@@ -5,11 +5,11 @@
 **The cause.** The library gave a first attempt 250 ms to enter the log. A purchase under an own ID enters the steward's log, and a minted ID that of the site which it names.
 Its deadline is put on a lower bound of that site's clock, which lags by one way, and the trip takes the other. So with a round trip of over about 210 ms the first attempt had always expired, and the retry cost a second round trip.
 
-**The fix.** The first attempt of a call that another site may have to decide gets 500 ms, which is all the time that its answer has.
+**The fix.** The first attempt of a call that another site may have to decide got 500 ms, and [now gets 800](bug-far-call-after-a-lookup.md).
 
 **The test** is `FarPurchasesTest`.
 
-**The cost.** If such an attempt is lost, as when a leader fails, its retry leaves after 500 ms instead of 250. Redemptions that the caller's own site decides are as before.
+**The cost.** If such an attempt is lost, as when a leader fails, its retry leaves after that time instead of 250 ms. Redemptions that the caller's own site decides are as before.
 
 **An independent attempt to break it** reran the case on real processes at gru, sin and fra, not at all 12 sites. The library's far purchases and forwarded redemptions took as long as single attempts, 366 ms at most. The slower retry after a leader's failure was not measured.
 
@@ -24,4 +24,4 @@ The library adds that to the first attempt of a call that another site may have 
 **The test** is `FinalRefusalsTest.theLibrarysFarCallIsAnsweredInTimeOverASlowLink`, which failed before. On real processes four such calls then took 0.65 to 0.66 s.
 
 **The cost.** `ReplyBatch` has a new field, `added_delay_nanos`, which older clients ignore. While any link is slow, a far attempt that is lost is retried that much later.
-A call that is made before the library has heard from any node still gets 500 ms at first.
+A call that is made before the library has heard from any node still gets 800 ms at first.
