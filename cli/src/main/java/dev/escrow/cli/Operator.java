@@ -146,8 +146,11 @@ final class Operator {
     if (authorities != null) {
       // The authority still vouches for a dismissed machine, which must not be sent the token.
       Path listed = authorities.resolveSibling(Authority.NODES_FILE);
-      Path trusted = Files.exists(listed) ? listed : authorities;
-      client = HttpClient.newBuilder().sslContext(Tls.trusting(trusted)).build();
+      var trust =
+          Files.exists(listed)
+              ? Tls.trustingListed(authorities, listed)
+              : Tls.trusting(authorities);
+      client = HttpClient.newBuilder().sslContext(trust).build();
     }
   }
 

@@ -7,6 +7,9 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import dev.escrow.host.NodeId;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.security.Authority;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -39,7 +42,7 @@ class FenceCommandTest {
 
   FenceCommandTest(@TempDir Path dir) throws IOException, GeneralSecurityException {
     this.dir = dir;
-    assertThat(run("init DIR --site=iad=127.0.0.1 --site=fra=127.0.0.2")).isZero();
+    assertThat(run("init DIR --site=iad=127.0.0.2 --site=fra=127.0.0.1")).isZero();
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     iad = HttpServer.create(anyPort, 0);
     iad.createContext("/", this::answer);
@@ -107,6 +110,54 @@ class FenceCommandTest {
     orders.add("/v1/sites/fra/fence");
 
     assertThat(run("fence fra --for-ever --dir DIR")).isZero();
+  }
+
+  /** See journal/bug-commands-after-a-renewal.md. */
+  @Test
+  void aNodeIsStillTrustedWithTheCertificateThatItHadBeforeARenewal() throws Exception {
+    SSLContext earlier = identityOf("fra-0");
+    Files.delete(dir.resolve("tls/fra-0.pem"));
+    assertThat(run("init DIR")).isZero();
+
+    assertThat(headersSentToFraWith(earlier)).contains("Bearer t");
+  }
+
+  @Test
+  void butNotAtAnAddressThatItsCertificateDoesNotName() throws Exception {
+    assertThat(headersSentToFraWith(identityOf("iad-0"))).isEmpty();
+  }
+
+  @Test
+  void norOnceItsKeyHasBeenReplaced() throws Exception {
+    SSLContext earlier = identityOf("fra-0");
+    Authority.revoke(
+        dir.resolve("tls"), ClusterFile.read(dir.resolve("cluster.json")), new NodeId(1, 0));
+
+    assertThat(headersSentToFraWith(earlier)).isEmpty();
+  }
+
+  private List<String> headersSentToFraWith(SSLContext identity) throws IOException {
+    List<String> headers = new CopyOnWriteArrayList<>();
+    HttpsServer node =
+        HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.setHttpsConfigurator(new HttpsConfigurator(identity));
+    node.createContext(
+        "/",
+        exchange -> {
+          headers.add(exchange.getRequestHeaders().getFirst("Authorization"));
+          reply(exchange, "{\"ready\": true}");
+        });
+    node.start();
+    Path demo = dir.resolve("demo.json");
+    String address = "https://127.0.0.1:" + node.getAddress().getPort();
+    Files.writeString(demo, Files.readString(demo).replaceFirst("https:[^\"]*", address));
+    try {
+      assertThat(run("fence fra --for-ever --dir DIR --ca DIR/tls/ca.pem"))
+          .isEqualTo(Exit.BAD_INPUT);
+    } finally {
+      node.stop(0);
+    }
+    return headers;
   }
 
   private SSLContext identityOf(String node) throws IOException, GeneralSecurityException {

@@ -16,18 +16,23 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.crypto.SecretKey;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,19 +108,59 @@ public final class Tls {
 
   /** For the JDK's own clients: trusts the authorities in a PEM file, and no others. */
   public static SSLContext trusting(Path authorities) {
+    return trusting(List.of(authorities), UnaryOperator.identity());
+  }
+
+  /**
+   * The same, but only for the keys in a list of the nodes' certificates. A node may show one from
+   * before a renewal, which kept its key.
+   */
+  public static SSLContext trustingListed(Path authorities, Path nodes) {
+    Map<String, PublicKey> keys = NodeKeys.in(nodes);
+    return trusting(List.of(authorities, nodes), chains -> new ListedOnly(chains, keys));
+  }
+
+  private static SSLContext trusting(List<Path> files, UnaryOperator<X509TrustManager> narrow) {
     try {
       var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
       trusted.load(null, null);
-      for (X509Certificate authority : Pem.certificates(authorities)) {
-        trusted.setCertificateEntry("authority-" + trusted.size(), authority);
+      for (Path file : files) {
+        for (X509Certificate anchor : Pem.certificates(file)) {
+          trusted.setCertificateEntry("authority-" + trusted.size(), anchor);
+        }
       }
       var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(trusted);
+      var chains = (X509TrustManager) trust.getTrustManagers()[0];
       var context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
+      context.init(null, new TrustManager[] {narrow.apply(chains)}, null);
       return context;
     } catch (IOException | GeneralSecurityException e) {
-      throw new SetupException("cannot trust " + authorities, e);
+      throw new SetupException("cannot trust " + files.getFirst(), e);
+    }
+  }
+
+  /** The JDK adds its check of the host name to a trust manager of this plain kind. */
+  private record ListedOnly(X509TrustManager chains, Map<String, PublicKey> keys)
+      implements X509TrustManager {
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authType)
+        throws CertificateException {
+      chains.checkServerTrusted(chain, authType);
+      if (uriIn(chain[0]).map(keys::get).filter(chain[0].getPublicKey()::equals).isEmpty()) {
+        throw new CertificateException("its key is not in " + Authority.NODES_FILE);
+      }
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authType)
+        throws CertificateException {
+      throw new CertificateException("only servers are trusted");
+    }
+
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+      return chains.getAcceptedIssuers();
     }
   }
 

@@ -1,0 +1,12 @@
+# After a renewal, the operator's commands could not reach a node until it restarted
+
+**How it showed.** An independent tester deleted a node's certificate and ran `init`, as the guide says to do before one expires. While the node still served with its earlier certificate, `credit` exited 4.
+A cluster's certificates expire together, so renewing them all left the operator without `fence` or any other order.
+
+**The cause.** The commands trusted only the certificates in `nodes.pem`, which `init` had just replaced. Peers compare the keys, which a renewal keeps.
+
+**The fix.** The commands also accept a certificate of the authority whose key `nodes.pem` lists for the node that it names (`Tls.trustingListed`). A revocation or a dismissal replaces the key, so such a machine is still never sent the token.
+
+**The test** is `FenceCommandTest.aNodeIsStillTrustedWithTheCertificateThatItHadBeforeARenewal`. The two after it show that a replaced key, and a listed node at another's address, get no token.
+
+**The cost.** None. An earlier certificate that has expired is refused, so that node must be restarted, as it must for its callers.
