@@ -17,10 +17,13 @@ import dev.escrow.server.security.Guard;
 import io.netty.channel.Channel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -41,6 +44,8 @@ public final class Lobby {
    * token may have half of it.
    */
   private static final int MAX_OPEN_CALLS = 400_000;
+
+  private static final long TOKEN_REVIEW_MILLIS = 250;
 
   private static final Reply.Problem FULL =
       new Reply.Problem(Code.OVERLOADED, "this node has too many calls open");
@@ -148,6 +153,12 @@ public final class Lobby {
 
     private volatile boolean hungUp;
 
+    /** The open calls that asked to wait, by their tags, each with the check of its token. */
+    private final Map<Long, Future<?>> tokenReviews = new HashMap<>();
+
+    /** The tags of those whose tokens have lapsed. The loop reads it. */
+    private final Set<Long> lapsed = ConcurrentHashMap.newKeySet();
+
     private Session(Channel socket, Probes probes, Listener listener) {
       this.socket = socket;
       this.probes = probes;
@@ -217,6 +228,36 @@ public final class Lobby {
         intake.add(call, earliestNanos, deadlineNanos, ticket);
       }
       offered++;
+    }
+
+    /**
+     * Offers a call that asked to wait. If its token lapses, the node stops trying and answers that
+     * it is undecided, as it does for any calls that are pipelined with it at that moment.
+     */
+    public void offerAwaiting(
+        long tag, Call call, Supplier<Access> access, long arrivedNanos, long deadlineNanos) {
+      int before = offered;
+      offer(tag, call.awaitingDecision(), access.get(), arrivedNanos, deadlineNanos);
+      if (offered > before) {
+        Runnable review =
+            () -> {
+              if (!lapsed.contains(tag) && access.get() instanceof Access.Denied) {
+                lapsed.add(tag);
+              }
+            };
+        tokenReviews.put(
+            tag,
+            thread.scheduleWithFixedDelay(
+                review, TOKEN_REVIEW_MILLIS, TOKEN_REVIEW_MILLIS, MILLISECONDS));
+      }
+    }
+
+    private void endTokenReview(long tag) {
+      Future<?> review = tokenReviews.isEmpty() ? null : tokenReviews.remove(tag);
+      if (review != null) {
+        review.cancel(false);
+        lapsed.remove(tag);
+      }
     }
 
     /**
@@ -304,7 +345,9 @@ public final class Lobby {
       try {
         count(answered, replies);
         for (int i = 0; i < replies.size(); i++) {
-          listener.reply(tickets.handIn(answered.getInt(i)), replies.get(i));
+          long tag = tickets.handIn(answered.getInt(i));
+          endTokenReview(tag);
+          listener.reply(tag, replies.get(i));
         }
         listener.flush();
       } finally {
@@ -343,7 +386,7 @@ public final class Lobby {
 
       @Override
       public boolean isWaiting() {
-        return !hungUp && !closed;
+        return !hungUp && !closed && lapsed.isEmpty();
       }
 
       /** The news that the caller has hung up may have been lost, or lie unread in its socket. */

@@ -134,8 +134,11 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
     Credentials.PLACE.get().owesReplyWithin(deadlineNanos - now);
     Context.current().addListener(_ -> session.hangUp(), Runnable::run);
     session.noteArrival();
-    Call offered = waitSeconds == 0 ? call : call.awaitingDecision();
-    session.offer(0, offered, Credentials.ACCESS.get().get(), now, deadlineNanos);
+    if (waitSeconds == 0) {
+      session.offer(0, call, Credentials.ACCESS.get().get(), now, deadlineNanos);
+    } else {
+      session.offerAwaiting(0, call, Credentials.ACCESS.get(), now, deadlineNanos);
+    }
     session.submit();
   }
 

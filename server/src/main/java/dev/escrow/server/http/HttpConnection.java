@@ -222,7 +222,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
           if (place != null && access instanceof Access.Granted) {
             place.owesReplyWithin(waitNanos);
           }
-          session.offer(tag, call.awaitingDecision(), access, now, now + waitNanos);
+          session.offerAwaiting(
+              tag, call, () -> checker.check(authorization), now, now + waitNanos);
         } else {
           session.offer(tag, call, access, now, now + CallBatches.DEFAULT_TIMEOUT_NANOS);
         }

@@ -1,0 +1,12 @@
+# A call that asked to wait could be charged a minute after its token was revoked
+
+**How it showed.** An independent tester read it in the code, and a test confirmed that the door still told the node to keep trying. P119 says that a change of the keys takes effect in about a second.
+
+**The cause.** A stream checks its token again and again, but an HTTP or unary call did so only on arrival, and may wait for 60 s.
+
+**The fix.** The door checks the token of each such call every 250 ms (`Lobby.Session.offerAwaiting`). Once it is revoked or has expired, the node treats the caller as gone, and answers `unavailable`.
+It does not answer 401, which would say "not charged", because a try that is under way may still count, as after a hang-up.
+
+**The test** is `ExposedDoorsTest.butTheNodeStopsTryingIt`, with real doors and a scripted node.
+
+**The cost.** A timer for each such call. A token that expires during a wait now ends the wait. Calls that are pipelined on the same HTTP connection at that moment may be answered `unavailable` too, whatever their tokens.
