@@ -741,11 +741,10 @@ public final class Ledger {
     if ((deferrals.areDue() || steward.isBehind()) && !stopped()) {
       return Deferrals.BATCH_MILLIS;
     }
-    return wantsTicks()
-        ? TICK_MILLIS
-        : Math.min(
-            1000 * site.clocks.stepSeconds(),
-            Math.min(holdings.maxIdleMillis(), estates.maxIdleMillis()));
+    // A stopped ledger's clock stands still, so entries would bring no sweep nearer.
+    long sweepMillis =
+        stopped() ? Long.MAX_VALUE : Math.min(holdings.maxIdleMillis(), estates.maxIdleMillis());
+    return wantsTicks() ? TICK_MILLIS : Math.min(1000 * site.clocks.stepSeconds(), sweepMillis);
   }
 
   boolean wantsTicks() {

@@ -59,7 +59,7 @@ final class Sweep {
     if (unswept > 0) {
       return Ledger.TICK_MILLIS;
     }
-    return isNeeded ? DELAY_MILLIS : Long.MAX_VALUE;
+    return isNeeded ? Math.max(Ledger.TICK_MILLIS, dueMillis - site.nowMillis) : Long.MAX_VALUE;
   }
 
   void save(Encoder out) {
