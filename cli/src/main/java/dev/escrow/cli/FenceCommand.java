@@ -103,8 +103,14 @@ final class FenceCommand implements Callable<Integer> {
     if (inDoubt) {
       throw new IllegalArgumentException(doubt());
     }
-    operator.call(witnesses.getFirst(), "PUT", orderPath(), "");
-    JsonNode settled = awaitSettled(witnesses.getFirst());
+    String decider =
+        statuses.entrySet().stream()
+            .filter(witness -> asMinority || canDecide(witness.getValue()))
+            .map(Map.Entry::getKey)
+            .findFirst()
+            .orElse(witnesses.getFirst());
+    operator.call(decider, "PUT", orderPath(), "");
+    JsonNode settled = awaitSettled(decider);
     Operator.Survey survey = operator.losses(settled);
     var report = new LossReport(survey.losses().values(), survey.lostBooks());
     Set<String> suspended = operator.suspended(settled).keySet();
@@ -115,6 +121,16 @@ final class FenceCommand implements Callable<Integer> {
             + "\nIts machines can mint any token until you run: ./escrow init DIR --dismiss "
             + site);
     return Exit.YES;
+  }
+
+  /**
+   * A site that reaches most of the members can fence. One that still reaches the site is not
+   * passed over, since its refusal is right.
+   */
+  private boolean canDecide(JsonNode status) {
+    JsonNode reach = status.path("reach");
+    long reached = reach.valueStream().filter(other -> other.asText().equals("up")).count();
+    return 2 * reached > reach.size() || reach.path(site).asText().equals("up");
   }
 
   private String orderPath() {
