@@ -9,6 +9,8 @@ The job was resubmitted at iad for fewer units, and was told `cut_off` for the w
 Both grants count in full until the heal. Then the first is either withdrawn, or taken, in which case the smaller payment returns by the rule that was there already.
 An ask for the first grant's own units still shares it, and a rival that is still waiting when the first payment is reported is told `id_reused`.
 
+At first a request could be told `insufficient` just after the heal, while the second grant was on its way and both still counted. So the first payment now covers that grant at once, as a charge from a site's own rights does.
+
 We rejected lending the rival's units to its site and saying `unavailable`. That needs a second way of gathering, and a retry.
 
 **The tests** are in `HiddenGrantsTest`, whose last also tries random orders with cuts, checkpoints and fences.

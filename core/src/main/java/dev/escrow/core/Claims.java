@@ -487,7 +487,11 @@ final class Claims {
   void onTaken(Book book, int from, Taken taken) {
     inquireAbout(from, taken);
     Claim grant = grantOf(from, taken);
+    long paidBefore = grant == null ? 0 : grant.paid;
     long uncovered = taken.units() - paidTwice(from, taken, site.clocks.arrival(from));
+    if (grant != null) {
+      coverRivalsGrant(book, from, grant, grant.paid - paidBefore);
+    }
     if (grant != null && grant.beyondPayments() > 0) {
       // It repeats a rival's payment, or one that seemed too far from the ask to be of one use.
       book.charge(-grant.beyondPayments(), 0);
@@ -499,6 +503,23 @@ final class Claims {
     book.moveCeiling(-fromForfeit);
     if (uncovered > fromForfeit) {
       payments.makeVoid(from, taken, uncovered - fromForfeit);
+    }
+  }
+
+  /**
+   * A payment from a grant that has made way covers its rival's open grant, as a charge would. Or a
+   * refusal could rest on both.
+   */
+  private void coverRivalsGrant(Book book, int payer, Claim grant, long units) {
+    Claim rival = byId.get(grant.id);
+    if (rival != null
+        && !rival.equals(grant)
+        && rival.granted
+        && isAskedSince(grant, rival.lapsedSecond)) {
+      long covered = Math.min(units, rival.beyondPayments());
+      cover(rival, covered);
+      book.charge(-covered, 0);
+      site.returns.passOn(book, payer, covered);
     }
   }
 

@@ -86,6 +86,29 @@ class HiddenGrantsTest {
     assertThat(rival.answer).isEqualTo(No.ID_REUSED);
   }
 
+  @Test
+  void noRefusalRestsOnASecondGrantThatIsOnItsWayAtTheHeal() {
+    hideAGrantOf30(true);
+    sites.send(EAST, job(25));
+    for (int site : List.of(EAST, SOUTH)) {
+      sites.deliver(site, STEWARD, Lane.URGENT);
+    }
+    sites.deliver(STEWARD, SOUTH, Lane.URGENT);
+    sites.deliver(SOUTH, STEWARD, Lane.URGENT);
+    sites.heal();
+    Pending rest = sites.send(EAST, new Request.Redeem(ACME, sites.minted("rest", EAST), 70));
+    for (int round = 0; round < 3; round++) {
+      for (int site : List.of(WEST, SOUTH, EAST)) {
+        sites.deliver(site, STEWARD, Lane.URGENT);
+      }
+      sites.deliver(STEWARD, WEST, Lane.URGENT);
+      sites.deliver(STEWARD, SOUTH, Lane.URGENT);
+    }
+    sites.runUntilSettled();
+
+    assertThat(rest.answer).isNotEqualTo(No.INSUFFICIENT);
+  }
+
   /** A fence may write units off, but must leave no more than the largest yes does. */
   @Test
   void inAnyOrderNothingIsOverspentAndOnlyAFenceLosesUnits() {

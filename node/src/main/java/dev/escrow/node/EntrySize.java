@@ -34,7 +34,8 @@ final class EntrySize {
    * they get a sixth of its size, so that they never starve.
    */
   int backlogBeside(int freshCalls) {
-    return Math.clamp(requests() - freshCalls, requests() / SPELL_PER_BACKLOG, perSpell / SPELL_PER_BACKLOG);
+    return Math.clamp(
+        requests() - freshCalls, requests() / SPELL_PER_BACKLOG, perSpell / SPELL_PER_BACKLOG);
   }
 
   int mostInFlight() {
