@@ -25,3 +25,5 @@ The library adds that to the first attempt of a call that another site may have 
 
 **The cost.** `ReplyBatch` has a new field, `added_delay_nanos`, which older clients ignore. While any link is slow, a far attempt that is lost is retried that much later.
 A call that is made before the library has heard from any node still gets 800 ms at first.
+
+**An independent attempt to break it** only read the longer first attempt, and found no fault beyond those costs.

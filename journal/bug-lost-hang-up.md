@@ -70,3 +70,6 @@ One with `Prefer: wait=1` was charged after a 404 at 2.35 s, in 3 of 3 pauses an
 **An independent reading** could not refute the argument for the time until the verdict is due. It does not cover a charge after that, such as the one with `Prefer: wait=1`.
 
 **An independent attempt to break it** reran the three cases of [the holes in that limit](#holes-in-that-limit) on real processes. No call was charged after its 404, in 6 rounds with `Prefer: wait` and 4 beside a slow link between other sites. A far ID that had just been looked up got its yes in 4 rounds of 4, though late.
+
+**An independent attempt to break it** (the allowance for a call's own way) sent honest far calls across a planned handover, on real processes. With no added delay none was late. With 200 ms added each way, 1 to 20 of about 74 were `unavailable` in each of four handovers, and a few with 60 or 120 ms.
+That was not traced. The build before this fix had 2 to 11 with 200 ms. The limit is also [missed after a suspension that spans an election](bug-suspended-machines.md#what-remains).

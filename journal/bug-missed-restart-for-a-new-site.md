@@ -35,3 +35,5 @@ Followers answered all of 5,205 calls for a site that does not exist with `inval
 Both cases of `SlipsInAddingASiteTest.norDoesANewSiteWhoseFileLacksTheNext` failed before. It was not run on real processes.
 
 **The cost.** An ID for a site that does not exist is told `unavailable` at a site that is still joining, or whose files all lack a site that another has listed or given up, until they name it.
+
+**An independent attempt to break it** added one site on real processes. It said `unavailable` to an ID for no site for about 5 s as it joined, and then `invalid`, also after a restart in a cut. The case of two new sites was only read, and no fault was found.

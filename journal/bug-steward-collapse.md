@@ -138,3 +138,5 @@ In the tester's case on real processes, the covered call then got its yes in abo
 **Cost.** An entry is a few bytes longer while a link is slow, a change of 80 ms in a link's delay costs every site an entry, and the ledger's rules have a new version. While any link is slow, an overloaded steward gets that much more of a backlog before its callers are turned away, up to 2.15 s in all.
 A longer allowance at all times would have weakened the limit where it is needed.
 At first every entry was a byte longer, which was enough to delay a very small disk's recovery in `FullDisksTest.itRecoversThoughTheOtherSiteGoesOnForLonger` by over a minute. That test has little to spare.
+
+**An independent attempt to break it** only read this allowance and its encoding, and found no fault. An overload beside a slow link was not run.

@@ -93,3 +93,8 @@ So every call would have paid a round trip, and the hole would only have been na
 **An independent attempt to break it** (the dates by entries), on real processes, found a charge after a 404. A follower was suspended with a far call in its socket, at a site that had logged little for 200 s, and 0.2 s was enough in 5 rounds of 5.
 While its clock was slewed, HTTP was charged in 4 of 4 at 0.5 s, and the library in 3 of 3 at 1.5 s. No mere pause was. By reading, `OtherClock` sees no gap if any of its readings allows it, and an old one allows a thousandth of its age, or all of a slew.
 The case that first showed the date from after the waking held in 14 rounds, on leaders and on followers. Honest calls were all prompt at an idle site and after a leader's death at either end. In one run, a few were `unavailable` just after a pause or a cut of 12 s.
+
+**An independent attempt to break it** (the far call and the deadline at a follower), on real processes. No library attempt, near or far, entered the log after its deadline in 16 suspensions of 1 s. Honest ones were `unavailable` only just after a waking, and not under a slew or repeated stalls of 60 ms. Heartbeats that all come late were not tried.
+But if the leader changes during the suspension, a call whose connection stays open, as behind a proxy, is charged after its 404 however overdue it is. At three nodes whose leader died meanwhile, that happened after 5 s in 4 rounds of 4, two of them with `Prefer: wait=1`, and likewise before these fixes.
+At five idle nodes it happened in 9 of 9 when the node woke just after the last election, and in none of 3 when it woke 0.3 s or more later. By reading, only the ledger's clock can show such a call's age, and it loses that time. No pause, closed socket or library call was charged.
+By reading, the test's caller had to hang up, since both of the node's clocks stand still and a caller that says it waits looks like a prompt one. The test is now weaker than the promise, though: one question before logging would pass it, as in the attempt that failed.
