@@ -32,3 +32,8 @@ Counting by holder needs no round trip, and has replaced both the `Pong`'s curso
 
 For a day after a fence, an heir finds some duplicates only by asking the members. A partitioned heir did not wait for their replies (`.andThoughAnHeirHasYetToFindTheFirstPayment`, which failed before).
 It now waits for those in reach, by the rule that it follows before it says `insufficient` (`Claims.awaitsInquiries`). So its `cut_off` takes a round trip more if the account has just paid for an own ID, and waits for any member whose disks are too full to take the inquiry.
+
+## A request that no duplicate could cover
+
+An independent tester found that, after this fix, a partitioned heir gave no verdict while a member in reach had full disks, even to a request for a million units of an account that had bought 900.
+It now waits only if the account has spent at least what the request lacks (`Steward.refusal`). `ReturnedUnitsTest.butNotForMoreThanAllThatHasBeenSpent` failed before. That costs nothing.

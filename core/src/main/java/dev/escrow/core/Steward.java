@@ -552,7 +552,8 @@ final class Steward {
   private @Nullable No refusal(Claim claim, Book book, Line line, long notCut) {
     if (site.partitioned() && claim.units > notCut) {
       long lacking = claim.units - notCut - mayYetCome(book);
-      if (lacking > 0 && !claims.awaitsInquiries(claim, line, lacking)) {
+      boolean exceedsAllSpending = lacking > Math.max(0, purchased(book.account) - book.ceiling());
+      if (exceedsAllSpending || (lacking > 0 && !claims.awaitsInquiries(claim, line, lacking))) {
         return No.CUT_OFF;
       }
     }

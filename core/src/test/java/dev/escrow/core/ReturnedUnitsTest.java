@@ -181,6 +181,26 @@ class ReturnedUnitsTest {
     assertThat(all.answer).isInstanceOf(Yes.class);
   }
 
+  /** A member with full disks answers no inquiry, since those come in the bulk lane. */
+  @Test
+  void butNotForMoreThanAllThatHasBeenSpent() {
+    Sites five = new Sites(5, 50, new EvenSplit());
+    five.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 6_000, STEWARD));
+    five.elapse(5_000);
+    five.runUntilSettled();
+    five.isolate(STEWARD);
+    five.send(EAST, new Request.Fence(STEWARD, true));
+    five.runUntilSettled();
+    five.cutOff(1 << STEWARD | 1 << DOWN);
+    five.send(WEST, job("one", 1));
+    five.deliver(WEST, EAST, Lane.BULK);
+
+    Pending tooMuch = five.send(EAST, job("too much", 1_000_000));
+    five.runUntilQuiet(List.of(Lane.URGENT));
+
+    assertThat(tooMuch.answer).isEqualTo(Answer.No.CUT_OFF);
+  }
+
   @Test
   void noRequestWaitsForIdsThatACutHasCaught() {
     sites.heal();
