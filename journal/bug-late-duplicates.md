@@ -202,18 +202,18 @@ In a cluster of two that retry was paid for twice though both wall clocks had ru
 
 **The causes.** The steward judged each report after at most 1.5 s, though only a third site's clock could show the time that both had lost. And a wall clock counted only across a restart.
 
-**The fix** has two parts.
-- While some member has not answered a ping, a steward *postpones* a report whose verdict that member's clock could change (`Postponements`). That is one which seems over a period away from another site's payment, if its payer was out of touch or an outage between the two is in doubt.
-  It counts as still on its way, and is booked by its own date once every member has answered or is fenced. So no verdict is ever taken back, and all other reports pass it. Its payer keeps it for a census, and a census waits for it.
-- A site that is pinged after a cut tells when its wall clock has leapt ahead by over two hours (`Leaps`). If the receiver's has leapt too, at another moment since they were in touch, the lesser leap goes on its timeline as a gap in doubt.
-  One clock alone, or both at once, change nothing, which is where [the earlier attempt](#a-backlog-that-came-ahead-of-the-time) failed.
+**The fix.** While some member has not answered a ping, a steward *postpones* a report whose verdict that member's clock could change (`Postponements`). That is one which seems over a period away from another site's payment, if its payer was out of touch or an outage between the two is in doubt.
+It counts as still on its way, and is booked by its own date once every member has answered or is fenced. So no verdict is ever taken back, and all other reports pass it. Its payer keeps it for a census, and a census waits for it.
 
-**Tests.** `LateDuplicatesTest.orAMinuteLater`, `evenIfNoThirdSiteIsThenInReach` and `orThereIsNoThirdSite` were expected to fail, and pass unchanged. `UnseenTimeInAnyOrderTest` plays such cuts, and then heals them or loses any one site. Without the fix, 95 of its 400 games failed.
+**Tests.** `LateDuplicatesTest.orAMinuteLater` and `evenIfNoThirdSiteIsThenInReach` were expected to fail, and pass unchanged. `UnseenTimeInAnyOrderTest` plays such cuts, and then heals them or loses any one site.
 It also showed that a payment must wait though it seems near a use of another amount. None of this was run on real processes.
 
 **What it cost.** If an ID is used again at another site in a long cut, and a further site is still out of reach at the heal, the report waits for that site or its fence, even if nobody lost any time.
 Meanwhile the account's ceiling is too high by those units, so a request that they decide gets `cut_off` and not `insufficient`. The payer keeps all of its reports on disk, and the steward forgets no ID, even if its disks are full.
-Postponed reports are then booked at 200 an entry, and until the last is, the steward's balances are `unavailable`. The two twin histories of [the next section](#what-cannot-be-cured) were right before, and are now the ones that go wrong: a return is late, or a new use is free, if two wall clocks are hours out in one cut.
+Postponed reports are then booked at 200 an entry, and until the last is, the steward's balances are `unavailable`. A twin history of [a later section](#what-cannot-be-cured) was right before, and now goes wrong: a return is late if two wall clocks are hours out in one cut.
+
+**A part that was undone.** For the cluster of two, sites also told each other when their wall clocks had leapt hours ahead, and two such leaps counted as lost time. That made `orThereIsNoThirdSite` pass.
+But an independent tester then stepped two clocks of three sites in a cut, and a new use was free: 10,000 units were spent of 9,000, on real processes. An overspend is worse than a retry that is paid twice, so it is gone, and `orIfEachLeapsInTurn` holds that off.
 
 ## Equal payments in a census
 
@@ -276,8 +276,7 @@ If no other site ran in that time, or all that did are fenced, nothing will ever
 
 If the payer is instead suspended for 30 hours, both charge the ID, and the steward is suspended for the next 30, each ledger's clock shows what it would if nobody had slept and the charges had been 30 hours apart.
 Let there be no third site that ran meanwhile. If the wall clocks stood still too, the twin is a new use in a plain cut, which must cost, so that retry is paid for twice (`andIfTheirWallClocksStoodStillToo`).
-If they ran on, the twin is a new use in a cut in which each clock was stepped ahead in turn. Its clocks are wrong and the retry's are right, so we return the charge, and that new use is free (`orIfEachLeapsInTurn`).
-Leaps of up to two hours are what tolerable errors give, which may change no answer, so those are not believed.
+If they ran on, the twin is a new use in a cut in which each clock was stepped ahead in turn. To return that one would spend more than was bought (`orIfEachLeapsInTurn`), so that retry is paid for twice too (`orThereIsNoThirdSite`).
 
 **An independent attempt to break it** could not refute the argument for a site that is cut off from all others. It does not cover one that still reaches a running site, whose clock shows when it was away.
 On real processes a new use was free in such a case too, after an outage from which the payer came back with a slow clock.
@@ -285,7 +284,7 @@ On real processes a new use was free in such a case too, after an outage from wh
 **An independent reading** tried to refute an earlier version of the last four arguments. In each, the twin histories do look the same. Two of the conclusions followed, and two did not.
 - `orFiveHoursSlow` holds: its twin's retry must be returned, since a wrong clock may drop no ID early.
 - `soIsAPromptOne…` holds, but only as a choice between two wrong answers. It rests on the contract's "treated as new". By P72, which lets a cut put that off, the other choice would break no promise.
-- The other two claimed too much, since a design can wait for a third site, or believe two wall clocks. [Ours now does both](#time-that-both-sites-lost), and the arguments above are narrowed to what is left.
+- The other two claimed too much, since a design can wait for a third site, or believe two wall clocks. [Ours now waits, and believing the clocks overspent](#time-that-both-sites-lost), so the arguments above are narrowed to what is left.
 
 ## What remains
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.escrow.core.Message.Absent;
 import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Dated;
-import dev.escrow.core.Message.Leapt;
 import dev.escrow.core.Message.Preview;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -116,7 +115,6 @@ final class Clocks {
 
   private final Site site;
   private final Timeline timeline;
-  private final Leaps leaps;
   private final IntToLongFunction overdueAskMillis;
   private final Peer[] peers = new Peer[Topology.MAX_SITES];
   private long retentionSeconds;
@@ -165,7 +163,6 @@ final class Clocks {
   Clocks(Site site, IntToLongFunction overdueAskMillis) {
     this.site = site;
     timeline = site.timeline;
-    leaps = new Leaps(site);
     this.overdueAskMillis = overdueAskMillis;
     Arrays.setAll(peers, _ -> new Peer());
     retentionSeconds = site.topology.retentionSeconds();
@@ -305,7 +302,6 @@ final class Clocks {
     long median = walls[(walls.length - 1) / 2];
     agreedWallMillis = Math.clamp(median, wallMillis - WALL_ERROR_MILLIS, wallMillis);
     farAhead = followJumps() || wallMillis - median > 2 * WALL_ERROR_MILLIS;
-    leaps.follow(wallMillis, lostMillis);
     if (aLaneIsHeldUp() || site.postponedPayers != 0) {
       behindUntilMillis = site.nowMillis + 1000 * stepSeconds();
     }
@@ -448,14 +444,12 @@ final class Clocks {
     long likely = sure + date.offSeconds() + (newest.lostMillis() - date.lostMillis()) / 1000;
     if (sure > timeline.now() + stepSeconds()) {
       // The clock runs slow, or stood still while the whole site was suspended.
-      var _ = leaps.placeSince(reading, sure - timeline.now());
       timeline.stretch(reading, sure - timeline.now(), /* surely= */ true);
       steadySinceMillis = Math.max(steadySinceMillis, site.nowMillis + 1);
       forEachOther(this::date);
     }
     if (likely > timeline.now() + stepSeconds()) {
       // It may have, while the peer was off.
-      var _ = leaps.placeSince(reading, likely - timeline.now());
       timeline.stretch(reading, likely - timeline.now(), /* surely= */ false);
     }
     timeline.bearOut(reading, sure - reading);
@@ -469,31 +463,6 @@ final class Clocks {
     if (lostSeconds > toldSeconds + overdueSeconds()) {
       toldAbsence = new Absent(second, site.nowSecond(), lostSeconds);
       site.sendToAll(others(), toldAbsence);
-    }
-  }
-
-  /** Tells a site that is back in touch of the leaps since its last reading, ahead of the pong. */
-  void onPing(int from) {
-    Peer peer = peers[from];
-    for (Leaps.Leap leap : leaps.aheadSince(peer.heardMillis)) {
-      long sinceMillis =
-          leap.millis() + leap.lostMillis() - peer.heardMillis - peer.heardLostMillis;
-      site.send(
-          from,
-          new Leapt(
-              peer.readingMillis / 1000,
-              Math.max(0, sinceMillis) / 1000,
-              Math.min(leap.seconds(), Age.UNBOUNDED)));
-    }
-  }
-
-  /** Leaps at one moment shift both sites' payments alike, and so hide no retry. */
-  void onLeapt(Leapt news) {
-    if (!leaps.anyNear(news.reading() + news.afterSeconds(), overdueSeconds())) {
-      long seconds = leaps.placeSince(news.reading(), news.seconds());
-      if (seconds > 0) {
-        timeline.stretch(news.reading(), seconds, /* surely= */ false);
-      }
     }
   }
 
@@ -838,7 +807,6 @@ final class Clocks {
     timeline.save(out.count(steadySinceMillis).count(lostMillis).signed(wallMillis));
     out.count(behindUntilMillis).signed(trustedLeadMillis).signed(trustedMillis);
     out.signed(leastLeadMillis);
-    leaps.save(out);
     for (int other = 0; other < site.topology.size(); other++) {
       Peer peer = peers[other];
       out.signed(peer.lateUntilSecond);
@@ -874,7 +842,6 @@ final class Clocks {
     trustedLeadMillis = in.signed();
     trustedMillis = in.signed();
     leastLeadMillis = in.signed();
-    leaps.load(in);
     for (int other = 0; other < site.topology.size(); other++) {
       Peer peer = peers[other];
       peer.lateUntilSecond = in.signed();

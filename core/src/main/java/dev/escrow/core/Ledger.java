@@ -615,10 +615,7 @@ public final class Ledger {
       case Copy m -> estates.onCopy(from, m);
       case Poll m -> reads.onPoll(from, m, redemptions.onPoll(m));
       case Polled m -> reads.onPolled(from, m);
-      case Ping _ -> {
-        site.clocks.onPing(from);
-        deferrals.onPing(from);
-      }
+      case Ping _ -> deferrals.onPing(from);
       case Trace _ -> {}
       case Intent m -> headroom.onIntent(from, m);
       case Message.Large m -> headroom.onLarge(from, m);
@@ -631,7 +628,6 @@ public final class Ledger {
       case Dated m -> site.clocks.onDated(from, m);
       case Preview m -> redemptionIds.renew(m.id(), site.clocks.lapsedFor(from, m));
       case Message.Absent m -> site.clocks.onAbsent(from, m);
-      case Message.Leapt m -> site.clocks.onLeapt(m);
       case Message.Undated _ -> site.clocks.onUndated(from);
       case Previewed m -> site.clocks.onPreviewed(from, m.millis());
       case Listed m -> site.listings.record(from, m.sites());

@@ -702,12 +702,6 @@ sealed interface Message {
     }
   }
 
-  /**
-   * The sender's wall clock leapt ahead by so many seconds, so long after that moment of the
-   * receiver's timeline: see {@link Leaps}.
-   */
-  record Leapt(long reading, long afterSeconds, long seconds) implements Leisurely {}
-
   /** The sender's cluster file names this many sites: see {@link Listings}. */
   record Listed(int sites) implements Message {}
 

@@ -267,8 +267,6 @@ final class MessageCodec {
               .count(m.intended());
       case Message.Read m -> m.encode(out.tag(RARE).tag(33));
       case Message.Absent m -> m.encode(out.tag(RARE).tag(34));
-      case Message.Leapt m ->
-          out.tag(RARE).tag(47).count(m.reading()).count(m.afterSeconds()).count(m.seconds());
       case Message.Undated _ -> out.tag(RARE).tag(30);
       case Previewed m -> out.tag(RARE).tag(3).count(m.millis());
       case Message.Drain m -> begin(RARE, m).tag(7);
@@ -546,7 +544,6 @@ final class MessageCodec {
       case 3 -> new Previewed(in.count());
       case 30 -> new Message.Undated();
       case 34 -> Message.Absent.decode(in);
-      case 47 -> new Message.Leapt(in.count(), in.count(), in.count());
       case 33 -> Message.Read.decode(in);
       case 4 -> new Intent(named(account), in.count(), in.flag());
       case 26 -> new Message.Large(named(account), in.flag());

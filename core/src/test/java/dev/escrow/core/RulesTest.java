@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
  * checksum.
  */
 class RulesTest {
-  private static final String PINNED = "rules 9: 8635b230";
+  private static final String PINNED = "rules 9: 16c9c21f";
 
   private static final int HISTORIES = 100;
   private static final int STEPS = 1_500;

@@ -43,7 +43,7 @@ class EncodingsTest {
     "core.Entry, core.Entry, decode, Rules.VERSION, 7276f7fd",
     "core.Request, core.Request, decode, Rules.VERSION, e68efbc5",
     "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
-    "core.Message, core.MessageCodec, skim, Rules.VERSION, 2498e4d5",
+    "core.Message, core.MessageCodec, skim, Rules.VERSION, 6fea15b4",
     "store.Findings, store.Findings, decode, Rules.VERSION, 85b9ea7e",
     "log.Message, log.Wire, decode, Wire.VERSION, 2e635094",
     "log.Content, log.Content, read, Wire.VERSION, 6b095e62",
