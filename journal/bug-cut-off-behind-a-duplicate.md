@@ -37,3 +37,7 @@ It now waits for those in reach, by the rule that it follows before it says `ins
 
 An independent tester found that, after this fix, a partitioned heir gave no verdict while a member in reach had full disks, even to a request for a million units of an account that had bought 900.
 It now waits only if the account has spent at least what the request lacks (`Steward.refusal`). `ReturnedUnitsTest.butNotForMoreThanAllThatHasBeenSpent` failed before. That costs nothing.
+
+**An independent attempt to break it** saw that case hold on real processes with this fix. A request for 100 units more than was in reach still got no verdict until that member had room, in the one run that tried it.
+And at an heir whose account is busy, the retry after 500 ms gets no verdict if the request is just beyond what is in reach and a member is 338 ms away. That was so for 8 of 12 such requests in each of three runs, and for none at a first steward.
+The new story of `LeasesTest.retriesDoNotKeepALeaseThatHasBecomeUntrue` is as strict as the old. But both pass without the limit on a lease's age in `GivenLeases.isOutdated`.

@@ -59,6 +59,9 @@ The second was never to call such a claim insufficient. That left the retry `una
 **An independent attempt to break it** reran the first two cases on real processes, and both now hold. That was before the fix for the void payment.
 It found a third way to make units, in both of its runs: a next heir that was cut off during a recount read the old `Recounted` messages after the heir's fence, and returned the same duplicates again. With the cure for that, the case held.
 
+A later attempt reran the case of the void payment on real processes with its fix, and every retry replayed and cost nothing. The first two cases and that of the next section still spent exactly what was bought.
+Two games that fenced a payer whose reports were postponed, one of which then lost the steward, overspent nothing. The refund after an earlier site's fence was only read.
+
 ## A payer that only the lost steward knew
 
 **An independent attempt to break it** made 4,100 units be spent of 4,000 with one lost site and no credit, in 2 of 2 runs on real processes.

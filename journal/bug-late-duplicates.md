@@ -215,6 +215,10 @@ Postponed reports are then booked at 200 an entry, and until the last is, the st
 **A part that was undone.** For the cluster of two, sites also told each other when their wall clocks had leapt hours ahead, and two such leaps counted as lost time. That made `orThereIsNoThirdSite` pass.
 But an independent tester then stepped two clocks of three sites in a cut, and a new use was free: 10,000 units were spent of 9,000, on real processes. An overspend is worse than a retry that is paid twice, so it is gone, and `orIfEachLeapsInTurn` holds that off.
 
+**An independent attempt to break it** played six games of 100 accounts on real processes, with a period of 20 s and one node to a site. IDs were reused in a cut that healed while a further site stayed away, and then came a heal, a restart, or the loss of the payer, that site or the steward.
+Nothing was overspent or stuck, though a write-off can hide a surplus. No clock was wrong or suspended in them, and a trial of the payer's disks was inconclusive.
+But a plain duplicate waits too. One site had used an ID a period earlier, another charged it in a cut of 9 s, and the first retried it after the heal. While a further site was down, the job cost double, and the extra units were told `cut_off`, in 3 of 3 runs. With a fresh ID they came back.
+
 ## Equal payments in a census
 
 **How it showed.** A site charged the same ID and amount in two periods, lost time blurred their dates, and the steward was fenced. A duplicate of one use stayed paid twice, and was not listed.

@@ -23,4 +23,6 @@ And since [the commands compare each site's fences](bug-stale-losses.md), such a
 
 **An independent attempt to break it** saw the 503s end on real processes when a site was given up. But when another site was then added, they came back, in both runs in which the newcomer was nearest to the steward. They did not in two runs with a far newcomer, or if no site had been given up.
 A site that first heard a newcomer directly took in a roster with no fences (`Ledger.receive`), so `Site.everMembers` gained every earlier position, and the 503s lasted for the retention period from the fence.
-That roster now keeps the fences that the site knows of. `FenceTest.andStillDoOnceAnotherSiteIsAddedInItsPlace` failed before, in the case in which the steward hears the newcomer first. The fix costs nothing, and was not run on real processes.
+That roster now keeps the fences that the site knows of. `FenceTest.andStillDoOnceAnotherSiteIsAddedInItsPlace` failed before, in the case in which the steward hears the newcomer first. The fix costs nothing.
+
+**An independent attempt to break it** reran that case once on real processes, with the near newcomer, and lookups still said 404 after the join.
