@@ -10,3 +10,5 @@ A cluster's certificates expire together, so renewing them all left the operator
 **The test** is `FenceCommandTest.aNodeIsStillTrustedWithTheCertificateThatItHadBeforeARenewal`. The two after it show that a replaced key, and a listed node at another's address, get no token.
 
 **The cost.** None. An earlier certificate that has expired is refused, so that node must be restarted, as it must for its callers.
+
+**An independent attempt to break it** reran the first case on real processes, and then a revocation, a dismissal and a fence under load. The commands reached the renewed node, refused the dismissed one's certificate, and the books were exact.

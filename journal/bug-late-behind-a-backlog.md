@@ -14,3 +14,5 @@
 **What it cost.** A backlog needs half as many entries again, and beside full entries it drains a third more slowly.
 
 **Attempts that failed.** Leaving out the copies of own IDs, giving overdue calls more of the share, and doubling the share each left a wait of over 500 ms.
+
+**An independent attempt to break it** only read the change, and found nothing.

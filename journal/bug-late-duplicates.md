@@ -237,6 +237,8 @@ Blurred equal payments are now judged like unequal ones, so both can pass for re
 
 **An attempt that failed.** Keeping two of a site's payments out of one use seemed to prevent that. But a steward's note of a void payment lies beside the present use, whichever it is about, so payments were pushed into wrong uses, and more duplicates were missed.
 
+**An independent attempt to break it** played 3,900 games like those, with five sites and up to three fences, before and after this fix and the next two. It looked only for overspending. None did without a suspension or a wrong clock, and none was traced to the ranks.
+
 ## A reply that came after the ID's next use
 
 **How it showed.** That game found it, but it needs no lost time. An ID was charged before a fence and retried after it, while a cut hid its first payer for over a period. If the ID's next use was reported before that payer's reply to the heir's inquiry, the retry stayed paid twice.
@@ -245,6 +247,8 @@ Blurred equal payments are now judged like unequal ones, so both can pass for re
 
 **The fix.** It is also matched with a use that has been set aside, if it is surely within a period of that use, and the use surely had not lapsed when the inquiry was made. Still only the first reply counts.
 `LateDuplicatesTest.butItReturnsTheHeirsRetryThoughTheIdHasBeenUsedAgain` failed before, and `andReturnsNoneTwiceWhoeverPaysAndRetries` varies it. The fix costs nothing, and was not run on real processes.
+
+**An independent attempt to break it** ran that story on real processes under a period of 30 s, for 150 accounts with various payers and amounts. Each lost site first spent all that it held. Every account was exact to the unit, in one run with one fence and in one with two.
 
 ## Doubt in the wrong part of a gap
 
@@ -256,6 +260,8 @@ Blurred equal payments are now judged like unequal ones, so both can pass for re
 The cost is that an ID which was charged during such a gap can count as a retry for longer, by up to the gap's doubtful share. This was not run on real processes.
 
 **An attempt that failed.** The same change to a payment's least age made a steward's notes of void payments look newer. An heir then took a later payment by that site for the void one, and missed its duplicate (seed 206 of the equal amounts under wrong clocks).
+
+**An independent attempt to break it** saw that cost in its 3,900 games: 35 overspent by a free use, against 32 before, all under suspensions or wrong clocks. The four games that differed had clocks that were months out. Three were tried on each commit, and changed with this one.
 
 ## What cannot be cured
 
@@ -289,6 +295,10 @@ On real processes a new use was free in such a case too, after an outage from wh
 - `orFiveHoursSlow` holds: its twin's retry must be returned, since a wrong clock may drop no ID early.
 - `soIsAPromptOne…` holds, but only as a choice between two wrong answers. It rests on the contract's "treated as new". By P72, which lets a cut put that off, the other choice would break no promise.
 - The other two claimed too much, since a design can wait for a third site, or believe two wall clocks. [Ours now waits, and believing the clocks overspent](#time-that-both-sites-lost), so the arguments above are narrowed to what is left.
+
+**An independent attempt to break it** then took up the last two arguments. It could not refute the one about two restarts. `orEverSpeaks` is a choice, though, and makes rights while every clock is right. The late return of `orAsSoonAsBothHaveReported` is better than the overspend that it replaced.
+The argument about leaps did not cover a third site that runs throughout, yet a new use was free there too: in four runs of four on real processes, and not with one clock stepped. Since leaps are no longer believed, two of those cases have been run again, and both spent exactly 9,000.
+By reasoning only, `orThereIsNoThirdSite` claims too much where the kernel knows of the suspension. Linux's `CLOCK_BOOTTIME` counts that time and ignores a step, so it tells the twins apart. We do not read it.
 
 ## What remains
 

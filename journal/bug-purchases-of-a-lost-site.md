@@ -131,5 +131,7 @@ That is open (`andAnEarlierPurchaseStillReplaysThere`, expected to fail). The st
 They now leave out the spending then too, which errs in the customer's favour until the next sweep (`andNoReturnedDuplicateIsTakenForSpentThere`, which failed before).
 
 **An independent attempt to break it** reran the first case on real processes: the 9,000 units were kept, and the account could be credited. It then found two faults.
-- A new site is told what was spent, but not of returned duplicates if any bequest is waiting, as some are in a census of many accounts (`Estates.tellTotals`). After the founders' loss, 800 of 900 unspent units were written off in each of 400 accounts, and the rest could not be credited (2 runs of 2). With five accounts, or with five founders, nothing was missing.
+- The first is fixed, as told above. A new site was told what was spent, but not of returned duplicates if any bequest was waiting, as some are in a census of many accounts (`Estates.tellTotals`). After the founders' loss, 800 of 900 unspent units were written off in each of 400 accounts, and the rest could not be credited (2 runs of 2). With five accounts, or with five founders, nothing was missing.
 - The retry of an earlier own-ID purchase does not replay. `reopen` blocks it as unknown, though its units are in the write-off, so an operator who settles it as the guide says pays for it twice.
+
+**An independent attempt to break it** ran the first fault's case again after its fix, once, on real processes. Each of the 400 accounts had 1,000 units written off, which errs in the customer's favour by 100, and `credit` gave one of them all of its 900. The second fault showed as before.

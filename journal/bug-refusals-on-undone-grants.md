@@ -10,3 +10,5 @@ Now a purchase is left out only if the request could be refused at that moment (
 The site withdrew that grant, but the steward had taken it for spent, and refused that site's next request. Such an attempt now replays the charge without asking, which costs nothing.
 
 **The tests** are the two in `UndoneGrantsTest`, and both failed before.
+
+**An independent attempt to break it** only read the change, and found nothing.

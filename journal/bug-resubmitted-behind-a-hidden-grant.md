@@ -17,3 +17,8 @@ We rejected lending the rival's units to its site and saying `unavailable`. That
 `LedgerTest.anIdWithOtherUnitsDoesNotWaitOutACutBehindItsRival` had expected the wrong refusal. It now expects `cut_off` for more than is in reach, and a yes for less.
 
 **The cost.** If the cut-off site did say yes, the smaller of the two payments is out of use until the heal. No format changed.
+
+**An independent attempt to break it** found no overspend. It played 20,000 games of the ledger with shared grants and up to two fences, counting a lost site's rights as spent. On real processes it lost the steward just after the heal, with two grants open, in two runs of 80 accounts.
+The first case now holds there, in 37 accounts of 37. The changed test is as strict as the old one, whose refusal was wrong.
+**It found a wrong `insufficient` that this fix brought in.** No other payment of the ID covers a grant that has been set aside. If a site shares that grant at the heal and asks for the rest of the balance within a round trip, both can count against it.
+That happened to 3 of 420 accounts on real processes, and to none of 240 without a rival. It happened in 8 of 10,857 games, and in none of 14,207 before the fix.

@@ -10,3 +10,5 @@ It does not answer 401, which would say "not charged", because a try that is und
 **The test** is `ExposedDoorsTest.butTheNodeStopsTryingIt`, with real doors and a scripted node.
 
 **The cost.** A timer for each such call. A token that expires during a wait now ends the wait. Calls that are pipelined on the same HTTP connection at that moment may be answered `unavailable` too, whatever their tokens.
+
+**An independent attempt to break it** retired a token's key on real processes while two forwarded calls waited out a cut, one at a leader and one at a follower. Both were told `unavailable` within a second, and neither was charged after the heal. With the key kept, both were charged. It did not try gRPC.
