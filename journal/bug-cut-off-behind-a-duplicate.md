@@ -41,3 +41,9 @@ It now waits only if the account has spent at least what the request lacks (`Ste
 **An independent attempt to break it** saw that case hold on real processes with this fix. A request for 100 units more than was in reach still got no verdict until that member had room, in the one run that tried it.
 And at an heir whose account is busy, the retry after 500 ms gets no verdict if the request is just beyond what is in reach and a member is 338 ms away. That was so for 8 of 12 such requests in each of three runs, and for none at a first steward.
 The new story of `LeasesTest.retriesDoNotKeepALeaseThatHasBecomeUntrue` is as strict as the old. But both pass without the limit on a lease's age in `GivenLeases.isOutdated`.
+
+## What remains
+
+A request that lacks no more than the account has spent still waits for every member in reach to answer the heir's inquiries. Those travel in the bulk lane, which a member with full disks does not read.
+So after one own ID of one unit, every retry is `unavailable` until that member has room, although no duplicate could bring back more than that unit. That breaks P34, and came with the wait [at an heir](#at-an-heir), which we keep because it prevents a wrong `cut_off`.
+`ReturnedUnitsTest.anHeirRefusesThoughAMemberInReachTakesNoIds` shows it, and is expected to fail. The heir could bound its wait by the units of the payments whose inquiries are unanswered. That has not been built.

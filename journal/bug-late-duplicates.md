@@ -219,6 +219,14 @@ But an independent tester then stepped two clocks of three sites in a cut, and a
 Nothing was overspent or stuck, though a write-off can hide a surplus. No clock was wrong or suspended in them, and a trial of the payer's disks was inconclusive.
 But a plain duplicate waits too. One site had used an ID a period earlier, another charged it in a cut of 9 s, and the first retried it after the heal. While a further site was down, the job cost double, and the extra units were told `cut_off`, in 3 of 3 runs. With a fresh ID they came back.
 
+### A plain duplicate that waits
+
+An independent tester found that postponing reports has brought a new bug, which is open. With a period of 20 s and one site down, a second site charged an ID in a cut of 9 s. A third, which had used that ID 34 s before, charged its retry after the heal.
+No clock was wrong, and no site restarted. Fifteen seconds later the job was still paid for twice, and a request for those units was told `cut_off`, which breaks P23. The units came back with the site that was down.
+
+The report from the cut is postponed because its payer was out of touch (`Postponements.awaitsAClock`), and the retry's report waits behind it. This wait is not needed: whatever the absent site's clock says, the charge in the cut is a retry of one of the two uses, so with equal amounts the same units return.
+`LateDuplicatesTest.aPlainDuplicateOfAReusedIdIsReturnedWhileAnotherSiteIsDown` shows it, and is expected to fail. No cure has been tried. We keep `Postponements`, since this bug ends when the site is heard or fenced, whereas the old one made a use free for good.
+
 ## Equal payments in a census
 
 **How it showed.** A site charged the same ID and amount in two periods, lost time blurred their dates, and the steward was fenced. A duplicate of one use stayed paid twice, and was not listed.

@@ -29,3 +29,11 @@ Since the ledger's clock can lose time in an election, it dated a call across on
 **Tests.** `FinalRefusalsTest.aHandOverAtAnIdleSiteIsNotTakenForASuspension` and `LateSeedsTest.noFarCallIsGivenUpAtAHandOver`, which runs that seed, failed before.
 
 **Cost.** None was found.
+
+## A handover over a slow link
+
+This is open, and no test shows it. An independent tester sent 25 calls a second for sin to a follower at iad, on real processes, and stopped a leader with SIGTERM. With 200 ms added each way, 12 and 20 of about 74 calls were `unavailable` in two handovers at sin, and 1 and 6 in two at iad.
+With 60 or 120 ms, at most 2 were, and with no added delay or no handover, none. A build from before the latest fixes for slow links did much the same. That breaks P29 and P32.
+
+The cause is not traced. The answers came after 0.47 to 1.3 s, many at one instant, which suggests that the far site is taken to be silent while the new leaders find each other.
+We played the same calls in the simulator, with a handover at either site and 60 or 200 ms added, and each got its yes in time.

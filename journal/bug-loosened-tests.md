@@ -53,6 +53,9 @@ None fails, and 106 have a late answer. In 73 one cause is `absent_decider`: pur
 Of the rest we read a few. They were retries that still found no verdict 500 ms after a steward's loss, `unavailable` before 150 ms, and calls to a node that had no leader. None is traced.
 `LateAfterFaultsTest.noAnswerIsLateDuringOperationsForAnUnexplainedReason` is expected to fail for them.
 
+`./escrow simulate --seed S --operations` has also failed for the seeds 7000001, 7410021 and 8840169, on late answers. In the first and the last, some have no fault near them. None is traced, and the second has since passed.
+Any change of timing can make one pass by chance, so `LateSeedsTest.norDuringOperations` fails if any of them has a late answer, and is expected to fail.
+
 ## The tests that later fixes changed
 
 **An independent reading** of the tests that were changed from `a842324b` to `7dc62e89`, and of some earlier changes, found none that hides a wrong answer. These needed more than a look.

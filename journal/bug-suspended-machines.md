@@ -80,7 +80,7 @@ That was not safe while its readings were a quiet log's entries, between which a
 **Cost.** A library's attempt that is made within 200 ms of a follower's waking can be `unavailable`, and is retried. So can one at a follower whose heartbeats have all come late for most of a second.
 
 ## What remains
-An attempt can still enter the log after its deadline if the suspended machine is a leader, if the leader changes meanwhile, if the suspension is under 50 ms, or if the attempt reaches the follower more than about half a second after its waking. It is not charged if a refusal or a 404 has overtaken it.
+An attempt can still enter the log after its deadline if the suspended machine is a leader, if the leader changes meanwhile, if the suspension is under 50 ms, or if the attempt reaches the follower more than about half a second after its waking. A library's attempt is not charged if a refusal or a 404 has overtaken it, but [a call behind a proxy can be](#an-overdue-call-across-a-change-of-leader).
 `FinalRefusalsTest.anAttemptDoesNotEnterAfterADeadlineThatPassedInASuspension` shows it for a lone node, and is expected to fail. Its caller has now hung up by then. While it said that it still waited, no design could have passed.
 We first argued that no design cures a lone node, which can be suspended just after its last check.
 
@@ -98,3 +98,10 @@ The case that first showed the date from after the waking held in 14 rounds, on 
 But if the leader changes during the suspension, a call whose connection stays open, as behind a proxy, is charged after its 404 however overdue it is. At three nodes whose leader died meanwhile, that happened after 5 s in 4 rounds of 4, two of them with `Prefer: wait=1`, and likewise before these fixes.
 At five idle nodes it happened in 9 of 9 when the node woke just after the last election, and in none of 3 when it woke 0.3 s or more later. By reading, only the ledger's clock can show such a call's age, and it loses that time. No pause, closed socket or library call was charged.
 By reading, the test's caller had to hang up, since both of the node's clocks stand still and a caller that says it waits looks like a prompt one. The test is now weaker than the promise, though: one question before logging would pass it, as in the attempt that failed.
+
+## An overdue call across a change of leader
+**How it shows.** This is the open bug that the independent tester found above. A follower is suspended with a call in its socket, a lookup says 404, and the leader changes. A proxy keeps the connection open, and the call is charged when the follower wakes.
+That breaks P28. `FinalRefusalsTest.norIfItsLeaderDiesDuringTheSuspension` shows it after 5 s without a majority, and is expected to fail.
+
+**Cause.** The call is rightly stale, and the proxy says that its caller waits. The follower has no reading of the new leader's clock from before the call, so only the ledger's clock can show that the call is overdue (`OtherClock.backdate`, `Leader.isOverdue`).
+That clock loses the time for which the site was idle or had no leader.

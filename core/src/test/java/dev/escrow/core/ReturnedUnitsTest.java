@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One site is down, and two others charge the same job of 100 units. See
@@ -199,6 +200,36 @@ class ReturnedUnitsTest {
     five.runUntilQuiet(List.of(Lane.URGENT));
 
     assertThat(tooMuch.answer).isEqualTo(Answer.No.CUT_OFF);
+  }
+
+  /**
+   * A member whose disks are full takes nothing from the heir's bulk lane. The request lacks less
+   * than the account has spent, but more than its one payment since the fence could bring back.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "the heir awaits that member's reply: see journal/bug-cut-off-behind-a-duplicate.md",
+      withExceptions = AssertionError.class)
+  void anHeirRefusesThoughAMemberInReachTakesNoIds() {
+    sites.heal();
+    sites.runUntilSettled();
+    sites.isolate(STEWARD);
+    sites.send(EAST, new Request.Fence(STEWARD, true));
+    sites.runUntilSettled();
+    sites.cutOff(1 << STEWARD | 1 << DOWN);
+    Invariants.check(sites.send(EAST, job("since the fence", 1)).isYes(), "the heir pays");
+    long left = sites.ledger(EAST).held(ACME) + sites.ledger(WEST).held(ACME);
+    Pending tooMuch = sites.send(EAST, job("too much", left + 50));
+    for (int step = 0; step < 5; step++) {
+      sites.elapse(100);
+      sites.deliver(WEST, EAST, Lane.BULK);
+      sites.runUntilQuiet(List.of(Lane.URGENT));
+    }
+    Answer meanwhile = tooMuch.answer;
+    sites.runUntilQuiet();
+
+    Invariants.check(tooMuch.answer == No.CUT_OFF, "it is refused once that member takes IDs");
+    assertThat(meanwhile).isEqualTo(No.CUT_OFF);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
 import dev.escrow.client.core.Retrier;
+import dev.escrow.core.Invariants;
 import dev.escrow.node.Intake;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
@@ -403,6 +404,29 @@ class FinalRefusalsTest {
 
     assertThat(held.answer()).isEqualTo("unavailable");
     assertThat(lookUp(story, home, id).answer()).isEqualTo("not_found");
+  }
+
+  /** The site has no majority until that follower wakes, so its ledger's clock loses that time. */
+  @Test
+  @ExpectedToFail(
+      value = "an election hides the suspension: see journal/bug-suspended-machines.md",
+      withExceptions = AssertionError.class)
+  void norIfItsLeaderDiesDuringTheSuspension() {
+    var story = new Story(3, "iad");
+    story.buy("iad", story.ownId(), 1000).answer();
+    story.pass(1000);
+    String id = story.mintedId("iad");
+    Runnable wake = suspendWithACall(story, story.follower("iad", 1), id);
+    story.pass(50);
+    Invariants.check(lookUp(story, "iad", id).answer().equals("not_found"), "it is overtaken");
+    story.cutPower(story.leader("iad"));
+    story.pass(5000);
+    wake.run();
+    story.pass(3000);
+    String found = lookUp(story, "iad", id).answer();
+
+    Invariants.check(List.of("yes", "not_found").contains(found), "the site serves again");
+    assertThat(found).isEqualTo("not_found");
   }
 
   /** The old leader's last entry moves the ledger's clock on by all the time that it was idle. */

@@ -24,6 +24,17 @@ class LateSeedsTest {
     assertThat(tried.parallel().filter(seed -> isLate(seeds, seed)).boxed().toList()).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "these late answers are not traced: see journal/bug-loosened-tests.md",
+      withExceptions = AssertionError.class)
+  void norDuringOperations() {
+    var operations = new Seeds(Story.NETWORK, Policies.SHIPPED, false).withOperations();
+    LongStream tried = LongStream.of(7_000_001, 7_410_021, 8_840_169);
+
+    assertThat(tried.filter(seed -> isLate(operations, seed)).findFirst()).isEmpty();
+  }
+
   /** See journal/bug-late-near-faults.md. */
   @Test
   void noFarCallIsGivenUpAtAHandOver() {
