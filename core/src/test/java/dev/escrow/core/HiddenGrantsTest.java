@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An own ID whose grant a cut has hidden is sent elsewhere with other units. See
@@ -103,6 +104,31 @@ class HiddenGrantsTest {
       }
       sites.deliver(STEWARD, WEST, Lane.URGENT);
       sites.deliver(STEWARD, SOUTH, Lane.URGENT);
+    }
+    sites.runUntilSettled();
+
+    assertThat(rest.answer).isNotEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No other payment for its ID covers a grant that has been set aside",
+      withExceptions = AssertionError.class)
+  void norOnAGrantThatWasSetAsideAndAnotherSitesCharge() {
+    hideAGrantOf30(false);
+    Invariants.check(sites.settle(EAST, job(51)) == No.CUT_OFF, "the rival is refused");
+    sites.cutOff(1 << WEST | 1 << SOUTH);
+    sites.send(SOUTH, new Request.Purchase(ACME, "acme", sites.minted("more", SOUTH), 10, SOUTH));
+    Invariants.check(sites.send(SOUTH, job(5)).isYes(), "the other site pays");
+    sites.heal();
+    sites.send(EAST, job(30));
+    Pending rest = sites.send(EAST, new Request.Redeem(ACME, sites.minted("rest", EAST), 80));
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    for (int round = 0; round < 3; round++) {
+      for (int site : List.of(SOUTH, WEST)) {
+        sites.deliver(STEWARD, site, Lane.URGENT);
+        Lane.ALL.forEach(lane -> sites.deliver(site, STEWARD, lane));
+      }
     }
     sites.runUntilSettled();
 

@@ -46,7 +46,7 @@ class UnseenTimeInAnyOrderTest {
 
   @Test
   @ExpectedToFail(
-      value = "no design can tell such a retry from a new use while the clocks were stepped",
+      value = "the two clocks that we read show the same if the wall clocks were stepped",
       withExceptions = AssertionError.class)
   void evenIfEverySiteIsSuspended() {
     for (int seed = 0; seed < 100; seed++) {
