@@ -7,3 +7,5 @@
 **The fix.** Each redraw begins to follow any site that is new. In the chart, such a site held nothing before it joined.
 
 **The test** is `ConsoleIT.anAccountIsStillWatchedAfterASiteIsAdded`. The fix costs nothing.
+
+**An independent attempt to break it** repeated the tester's case once, in Chromium on real processes. After the join and after the spending, the page matched what each site held, and threw no exception.

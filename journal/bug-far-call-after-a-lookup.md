@@ -9,3 +9,5 @@
 **The test** is `FarPurchasesTest.soIsItsRedemptionForAFarSiteJustAfterALookup`, which failed before.
 
 **The cost.** If such an attempt is lost, its retry leaves after 800 ms instead of 500.
+
+**An independent attempt to break it** on real processes found nothing. At iad, redemptions of IDs minted for sin took 245 ms, and 490 ms after a lookup. When iad's leader was killed under one it took 1.1 s, and 0.7 s when sin's was. Each was charged once.

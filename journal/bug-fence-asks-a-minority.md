@@ -10,3 +10,6 @@ The site that gets the order decides by the same rules as before. With `--as-min
 **The tests** are in `FenceInACutTest`, with scripted nodes.
 
 **The cost.** None. The count after the fence still waits for the site that is cut off, so until the heal the command exits 4 and names that site.
+
+**An independent attempt to break it** used five real sites. Two dead sites were fenced at different sites while a cut moved under load, and the books were exact. Two live ones were fenced likewise, halted at the heal, and nothing was overspent.
+It found that a site which still reaches the one to be fenced is heeded only if the file lists it before the first site with a majority. Otherwise a serving site that the command cannot reach was fenced, in 2 runs of 2, as the earlier code would have done there too.

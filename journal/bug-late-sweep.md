@@ -9,3 +9,6 @@
 **The test** is `SurvivorsKnowledgeTest.anIdleStewardTellsOfItTenMinutesLaterWheneverItsLastEntryWas`. The tester's run of 700 s on real processes was not repeated.
 
 **The cost.** None. No rule or format changes.
+
+**An independent attempt to break it** on real processes found nothing. Three idle sites, with one call at 530 s, swept between 598 and 603 s in five entries each, and made no others. With steward and heir then fenced, the spent units were not written off.
+A restart in between changed nothing. A fenced site that had stopped made about 27 entries a second, both before and after its sweep was due; the cause was not traced.

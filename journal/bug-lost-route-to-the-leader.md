@@ -9,3 +9,6 @@
 **The test** is `RetrierTest.aLostRouteToTheLeaderMakesNoCallLate`, in which a call took 1,239 ms before.
 
 **The cost.** Followers wait longer for a leader that is busy, or after [a needless election](busy-leaders.md). A call can then be sent to one too early, and is retried after its first attempt's 250 ms.
+
+**An independent attempt to break it** on three real nodes found nothing. With the callers' route to the leader lost, both ways or one, the slowest call took 428 ms. With the leader killed, paused or unplugged it took 297 ms.
+All 5,796 calls got a yes, and as many units were charged. A busy leader was not tried.
