@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -104,10 +106,8 @@ final class FenceCommand implements Callable<Integer> {
       throw new IllegalArgumentException(doubt());
     }
     String decider =
-        statuses.entrySet().stream()
-            .filter(witness -> asMinority || canDecide(witness.getValue()))
-            .map(Map.Entry::getKey)
-            .findFirst()
+        firstOf(statuses, this::reachesTheSite)
+            .or(() -> firstOf(statuses, status -> asMinority || reachesAMajority(status)))
             .orElse(witnesses.getFirst());
     operator.call(decider, "PUT", orderPath(), "");
     JsonNode settled = awaitSettled(decider);
@@ -123,14 +123,22 @@ final class FenceCommand implements Callable<Integer> {
     return Exit.YES;
   }
 
-  /**
-   * A site that reaches most of the members can fence. One that still reaches the site is not
-   * passed over, since its refusal is right.
-   */
-  private boolean canDecide(JsonNode status) {
+  private static Optional<String> firstOf(Map<String, JsonNode> statuses, Predicate<JsonNode> fit) {
+    return statuses.entrySet().stream()
+        .filter(each -> fit.test(each.getValue()))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  /** Such a site gets the order before any other, since its refusal is right. */
+  private boolean reachesTheSite(JsonNode status) {
+    return status.path("reach").path(site).asText().equals("up");
+  }
+
+  private static boolean reachesAMajority(JsonNode status) {
     JsonNode reach = status.path("reach");
     long reached = reach.valueStream().filter(other -> other.asText().equals("up")).count();
-    return 2 * reached > reach.size() || reach.path(site).asText().equals("up");
+    return 2 * reached > reach.size();
   }
 
   private String orderPath() {

@@ -53,9 +53,22 @@ class FenceInACutTest {
     assertThat(fencers).isEmpty();
   }
 
+  @Test
+  void evenIfThatMinorityIsListedLast() throws IOException {
+    List<String> order = List.of("fra", "gru", "syd", "iad");
+
+    assertThat(fenceSinWithMinority(List.of("iad", "sin"), order)).isEqualTo(Exit.BAD_INPUT);
+
+    assertThat(fencers).isEmpty();
+  }
+
   private int fenceSinWithMinority(List<String> minority) throws IOException {
+    return fenceSinWithMinority(minority, SITES.subList(0, 4));
+  }
+
+  private int fenceSinWithMinority(List<String> minority, List<String> order) throws IOException {
     List<String> addresses = new ArrayList<>(List.of("\"sin\": []"));
-    for (String site : SITES.subList(0, 4)) {
+    for (String site : order) {
       var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
       nodes.add(node);
       List<String> side = minority.contains(site) ? minority : MAJORITY;
