@@ -105,3 +105,8 @@ That breaks P28. `FinalRefusalsTest.norIfItsLeaderDiesDuringTheSuspension` shows
 
 **Cause.** The call is rightly stale, and the proxy says that its caller waits. The follower has no reading of the new leader's clock from before the call, so only the ledger's clock can show that the call is overdue (`OtherClock.backdate`, `Leader.isOverdue`).
 That clock loses the time for which the site was idle or had no leader.
+
+**An attempt that failed.** We had the deciding leader take a stale call with no date to be overdue in two cases: if it may be older than the election and its own ID has been refused or looked up since, or if its sender knew none of that ledger's entries, as after a change of leader at the sender's site.
+In the simulator that cured the test above, and the same for a far call after 5 s and after 15 s. But a call with `Prefer: wait=1` was still charged after 5 s, since such calls are timed only by their own node.
+And it broke planned handovers (P32). Of 300 far calls whose callers all waited, 4 lost their yes when their own site handed over. With a lookup just behind each call, 228 did when the deciding site handed over, and so did 3 local calls. Without the change none did.
+We did not keep it. A cure must tell a handover from an outage, for which the old leader could pass on the time that the ledger's clock lost, and it must reach the calls that ask to wait.
