@@ -50,3 +50,13 @@ It also recovered from 132,000 while it was killed and restarted three times. By
 
 The same tester saw an idle site on 76 MiB turn its own callers away until the copies that other sites had sent it expired. A site takes others' IDs for one level of shortage longer than its callers', so that it can settle their books.
 Copies share that lane, so it cannot leave them out. **This is open** (`TightDisksTest.otherSitesCopiesLeaveAnIdleSiteRoomForItsOwnCallers`, expected to fail), and no cure was tried. `escrow size` allows for the copies.
+
+## Listing IDs that were too old to be retried
+
+**How it showed.** `FullDisksTest.itRecoversThoughTheOtherSiteGoesOnForLonger` had passed by so little that a byte more in an entry tipped it, and then it failed. Its steward takes a backlog in over several periods, and needed three or four of them.
+
+**The cause.** The steward listed every ID that it took in, so that it could copy it again after a fence. That doubled the room for each, although most of that backlog was already too old to be retried.
+
+**The fix.** An ID that surely has lapsed is stored but not listed (`Keepers.onHeardOf`). The test is unchanged. With its story begun at eight different moments, the steward now recovers within 362 s each time, of the 450 allowed. Before, it took 372 and 482 s in the two that we timed.
+
+**What it cost.** After its payer's fence, such an ID is not copied again from this site. The ledger's rules have changed. It was not run on real processes.

@@ -126,8 +126,9 @@ final class Keepers {
   }
 
   void onHeardOf(Key id, long units, int payer, int steward, Made made) {
-    if (payer != site.self) {
-      long ageSeconds = site.timeline.leastAge(made.latestSecond());
+    long ageSeconds = site.timeline.leastAge(made.latestSecond());
+    // A backlog may bring IDs that are too old to be retried, and so need never be copied again.
+    if (payer != site.self && ageSeconds <= ids.ownIdSeconds()) {
       heardPayers |= 1 << payer;
       heard.add(new IdCopy(id, units, payer, steward, ageSeconds, false));
     }

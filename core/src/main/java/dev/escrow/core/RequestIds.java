@@ -232,7 +232,7 @@ final class RequestIds {
     return ended ? null : charge;
   }
 
-  private long ownIdSeconds() {
+  long ownIdSeconds() {
     return kind.ownIdSeconds(clocks.retentionSeconds());
   }
 
