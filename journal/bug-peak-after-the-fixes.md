@@ -52,3 +52,8 @@ The second comparison removed each run's data, and all of its runs finished. Tha
 
 We ran that seed again at `f10f16a6`, and another with more short cuts. After five such kills no call that was sent after the kill took over 725 ms, so **it was not reproduced.**
 Short cuts did leave some idle connections with a slow-start threshold of two segments, which a new leader could inherit. Our attempt to force that failed, so it is only a guess. [A simulated slow connection](bug-traced-late-answers.md#a-slow-connection-after-a-failover) gives like answers.
+
+## Stalls under steady load
+
+In [the latest comparison](../BENCHMARKS.md#what-the-fixes-for-correctness-cost), all three runs of `79e5c438` had late answers from 106 s on, and one had 711,687. That is not traced, and no test in the build shows it.
+That they all began at that time suggests periodic work, such as a merge of the store. [A smaller share for the backlog](bug-late-behind-a-backlog.md) came just before that commit, and could lengthen such a stall.
