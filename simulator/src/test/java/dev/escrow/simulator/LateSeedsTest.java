@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Seeds that have a late answer with no fault to explain it: see journal/bug-stale-forward.md. Any
+ * Seeds with a late or wrong answer that nothing explains: see journal/bug-stale-forward.md. Any
  * change of timing can make one pass by chance, so they are judged together.
  */
 class LateSeedsTest {
@@ -33,6 +33,17 @@ class LateSeedsTest {
     LongStream tried = LongStream.of(7_000_001, 7_410_021, 8_840_169);
 
     assertThat(tried.filter(seed -> isLate(operations, seed)).findFirst()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it is not traced: see journal/bug-wrong-refusal-amid-faults.md",
+      withExceptions = AssertionError.class)
+  void noRefusalIsWrongAmidOverlappingFaults() {
+    Scenario scenario = new Seeds(Story.NETWORK, Policies.SHIPPED, false).scenario(9_104_111);
+    var run = (Outcome.Finished) new Simulation(scenario).run();
+
+    assertThat(run.report().tree().at("/violations/wrong_refusal").intValue()).isZero();
   }
 
   /** See journal/bug-late-near-faults.md. */
