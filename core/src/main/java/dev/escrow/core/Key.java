@@ -2,6 +2,7 @@ package dev.escrow.core;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.KeyProto;
 
 /**
  * A keyed 128-bit fingerprint that stands for an account or a request. Its bits are uniform, and
@@ -14,6 +15,14 @@ public record Key(long high, long low) {
 
   public static Key decode(Decoder in) {
     return new Key(in.word(), in.word());
+  }
+
+  public KeyProto toProto() {
+    return KeyProto.newBuilder().setHigh(high).setLow(low).build();
+  }
+
+  public static Key of(KeyProto proto) {
+    return new Key(proto.getHigh(), proto.getLow());
   }
 
   /** The same in 96 bits. */

@@ -1,0 +1,28 @@
+package dev.escrow.core;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import java.util.List;
+
+/**
+ * A part of the ledger that has state of its own. A snapshot keeps each part's message under a fixed
+ * name, so a later release can add both fields and parts.
+ */
+interface Component {
+  /** The state that is neither in a table nor on the shelf. Equal states give equal bytes. */
+  MessageLite save();
+
+  /** Fills an empty part from what {@link #save} gave. */
+  void load(ByteString saved) throws InvalidProtocolBufferException;
+
+  /** Its rows, which a snapshot saves in packed blocks. */
+  default List<Table> tables() {
+    return List.of();
+  }
+
+  /** Whether it has work that only the passing of time can start. */
+  default boolean wantsTicks() {
+    return false;
+  }
+}

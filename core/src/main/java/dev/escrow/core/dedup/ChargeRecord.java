@@ -1,0 +1,67 @@
+package dev.escrow.core.dedup;
+
+import dev.escrow.core.Key;
+import dev.escrow.core.Topology;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * One site's charge of a caller's own ID, as its stream lists it. It never changes.
+ *
+ * @param position its {@link Position} in the payer's stream for the account's slot
+ * @param tick the payer's Lamport clock at the charge
+ */
+public record ChargeRecord(
+    Kind kind, Key id, Key account, long units, int payer, long position, long tick) {
+  /** Charges of one ID that are at most so many generations apart are duplicates. */
+  public static final int WINDOW = 17;
+
+  /** IDs hash into so many ranges, each of which has its own {@link Watermarks}. */
+  public static final int RANGES = 30;
+
+  public static final int ALL_RANGES = (1 << RANGES) - 1;
+
+  /** Of two duplicates, the later in this order is voided. */
+  public static final Comparator<ChargeRecord> ORDER =
+      Comparator.comparingLong(ChargeRecord::generation)
+          .thenComparingLong(ChargeRecord::tick)
+          .thenComparingInt(ChargeRecord::payer);
+
+  /** The call that made the charge. */
+  public enum Kind {
+    REDEMPTION;
+
+    public static final List<Kind> ALL = List.of(values());
+  }
+
+  public static int rangeOf(Key id) {
+    return (int) Math.unsignedMultiplyHigh(id.high(), RANGES);
+  }
+
+  public long generation() {
+    return Position.generation(position);
+  }
+
+  public boolean duplicates(ChargeRecord other) {
+    return id.equals(other.id) && Math.abs(generation() - other.generation()) <= WINDOW;
+  }
+
+  public void encode(Encoder out) {
+    id.encode(out.count(kind.ordinal()));
+    account.encode(out);
+    out.count(units).count(payer).count(position).count(tick);
+  }
+
+  public static ChargeRecord decode(Decoder in) {
+    return new ChargeRecord(
+        in.oneOf(Kind.ALL),
+        Key.decode(in),
+        Key.decode(in),
+        in.count(),
+        in.below(Topology.MAX_SITES),
+        in.count(),
+        in.count());
+  }
+}

@@ -1,0 +1,13 @@
+package dev.escrow.core.dedup;
+
+/** This site's committed streams of own-ID charges, one for each slot. */
+public interface ChargeSource {
+  /** Every later charge gets a greater {@link Position}. It rises with the generation too. */
+  long end(int slot);
+
+  /** The highest position that a barrier, recall or poll waits for. It should be sent at once. */
+  long awaited(int slot);
+
+  /** At most so many of the records that follow the position. */
+  StreamBatch read(int slot, long after, int maxRecords);
+}
