@@ -2,6 +2,9 @@ package dev.escrow.core;
 
 import static dev.escrow.core.Invariants.check;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.ByteString;
 import dev.escrow.core.Message.Answered;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Attest;
@@ -84,6 +87,7 @@ public final class Ledger {
   /** How often a ledger that {@link #wantsTicks} should get an entry, even an empty one. */
   static final long TICK_MILLIS = 250;
 
+  private final Components components = new Components();
   private final Site site;
   private final RequestIds redemptionIds;
   private final RequestIds purchaseIds;
@@ -176,6 +180,8 @@ public final class Ledger {
     census = new Census(site, holdings, steward, estates, losses, names, redemptionIds);
     previews = new Previews(site);
     headroom = new Headroom(site, purchaseIds, holdings, steward, losses, purchases);
+    components.add("packed", new PackedParts());
+    components.add("listings", site.listings);
   }
 
   private Holdings holdings() {
@@ -199,7 +205,7 @@ public final class Ledger {
     site.observer.applying(entries++, entry);
     take(entry);
     if (agreed != null) {
-      site.digest.add(site.nowMillis).finishRound(tables());
+      site.digest.add(site.nowMillis).finishRound(components.tables());
     }
     site.observer.applied();
   }
@@ -744,7 +750,8 @@ public final class Ledger {
   }
 
   boolean wantsTicks() {
-    return (steward.wantsTicks()
+    return (components.wantTicks()
+            || steward.wantsTicks()
             || reads.wantsTicks()
             || purchases.wantsTicks()
             || previews.wantsTicks()
@@ -858,7 +865,27 @@ public final class Ledger {
     return reads.heldHere(account);
   }
 
-  private List<Table> tables() {
+  /** An estimate, from the rows alone. */
+  public long imageBytes() {
+    return components.tables().stream().mapToLong(Table::rowBytes).sum();
+  }
+
+  /** Everything that is not on the shelf. */
+  public Image image() {
+    return components.image();
+  }
+
+  /** Fills an empty ledger from the blocks of an {@link #image}, if there are any. */
+  public void load(Iterator<byte[]> blocks) {
+    if (blocks.hasNext()) {
+      components.load(blocks);
+    }
+  }
+
+  /** The parts that are not yet components of their own. */
+  private final class PackedParts implements Component {
+  @Override
+  public List<Table> tables() {
     return List.of(
         holdings.table,
         holdings.gifts.table,
@@ -874,15 +901,10 @@ public final class Ledger {
         losses.table);
   }
 
-  /** An estimate, from the rows alone. */
-  public long imageBytes() {
-    return tables().stream().mapToLong(Table::rowBytes).sum();
-  }
-
-  /** Everything that is not on the shelf. Its first block is the small parts, the rest are rows. */
-  public Image image() {
+  @Override
+  public BytesValue save() {
     Encoder out = new Encoder();
-    site.view.encode(Rules.stamp(out).count(entries).count(nextTicket).count(site.nowMillis));
+    site.view.encode(out.count(entries).count(nextTicket).count(site.nowMillis));
     site.topology.timing().encode(out);
     site.topology.roster().encode(out);
     objections
@@ -891,7 +913,6 @@ public final class Ledger {
         .count(site.everMembers)
         .count(site.tracedMillis);
     Arrays.stream(departedBySite).forEach(out::bits);
-    site.listings.save(out);
     site.clocks.save(out);
     site.returns.save(out);
     previews.save(out);
@@ -919,29 +940,12 @@ public final class Ledger {
     steward.save(out);
     reads.save(out);
     site.digest.save(out);
-    List<Table> tables = tables();
-    tables.forEach(Table::beginSaving);
-    return () -> {
-      if (out.size() > 0) {
-        return out.take();
-      }
-      for (int table = 0; table < tables.size(); table++) {
-        if (tables.get(table).isSaving()) {
-          tables.get(table).saveMore(out.count(table));
-          return out.take();
-        }
-      }
-      return null;
-    };
+    return BytesValue.of(ByteString.copyFrom(out.take()));
   }
 
-  /** Fills an empty ledger from the blocks of an {@link #image}, if there are any. */
-  public void load(Iterator<byte[]> blocks) {
-    if (!blocks.hasNext()) {
-      return;
-    }
-    Decoder in = new Decoder(blocks.next());
-    Rules.check(in, "a checkpoint");
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    Decoder in = new Decoder(BytesValue.parseFrom(saved).getValue().toByteArray());
     entries = in.count();
     nextTicket = in.count();
     site.nowMillis = in.count();
@@ -953,7 +957,6 @@ public final class Ledger {
     site.everMembers = (int) in.count();
     site.tracedMillis = in.count();
     Arrays.setAll(departedBySite, _ -> in.bits());
-    site.listings.load(in);
     site.clocks.load(in);
     site.returns.load(in);
     previews.load(in);
@@ -981,11 +984,6 @@ public final class Ledger {
     steward.load(in);
     reads.load(in);
     site.digest.load(in);
-    List<Table> tables = tables();
-    blocks.forEachRemaining(
-        block -> {
-          Decoder rows = new Decoder(block);
-          tables.get(rows.below(tables.size())).load(rows);
-        });
+  }
   }
 }

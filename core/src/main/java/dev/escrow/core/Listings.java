@@ -1,8 +1,9 @@
 package dev.escrow.core;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Message.Listed;
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.ListingsProto;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -13,7 +14,7 @@ import java.util.stream.IntStream;
  * that knew of it could give it rights and then be lost, and the others would call those units
  * insufficient.
  */
-final class Listings {
+final class Listings implements Component {
   private final Site site;
   private final int[] listedBy = new int[Topology.MAX_SITES];
 
@@ -81,14 +82,18 @@ final class Listings {
     return Math.max(Math.max(listedBy[site.self], expected), site.topology.size());
   }
 
-  void save(Encoder out) {
-    Arrays.stream(listedBy).forEach(out::count);
-    out.count(admitted).count(expected);
+  @Override
+  public ListingsProto save() {
+    var saved = ListingsProto.newBuilder().setAdmitted(admitted).setExpected(expected);
+    Arrays.stream(listedBy).forEach(saved::addListed);
+    return saved.build();
   }
 
-  void load(Decoder in) {
-    Arrays.setAll(listedBy, _ -> in.below(Topology.MAX_SITES + 1));
-    admitted = in.below(Topology.MAX_SITES + 1);
-    expected = in.below(Topology.MAX_SITES + 1);
+  @Override
+  public void load(ByteString bytes) throws InvalidProtocolBufferException {
+    var saved = ListingsProto.parseFrom(bytes);
+    Arrays.setAll(listedBy, saved::getListed);
+    admitted = saved.getAdmitted();
+    expected = saved.getExpected();
   }
 }

@@ -1,5 +1,7 @@
 package dev.escrow.core;
 
+import dev.escrow.core.proto.ListedProto;
+import com.google.protobuf.MessageLite;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.List;
@@ -18,6 +20,11 @@ sealed interface Message {
 
   /** A message that no caller waits for, and that can share the next heartbeat's packet. */
   sealed interface Leisurely extends Message {}
+
+  /** A message that travels as Protocol Buffers. {@link RareMessages} lists every such kind. */
+  sealed interface Rare extends Message {
+    MessageLite toProto();
+  }
 
   /** The sender has said yes to a caller's own ID, and put the units in its {@link Tally}. */
   sealed interface Payment extends About, Leisurely {
@@ -703,7 +710,16 @@ sealed interface Message {
   }
 
   /** The sender's cluster file names this many sites: see {@link Listings}. */
-  record Listed(int sites) implements Message {}
+  record Listed(int sites) implements Rare {
+    @Override
+    public ListedProto toProto() {
+      return ListedProto.newBuilder().setSites(sites).build();
+    }
+
+    static Listed of(ListedProto proto) {
+      return new Listed(Topology.checkSiteCount(proto.getSites()));
+    }
+  }
 
   /** To a site that has just joined: so many may have been admitted without its word. */
   record Expected(int sites) implements Message {}

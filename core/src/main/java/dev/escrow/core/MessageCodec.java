@@ -6,7 +6,6 @@ import dev.escrow.core.Message.About;
 import dev.escrow.core.Message.Answered;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Attest;
-import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Bound;
@@ -29,7 +28,6 @@ import dev.escrow.core.Message.Intent;
 import dev.escrow.core.Message.Intents;
 import dev.escrow.core.Message.Lease;
 import dev.escrow.core.Message.Lend;
-import dev.escrow.core.Message.Listed;
 import dev.escrow.core.Message.Offer;
 import dev.escrow.core.Message.Paid;
 import dev.escrow.core.Message.Payment;
@@ -84,6 +82,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class MessageCodec {
   private static final int KIND_BITS = 5;
+
+  /** The kind that all {@link RareMessages} share. */
+  private static final int PROTO = 27;
 
   /** Kinds are few, so the messages that only a fence or a join needs share one. */
   private static final int CENSUS = 28;
@@ -203,7 +204,6 @@ final class MessageCodec {
       case Message.Unsubscribe _ -> out.tag(RARE).tag(62);
       case Bound m -> out.tag(22).count(m.ticket());
       case Tally m -> begin(25, m).count(m.spent());
-      case Bequest m -> m.encode(begin(27, m));
       case Step m -> m.encode(out.tag(CENSUS).tag(0));
       case Holding m -> begin(CENSUS, m).tag(1).count(m.held()).count(m.sold()).count(m.spent());
       case Recounted m -> {
@@ -226,7 +226,8 @@ final class MessageCodec {
               .count(m.holder())
               .count(m.bulk())
               .count(m.urgent());
-      case Listed m -> out.tag(CENSUS).tag(6).count(m.sites());
+      case Message.Rare m ->
+          RareMessages.encode(m, m instanceof About about ? begin(PROTO, about) : out.tag(PROTO));
       case Message.Expected m -> out.tag(CENSUS).tag(33).count(m.sites());
       case Sale m -> m.encode(begin(CENSUS, m).tag(10));
       case Attest m when m.forwarders() == 0 -> m.sale().encode(begin(CENSUS, m.sale()).tag(11));
@@ -463,8 +464,8 @@ final class MessageCodec {
         long units = Units.decodePositive(in);
         yield new Taken(named(account), Key.decode(in), units);
       }
-      case 27 -> Bequest.decode(named(account), in);
       case CENSUS -> decodeCensus(account, in);
+      case PROTO -> RareMessages.decode(account, in);
       case 29 -> new Trace();
       case 30 -> new ToppedUp(named(account), in.count());
       case RARE -> decodeRare(account, in);
@@ -496,7 +497,6 @@ final class MessageCodec {
       case 5 ->
           new Settled(
               in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
-      case 6 -> new Listed(in.below(Topology.MAX_SITES + 1));
       case 33 -> new Message.Expected(in.below(Topology.MAX_SITES + 1));
       case 7 -> {
         int missing = decodeSites(in);
@@ -573,7 +573,7 @@ final class MessageCodec {
     };
   }
 
-  private static Key named(@Nullable Key account) {
+  static Key named(@Nullable Key account) {
     if (account == null) {
       throw new MalformedException("a message lacks its account");
     }

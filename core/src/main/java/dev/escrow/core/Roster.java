@@ -1,5 +1,7 @@
 package dev.escrow.core;
 
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.core.proto.RosterProto;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 
@@ -39,6 +41,18 @@ public record Roster(int size, int fenced) {
 
   Encoder encode(Encoder out) {
     return out.count(size).count(fenced);
+  }
+
+  RosterProto toProto() {
+    return RosterProto.newBuilder().setSize(size).setFenced(fenced).build();
+  }
+
+  static Roster of(RosterProto proto) {
+    int size = Topology.checkSiteCount(proto.getSize());
+    if (proto.getFenced() >>> size != 0) {
+      throw new MalformedException("a roster fences a site that has not joined");
+    }
+    return new Roster(size, proto.getFenced());
   }
 
   static Roster decode(Decoder in) {

@@ -11,7 +11,7 @@ import dev.escrow.core.bytes.MalformedException;
  */
 public final class Rules {
   /** Raise it with any change to what this module decides, sends or saves. */
-  public static final int VERSION = 9;
+  public static final int VERSION = 10;
 
   private Rules() {}
 

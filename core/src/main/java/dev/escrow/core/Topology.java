@@ -2,6 +2,7 @@ package dev.escrow.core;
 
 import static dev.escrow.core.Invariants.check;
 
+import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import java.util.Arrays;
@@ -18,7 +19,7 @@ import java.util.stream.IntStream;
  * @param stewards the sites that shared out the accounts between them at the start
  * @param rttMillis the usual round trip between each two sites; wrong figures cost only time
  * @param retentionSeconds how long request IDs are remembered, at least
- * @param roster in a ledger, what its log says, whatever sites this node's cluster file names
+ * @param configuration in a ledger, what its log says, whatever this node's cluster file names
  */
 public record Topology(
     List<String> sites,
@@ -26,7 +27,7 @@ public record Topology(
     List<Integer> stewards,
     int[][] rttMillis,
     long retentionSeconds,
-    Roster roster) {
+    Configuration configuration) {
   public static final int NOBODY = -1;
   public static final int MAX_SITES = 30;
   public static final long DEFAULT_RETENTION_SECONDS = 24 * 60 * 60;
@@ -55,12 +56,12 @@ public record Topology(
 
   public Topology(
       List<String> sites, List<Integer> stewards, int[][] rttMillis, long retentionSeconds) {
-    this(sites, sites.size(), stewards, rttMillis, retentionSeconds, new Roster(sites.size(), 0));
+    this(sites, sites.size(), stewards, rttMillis, retentionSeconds, Configuration.founding(sites.size(), stewards));
   }
 
   /** The same, if only so many of the sites were there at the start. */
   public Topology foundedBy(int count) {
-    return new Topology(sites, count, stewards, rttMillis, retentionSeconds, roster);
+    return new Topology(sites, count, stewards, rttMillis, retentionSeconds, configuration);
   }
 
   /**
@@ -105,25 +106,68 @@ public record Topology(
     return slowest;
   }
 
+  /** Checks a site's position that has been read from a Protocol Buffers message. */
+  public static int checkSite(int site) {
+    if (site < 0 || site >= MAX_SITES) {
+      throw new MalformedException("no site has the position " + site);
+    }
+    return site;
+  }
+
+  static int checkSiteCount(int sites) {
+    return sites == MAX_SITES ? sites : checkSite(sites);
+  }
+
+  public Roster roster() {
+    return configuration.roster();
+  }
+
   public int size() {
-    return roster.size();
+    return roster().size();
+  }
+
+  public int slots() {
+    return configuration.slots();
+  }
+
+  public int slotOf(Key account) {
+    return (int) (account.low() >>> 33) % slots();
+  }
+
+  public int stewardOfSlot(int slot) {
+    return configuration.stewardOf(slot);
   }
 
   public int stewardOf(Key account) {
-    return successorOf(firstStewardOf(account));
+    return stewardOfSlot(slotOf(account));
+  }
+
+  /** The slots of which the site is the steward, a bit each. */
+  public int slotsOf(int steward) {
+    int slots = 0;
+    for (int slot = 0; slot < slots(); slot++) {
+      slots |= stewardOfSlot(slot) == steward ? 1 << slot : 0;
+    }
+    return slots;
+  }
+
+  /** See {@link Configuration#readersOf}. */
+  public int readersOf(int slot, int payer) {
+    return configuration.readersOf(slot, payer);
   }
 
   /** Whether the account's first steward is fenced. */
   boolean isInherited(Key account) {
-    return roster.fenced() != 0 && roster.isFenced(firstStewardOf(account));
+    return roster().isFenced(firstStewardOf(account));
   }
 
+  /** The account's steward at the founding, by whose name operators know its slot. */
   public int firstStewardOf(Key account) {
-    return stewards.get((int) ((account.low() >>> 33) % stewards.size()));
+    return stewards.get(slotOf(account));
   }
 
   private int successorOf(int steward) {
-    return roster.isFenced(steward) ? heirOf(steward) : steward;
+    return roster().isFenced(steward) ? heirOf(steward) : steward;
   }
 
   /**
@@ -131,7 +175,7 @@ public record Topology(
    * after the last of those, the oldest site. It depends on the roster alone, so all agree on it.
    */
   public int heirOf(int steward) {
-    int candidates = roster.members() & ~(1 << steward);
+    int candidates = roster().members() & ~(1 << steward);
     int position = stewards.indexOf(steward);
     for (int step = 1; step <= stewards.size(); step++) {
       int next = stewards.get((position + step) % stewards.size());
@@ -144,7 +188,7 @@ public record Topology(
 
   /** Whether the site is the steward of any accounts. */
   public boolean isSteward(int site) {
-    return succeededBy(site) != 0;
+    return slotsOf(site) != 0;
   }
 
   /** The first stewards whose accounts the site has, which may include itself. */
@@ -202,25 +246,29 @@ public record Topology(
 
   Topology with(Timing timing) {
     return new Topology(
-        timing.sites, timing.founders, stewards, timing.rttMillis, timing.retentionSeconds, roster);
+        timing.sites, timing.founders, stewards, timing.rttMillis, timing.retentionSeconds, configuration);
   }
 
   /** The same with these sites fenced. */
   public Topology without(List<String> fenced) {
-    Roster left = roster;
+    Roster left = roster();
     for (int site = 0; site < size(); site++) {
       left = fenced.contains(sites.get(site)) ? left.fencing(site) : left;
     }
     return with(left);
   }
 
-  Topology with(Roster changed) {
+  public Topology with(Roster changed) {
+    return with(configuration.with(changed));
+  }
+
+  public Topology with(Configuration changed) {
     return new Topology(sites, founders, stewards, rttMillis, retentionSeconds, changed);
   }
 
   /** The members that the leader cannot reach, since its cluster file does not name them yet. */
   int unlistedSites() {
-    return roster.members() & -(1 << rttMillis.length);
+    return roster().members() & -(1 << rttMillis.length);
   }
 
   /** Whether a recall that goes by way of the steward would take too long for this asker. */

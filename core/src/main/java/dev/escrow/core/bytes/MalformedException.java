@@ -7,4 +7,8 @@ public final class MalformedException extends RuntimeException {
   public MalformedException(String problem) {
     super(problem);
   }
+
+  public MalformedException(String problem, Throwable cause) {
+    super(problem, cause);
+  }
 }

@@ -1,0 +1,86 @@
+package dev.escrow.core;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.core.proto.ComponentsProto;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A ledger's {@link Component}s by name, and the snapshot that they make together. */
+final class Components {
+  private final Map<String, Component> byName = new LinkedHashMap<>();
+
+  /** Parts are loaded in the order in which they are added. A name must never change. */
+  <C extends Component> C add(String name, C component) {
+    Invariants.check(byName.put(name, component) == null, "each component has its own name");
+    return component;
+  }
+
+  List<Table> tables() {
+    return byName.values().stream().flatMap(component -> component.tables().stream()).toList();
+  }
+
+  boolean wantTicks() {
+    for (Component component : byName.values()) {
+      if (component.wantsTicks()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The first block holds every part's message, and the others hold rows. */
+  Image image() {
+    var parts = ComponentsProto.newBuilder();
+    byName.forEach(
+        (name, part) -> parts.addPartsBuilder().setName(name).setState(part.save().toByteString()));
+    Encoder out = Rules.stamp(new Encoder()).blob(parts.build().toByteArray());
+    tables().forEach(Table::beginSaving);
+    return () -> out.size() > 0 ? out.take() : nextRows(out);
+  }
+
+  private byte @Nullable [] nextRows(Encoder out) {
+    for (var part : byName.entrySet()) {
+      List<Table> tables = part.getValue().tables();
+      for (int table = 0; table < tables.size(); table++) {
+        if (tables.get(table).isSaving()) {
+          tables.get(table).saveMore(out.text(part.getKey()).count(table));
+          return out.take();
+        }
+      }
+    }
+    return null;
+  }
+
+  /** A part that the image does not name stays empty. */
+  void load(Iterator<byte[]> blocks) {
+    Decoder in = new Decoder(blocks.next());
+    Rules.check(in, "a checkpoint");
+    try {
+      for (ComponentsProto.Part part : ComponentsProto.parseFrom(in.blob()).getPartsList()) {
+        named(part.getName()).load(part.getState());
+      }
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedException("a checkpoint cannot be parsed", e);
+    }
+    blocks.forEachRemaining(
+        block -> {
+          Decoder rows = new Decoder(block);
+          List<Table> tables = named(rows.text()).tables();
+          tables.get(rows.below(tables.size())).load(rows);
+        });
+  }
+
+  private Component named(String name) {
+    Component component = byName.get(name);
+    if (component == null) {
+      throw new MalformedException("a checkpoint has the unknown part " + name);
+    }
+    return component;
+  }
+}

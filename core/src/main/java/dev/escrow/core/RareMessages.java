@@ -1,0 +1,69 @@
+package dev.escrow.core;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.escrow.core.Message.Rare;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.core.proto.ListedProto;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Carries each {@link Rare} message as its kind's number and a Protocol Buffers body. */
+final class RareMessages {
+  /** A kind's number must never change. */
+  private static final List<Kind<?>> KINDS =
+      List.of(
+          // Fences and joins.
+          kind(0, Message.Listed.class, ListedProto.parser(), Message.Listed::of));
+
+  private static final Map<Integer, Kind<?>> BY_NUMBER =
+      KINDS.stream().collect(toUnmodifiableMap(Kind::number, kind -> kind));
+  private static final Map<Class<?>, Kind<?>> BY_TYPE =
+      KINDS.stream().collect(toUnmodifiableMap(Kind::type, kind -> kind));
+
+  private record Kind<P>(
+      int number, Class<?> type, Parser<P> parser, BiFunction<@Nullable Key, P, Rare> reader) {
+    Rare read(@Nullable Key account, byte[] body) {
+      try {
+        return reader.apply(account, parser.parseFrom(body));
+      } catch (InvalidProtocolBufferException e) {
+        throw new MalformedException("a " + type.getSimpleName() + " cannot be parsed", e);
+      }
+    }
+  }
+
+  private RareMessages() {}
+
+  private static <P, M extends Rare> Kind<P> kind(
+      int number, Class<M> type, Parser<P> parser, Function<P, M> reader) {
+    return new Kind<>(number, type, parser, (_, body) -> reader.apply(body));
+  }
+
+  /** A kind whose account is left out of the body, since {@link MessageCodec} names it. */
+  private static <P, M extends Rare & Message.About> Kind<P> about(
+      int number, Class<M> type, Parser<P> parser, BiFunction<Key, P, M> reader) {
+    return new Kind<>(
+        number, type, parser, (account, body) -> reader.apply(MessageCodec.named(account), body));
+  }
+
+  static void encode(Rare message, Encoder out) {
+    Kind<?> kind = requireNonNull(BY_TYPE.get(message.getClass()), "every kind has a number");
+    out.count(kind.number).blob(message.toProto().toByteArray());
+  }
+
+  static Rare decode(@Nullable Key account, Decoder in) {
+    Kind<?> kind = BY_NUMBER.get(in.below(Integer.MAX_VALUE));
+    if (kind == null) {
+      throw new MalformedException("unknown kind of rare message");
+    }
+    return kind.read(account, in.blob());
+  }
+}
