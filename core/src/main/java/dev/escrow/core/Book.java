@@ -1,5 +1,7 @@
 package dev.escrow.core;
 
+import dev.escrow.core.Message.Report;
+import java.util.function.IntToLongFunction;
 import static dev.escrow.core.Invariants.check;
 
 import org.jspecify.annotations.Nullable;
@@ -7,36 +9,46 @@ import org.jspecify.annotations.Nullable;
 /**
  * A steward's record of one account, as {@link Placement} may see and change it.
  *
- * <p>The pool is rights that the steward holds. The other figures are upper bounds, since spending
- * is heard of late: the true balance is at most the ceiling, and a site holds at most what is out.
+ * <p>The pool is rights that the steward holds. The rest follows from each site's {@link Totals},
+ * which come late: the true balance is at most the ceiling, and a site holds at most what is out.
  */
 public final class Book {
-  static final int PURCHASED = 0;
-  private static final int CEILING = 1;
-  static final int POOL = 2;
-  static final int BUYER = 3;
-  static final int SETTLES_MILLIS = 4;
-  static final int INTRODUCED_AT = 5;
-  private static final int RECALLING = 6;
+  static final int POOL = 0;
+  static final int BUYER = 1;
+  static final int SETTLES_MILLIS = 2;
+  static final int INTRODUCED_AT = 3;
+  private static final int RECALLING = 4;
 
-  /** A running sum, which may wrap round, of every rise of the ceiling. */
-  private static final int RISEN = 7;
+  // From here on, the columns are repeated for each site.
+  private static final int OUT = 5;
 
-  // From here on, two columns for each site.
-  private static final int OUT = 8;
+  /** What the pool has lent the site, less what it has taken back. It may wrap round. */
+  private static final int LENT = 6;
 
-  /** The spending on own IDs that the site has reported, less that whose IDs have arrived. */
-  private static final int UNREAD = 9;
+  private static final int SOLD = 7;
+  private static final int SPENT = 8;
+  private static final int RETURNED = 9;
+  private static final int POSITION = 10;
+
+  /** See {@link Report#fromFenced}. */
+  private static final int FROM_FENCED = 11;
+
+  private static final int COLUMNS_PER_SITE = 7;
+
+  // The columns of the rare figures, which are repeated likewise.
+  private static final int GRANTED = 0;
+  private static final int WRITTEN_OFF = 1;
+  private static final int RARE_COLUMNS_PER_SITE = 2;
 
   final Key account;
   final Table.Row row;
   private final Site site;
-  private final Notes notes;
+  private final Books books;
   private long reserved;
 
-  Book(Site site, Notes notes, Key account, Table.Row row) {
+  Book(Site site, Books books, Key account, Table.Row row) {
     this.site = site;
-    this.notes = notes;
+    this.books = books;
     this.account = account;
     this.row = row;
   }
@@ -67,21 +79,21 @@ public final class Book {
 
   /** A copy of placement's notes, or null if it has written none lately. */
   public long @Nullable [] notes() {
-    return notes.read(account);
+    return books.notes.read(account);
   }
 
   public void writeNotes(long[] words) {
-    notes.write(account, words);
+    books.notes.write(account, words);
   }
 
   /** Counts the account towards a site's {@link #sightings}, as each purchase is counted. */
   public void sighted(int holder) {
-    notes.sighted(holder);
+    books.notes.sighted(holder);
   }
 
   /** How many of all the steward's accounts have lately been seen at the site. */
   public long sightings(int holder) {
-    return notes.sightings(holder);
+    return books.notes.sightings(holder);
   }
 
   /** Whether a site in reach has yet to answer a recall. */
@@ -105,15 +117,14 @@ public final class Book {
 
   /** What the site holds or is about to, as far as the steward knows. */
   public long out(int holder) {
-    return row.get(OUT + 2 * holder);
+    return site.topology.roster().isFenced(holder) ? 0 : get(OUT, holder);
   }
 
   /** Lends up to this many units from the pool. */
   public void lend(int holder, long units) {
     long lent = Math.min(units, pool());
     if (lent > 0 && site.topology.roster().has(holder)) {
-      row.add(POOL, -lent);
-      addOut(holder, lent);
+      takeBack(holder, -lent);
       site.transfer(holder, new Message.Lend(account, lent), lent);
     }
   }
@@ -140,21 +151,6 @@ public final class Book {
     return within(site.upSites()) > reserved;
   }
 
-  long ceiling() {
-    return row.get(CEILING);
-  }
-
-  long risen() {
-    return row.get(RISEN);
-  }
-
-  void moveCeiling(long change) {
-    row.add(CEILING, change);
-    if (change > 0) {
-      row.set(RISEN, risen() + change);
-    }
-  }
-
   /** All of the account's rights, in the pool and at every site. */
   public long rights() {
     return within(~0);
@@ -169,67 +165,152 @@ public final class Book {
     return units;
   }
 
-  void addOut(int holder, long change) {
-    check(out(holder) + change >= 0, "a site parts with no more than it had");
-    row.add(OUT + 2 * holder, change);
-  }
-
-  void addUnread(int holder, long change) {
-    row.add(UNREAD + 2 * holder, change);
-  }
-
-  /** The most that duplicates could bring back of the spending that these sites have reported. */
-  long unread(int holders) {
-    long units = 0;
-    for (int holder = 0; holder < sites(); holder++) {
-      units += (holders >> holder & 1) * Math.max(0, row.get(UNREAD + 2 * holder));
-    }
-    return units;
-  }
-
-  /** Moves rights from a site's column to the pool. */
+  /** Moves rights from a site's column to the pool, or the other way if they are negative. */
   void takeBack(int holder, long units) {
-    addOut(holder, -units);
+    setOut(holder, out(holder) - units);
+    set(LENT, holder, get(LENT, holder) - units);
     row.add(POOL, units);
-  }
-
-  /** Takes in part of the figures of a lost steward's book. */
-  void inherit(long purchased, long unspent) {
-    row.add(PURCHASED, purchased);
-    moveCeiling(unspent);
   }
 
   /**
-   * Brings the ceiling to what the members hold or are giving each other, and returns by how much
-   * it fell. It rises if they hold more, out of a purchase or a returned duplicate that only a lost
-   * site knew of.
+   * Gives up rights from the pool for a grant. They are not out until their receiver reports that
+   * it has kept them, since a pledge may take back whatever is out and has not arrived.
    */
-  long writeOff(long giftsInFlight) {
-    Roster roster = site.topology.roster();
-    for (int holder = 0; holder < sites(); holder++) {
-      if (roster.isFenced(holder)) {
-        addOut(holder, -out(holder));
-      }
-    }
-    long lost = ceiling() - within(roster.members()) - giftsInFlight;
-    moveCeiling(-lost);
-    return lost;
-  }
-
-  /** Books a change in what one ID costs, towards which a site has {@code paid} of its own. */
-  void charge(long extraCost, long paid) {
-    check(row.get(POOL) + paid >= extraCost, "the steward pays only what it has");
-    moveCeiling(-extraCost);
-    if (paid > extraCost) {
-      giveBack(paid - extraCost);
-    } else {
-      row.add(POOL, paid - extraCost);
+  void grant(int asker, long units) {
+    check(row.get(POOL) >= units, "the steward pays only what it has");
+    row.add(POOL, -units);
+    if (asker != site.self) {
+      setRare(GRANTED, asker, getRare(GRANTED, asker) + units);
     }
   }
 
-  /** Puts units that had counted as spent back in the pool. */
-  void giveBack(long units) {
-    row.add(POOL, units);
-    site.noteGivenBack(account, units);
+  void setTransfers(int holder, Report report) {
+    setOut(holder, report.totals().unspent() + report.received() + get(LENT, holder));
+    set(FROM_FENCED, holder, report.fromFenced());
+  }
+
+  private void setOut(int holder, long units) {
+    check(units >= 0, "a site parts with no more than it had");
+    set(OUT, holder, units);
+  }
+
+  /** The latest that are known here. */
+  Totals totals(int holder) {
+    return new Totals(
+        get(SOLD, holder),
+        get(SPENT, holder),
+        get(RETURNED, holder),
+        get(POSITION, holder),
+        site.topology.roster().isFenced(holder) ? getRare(WRITTEN_OFF, holder) : 0);
+  }
+
+  /**
+   * Merges in a site's totals, and tells whether any rose. A steward must have a member's spending
+   * only from that member's urgent lane, or a grant could count both as a claim and as spent.
+   */
+  boolean learn(int holder, Totals news) {
+    Totals before = totals(holder);
+    Totals after = before.max(news);
+    if (after.equals(before)) {
+      return false;
+    }
+    if (after.spent() > before.spent() && site.topology.stewardOf(account) == site.self) {
+      books.checked.onSpent(account, holder, before, after);
+    }
+    set(SOLD, holder, after.sold());
+    set(SPENT, holder, after.spent());
+    set(RETURNED, holder, after.returned());
+    set(POSITION, holder, after.position());
+    if (after.writtenOff() > before.writtenOff()) {
+      setRare(WRITTEN_OFF, holder, after.writtenOff());
+    }
+    return true;
+  }
+
+  /** What the members hold or are sending each other, by their latest totals. */
+  long remainder() {
+    return poolsNetFromFenced()
+        + sum(members(), at -> get(SOLD, at) + get(RETURNED, at) - get(SPENT, at) + get(FROM_FENCED, at));
+  }
+
+  /** The remainder and all that duplicates could add to it. Claims are yet to be taken off. */
+  long ceiling() {
+    return remainder() + unchecked(members());
+  }
+
+  /** The most that duplicates could bring back of the spending that these members have reported. */
+  long unchecked(int holders) {
+    return sum(holders & members(), at -> get(SPENT, at) - checkedSpent(at))
+        + books.voids.dueTo(holders & members(), account);
+  }
+
+  long checkedSpent(int holder) {
+    return books.checked.of(account, holder, get(SPENT, holder), get(POSITION, holder));
+  }
+
+  /** Whether any member has reported the charge of an own ID. */
+  boolean countsOwnIds() {
+    return sum(members(), at -> Long.signum(get(POSITION, at))) > 0;
+  }
+
+  /**
+   * All that the sites are known to have sold. Members may also have had rights from a fenced site
+   * whose sale was lost with it, and those were bought too.
+   */
+  long purchased() {
+    int fenced = site.topology.roster().fenced();
+    long byFenced = sum(fenced, at -> get(SOLD, at));
+    if (fenced != 0 && site.reconfiguration.isComplete(site.topology.slotOf(account))) {
+      byFenced = Math.max(byFenced, netFromFenced());
+    }
+    return byFenced + sum(members(), at -> get(SOLD, at));
+  }
+
+  /**
+   * What the fenced sites took with them, once every member has restated. It is negative if they
+   * passed on more than they are known to have had.
+   */
+  long lost() {
+    return sum(site.topology.roster().fenced(), at -> totals(at).unspent() + totals(at).writtenOff())
+        - netFromFenced();
+  }
+
+  private long netFromFenced() {
+    return poolsNetFromFenced() + sum(members(), at -> get(FROM_FENCED, at));
+  }
+
+  long poolsNetFromFenced() {
+    return -sum(site.topology.roster().fenced(), at -> get(LENT, at) + getRare(GRANTED, at));
+  }
+
+  private int members() {
+    return site.topology.roster().members();
+  }
+
+  private static long sum(int sites, IntToLongFunction figure) {
+    long sum = 0;
+    for (int rest = sites; rest != 0; rest &= rest - 1) {
+      sum += figure.applyAsLong(Integer.numberOfTrailingZeros(rest));
+    }
+    return sum;
+  }
+
+  private long get(int column, int holder) {
+    return row.get(column + COLUMNS_PER_SITE * holder);
+  }
+
+  /** Writing even a zero would add the column to a thousand rows. */
+  private void set(int column, int holder, long value) {
+    if (value != get(column, holder)) {
+      row.set(column + COLUMNS_PER_SITE * holder, value);
+    }
+  }
+
+  private long getRare(int column, int holder) {
+    return books.rareFigures.findOrBlank(account).get(column + RARE_COLUMNS_PER_SITE * holder);
+  }
+
+  private void setRare(int column, int holder, long value) {
+    books.rareFigures.findOrAdd(account).set(column + RARE_COLUMNS_PER_SITE * holder, value);
   }
 }

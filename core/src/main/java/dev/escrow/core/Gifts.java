@@ -42,6 +42,12 @@ final class Gifts {
     return of(account, sites).stream().mapToLong(Exchange::got).sum();
   }
 
+  /** What has come from the site, less what has gone to it. */
+  long netFrom(Key account, int other) {
+    Row row = table.findOrBlank(account);
+    return row.get(SUMS + 2 * other + 1) - row.get(SUMS + 2 * other);
+  }
+
   /** The same rights can be given any number of times, so the sums may wrap round. */
   private void add(Key account, int column, long units) {
     Row row = table.findOrAdd(account);

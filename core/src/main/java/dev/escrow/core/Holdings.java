@@ -1,29 +1,27 @@
 package dev.escrow.core;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.Message.VoidCharge;
+import dev.escrow.core.Message.Voided;
+import dev.escrow.core.dedup.ChargeRecord;
+import dev.escrow.core.dedup.Position;
+import dev.escrow.core.proto.HoldingsState;
 import static dev.escrow.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
-import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Gift;
-import dev.escrow.core.Message.Gifted;
 import dev.escrow.core.Message.Help;
-import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Offer;
-import dev.escrow.core.Message.Paid;
 import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
-import dev.escrow.core.Message.Sold;
-import dev.escrow.core.Message.Taken;
-import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Table.Row;
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,53 +35,54 @@ import org.jspecify.annotations.Nullable;
  * <p>Spending is reported lazily. A steward that has not heard thinks the balance larger than it
  * is, which costs a recall and never an answer.
  */
-final class Holdings {
+final class Holdings implements Component {
+  // A local redemption touches only the first five columns.
   private static final int HELD = 0;
-  // The next Report.
-  private static final int CHANGE = 1;
-  private static final int SPENT_UNNAMED = 2;
-  private static final int REQUESTS = 3;
+  private static final int SPENT = 1;
+  private static final int POSITION = 2;
 
-  /**
-   * All that has been spent here. It only grows, so an heir can be told of it any number of times.
-   */
-  private static final int SPENT = 4;
+  // What has been spent since the last Report, and on how many requests.
+  private static final int SPENT_LATELY = 3;
+  private static final int REQUESTS = 4;
 
-  /** The units bought here under minted IDs. */
-  private static final int MINTED_TOTAL = 5;
+  /** The flags below. */
+  private static final int FLAGS = 5;
 
-  /** A bit for each steward that has introduced a nickname. A lost one's are needed in a census. */
-  private static final int INTRODUCED = 6;
+  /** What the present steward's pool has lent, less what has gone back. It may wrap round. */
+  private static final int BORROWED = 6;
 
-  /** All that has been sold here, under either kind of ID. It only grows too. */
-  private static final int SOLD = 7;
+  /** A bit for each steward that has introduced a nickname. */
+  private static final int INTRODUCED = 7;
 
-  /** One more than the heir that the holding has moved to, if its first steward is fenced. */
-  private static final int HEIR = 8;
+  private static final int SOLD = 8;
 
-  /** Whether anything has been spent since the last Tally. */
-  private static final int UNTALLIED = 9;
+  /** The part of that which was bought under minted IDs. */
+  private static final int MINTED_TOTAL = 9;
 
-  /** The cursor of the bulk lane to the steward once that has had the account's last Charged. */
-  private static final int CHARGED_END = 10;
+  private static final int RETURNED = 10;
 
-  /** Whether the account is among the {@link Deferrals} for its steward. */
-  private static final int DEFERRED = 11;
+  /** One more than the steward that the holding answers to, or 0 for the account's first. */
+  private static final int STEWARD = 11;
 
-  /** The next Sold. It goes ahead of any other news of the account in the urgent lane. */
-  private static final int SOLD_UNTOLD = 12;
+  /** The steward lacks something other than the latest requests. */
+  private static final int UNREPORTED = 1;
 
-  /** The rest of the next Report. */
-  private static final int SPENT_NAMED = 13;
+  /** That includes a minted purchase. */
+  private static final int BOUGHT = 2;
+
+  /** The account is among the {@link Deferrals} for its steward. */
+  private static final int DEFERRED = 4;
 
   final Table table = new Table();
   final Gifts gifts = new Gifts();
 
+  /** A column for each site: its grants, and what was borrowed from it while it was the steward. */
+  private final Table fromStewards = new Table();
+
   private final Site site;
   private final Placement placement;
-  private final Claims claims;
-  private final OwnPayments ownPayments;
-  private final Keepers keepers;
+  private final RequestIds ids;
+  private final Books books;
   private final Deferrals deferrals;
 
   /** What is still owed on each pledge that the steward has not released, oldest first. */
@@ -91,19 +90,12 @@ final class Holdings {
 
   private final Sweep sweep;
 
-  Holdings(
-      Site site,
-      Placement placement,
-      Claims claims,
-      OwnPayments ownPayments,
-      Keepers keepers,
-      Deferrals deferrals) {
-    this.deferrals = deferrals;
-    this.ownPayments = ownPayments;
-    this.keepers = keepers;
-    this.claims = claims;
+  Holdings(Site site, Placement placement, RequestIds ids, Books books, Deferrals deferrals) {
     this.site = site;
     this.placement = placement;
+    this.ids = ids;
+    this.books = books;
+    this.deferrals = deferrals;
     sweep = new Sweep(site, table);
   }
 
@@ -140,94 +132,142 @@ final class Holdings {
     return steward == site.topology.firstStewardOf(account) ? 1 : 2L << steward;
   }
 
-  private boolean answersToFencedSteward(Key account, Row row) {
-    return site.topology.isInherited(account)
-        && row.get(HEIR) != site.topology.stewardOf(account) + 1;
-  }
-
-  /** An heir knows nothing of what the lost steward was told, so it gets whole figures first. */
+  /** A new steward has lent nothing, and must hear of the holding before any other news of it. */
   private Row movedIfDue(Key account, Row row) {
-    if (answersToFencedSteward(account, row)) {
-      row.set(HEIR, site.topology.stewardOf(account) + 1L);
-      var _ = takeReport(account, row);
-      if (row.get(DEFERRED) != 0) {
-        row.set(DEFERRED, 0);
-        row.set(SOLD_UNTOLD, 0);
-      }
-      row.set(UNTALLIED, 0);
-      if (row.get(HELD) > 0 || row.get(SOLD) > 0 || row.get(SPENT) > 0) {
-        site.send(
-            site.topology.stewardOf(account),
-            new Holding(account, row.get(HELD), row.get(SOLD), row.get(SPENT)));
-      }
+    if (site.topology.roster().fenced() == 0) {
+      return row;
+    }
+    int steward = site.topology.stewardOf(account);
+    int last = stewardOf(account, row);
+    if (last != steward) {
+      addFromSteward(account, last, row.get(BORROWED));
+      row.set(BORROWED, 0);
+      row.set(STEWARD, steward + 1L);
+      row.set(REQUESTS, 0); // The new steward could not tell which of the spending was theirs.
+      raise(row, UNREPORTED);
+      report(account, row);
       noteGiftsReported(account);
+      lower(row, DEFERRED);
     }
     return row;
   }
 
-  /** Spends the units if they are all here. */
+  private int stewardOf(Key account, Row row) {
+    return row.get(STEWARD) == 0 ? site.topology.firstStewardOf(account) : (int) row.get(STEWARD) - 1;
+  }
+
+  /** Charges the request if its units are all here. */
   boolean spend(Request.Redeem request) {
     Key account = request.account();
-    long units = request.units();
     Row row = find(account);
-    if (row == null || row.get(HELD) < units) {
+    if (row == null || row.get(HELD) < request.units()) {
       return false;
     }
 
-    row.add(HELD, -units);
-    row.add(CHANGE, -units);
+    charge(row, request);
+    row.add(SPENT_LATELY, request.units());
     row.add(REQUESTS, 1);
-    addSpent(row, request);
     site.leaveTrace();
-    int steward = site.topology.stewardOf(account);
-    boolean named = needsNaming(request, steward);
-    row.add(named ? SPENT_NAMED : SPENT_UNNAMED, units);
-    if (!named) {
-      if (site.strict) {
-        handIn(account);
-      }
-    } else if (site.strict) {
-      handIn(account, new Charged(account, request.id().key(), units));
-    } else {
-      row.set(CHARGED_END, site.streams.outbox(steward, Lane.BULK).end() + 1);
-      site.send(steward, new Charged(account, request.id().key(), units));
-    }
-    if (site.view.up(steward)
-        && placement.worthReporting(row.get(HELD), -row.get(CHANGE), row.get(REQUESTS))) {
-      report(account);
+    sweep.schedule();
+    if (site.view.up(site.topology.stewardOf(account))
+        && placement.worthReporting(row.get(HELD), row.get(SPENT_LATELY), row.get(REQUESTS))) {
+      report(account, row);
     }
     return true;
   }
 
-  /** A holder's own IDs are known to the steward as well, and the steward's to its heir. */
-  private void addSpent(Row row, Request.Redeem request) {
+  private void charge(Row row, Request.Redeem request) {
+    row.add(HELD, -request.units());
     row.add(SPENT, request.units());
-    row.set(UNTALLIED, 1);
-    sweep.schedule();
-    if (request.id().minted()) {
-      return;
-    }
-    int steward = site.topology.stewardOf(request.account());
-    keepers.onPaidHere(request.id().key(), request.units(), steward);
-    if (steward == site.self) {
-      ownPayments.add(new Paid(request.id().key(), request.units(), site.nowSecond()));
+    long position = ids.charge(request);
+    if (position != Position.START) {
+      row.set(POSITION, position);
     }
   }
 
   /**
-   * A fence writes off the spending that only lost sites knew of. So all spending is handed in
-   * sooner or later, however little it is, and goes on to the heir.
+   * Charges a request to its grant. The confirmation and the new totals take effect together, so
+   * that the grant never counts both as a claim and as spent.
    */
-  void sweep() {
-    sweep.advance(this::handInIfUntallied);
+  void take(int granter, Request.Redeem request, Confirm confirm) {
+    Key account = request.account();
+    Row row = open(account);
+    report(account, row); // Placement has counted this request, and must not mix it with others.
+    addGrant(granter, account, request.units());
+    charge(row, request);
+    if (granter == site.topology.stewardOf(account)) {
+      site.streams.sendTogether(granter, List.of(takeReport(account, row), confirm));
+    } else {
+      report(account, row);
+    }
   }
 
-  private void handInIfUntallied(Key account) {
-    if (table.findOrBlank(account).get(UNTALLIED) == 0) {
+  /** Keeps the rights of a grant whose request no longer needs them. */
+  void receive(int granter, Key account, long units) {
+    addGrant(granter, account, units);
+    site.noteGivenBack(account, units);
+    report(account);
+  }
+
+  private void addGrant(int granter, Key account, long units) {
+    credit(account, units);
+    addFromSteward(account, granter, units);
+  }
+
+  private void addFromSteward(Key account, int steward, long units) {
+    if (steward != site.self && units != 0) {
+      Row row = fromStewards.findOrAdd(account);
+      row.set(steward, row.get(steward) + units);
+    }
+  }
+
+  /** Takes back whatever part of a duplicate has not come back before. */
+  void onVoid(int steward, VoidCharge order) {
+    ChargeRecord charge = order.charge();
+    long units = ids.applyVoid(charge, order.upTo());
+    if (units > 0) {
+      credit(charge.account(), units);
+      open(charge.account()).add(RETURNED, units);
+      site.noteGivenBack(charge.account(), units);
+    }
+    report(charge.account());
+    site.send(steward, new Voided(charge.account(), charge.position(), order.upTo(), units));
+  }
+
+  Totals totals(Key account) {
+    return totalsIn(table.findOrBlank(account));
+  }
+
+  private static Totals totalsIn(Row row) {
+    return new Totals(row.get(SOLD), row.get(SPENT), row.get(RETURNED), row.get(POSITION), 0);
+  }
+
+  /** What this holder has had from those other sites, less what it has sent them. */
+  long netFrom(Key account, int sites) {
+    long net = 0;
+    for (int rest = sites; rest != 0; rest &= rest - 1) {
+      int other = Integer.numberOfTrailingZeros(rest);
+      Row row = table.findOrBlank(account);
+      net += other == stewardOf(account, row) ? row.get(BORROWED) : 0;
+      net += fromStewards.findOrBlank(account).get(other) + gifts.netFrom(account, other);
+    }
+    return net;
+  }
+
+  /**
+   * A fence writes off the spending that only lost sites knew of. So all spending is reported
+   * sooner or later, however little it is.
+   */
+  void sweep() {
+    sweep.advance(this::reportIfInReach);
+  }
+
+  private void reportIfInReach(Key account) {
+    if (!hasNews(table.findOrBlank(account))) {
       return;
     }
     if (site.stewardReach(account) == Reach.UP) {
-      handIn(account);
+      report(account);
     } else {
       sweep.schedule(); // In a long cut, each sweep would add to the urgent lane's backlog.
     }
@@ -237,63 +277,59 @@ final class Holdings {
     return sweep.maxIdleMillis();
   }
 
-  /**
-   * Only a caller's own ID can be charged twice. A steward shares its records with the holder at
-   * its own site, so that one need speak up only if it has been asked for the same ID, or if a lost
-   * steward's records may be missing from them.
-   */
-  private boolean needsNaming(Request.Redeem request, int steward) {
-    RequestId id = request.id();
-    return !id.minted()
-        && (steward != site.self
-            || claims.isOpen(id.key())
-            || site.inheritedLately(request.account()));
-  }
-
-  /**
-   * How much of the bulk lane its steward needs for a read of the account. An heir's read also
-   * waits for the replies to its {@link Inquiries}, which follow the whole lane.
-   */
-  long bulkEndFor(Key account, int steward) {
-    return site.topology.firstStewardOf(account) == steward && steward != site.self
-        ? table.findOrBlank(account).get(CHARGED_END)
-        : site.streams.bulkEnd(steward);
-  }
-
-  void onAudit(int from, Message.Audit audit) {
-    Key account = audit.account();
-    site.send(from, new Message.Audited(account, audit.millis(), bulkEndFor(account, from)));
-  }
-
-  /** Brings the steward's books up to date with everything that this site has done. */
+  /** Brings the steward's book up to date with everything that this site has done. */
   void report(Key account) {
-    int steward = site.topology.stewardOf(account);
-    if (steward == site.self) {
-      handIn(account); // No other site would know of this one's spending.
-      return;
-    }
-    tellOfSales(account);
     Row row = find(account);
-    Report report = row == null ? null : takeReport(account, row);
-    if (report != null) {
-      site.send(steward, report);
+    if (row != null) {
+      report(account, row);
     }
   }
 
-  /** Sends the sum of the purchases that a cut has held back, if there are any. */
-  void tellOfSales(Key account) {
-    site.streams.sendTogether(site.topology.stewardOf(account), behindSales(account));
+  /** The same for a caller who waits, and so needs the account's charges compared soon too. */
+  void reportAwaited(Key account) {
+    Row row = find(account);
+    if (row != null) {
+      report(account, row);
+      site.chargeStreams.markAwaited(site.topology.slotOf(account), row.get(POSITION));
+    }
   }
 
-  /** That sum, followed by the news. Its total includes a purchase that is among the news. */
-  private List<Message> behindSales(Key account, Message... news) {
-    List<Message> messages = new ArrayList<>(List.of(news));
-    Row row = find(account);
-    if (row != null && row.get(SOLD_UNTOLD) > 0) {
-      messages.addFirst(new Sold(account, row.get(SOLD_UNTOLD), row.get(SOLD)));
-      row.set(SOLD_UNTOLD, 0);
+  /** Reports whatever a fence has changed: the account's steward, or its transfers that count. */
+  void restate(Key account) {
+    Row row = table.findOrBlank(account);
+    int fenced = site.topology.roster().fenced();
+    for (int rest = fenced; rest != 0; rest &= rest - 1) {
+      if (netFrom(account, Integer.lowestOneBit(rest)) != 0) {
+        raise(row, UNREPORTED);
+      }
     }
-    return messages;
+    report(account);
+  }
+
+  private void report(Key account, Row row) {
+    if (hasNews(row)) {
+      site.send(site.topology.stewardOf(account), takeReport(account, row));
+    }
+  }
+
+  private static boolean hasNews(Row row) {
+    return row.get(REQUESTS) != 0 || has(row, UNREPORTED);
+  }
+
+  private Report takeReport(Key account, Row row) {
+    Totals totals = totalsIn(row);
+    var report =
+        new Report(
+            account,
+            totals,
+            row.get(HELD) - row.get(BORROWED) - totals.unspent(),
+            netFrom(account, site.topology.roster().fenced()),
+            row.get(REQUESTS),
+            has(row, BOUGHT));
+    row.set(SPENT_LATELY, 0);
+    row.set(REQUESTS, 0);
+    lower(row, UNREPORTED | BOUGHT);
+    return report;
   }
 
   /** Leaves the account's news until after the cut, if its steward is cut off. */
@@ -302,15 +338,15 @@ final class Holdings {
       return false;
     }
     Row row = open(account);
-    if (row.get(DEFERRED) == 0) {
-      row.set(DEFERRED, 1);
+    if (!has(row, DEFERRED)) {
+      raise(row, DEFERRED);
       deferrals.addHolding(account);
     }
     return true;
   }
 
   void reportDeferred(Key account) {
-    open(account).set(DEFERRED, 0);
+    lower(open(account), DEFERRED);
     report(account);
     noteGiftsReported(account);
   }
@@ -322,90 +358,17 @@ final class Holdings {
     }
   }
 
-  private static @Nullable Report takeReport(Key account, Row row) {
-    if (row.get(CHANGE) == 0 && row.get(REQUESTS) == 0) {
-      return null;
-    }
-    var report =
-        new Report(
-            account,
-            row.get(CHANGE),
-            row.get(SPENT_UNNAMED),
-            row.get(SPENT_NAMED),
-            row.get(REQUESTS));
-    row.set(CHANGE, 0);
-    row.set(SPENT_UNNAMED, 0);
-    row.set(SPENT_NAMED, 0);
-    row.set(REQUESTS, 0);
-    return report;
-  }
-
-  /** What a census would add to the account's loss for this holding, which is mostly negative. */
-  long partOfLoss(Key account) {
-    Row row = table.findOrBlank(account);
-    return row.get(SOLD) - row.get(SPENT) - row.get(HELD);
-  }
-
-  /** Sends the steward the news, the account's report and its tally, all in one piece. */
-  void handIn(Key account, Message... news) {
-    Row row = find(account);
-    if (row == null) {
-      return;
-    }
-    List<Message> messages = behindSales(account, news);
-    Report report = takeReport(account, row);
-    if (report != null) {
-      messages.add(report);
-    }
-    if (row.get(UNTALLIED) != 0) {
-      row.set(UNTALLIED, 0);
-      messages.add(new Tally(account, row.get(SPENT)));
-    }
-    site.streams.sendTogether(site.topology.stewardOf(account), messages);
-  }
-
-  /** Counts a request that the steward has paid for as spent here. */
-  void take(Request.Redeem request, Confirm confirm) {
-    Key account = request.account();
-    addSpent(open(account), request);
-    if (request.id().minted()) {
-      tell(account, confirm);
-    } else {
-      tell(account, new Taken(account, request.id().key(), request.units()), confirm);
-    }
-  }
-
-  /**
-   * The same for a grant whose steward has been fenced since. The heir books it as plain spending,
-   * since other sites may have shared the grant, and a duplicate must then not be returned. The
-   * census compares its ID with the others' as if it had been paid before the fence.
-   */
-  void takeFromLostSteward(Request.Redeem request, int lost) {
-    Key account = request.account();
-    Row row = open(account);
-    addSpent(row, request);
-    row.add(SPENT_UNNAMED, request.units());
-    row.add(REQUESTS, 1);
-    handIn(account);
-    if (!request.id().minted()) {
-      site.streams.leaveUnsettled(lost, new Taken(account, request.id().key(), request.units()));
-    }
-  }
-
-  private void tell(Key account, Message... news) {
-    int steward = site.topology.stewardOf(account);
-    if (site.strict || steward == site.self) {
-      handIn(account, news);
-    } else {
-      site.streams.sendTogether(steward, behindSales(account, news));
-    }
-  }
-
   /** Counts a sale, and returns all that this site has sold to the account. */
   long addSold(Key account, long units) {
     Row row = open(account);
     row.add(SOLD, units);
     return row.get(SOLD);
+  }
+
+  /** Takes the rights of a sale that this site has counted as the account's steward. */
+  void addToPool(Key account, long units, int madeAt) {
+    books.addToPool(account, units, open(account).get(SOLD), madeAt);
+    report(account);
   }
 
   /**
@@ -416,16 +379,20 @@ final class Holdings {
     Key account = bought.account();
     credit(account, bought.units());
     open(account).add(MINTED_TOTAL, bought.units());
+    raise(open(account), BOUGHT);
     if (bought.sold() > bought.units() && defer(account)) {
-      open(account).add(SOLD_UNTOLD, bought.units());
       return false;
     }
-    tell(account, bought);
+    site.streams.sendTogether(
+        site.topology.stewardOf(account), List.of(takeReport(account, open(account)), bought));
     return true;
   }
 
+  /** Adds rights that the steward does not know to be here. */
   private void credit(Key account, long units) {
-    open(account).add(HELD, units);
+    Row row = open(account);
+    row.add(HELD, units);
+    raise(row, UNREPORTED);
   }
 
   /** No more loans will come from these stewards, and no release. */
@@ -441,12 +408,18 @@ final class Holdings {
       owed.set(i, owed.get(i) - takenBack);
       units -= takenBack;
     }
-    credit(loan.account(), units);
+    Row row = open(loan.account());
+    row.add(HELD, units);
+    row.set(BORROWED, row.get(BORROWED) + units);
   }
 
   void onRecall(int steward, Recall recall) {
-    long units = debit(recall.account(), recall.units());
-    report(recall.account());
+    long units = debitForPool(recall.account(), recall.units());
+    if (units < recall.units()) {
+      reportAwaited(recall.account());
+    } else {
+      report(recall.account());
+    }
     site.transfer(steward, new Return(recall.account(), units, recall.units()), units);
   }
 
@@ -462,7 +435,7 @@ final class Holdings {
     if (!site.view.up(steward)) {
       return; // Rights sent now could be stranded in an outbox for the whole of a cut.
     }
-    long units = debit(account, help.units());
+    long units = debitForPool(account, help.units());
     long lacking = help.units() - units;
     if (lacking > 0) {
       pledges.computeIfAbsent(account, _ -> new ArrayList<>()).add(lacking);
@@ -475,7 +448,7 @@ final class Holdings {
   /** Sends units that have just been bought after their news, to save the steward a recall. */
   void offerBought(Key account, long wanted) {
     int steward = site.topology.stewardOf(account);
-    long units = site.view.up(steward) ? debit(account, wanted) : 0;
+    long units = site.view.up(steward) ? debitForPool(account, wanted) : 0;
     if (units > 0) {
       report(account);
       site.transfer(steward, new Offer(account, units, 0), units);
@@ -497,23 +470,19 @@ final class Holdings {
    */
   void onBorrow(int borrower, Borrow borrow, long unheard, long kept) {
     Key account = borrow.account();
-    long count = site.strict ? site.strictCount() : 0;
     long spare = Math.max(0, held(account) - unheard);
     long wanted = borrow.first() ? placement.gift(spare, borrow.units()) : borrow.units();
     long units = debit(account, Math.clamp(spare - kept, 0, wanted));
     if (units > 0) {
-      table.findOrAdd(account).add(CHANGE, -units);
+      raise(open(account), UNREPORTED);
       gifts.gave(account, borrower, units);
-      if (count != 0) {
-        handIn(account, new Gifted(account, count, -units));
-      }
     }
     Stock left = stock(account, spare - units);
-    site.transfer(borrower, new Gift(account, borrow.round(), units, count, left), units);
+    site.transfer(borrower, new Gift(account, borrow.round(), units, left), units);
   }
 
   Stock stock(Key account, long units) {
-    boolean deferred = table.findOrBlank(account).get(DEFERRED) != 0;
+    boolean deferred = has(table.findOrBlank(account), DEFERRED);
     return new Stock(
         units,
         site.uncutSites(),
@@ -524,17 +493,20 @@ final class Holdings {
   void onGift(int giver, Gift gift) {
     if (gift.units() > 0) {
       credit(gift.account(), gift.units());
-      table.findOrAdd(gift.account()).add(CHANGE, gift.units());
       gifts.got(gift.account(), giver, gift.units());
       // The steward recalls only from sites that it knows to hold something.
-      if (gift.count() != 0) {
-        handIn(gift.account(), new Gifted(gift.account(), gift.count(), gift.units()));
-        noteGiftsReported(gift.account());
-      } else if (!defer(gift.account())) {
+      if (!defer(gift.account())) {
         report(gift.account());
         noteGiftsReported(gift.account());
       }
     }
+  }
+
+  private long debitForPool(Key account, long wanted) {
+    long units = debit(account, wanted);
+    Row row = table.findOrBlank(account);
+    row.set(BORROWED, row.get(BORROWED) - units);
+    return units;
   }
 
   /** Gives up as much of what is wanted as is here. */
@@ -549,17 +521,39 @@ final class Holdings {
     return units;
   }
 
-  void save(Encoder out) {
-    sweep.save(out);
-    out.all(pledges.entrySet(), e -> e.getKey().encode(out.all(e.getValue(), out::count)));
+  private static boolean has(Row row, int flag) {
+    return (row.get(FLAGS) & flag) != 0;
   }
 
-  void load(Decoder in) {
-    sweep.load(in);
-    in.repeat(
-        () -> {
-          List<Long> owed = in.all(in::count);
-          pledges.put(Key.decode(in), owed);
-        });
+  private static void raise(Row row, int flags) {
+    row.set(FLAGS, row.get(FLAGS) | flags);
+  }
+
+  private static void lower(Row row, int flags) {
+    row.set(FLAGS, row.get(FLAGS) & ~flags);
+  }
+
+  @Override
+  public List<Table> tables() {
+    return List.of(table, gifts.table, fromStewards);
+  }
+
+  @Override
+  public HoldingsState save() {
+    var state = HoldingsState.newBuilder().setSweep(sweep.save());
+    pledges.forEach(
+        (account, owed) ->
+            state.addPledges(
+                HoldingsState.Pledges.newBuilder().setAccount(account.toProto()).addAllOwed(owed)));
+    return state.build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    var state = HoldingsState.parseFrom(saved);
+    sweep.load(state.getSweep());
+    for (HoldingsState.Pledges each : state.getPledgesList()) {
+      pledges.put(Key.of(each.getAccount()), new ArrayList<>(each.getOwedList()));
+    }
   }
 }

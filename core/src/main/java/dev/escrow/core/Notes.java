@@ -1,8 +1,7 @@
 package dev.escrow.core;
 
+import dev.escrow.core.proto.BooksState;
 import dev.escrow.core.Table.Row;
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -76,13 +75,13 @@ final class Notes {
     }
   }
 
-  void save(Encoder out) {
-    out.count(turnedMillis);
-    Arrays.stream(sightings).forEach(out::count);
+  void save(BooksState.Builder state) {
+    state.setNotesTurnedMillis(turnedMillis);
+    Arrays.stream(sightings).forEach(state::addSightings);
   }
 
-  void load(Decoder in) {
-    turnedMillis = in.count();
-    Arrays.setAll(sightings, _ -> in.count());
+  void load(BooksState state) {
+    turnedMillis = state.getNotesTurnedMillis();
+    Arrays.setAll(sightings, state::getSightings);
   }
 }

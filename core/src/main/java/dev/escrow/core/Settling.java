@@ -1,7 +1,6 @@
 package dev.escrow.core;
 
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.BooksState;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
@@ -51,17 +50,18 @@ final class Settling {
     return !waiting.isEmpty() && waiting.getFirst().settlesMillis <= nowMillis;
   }
 
-  void save(Encoder out) {
-    out.count(lastBatch);
-    out.all(waiting, purchase -> purchase.account.encode(out.count(purchase.settlesMillis)));
+  void save(BooksState.Builder state) {
+    state.setLastSettlingBatch(lastBatch);
+    for (Purchase purchase : waiting) {
+      state.addSettling(
+          BooksState.TimedAccount.newBuilder()
+              .setAccount(purchase.account.toProto())
+              .setMillis(purchase.settlesMillis));
+    }
   }
 
-  void load(Decoder in) {
-    lastBatch = in.count();
-    in.repeat(
-        () -> {
-          long settlesMillis = in.count();
-          add(Key.decode(in), settlesMillis);
-        });
+  void load(BooksState state) {
+    lastBatch = state.getLastSettlingBatch();
+    state.getSettlingList().forEach(each -> add(Key.of(each.getAccount()), each.getMillis()));
   }
 }

@@ -1,7 +1,6 @@
 package dev.escrow.core;
 
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.SweepState;
 import java.util.function.Consumer;
 
 /** A paced visit to every row of a table, some minutes after any of them has had news to tell. */
@@ -62,14 +61,19 @@ final class Sweep {
     return isNeeded ? Math.max(Ledger.TICK_MILLIS, dueMillis - site.nowMillis) : Long.MAX_VALUE;
   }
 
-  void save(Encoder out) {
-    out.flag(isNeeded).count(dueMillis).count(unswept).count(sweptMillis);
+  SweepState save() {
+    return SweepState.newBuilder()
+        .setNeeded(isNeeded)
+        .setDueMillis(dueMillis)
+        .setUnswept(unswept)
+        .setSweptMillis(sweptMillis)
+        .build();
   }
 
-  void load(Decoder in) {
-    isNeeded = in.flag();
-    dueMillis = in.count();
-    unswept = (int) in.count();
-    sweptMillis = in.count();
+  void load(SweepState state) {
+    isNeeded = state.getNeeded();
+    dueMillis = state.getDueMillis();
+    unswept = state.getUnswept();
+    sweptMillis = state.getSweptMillis();
   }
 }

@@ -1,0 +1,194 @@
+package dev.escrow.core;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.Message.Offer;
+import dev.escrow.core.Message.Release;
+import dev.escrow.core.Message.Report;
+import dev.escrow.core.Message.Return;
+import dev.escrow.core.proto.BooksState;
+import dev.escrow.core.proto.BooksState.TimedAccount;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Every {@link Book} at this site. It enters what holders report and hand in, and gives {@link
+ * Placement} its turns. A slot's other readers have books too, with nothing in them but totals.
+ */
+final class Books implements Component {
+  /** The most by which an offer is expected to beat the ask that caused it. */
+  private static final long OFFER_LEAD_MILLIS = 50;
+
+  final Table table;
+
+  /** The figures that most books never have. */
+  final Table rareFigures = new Table();
+
+  final Notes notes;
+  final CheckedSpending checked;
+  final Voids voids;
+
+  private final Site site;
+  private final Placement placement;
+  private final Settling settling = new Settling();
+  private Consumer<Key> reportListener = _ -> {};
+
+  /** This lasts only until the end of an entry. */
+  private Set<Key> changed = new LinkedHashSet<>();
+
+  /**
+   * When each recent offer came. Its ask may be just behind it, and if the units were lent out
+   * again meanwhile, fetching them twice would make the asker late. So placement leaves these
+   * alone.
+   */
+  private final SequencedMap<Key, Long> offered = new LinkedHashMap<>();
+
+  Books(Site site, Table table, Placement placement, CheckedSpending checked, Voids voids) {
+    this.site = site;
+    this.table = table;
+    this.placement = placement;
+    this.checked = checked;
+    this.voids = voids;
+    notes = new Notes(placement.notes(site.topology.size()));
+  }
+
+  /** The account's book. One that was never bought gets a blank that is not kept. */
+  Book read(Key account) {
+    return new Book(site, this, account, table.findOrBlank(account));
+  }
+
+  Book open(Key account) {
+    return new Book(site, this, account, table.findOrAdd(account));
+  }
+
+  /** Has the listener told of each account whose totals a holder's report has raised. */
+  void onReported(Consumer<Key> listener) {
+    reportListener = listener;
+  }
+
+  void onReport(int from, Report report) {
+    // Rights can reach a site as a gift before the steward has heard that they were bought.
+    Book book = open(report.account());
+    changed.add(report.account());
+    long spent = Math.max(0, report.totals().spent() - book.totals(from).spent());
+    if (book.learn(from, report.totals())) {
+      reportListener.accept(report.account());
+    }
+    book.setTransfers(from, report);
+    if (report.bought()) {
+      notePurchase(book, from);
+    }
+    if (report.requests() > 0) {
+      placement.demanded(book, from, report.requests(), spent);
+    }
+  }
+
+  /** Enters a sale by the steward itself, which brings its sales to {@code sold}. */
+  void addToPool(Key account, long units, long sold, int madeAt) {
+    Book book = open(account);
+    changed.add(account);
+    book.learn(site.self, Totals.ofSold(sold));
+    book.row.add(Book.POOL, units);
+    reportListener.accept(account);
+    // A new site may forward a purchase before this one has heard that it joined.
+    notePurchase(book, site.topology.roster().has(madeAt) ? madeAt : site.self);
+  }
+
+  private void notePurchase(Book book, int buyer) {
+    book.row.set(Book.BUYER, buyer);
+    book.sighted(buyer);
+    if (book.settlesMillis() <= site.nowMillis) {
+      book.row.set(Book.SETTLES_MILLIS, site.nowMillis + Settling.MILLIS);
+      settling.add(book.account, book.settlesMillis());
+    }
+  }
+
+  void onReturn(int from, Return returned) {
+    changed.add(returned.account());
+    read(returned.account()).recalled(from, returned.units());
+  }
+
+  void onOffer(int from, Offer offer) {
+    Book book = read(offer.account());
+    changed.add(offer.account());
+    book.takeBack(from, offer.units());
+    offered.putIfAbsent(offer.account(), site.nowMillis);
+    if (offer.pledges() > 0) {
+      // The site has just reported and holds nothing, so what is still out is on its way there.
+      book.takeBack(from, Math.min(offer.pledges(), book.out(from)));
+      site.send(from, new Release(offer.account()));
+    }
+  }
+
+  /** The accounts whose books have changed since the last call. */
+  Set<Key> takeChanged() {
+    if (changed.isEmpty()) {
+      return Set.of();
+    }
+    Set<Key> taken = changed;
+    changed = new LinkedHashSet<>(); // Clearing takes as long as the set was ever large.
+    return taken;
+  }
+
+  /** Follows an entry's frames, so that a stream of offers cannot keep placement out for good. */
+  void advance() {
+    notes.advance(site.nowMillis);
+    checked.dropNeedlessRows();
+    settling.takeSettled(site.nowMillis, site.congestion, changed::add);
+    while (!offered.isEmpty()
+        && site.nowMillis - offered.firstEntry().getValue() >= OFFER_LEAD_MILLIS) {
+      changed.add(offered.pollFirstEntry().getKey());
+    }
+  }
+
+  /** Lets placement move the rights that no waiting request needs. */
+  void place(Book book) {
+    if (!offered.containsKey(book.account) && book.hasRightsToPlace()) {
+      placement.place(book);
+    }
+  }
+
+  void fitNotesToRoster() {
+    notes.setWords(placement.notes(site.topology.size()));
+  }
+
+  /** A hint that the book and the notes of an account with this prefix will soon be needed. */
+  void expect(int prefix) {
+    table.expect(prefix);
+    notes.expect(prefix);
+  }
+
+  @Override
+  public boolean wantsTicks() {
+    return !settling.isEmpty() || !offered.isEmpty();
+  }
+
+  @Override
+  public List<Table> tables() {
+    return List.of(table, rareFigures, notes.young, notes.old);
+  }
+
+  @Override
+  public BooksState save() {
+    var state = BooksState.newBuilder();
+    notes.save(state);
+    settling.save(state);
+    offered.forEach(
+        (account, millis) ->
+            state.addOffered(
+                TimedAccount.newBuilder().setAccount(account.toProto()).setMillis(millis)));
+    return state.build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    var state = BooksState.parseFrom(saved);
+    notes.load(state);
+    settling.load(state);
+    state.getOfferedList().forEach(each -> offered.put(Key.of(each.getAccount()), each.getMillis()));
+  }
+}
