@@ -153,7 +153,7 @@ final class NodeCommand implements Callable<Void> {
   }
 
   private void reportCapacity(ClusterFile file) {
-    long keptSeconds = IdKind.REDEMPTION.keptSeconds(file.topology().retentionSeconds());
+    long keptSeconds = IdKind.MINTED.keptSeconds(file.topology().retentionSeconds());
     long filterBytes = Store.Settings.DEFAULTS.filterBytes();
     long diskBytes = data.toFile().getTotalSpace();
     long byMemory = Sizing.highestRate(keptSeconds, sizing -> sizing.fitsMemory(filterBytes));

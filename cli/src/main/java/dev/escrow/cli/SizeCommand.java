@@ -55,7 +55,7 @@ final class SizeCommand implements Runnable {
           "the rate and retention must be positive, and the average no more than the rate");
     }
     var sizing =
-        new Sizing(average > 0 ? average : rate, IdKind.REDEMPTION.keptSeconds(retentionSeconds));
+        new Sizing(average > 0 ? average : rate, IdKind.MINTED.keptSeconds(retentionSeconds));
     List<Machine> machines =
         IntStream.of(2, 4, 8, 12, 16, 24, 32).mapToObj(gib -> machine(sizing, gib)).toList();
     var text = new StringBuilder();

@@ -24,6 +24,7 @@ record DigestedShelf(Shelf shelf, RunningDigest digest) implements Shelf {
     @Override
     public void put(Key id, Charge charge) {
       digest.add(id).add(charge.units()).add(charge.second() << Integer.SIZE | charge.site());
+      digest.add(charge.position());
       charges.put(id, charge);
     }
 
@@ -71,6 +72,11 @@ record DigestedShelf(Shelf shelf, RunningDigest digest) implements Shelf {
     @Override
     public byte[] read(long number) {
       return spool.read(number);
+    }
+
+    @Override
+    public byte @Nullable [] readWithoutWaiting(long number) {
+      return spool.readWithoutWaiting(number);
     }
 
     @Override

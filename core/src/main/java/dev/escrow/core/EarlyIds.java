@@ -1,8 +1,8 @@
 package dev.escrow.core;
 
 import dev.escrow.core.Shelf.Seconds;
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.EarlyIdsState;
+import dev.escrow.core.proto.IntervalProto;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EarlyIds {
   /** These cover four retention periods of a wrong clock. Of any more, only the times are kept. */
-  private static final int MAX_BATCHES = 4 * Clocks.STEPS_PER_RETENTION;
+  private static final int MAX_BATCHES = 4 * WallClock.STEPS_PER_RETENTION;
 
   /** The IDs that were charged in some seconds, with the bounds of their minted times. */
   private record Batch(Seconds charged, long oldestMillis, long newestMillis) {}
@@ -59,18 +59,24 @@ final class EarlyIds {
     charges.spare(batches.stream().map(Batch::charged).toList());
   }
 
-  void save(Encoder out) {
-    out.all(
-        batches,
-        batch -> {
-          out.count(batch.charged.first()).count(batch.charged.last());
-          out.count(batch.oldestMillis).count(batch.newestMillis);
-        });
+  EarlyIdsState save() {
+    var state = EarlyIdsState.newBuilder();
+    for (Batch batch : batches) {
+      state.addBatches(
+          EarlyIdsState.Batch.newBuilder()
+              .setChargedSeconds(Spans.interval(batch.charged.first(), batch.charged.last()))
+              .setMintedMillis(Spans.interval(batch.oldestMillis, batch.newestMillis)));
+    }
+    return state.build();
   }
 
-  void load(Decoder in) {
-    in.repeat(
-        () -> batches.add(new Batch(new Seconds(in.count(), in.count()), in.count(), in.count())));
+  void load(EarlyIdsState state) {
+    for (EarlyIdsState.Batch batch : state.getBatchesList()) {
+      IntervalProto charged = batch.getChargedSeconds();
+      IntervalProto minted = batch.getMintedMillis();
+      var seconds = new Seconds(charged.getFirst(), charged.getLast());
+      batches.add(new Batch(seconds, minted.getFirst(), minted.getLast()));
+    }
     spare();
   }
 }

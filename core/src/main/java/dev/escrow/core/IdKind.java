@@ -2,9 +2,13 @@ package dev.escrow.core;
 
 import java.util.List;
 
-/** The kinds of request ID. Each is stored apart, since each has its own retention period. */
+/** The kinds of request ID. Each is stored apart, since each expires by its own rule. */
 public enum IdKind {
-  REDEMPTION,
+  /** A redemption's ID that its caller chose. */
+  OWN,
+  /** A redemption's ID that names a site and a time. */
+  MINTED,
+  /** A purchase's ID, of either form. */
   PURCHASE;
 
   public static final List<IdKind> ALL = List.of(values());
@@ -16,10 +20,11 @@ public enum IdKind {
   private static final long OPPOSITE_ERRORS_SECONDS = 2 * 60 * 60;
 
   /** The kind of the ID that a request is made under or asks about. */
-  static IdKind of(Request request) {
-    return request instanceof Request.Purchase || request instanceof Request.Reconcile
-        ? PURCHASE
-        : REDEMPTION;
+  static IdKind of(Request request, RequestId id) {
+    if (request instanceof Request.Purchase || request instanceof Request.Reconcile) {
+      return PURCHASE;
+    }
+    return id.minted() ? MINTED : OWN;
   }
 
   /** How long IDs of this kind are remembered at least, given the cluster's retention setting. */
@@ -29,10 +34,15 @@ public enum IdKind {
         : settingSeconds;
   }
 
-  /** How long they are kept: the retention period, and a margin for wrong clocks. */
+  /**
+   * How long they are kept while all sites are in reach: the retention period, and a margin for
+   * wrong clocks. For {@link #OWN} the margin is two generations, and the result is only a forecast.
+   */
   public long keptSeconds(long settingSeconds) {
-    return retentionSeconds(settingSeconds)
-        + Math.min(settingSeconds + 1, toleranceSeconds(settingSeconds));
+    return this == OWN
+        ? ownIdSeconds(settingSeconds)
+        : retentionSeconds(settingSeconds)
+            + Math.min(settingSeconds + 1, toleranceSeconds(settingSeconds));
   }
 
   /** How long a site replays a caller's own ID. No clock of the caller's bears on that. */

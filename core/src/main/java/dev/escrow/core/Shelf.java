@@ -65,6 +65,14 @@ public interface Shelf {
     /** Reading in order is cheap. */
     byte[] read(long number);
 
+    /**
+     * The record, or null while it is being fetched from the disk, along with some that follow it.
+     * Replicas differ in this, so the ledger's state must not depend on the result.
+     */
+    default byte @Nullable [] readWithoutWaiting(long number) {
+      return read(number);
+    }
+
     /** Drops the records before this number, which lies between the start and the end. */
     void trim(long number);
   }

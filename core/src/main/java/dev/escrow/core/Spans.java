@@ -2,8 +2,8 @@ package dev.escrow.core;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.IntervalProto;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -44,11 +44,17 @@ final class Spans {
     add(gapStart, gapStart + narrowest);
   }
 
-  void save(Encoder out) {
-    out.all(lastByFirst.entrySet(), span -> out.count(span.getKey()).count(span.getValue()));
+  List<IntervalProto> save() {
+    return lastByFirst.entrySet().stream()
+        .map(span -> interval(span.getKey(), span.getValue()))
+        .toList();
   }
 
-  void load(Decoder in) {
-    in.repeat(() -> lastByFirst.put(in.count(), in.count()));
+  static IntervalProto interval(long first, long last) {
+    return IntervalProto.newBuilder().setFirst(first).setLast(last).build();
+  }
+
+  void load(List<IntervalProto> saved) {
+    saved.forEach(span -> lastByFirst.put(span.getFirst(), span.getLast()));
   }
 }

@@ -138,6 +138,12 @@ final class Table {
     return Chunk.key(chunks[number / Chunk.ROWS], number % Chunk.ROWS);
   }
 
+  /** The number of the key's row, which is added if there is none. */
+  int numberOf(Key key) {
+    Kept kept = (Kept) findOrAdd(key);
+    return kept.chunk * Chunk.ROWS + kept.row;
+  }
+
   /** Zeros are left out, since the number of columns is a matter of layout. */
   void addRowTo(RunningDigest digest, int number) {
     digest.add(key(number));

@@ -16,6 +16,8 @@ abstract class Cursor {
   /** The second and the site in one number, which grows with the second. */
   long stamp;
 
+  long position;
+
   /** Moves to the next charge, if there is one. A new cursor stands before the first. */
   abstract boolean advance();
 
@@ -23,7 +25,7 @@ abstract class Cursor {
     return (second << SITE_BITS) | site;
   }
 
-  static Charge charge(long units, long stamp) {
-    return new Charge(units, (int) stamp & ((1 << SITE_BITS) - 1), stamp >> SITE_BITS);
+  static Charge charge(long units, long stamp, long position) {
+    return new Charge(units, (int) stamp & ((1 << SITE_BITS) - 1), stamp >> SITE_BITS, position);
   }
 }

@@ -43,6 +43,7 @@ public record Findings(long puts, int history, Map<Key, Charge> charges) {
               found.getKey().encode(out);
               Charge charge = found.getValue();
               out.count(charge.units()).count(charge.site()).count(charge.second());
+              out.count(charge.position());
             });
   }
 
@@ -51,7 +52,7 @@ public record Findings(long puts, int history, Map<Key, Charge> charges) {
     in.repeat(
         () ->
             findings.charges.put(
-                Key.decode(in), new Charge(in.count(), in.below(Topology.MAX_SITES), in.count())));
+                Key.decode(in), new Charge(in.count(), in.below(Topology.MAX_SITES), in.count(), in.count())));
     return findings;
   }
 }

@@ -35,7 +35,7 @@ final class FrameFile {
   /** They write in smaller steps, so that none keeps a core for long or needs a huge buffer. */
   static final int STEP_BYTES = 256 << 10;
 
-  static final byte VERSION = 4;
+  static final byte VERSION = 5;
   private static final int VERSION_AT = 4;
   private static final int LENGTH_AT = 5;
 

@@ -43,6 +43,7 @@ final class MergeCursor extends Cursor {
       low = input.low;
       units = input.units;
       stamp = input.stamp;
+      position = input.position;
       advanceInput(winner);
       replay();
       if (!superseded) {

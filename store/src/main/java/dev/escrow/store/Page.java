@@ -1,5 +1,6 @@
 package dev.escrow.store;
 
+import dev.escrow.core.dedup.Position;
 import dev.escrow.core.bytes.MalformedException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -16,6 +17,10 @@ import java.util.List;
  * <p>A charge is the gap from the previous key's high half, the rest of its key, its stamp less the
  * run's earliest, and its units. The gap and the units are in Exp-Golomb codes. A larger run has
  * smaller gaps but more seconds, so a charge takes between 11 and 12 bytes in a run of any size.
+ *
+ * <p>One more bit says whether a position follows, which takes up to 4 bytes at any real rate. It is
+ * the change of generation since the page's last position, the width of the sequence number, and
+ * that number.
  */
 final class Page {
   static final int BYTES = 4096;
@@ -25,8 +30,13 @@ final class Page {
   private static final int CHARGES_AT = COUNT_AT + Short.BYTES;
   private static final int UNITS_ORDER = 1;
 
-  /** Two codes of 127 bits, 32 bits of key and 37 of stamp, and the word that holds the last. */
-  private static final int MAX_CHARGE_BYTES = 41 + Long.BYTES;
+  private static final int WIDTH_BITS = 6;
+
+  /**
+   * Two codes of 127 bits, 32 bits of key, 37 of stamp, 102 of position, and the word that holds
+   * the last.
+   */
+  private static final int MAX_CHARGE_BYTES = 54 + Long.BYTES;
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -52,6 +62,7 @@ final class Page {
     private final Coding coding;
     private int count;
     private long lastHigh;
+    private long lastGeneration;
 
     // The bits that do not yet fill a word, and where that word goes.
     private long pending;
@@ -75,7 +86,21 @@ final class Page {
       putBits(Integer.toUnsignedLong(charge.low), Integer.SIZE);
       putBits(charge.stamp - coding.baseStamp, coding.stampBits);
       putCode(charge.units, UNITS_ORDER);
+      putBits(charge.position == Position.START ? 0 : 1, 1);
+      if (charge.position != Position.START) {
+        putPosition(charge.position);
+      }
       lastHigh = charge.high;
+    }
+
+    private void putPosition(long position) {
+      long change = Position.generation(position) - lastGeneration;
+      putCode((change << 1) ^ (change >> 63), 0);
+      lastGeneration += change;
+      long sequence = Position.sequence(position);
+      int width = Long.SIZE - Long.numberOfLeadingZeros(sequence);
+      putBits(width, WIDTH_BITS);
+      putBits(sequence, width);
     }
 
     /** Adds the page to the file, and starts another. */
@@ -86,6 +111,7 @@ final class Page {
       file.add(payload);
       Arrays.fill(payload, (byte) 0);
       count = 0;
+      lastGeneration = 0;
       pending = 0;
       pendingBits = 0;
       at = CHARGES_AT;
@@ -131,6 +157,7 @@ final class Page {
     private int pageEnd;
     private int leftInPage;
     private int bit;
+    private long generation;
 
     Reader(FrameFile file, Extent run, List<Range> ranges) {
       this.file = file;
@@ -153,10 +180,17 @@ final class Page {
       low = (int) bits(Integer.SIZE);
       stamp = coding.baseStamp + bits(coding.stampBits);
       units = code(UNITS_ORDER);
+      position = bits(1) == 0 ? Position.START : nextPosition();
       if (bit > pageEnd * Byte.SIZE) {
         throw new MalformedException("a charge overruns its page in " + file.name());
       }
       return true;
+    }
+
+    private long nextPosition() {
+      long folded = code(0);
+      generation += (folded >>> 1) ^ -(folded & 1);
+      return Position.of(generation, bits((int) bits(WIDTH_BITS)));
     }
 
     private boolean turnPage() {
@@ -166,6 +200,7 @@ final class Page {
       int payload = pageEnd + FrameFile.HEADER_BYTES;
       pageEnd += BYTES;
       high = buffer.getLong(payload);
+      generation = 0;
       leftInPage = buffer.getChar(payload + COUNT_AT);
       bit = (payload + CHARGES_AT) * Byte.SIZE;
       return true;

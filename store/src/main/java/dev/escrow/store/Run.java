@@ -80,7 +80,7 @@ final class Run {
     Cursor cursor = new Page.Reader(file, extent, List.of(new Page.Range(position, pages)));
     while (cursor.advance() && Long.compareUnsigned(cursor.high, key.high()) <= 0) {
       if (cursor.high == key.high() && cursor.low == (int) key.low()) {
-        return Cursor.charge(cursor.units, cursor.stamp);
+        return Cursor.charge(cursor.units, cursor.stamp, cursor.position);
       }
     }
     return null;

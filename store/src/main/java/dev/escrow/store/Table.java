@@ -33,7 +33,8 @@ final class Table {
   private static final int LOW = 1;
   private static final int UNITS = 2;
   private static final int STAMP = 3;
-  private static final int WORDS = 4;
+  private static final int POSITION = 4;
+  private static final int WORDS = 5;
 
   /** Marks the low word of a record that was only cached, and so is not written to a run. */
   private static final long CACHED = 1L << Integer.SIZE;
@@ -126,7 +127,8 @@ final class Table {
       return null;
     }
     long[] words = pageOf(entry);
-    return Cursor.charge(words[wordOf(entry) + UNITS], words[wordOf(entry) + STAMP]);
+    int at = wordOf(entry);
+    return Cursor.charge(words[at + UNITS], words[at + STAMP], words[at + POSITION]);
   }
 
   void put(Key key, Charge charge) {
@@ -137,6 +139,7 @@ final class Table {
     endPut++;
     long stamp = Cursor.stamp(charge.second(), charge.site());
     digest = mix(mix(mix(digest, key.high()), charge.units()), stamp << 27 ^ (int) key.low());
+    digest = mix(digest, charge.position());
     int slot = slotOf(key);
     if (index[slot] != EMPTY) {
       sum -= termOf(pageOf(index[slot]), wordOf(index[slot]));
@@ -153,7 +156,8 @@ final class Table {
   /** A hash of all of a record but its checksum. Its upper bits depend on every one of those. */
   private static long hashOf(long[] words, int at) {
     long key = mix(mix(0, words[at + HIGH]), words[at + LOW] & ~CHECKSUM_MASK);
-    return mix(mix(key, words[at + UNITS]), words[at + STAMP]) * MULTIPLIER;
+    long charge = mix(mix(words[at + POSITION] * MULTIPLIER, words[at + UNITS]), words[at + STAMP]);
+    return mix(key, charge) * MULTIPLIER;
   }
 
   private static long mix(long digest, long word) {
@@ -182,6 +186,7 @@ final class Table {
     words[at + LOW] = Integer.toUnsignedLong((int) key.low()) | mark;
     words[at + UNITS] = charge.units();
     words[at + STAMP] = Cursor.stamp(charge.second(), charge.site());
+    words[at + POSITION] = charge.position();
     words[at + LOW] |= hashOf(words, at) & CHECKSUM_MASK;
   }
 
@@ -263,6 +268,7 @@ final class Table {
       low = (int) copies[at + LOW];
       units = copies[at + UNITS];
       stamp = copies[at + STAMP];
+      position = copies[at + POSITION];
       return true;
     }
 
@@ -290,6 +296,7 @@ final class Table {
         copies[to + LOW] = words[from + LOW] & ~CHECKSUM_MASK;
         copies[to + UNITS] = words[from + UNITS];
         copies[to + STAMP] = words[from + STAMP];
+        copies[to + POSITION] = words[from + POSITION];
         count += 1 - (int) (copies[to + LOW] / CACHED);
       }
       slot = end;

@@ -58,7 +58,7 @@ class LargeMergeTest {
     List<Findings> found = new ArrayList<>();
     Set<Long> filterSizes = new HashSet<>();
     for (int step = 0; step < 100; step++) {
-      rig.store().find(IdKind.REDEMPTION, List.copyOf(sample.keySet()), found::add);
+      rig.store().find(IdKind.MINTED, List.copyOf(sample.keySet()), found::add);
       sample.forEach((key, charge) -> assertThat(rig.charges().get(key)).isEqualTo(charge));
       assertThat(rig.usage().readsPerNewId()).isLessThan(1.1 * readsBefore);
       filterSizes.add(rig.usage().filterBytes());

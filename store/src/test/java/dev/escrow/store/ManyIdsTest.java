@@ -121,7 +121,7 @@ class ManyIdsTest {
 
     for (List<Key> keys : List.of(retriesOfEveryAge, STRANGERS.subList(0, 500))) {
       Findings findings = leader.find(keys);
-      follower.store().prime(IdKind.REDEMPTION, keys, findings);
+      follower.store().prime(IdKind.MINTED, keys, findings);
       keys.forEach(
           key -> assertThat(follower.charges().get(key)).isEqualTo(findings.charges().get(key)));
     }
@@ -136,7 +136,7 @@ class ManyIdsTest {
   void findingsThatAreUsedLateNeverHideANewerCharge() {
     Rig rig = filled(64, 8);
     List<Key> keys = keys(-200, 200);
-    rig.store().prime(IdKind.REDEMPTION, keys, rig.find(keys));
+    rig.store().prime(IdKind.MINTED, keys, rig.find(keys));
     assertThat(rig.charges().get(keys.getFirst())).isNull();
 
     var newer = new Charge(9, 0, RETENTION_SECONDS);
@@ -154,10 +154,10 @@ class ManyIdsTest {
     Rig rig = filled(4096, 20);
     List<Findings> found = new ArrayList<>();
 
-    rig.store().find(IdKind.REDEMPTION, STRANGERS.subList(0, 4), found::add);
+    rig.store().find(IdKind.MINTED, STRANGERS.subList(0, 4), found::add);
     assertThat(found).hasSize(1);
 
-    rig.store().find(IdKind.REDEMPTION, List.of(key(7)), found::add);
+    rig.store().find(IdKind.MINTED, List.of(key(7)), found::add);
     assertThat(found).hasSize(1);
     rig.settle();
     assertThat(found.getLast().charges()).containsEntry(key(7), chargeOf(7));

@@ -43,11 +43,11 @@ class MergeRoomTest {
 
   @Test
   void aMergeWaitsRatherThanTakeTheRoomThatIsKeptFree() {
-    long bytes = fillAGeneration(IdKind.REDEMPTION);
+    long bytes = fillAGeneration(IdKind.MINTED);
     rig.keptFreeBytes = 2 * bytes;
     rig.disk.setCapacity(rig.disk.usedBytes() + 5 * bytes / 2);
 
-    endTheGeneration(List.of(IdKind.REDEMPTION));
+    endTheGeneration(List.of(IdKind.MINTED));
 
     assertThat(rig.disk.freeBytes()).isGreaterThan(rig.keptFreeBytes);
   }
@@ -55,7 +55,7 @@ class MergeRoomTest {
   @Test
   void twoMergesDoNotCountOnTheSameRoom() {
     fillAGeneration(IdKind.PURCHASE);
-    long bytes = fillAGeneration(IdKind.REDEMPTION);
+    long bytes = fillAGeneration(IdKind.MINTED);
     rig.disk.setCapacity(rig.disk.usedBytes() + 5 * bytes / 2);
 
     endTheGeneration(IdKind.ALL);

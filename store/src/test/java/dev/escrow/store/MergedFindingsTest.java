@@ -42,7 +42,7 @@ class MergedFindingsTest {
       switch (random.nextInt(20)) {
         case 0 -> {
           List<Key> keys = random.ints(random.nextInt(200), 0, IDS).mapToObj(Rig::key).toList();
-          rig.store().find(IdKind.REDEMPTION, keys, found -> ended.add(new Lookup(keys, found)));
+          rig.store().find(IdKind.MINTED, keys, found -> ended.add(new Lookup(keys, found)));
         }
         case 1 -> primeWithTwo(rig, ended, random);
         case 2, 3 -> rig.world.runFor(Duration.ofMillis(random.nextInt(30)));
@@ -74,7 +74,7 @@ class MergedFindingsTest {
       Lookup other = ended.remove(random.nextInt(ended.size()));
       List<Key> keys = new ArrayList<>(one.keys);
       keys.addAll(other.keys);
-      rig.store().prime(IdKind.REDEMPTION, keys, one.findings.and(other.findings));
+      rig.store().prime(IdKind.MINTED, keys, one.findings.and(other.findings));
     }
   }
 }

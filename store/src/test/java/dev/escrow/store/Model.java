@@ -87,7 +87,7 @@ final class Model {
   }
 
   static IdKind pickKind(RandomGenerator random) {
-    return random.nextInt(5) == 0 ? IdKind.PURCHASE : IdKind.REDEMPTION;
+    return random.nextInt(5) == 0 ? IdKind.PURCHASE : IdKind.MINTED;
   }
 
   /** Mostly new and uniform, but also repeated, announced, or sharing a half with many others. */

@@ -48,7 +48,7 @@ final class Rig {
   }
 
   Shelf.Charges charges() {
-    return shelf().charges(IdKind.REDEMPTION);
+    return shelf().charges(IdKind.MINTED);
   }
 
   Store.Usage usage() {
@@ -57,7 +57,7 @@ final class Rig {
 
   Findings find(List<Key> keys) {
     List<Findings> found = new ArrayList<>();
-    store().find(IdKind.REDEMPTION, keys, found::add);
+    store().find(IdKind.MINTED, keys, found::add);
     assertThat(world.runUntil(() -> !found.isEmpty(), Duration.ofSeconds(60))).isTrue();
     return found.getFirst();
   }

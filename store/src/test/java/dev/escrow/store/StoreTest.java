@@ -137,7 +137,7 @@ class StoreTest {
     rig.settle();
 
     List<Key> keys = IntStream.range(0, 1300).mapToObj(Rig::key).toList();
-    rig.store().prime(IdKind.REDEMPTION, keys, rig.find(keys));
+    rig.store().prime(IdKind.MINTED, keys, rig.find(keys));
     for (int second = 0; second < keys.size(); second++) {
       boolean kept = (second >= 100 && second <= 120) || second == 400;
       assertEquals(kept ? new Charge(1, 0, second) : null, rig.charges().getSpared(key(second)));

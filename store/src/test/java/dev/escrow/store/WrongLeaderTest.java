@@ -83,7 +83,7 @@ class WrongLeaderTest {
   }
 
   private @Nullable Charge followersAnswer() {
-    follower.store().prime(IdKind.REDEMPTION, List.of(JOB), leader.find(List.of(JOB)));
+    follower.store().prime(IdKind.MINTED, List.of(JOB), leader.find(List.of(JOB)));
     return follower.charges().get(JOB);
   }
 

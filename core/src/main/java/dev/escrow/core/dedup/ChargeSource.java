@@ -8,6 +8,10 @@ public interface ChargeSource {
   /** The highest position that a barrier, recall or poll waits for. It should be sent at once. */
   long awaited(int slot);
 
-  /** At most so many of the records that follow the position. */
+  /**
+   * At most so many of the records that follow the position. It never waits for the disk. A batch
+   * may therefore stop short of the {@link #end}, or be empty, while the rest is being read. The
+   * caller should then ask again in a few milliseconds.
+   */
   StreamBatch read(int slot, long after, int maxRecords);
 }

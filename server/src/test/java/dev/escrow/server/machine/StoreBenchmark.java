@@ -54,7 +54,7 @@ final class StoreBenchmark {
     this.loop = loop;
     this.store = store;
     this.shelf = store.shelf();
-    this.charges = shelf.charges(IdKind.REDEMPTION);
+    this.charges = shelf.charges(IdKind.MINTED);
     this.goal = goal;
     this.finished = finished;
   }
@@ -81,7 +81,7 @@ final class StoreBenchmark {
               settings,
               () -> 0,
               Runnable::run);
-      store.shelf().charges(IdKind.REDEMPTION).keepFor(Long.parseLong(args[2]));
+      store.shelf().charges(IdKind.MINTED).keepFor(Long.parseLong(args[2]));
       long goal = Long.parseLong(args[1]) * 1_000_000;
       loop.execute(new StoreBenchmark(loop, store, goal, finished)::runBatch);
       finished.join();
@@ -92,13 +92,13 @@ final class StoreBenchmark {
   private void runBatch() {
     List<Key> keys =
         Stream.generate(() -> new Key(random.nextLong(), random.nextLong())).limit(BATCH).toList();
-    store.find(IdKind.REDEMPTION, keys, findings -> apply(keys, findings));
+    store.find(IdKind.MINTED, keys, findings -> apply(keys, findings));
   }
 
   private void apply(List<Key> keys, Findings findings) {
     long start = System.nanoTime();
     long second = NANOSECONDS.toSeconds(start - startNanos);
-    store.prime(IdKind.REDEMPTION, keys, findings);
+    store.prime(IdKind.MINTED, keys, findings);
     for (int i = 0; i < BATCH; i++) {
       check(charges.get(keys.get(i)) == null, "a new ID is not found");
       charges.put(keys.get(i), new Charge(1 + i % 5, i % 12, second));

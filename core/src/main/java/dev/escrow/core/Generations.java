@@ -1,0 +1,165 @@
+package dev.escrow.core;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.Message.Ready;
+import dev.escrow.core.dedup.ChargeRecord;
+import dev.escrow.core.proto.GenerationsState;
+import java.util.Arrays;
+
+/**
+ * The logical time by which callers' own IDs expire, and by which their duplicates are ordered.
+ *
+ * <p>A site that has spent a 16th of the retention period in a generation sends {@link Ready}. It
+ * enters the next generation once every member has done so, or once it sees that another site has
+ * entered it. Members therefore differ by at most one generation, and two charges within one period
+ * are at most {@link ChargeRecord#WINDOW} generations apart. The ledger's clock never runs fast, so
+ * a cut, an outage or a wrong wall clock can only make a generation last longer.
+ */
+final class Generations implements Component {
+  private static final int PER_RETENTION = ChargeRecord.WINDOW - 1;
+
+  /** A tick is a microsecond, so that time advances it faster than any site's charges do. */
+  private static final long TICKS_PER_MILLI = 1000;
+
+  private static final long NONE = -1;
+
+  private final Site site;
+
+  /** The last generation that each site is ready to leave. */
+  private final long[] readyBySite = new long[Topology.MAX_SITES];
+
+  private final long[] settledBySlot;
+  private long current;
+  private long tick;
+  private long enteredMillis;
+
+  Generations(Site site) {
+    this.site = site;
+    settledBySlot = new long[site.topology.slots()];
+    Arrays.fill(readyBySite, NONE);
+    Arrays.fill(settledBySlot, NONE);
+  }
+
+  long current() {
+    return current;
+  }
+
+  /** A Lamport clock that also advances with elapsed time. */
+  long tick() {
+    return tick;
+  }
+
+  /** The tick of a new charge, which follows every charge that this site can have heard of. */
+  long nextTick() {
+    return ++tick;
+  }
+
+  /** Adopts the figures in a lane's header, where they are higher. */
+  void observe(long generation, long theirTick) {
+    tick = Math.max(tick, theirTick);
+    enter(generation);
+  }
+
+  /** Adopts the figures in an index report. They may be a fenced site's, so it passes them on. */
+  void observeInIndex(long generation, long theirTick) {
+    boolean isNews = generation > current;
+    observe(generation, theirTick);
+    if (isNews) {
+      announce();
+    }
+  }
+
+  /** Follows the time of an entry. */
+  void advance(long elapsedMillis) {
+    tick += TICKS_PER_MILLI * elapsedMillis;
+    if (millisUntilReady() <= 0) {
+      readyBySite[site.self] = current;
+      announce();
+    }
+  }
+
+  /** How long the ledger may go without an entry before it keeps the other sites waiting. */
+  long millisUntilReady() {
+    return readyBySite[site.self] < current && site.reconfiguration.isActive()
+        ? enteredMillis + lengthMillis() - site.nowMillis
+        : Long.MAX_VALUE;
+  }
+
+  /** Each site goes by its own period. Since all must be ready, the longest period prevails. */
+  private long lengthMillis() {
+    return Math.ceilDiv(1000 * site.topology.retentionSeconds(), PER_RETENTION);
+  }
+
+  /** Tells every member how far this site is ready. It also follows each change of the members. */
+  void announce() {
+    site.sendToAll(site.others(), new Ready(readyBySite[site.self]));
+    leaveIfAllAreReady();
+  }
+
+  void onReady(int from, Ready ready) {
+    readyBySite[from] = Math.max(readyBySite[from], ready.generation());
+    leaveIfAllAreReady();
+  }
+
+  private void leaveIfAllAreReady() {
+    for (int rest = site.topology.roster().members(); rest != 0; rest &= rest - 1) {
+      if (readyBySite[Integer.numberOfTrailingZeros(rest)] < current) {
+        return;
+      }
+    }
+    enter(current + 1);
+  }
+
+  private void enter(long generation) {
+    if (generation > current) {
+      current = generation;
+      enteredMillis = site.nowMillis;
+    }
+  }
+
+  /** None of the slot's charges up to this generation will be voided again. It starts at -1. */
+  long settled(int slot) {
+    return settledBySlot[slot];
+  }
+
+  /** The records that this frees are dropped at the end of the entry. */
+  void onSettled(int slot, long generation) {
+    settledBySlot[slot] = Math.max(settledBySlot[slot], generation);
+  }
+
+  /** The slot's charges up to this generation duplicate none that can still be voided. */
+  long forgotten(int slot) {
+    return settledBySlot[slot] - ChargeRecord.WINDOW;
+  }
+
+  long forgottenInEverySlot() {
+    long least = Long.MAX_VALUE;
+    for (int slot = 0; slot < settledBySlot.length; slot++) {
+      least = Math.min(least, forgotten(slot));
+    }
+    return least;
+  }
+
+  @Override
+  public GenerationsState save() {
+    var state =
+        GenerationsState.newBuilder()
+            .setCurrent(current)
+            .setTick(tick)
+            .setEnteredMillis(enteredMillis);
+    Arrays.stream(readyBySite).forEach(state::addReadyBySite);
+    Arrays.stream(settledBySlot).forEach(state::addSettledBySlot);
+    return state.build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    GenerationsState state = GenerationsState.parseFrom(saved);
+    current = state.getCurrent();
+    tick = state.getTick();
+    enteredMillis = state.getEnteredMillis();
+    Arrays.setAll(readyBySite, state::getReadyBySite);
+    Arrays.setAll(settledBySlot, state::getSettledBySlot);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Invariants.check;
+
+/**
+ * The names of a ledger's spools. Each name has a fixed range of numbers on the {@link Shelf}, so
+ * that a later release can add one without moving another.
+ */
+enum Spools {
+  /** One for each peer and lane. */
+  OUTBOXES(0),
+  NAMES(1),
+  /** One for each peer. */
+  DEFERRALS(2),
+  /** One for each slot. */
+  CHARGES(3);
+
+  private static final int PER_NAME = 1000;
+
+  private final int range;
+
+  Spools(int range) {
+    this.range = range;
+  }
+
+  Shelf.Spool on(Shelf shelf) {
+    return on(shelf, 0);
+  }
+
+  Shelf.Spool on(Shelf shelf, int index) {
+    check(index >= 0 && index < PER_NAME, "a spool lies in its name's range");
+    return shelf.spool(range * PER_NAME + index);
+  }
+}
