@@ -33,7 +33,7 @@ public final class EntryIds {
   }
 
   private void add(Message message) {
-    if (message instanceof Message.Void order) {
+    if (message instanceof Message.VoidCharge order) {
       own.add(OwnIds.returnedKey(order.charge()));
     }
   }

@@ -73,7 +73,7 @@ final class Generations implements Component {
   /** Follows the time of an entry. */
   void advance(long elapsedMillis) {
     tick += TICKS_PER_MILLI * elapsedMillis;
-    if (millisUntilReady() <= 0) {
+    if (millisUntilReady() == 0) {
       readyBySite[site.self] = current;
       announce();
     }
@@ -82,7 +82,7 @@ final class Generations implements Component {
   /** How long the ledger may go without an entry before it keeps the other sites waiting. */
   long millisUntilReady() {
     return readyBySite[site.self] < current && site.reconfiguration.isActive()
-        ? enteredMillis + lengthMillis() - site.nowMillis
+        ? Math.max(0, enteredMillis + lengthMillis() - site.nowMillis)
         : Long.MAX_VALUE;
   }
 
@@ -91,7 +91,13 @@ final class Generations implements Component {
     return Math.ceilDiv(1000 * site.topology.retentionSeconds(), PER_RETENTION);
   }
 
-  /** Tells every member how far this site is ready. It also follows each change of the members. */
+  /** A new member has heard from no site yet, and a fenced one is no longer waited for. */
+  @Override
+  public void onReconfigured(Topology before) {
+    announce();
+  }
+
+  /** Tells every member how far this site is ready. */
   void announce() {
     site.sendToAll(site.others(), new Ready(readyBySite[site.self]));
     leaveIfAllAreReady();

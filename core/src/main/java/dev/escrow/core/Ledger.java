@@ -2,9 +2,9 @@ package dev.escrow.core;
 
 import static dev.escrow.core.Invariants.check;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.BytesValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Message.Answered;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Attest;
@@ -16,7 +16,6 @@ import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Copy;
-import dev.escrow.core.Message.Dated;
 import dev.escrow.core.Message.Drain;
 import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Gift;
@@ -39,8 +38,6 @@ import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
 import dev.escrow.core.Message.Pong;
-import dev.escrow.core.Message.Preview;
-import dev.escrow.core.Message.Previewed;
 import dev.escrow.core.Message.Probe;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recall;
@@ -90,7 +87,7 @@ public final class Ledger {
   private final Components components = new Components();
   private final Site site;
   private final RequestIds redemptionIds;
-  private final RequestIds purchaseIds;
+  private final PurchaseIds purchaseIds;
   private final Deferrals deferrals;
   private final Holdings holdings;
   private final Asks asks;
@@ -109,7 +106,6 @@ public final class Ledger {
   private final Losses losses;
   private final Suspensions suspensions;
   private final Census census;
-  private final Previews previews;
   private final Headroom headroom;
   private final long[] departedBySite = new long[Topology.MAX_SITES];
   private Objections objections = Objections.NONE;
@@ -124,9 +120,12 @@ public final class Ledger {
     Table books = new Table();
     Nicknames nicknames = new Nicknames(this::topology, self, this::holdings, books);
     Streams streams = new Streams(topology.roster(), self, shelf, nicknames);
-    site = new Site(topology, self, streams, observer, digest, this::overdueAskMillis);
-    redemptionIds = new RequestIds(site, IdKind.REDEMPTION, shelf);
-    purchaseIds = new RequestIds(site, IdKind.PURCHASE, shelf);
+    site = new Site(topology, self, streams, observer, digest, shelf, () -> holdings().table);
+    components.add("wall clock", site.wallClock);
+    components.add("generations", site.generations);
+    components.add("charge streams", site.chargeStreams);
+    redemptionIds = components.add("redemption IDs", new RequestIds(site, shelf));
+    purchaseIds = components.add("purchase IDs", new PurchaseIds(site, shelf));
     Bequests bequests = new Bequests(site, shelf.spool(Streams.SPOOLS + 1));
     inquiries = new Inquiries(site, redemptionIds);
     int idSpools = Streams.SPOOLS + 3 + 2 * Topology.MAX_SITES;
@@ -178,7 +177,6 @@ public final class Ledger {
             recentRefusals,
             givenLeases);
     census = new Census(site, holdings, steward, estates, losses, names, redemptionIds);
-    previews = new Previews(site);
     headroom = new Headroom(site, purchaseIds, holdings, steward, losses, purchases);
     components.add("packed", new PackedParts());
     components.add("listings", site.listings);
@@ -186,10 +184,6 @@ public final class Ledger {
 
   private Holdings holdings() {
     return holdings;
-  }
-
-  private long overdueAskMillis(int steward) {
-    return redemptions.overdueAskMillis(steward);
   }
 
   /**
@@ -230,24 +224,23 @@ public final class Ledger {
     }
     site.nowMillis += entry.elapsedMillis();
     if (entries > 1 && (wasAway || entry.timing() != null)) {
-      site.clocks.mayHaveLostTime(entry.wallMillis() - entry.elapsedMillis());
+      site.wallClock.mayHaveLostTime(entry.wallMillis() - entry.elapsedMillis());
     }
-    site.clocks.advance(entry.wallMillis(), entry.disksFull());
+    site.wallClock.advance(entry.wallMillis());
     redemptionIds.advance(entry.disksFull());
     purchaseIds.advance(entry.disksFull());
     View view = viewOf(entry.view());
-    boolean wasUnheard = site.clocks.takeSuspension() || wasAway;
-    if (wasUnheard || !view.steersLike(site.view)) {
-      changeView(view, wasUnheard ? ~(1 << site.self) : site.view.notUp());
+    if (wasAway || !view.steersLike(site.view)) {
+      changeView(view, wasAway ? ~(1 << site.self) : site.view.notUp());
     } else {
       site.view = view;
     }
-    site.clocks.tell(entry.disksFull() ? redemptionIds.keptFor() : 0);
+    site.wallClock.tell();
+    site.generations.advance(entry.elapsedMillis());
     site.listings.announce();
     subscriptions.advance();
     site.congestion.measure();
     site.backpressure.measure(entry.receipts());
-    previews.advance();
     estates.bequests.beginEntry();
     estates.ownPayments.beginEntry();
     keepers.beginEntry();
@@ -291,6 +284,7 @@ public final class Ledger {
     estates.ownPayments.flush();
     keepers.flush();
     estates.copies.flush();
+    redemptionIds.dropForgotten();
     site.streams.sealAll();
     estates.copies.endEntry();
     site.returns.endEntry();
@@ -363,7 +357,6 @@ public final class Ledger {
     }
     if ((site.view.cut() & ~view.cut()) != 0) {
       subscriptions.onHeal();
-      site.clocks.expectDates();
     }
     site.view = view;
     site.streams.withholdFrom(view);
@@ -542,15 +535,6 @@ public final class Ledger {
             || (site.view.of(from) != Reach.CUT && !awaitsDates()));
   }
 
-  /** A report that is so late counts as overdue. */
-  public long overdueMillis() {
-    return 1000 * site.clocks.overdueSeconds();
-  }
-
-  private boolean awaitsDates() {
-    return site.clocks.expectsDates() && !steward.hasCaughtUpWithMembers();
-  }
-
   private void receive(Frame frame) {
     if (!takesFramesFrom(frame.from())) {
       return;
@@ -627,15 +611,8 @@ public final class Ledger {
       case Message.Large m -> headroom.onLarge(from, m);
       case Intents m -> headroom.onIntents(from, m);
       case Room m -> headroom.onRoom(m);
-      case Clock m -> {
-        site.clocks.onClock(from, m);
-        previews.onClock(from, m);
-      }
-      case Dated m -> site.clocks.onDated(from, m);
-      case Preview m -> redemptionIds.renew(m.id(), site.clocks.lapsedFor(from, m));
-      case Message.Absent m -> site.clocks.onAbsent(from, m);
-      case Message.Undated _ -> site.clocks.onUndated(from);
-      case Previewed m -> site.clocks.onPreviewed(from, m.millis());
+      case Clock m -> site.wallClock.onClock(from, m);
+      case Message.Ready m -> site.generations.onReady(from, m);
       case Listed m -> site.listings.record(from, m.sites());
       case Message.Expected m -> site.listings.onExpected(m.sites());
       case Tally m -> estates.onTally(from, m);
@@ -746,7 +723,9 @@ public final class Ledger {
     // A stopped ledger's clock stands still, so entries would bring no sweep nearer.
     long sweepMillis =
         stopped() ? Long.MAX_VALUE : Math.min(holdings.maxIdleMillis(), estates.maxIdleMillis());
-    return wantsTicks() ? TICK_MILLIS : Math.min(1000 * site.clocks.stepSeconds(), sweepMillis);
+    long idsMillis = 1000 * site.wallClock.stepSeconds();
+    long readyMillis = stopped() ? Long.MAX_VALUE : site.generations.millisUntilReady();
+    return Math.min(readyMillis, wantsTicks() ? TICK_MILLIS : Math.min(idsMillis, sweepMillis));
   }
 
   boolean wantsTicks() {
@@ -754,12 +733,10 @@ public final class Ledger {
             || steward.wantsTicks()
             || reads.wantsTicks()
             || purchases.wantsTicks()
-            || previews.wantsTicks()
             || headroom.wantsTicks()
             || redemptions.wantsTicks()
             || givenLeases.wantsTicks()
             || heldLeases.wantsTicks()
-            || (awaitsDates() && site.clocks.aBacklogIsDue())
             || site.counting
             || deferrals.areDue()
             || estates.ownPayments.areDue()
@@ -795,12 +772,6 @@ public final class Ledger {
   /** Whether this site is the steward of any accounts, and so stores the IDs that it is told of. */
   public boolean isSteward() {
     return site.topology.isSteward(site.self);
-  }
-
-  /** Whether this steward keeps IDs only for sites that are in reach, and may yet repeat them. */
-  public boolean keepsIdsForSitesInReach() {
-    int sites = redemptionIds.keptFor();
-    return sites != 0 && (sites & site.view.cut()) == 0;
   }
 
   /** What the next entry should carry for a census to go on, if anything. */
@@ -884,106 +855,98 @@ public final class Ledger {
 
   /** The parts that are not yet components of their own. */
   private final class PackedParts implements Component {
-  @Override
-  public List<Table> tables() {
-    return List.of(
-        holdings.table,
-        holdings.gifts.table,
-        steward.books,
-        steward.notes.young,
-        steward.notes.old,
-        estates.table,
-        estates.attested,
-        estates.credits,
-        inquiries.rounds,
-        deferrals.sales,
-        headroom.large,
-        losses.table);
-  }
+    @Override
+    public List<Table> tables() {
+      return List.of(
+          holdings.table,
+          holdings.gifts.table,
+          steward.books,
+          steward.notes.young,
+          steward.notes.old,
+          estates.table,
+          estates.attested,
+          estates.credits,
+          inquiries.rounds,
+          deferrals.sales,
+          headroom.large,
+          losses.table);
+    }
 
-  @Override
-  public BytesValue save() {
-    Encoder out = new Encoder();
-    site.view.encode(out.count(entries).count(nextTicket).count(site.nowMillis));
-    site.topology.timing().encode(out);
-    site.topology.roster().encode(out);
-    objections
-        .encode(out)
-        .count(site.fencedMillis)
-        .count(site.everMembers)
-        .count(site.tracedMillis);
-    Arrays.stream(departedBySite).forEach(out::bits);
-    site.clocks.save(out);
-    site.returns.save(out);
-    previews.save(out);
-    headroom.save(out);
-    census.save(out);
-    losses.save(out);
-    estates.save(out);
-    suspensions.save(out);
-    site.streams.save(out);
-    site.congestion.save(out);
-    site.backpressure.save(out);
-    redemptionIds.save(out);
-    purchaseIds.save(out);
-    deferrals.save(out);
-    holdings.save(out);
-    asks.save(out);
-    redemptions.save(out);
-    givenLeases.save(out);
-    heldLeases.save(out);
-    subscriptions.save(out);
-    purchases.save(out);
-    inquiries.save(out);
-    keepers.save(out);
-    claims.save(out);
-    steward.save(out);
-    reads.save(out);
-    site.digest.save(out);
-    return BytesValue.of(ByteString.copyFrom(out.take()));
-  }
+    @Override
+    public BytesValue save() {
+      Encoder out = new Encoder();
+      site.view.encode(out.count(entries).count(nextTicket).count(site.nowMillis));
+      site.topology.timing().encode(out);
+      site.topology.roster().encode(out);
+      objections
+          .encode(out)
+          .count(site.fencedMillis)
+          .count(site.everMembers)
+          .count(site.tracedMillis);
+      Arrays.stream(departedBySite).forEach(out::bits);
+      site.returns.save(out);
+      headroom.save(out);
+      census.save(out);
+      losses.save(out);
+      estates.save(out);
+      suspensions.save(out);
+      site.streams.save(out);
+      site.congestion.save(out);
+      site.backpressure.save(out);
+      deferrals.save(out);
+      holdings.save(out);
+      asks.save(out);
+      redemptions.save(out);
+      givenLeases.save(out);
+      heldLeases.save(out);
+      subscriptions.save(out);
+      purchases.save(out);
+      inquiries.save(out);
+      keepers.save(out);
+      claims.save(out);
+      steward.save(out);
+      reads.save(out);
+      site.digest.save(out);
+      return BytesValue.of(ByteString.copyFrom(out.take()));
+    }
 
-  @Override
-  public void load(ByteString saved) throws InvalidProtocolBufferException {
-    Decoder in = new Decoder(BytesValue.parseFrom(saved).getValue().toByteArray());
-    entries = in.count();
-    nextTicket = in.count();
-    site.nowMillis = in.count();
-    site.view = View.decode(in);
-    site.topology = site.topology.with(Topology.Timing.decode(in));
-    setRoster(Roster.decode(in));
-    objections = Objections.decode(in);
-    site.fencedMillis = in.count();
-    site.everMembers = (int) in.count();
-    site.tracedMillis = in.count();
-    Arrays.setAll(departedBySite, _ -> in.bits());
-    site.clocks.load(in);
-    site.returns.load(in);
-    previews.load(in);
-    headroom.load(in);
-    census.load(in);
-    losses.load(in);
-    estates.load(in);
-    suspensions.load(in);
-    site.streams.load(in);
-    site.congestion.load(in);
-    site.backpressure.load(in);
-    redemptionIds.load(in);
-    purchaseIds.load(in);
-    deferrals.load(in);
-    holdings.load(in);
-    asks.load(in);
-    redemptions.load(in);
-    givenLeases.load(in);
-    heldLeases.load(in);
-    subscriptions.load(in);
-    purchases.load(in);
-    inquiries.load(in);
-    keepers.load(in);
-    claims.load(in);
-    steward.load(in);
-    reads.load(in);
-    site.digest.load(in);
-  }
+    @Override
+    public void load(ByteString saved) throws InvalidProtocolBufferException {
+      Decoder in = new Decoder(BytesValue.parseFrom(saved).getValue().toByteArray());
+      entries = in.count();
+      nextTicket = in.count();
+      site.nowMillis = in.count();
+      site.view = View.decode(in);
+      site.topology = site.topology.with(Topology.Timing.decode(in));
+      setRoster(Roster.decode(in));
+      objections = Objections.decode(in);
+      site.fencedMillis = in.count();
+      site.everMembers = (int) in.count();
+      site.tracedMillis = in.count();
+      Arrays.setAll(departedBySite, _ -> in.bits());
+      site.returns.load(in);
+      headroom.load(in);
+      census.load(in);
+      losses.load(in);
+      estates.load(in);
+      suspensions.load(in);
+      site.streams.load(in);
+      site.congestion.load(in);
+      site.backpressure.load(in);
+      deferrals.load(in);
+      holdings.load(in);
+      asks.load(in);
+      redemptions.load(in);
+      givenLeases.load(in);
+      heldLeases.load(in);
+      subscriptions.load(in);
+      purchases.load(in);
+      inquiries.load(in);
+      keepers.load(in);
+      claims.load(in);
+      steward.load(in);
+      reads.load(in);
+      site.digest.load(in);
+    }
   }
 }

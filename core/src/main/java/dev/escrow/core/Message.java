@@ -1,9 +1,11 @@
 package dev.escrow.core;
 
-import dev.escrow.core.proto.ListedProto;
 import com.google.protobuf.MessageLite;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.ClockProto;
+import dev.escrow.core.proto.ListedProto;
+import dev.escrow.core.proto.ReadyProto;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -136,15 +138,6 @@ sealed interface Message {
 
   /** The reply to that seller's {@link Intent}: what the holder's waiting purchases may add. */
   record Intents(Key account, int seller, long ticket, long units) implements About {}
-
-  /** A payment of this ID and date waits in the bulk lane: see {@link Previews}. */
-  record Preview(Key id, Dated date) implements Leisurely {}
-
-  /** Every payment that was waiting when this {@link Clock} came has had its {@link Preview}. */
-  record Previewed(long millis) implements Leisurely {}
-
-  /** What follows in the urgent lane may be any time after its last date, until the next. */
-  record Undated() implements Leisurely {}
 
   /** All that a holder has ever spent of an account, for the steward to pass on to its heir. */
   record Tally(Key account, long spent) implements About, Leisurely {}
@@ -625,87 +618,30 @@ sealed interface Message {
   /** Says nothing, but is remembered: see {@link Site#leaveTrace}. */
   record Trace() implements Leisurely {}
 
-  /**
-   * The time on the sender's timeline and on its wall, and its own figure: see {@link Clocks}.
-   *
-   * @param wantsPreview whether its disks are too full for the receiver's bulk lane: see {@link
-   *     Previews}
-   */
-  record Clock(long millis, long wallMillis, long retentionSeconds, boolean wantsPreview)
-      implements Leisurely {}
-
-  /**
-   * What follows in this lane happened at least so long after the receiver's clock had that
-   * reading, and less than a step after the sender's showed {@code millis}.
-   *
-   * @param stepSeconds that step, since the retention period may change before this is read
-   * @param offSeconds the sender has also been off for so long since the reading, by its wall clock
-   * @param steadySinceMillis the sender's clock has lost no time since then
-   * @param lostMillis all the time that it is known to have lost, going by the wall clock
-   * @param behind whether some of the sender's own incoming lanes are held up. It may then yet ask
-   *     or tell of an ID that is older than this date suggests
-   */
-  record Dated(
-      long readingMillis,
-      long elapsedMillis,
-      long offSeconds,
-      long millis,
-      long stepSeconds,
-      long steadySinceMillis,
-      long lostMillis,
-      boolean behind)
-      implements Leisurely {
-    static final Dated NEVER = new Dated(0, 0, 0, 0, 0, 0, 0, false);
-
-    /** When encoded, for as long as the clocks show less than a century. */
-    static final int MAX_BYTES = 40;
-
-    /** The moment of the receiver's timeline, or an earlier one. */
-    long second() {
-      return (readingMillis + elapsedMillis) / 1000;
+  /** The sender's wall clock, and its own retention period: see {@link WallClock}. */
+  record Clock(long wallMillis, long retentionSeconds) implements Rare, Leisurely {
+    @Override
+    public ClockProto toProto() {
+      return ClockProto.newBuilder()
+          .setWallMillis(wallMillis)
+          .setRetentionSeconds(retentionSeconds)
+          .build();
     }
 
-    void encode(Encoder out) {
-      out.count(readingMillis).count(elapsedMillis).count(offSeconds).count(millis);
-      out.count(stepSeconds).count(steadySinceMillis).count(lostMillis).flag(behind);
-    }
-
-    static Dated decode(Decoder in) {
-      return new Dated(
-          in.count(),
-          in.count(),
-          in.count(),
-          in.count(),
-          in.count(),
-          in.count(),
-          in.count(),
-          in.flag());
-    }
-
-    /** For a checkpoint, which has room for many dates that never came. */
-    void save(Encoder out) {
-      out.flag(!equals(NEVER));
-      if (!equals(NEVER)) {
-        encode(out);
-      }
-    }
-
-    static Dated load(Decoder in) {
-      return in.flag() ? decode(in) : NEVER;
+    static Clock of(ClockProto proto) {
+      return new Clock(proto.getWallMillis(), proto.getRetentionSeconds());
     }
   }
 
-  /**
-   * Another ledger's clock has shown that the sender's lost at least so many seconds while it ran
-   * from the one second to the other: see {@link Absences}.
-   */
-  record Absent(long fromSecond, long toSecond, long seconds) implements Leisurely {
-    void encode(Encoder out) {
-      out.count(fromSecond).count(toSecond).count(seconds);
+  /** The sender is ready to leave this generation, or none if it is -1: see {@link Generations}. */
+  record Ready(long generation) implements Rare, Leisurely {
+    @Override
+    public ReadyProto toProto() {
+      return ReadyProto.newBuilder().setGeneration(generation).build();
     }
 
-    static Absent decode(Decoder in) {
-      return new Absent(in.count(), in.count(), in.count());
+    static Ready of(ReadyProto proto) {
+      return new Ready(proto.getGeneration());
     }
   }
 

@@ -10,10 +10,8 @@ import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Charged;
-import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Copy;
-import dev.escrow.core.Message.Dated;
 import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Gifted;
@@ -35,7 +33,6 @@ import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
 import dev.escrow.core.Message.Pong;
-import dev.escrow.core.Message.Previewed;
 import dev.escrow.core.Message.Probe;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recall;
@@ -244,18 +241,6 @@ final class MessageCodec {
       case Answered m -> out.tag(CENSUS).tag(16).count(m.round());
       case Trace _ -> out.tag(29);
       case ToppedUp m -> begin(30, m).count(m.units());
-      case Clock m ->
-          out.tag(RARE)
-              .tag(0)
-              .count(m.millis())
-              .signed(m.wallMillis())
-              .count(m.retentionSeconds())
-              .flag(m.wantsPreview());
-      case Dated m -> m.encode(out.tag(RARE).tag(1));
-      case Message.Preview m -> {
-        m.id().encode(out.tag(RARE).tag(2));
-        m.date().encode(out);
-      }
       case Intent m -> begin(RARE, m).tag(4).count(m.ticket()).flag(m.insists());
       case Message.Large m -> begin(RARE, m).tag(26).flag(m.last());
       case Intents m -> begin(RARE, m).tag(5).count(m.seller()).count(m.ticket()).count(m.units());
@@ -267,9 +252,6 @@ final class MessageCodec {
               .count(m.purchased())
               .count(m.intended());
       case Message.Read m -> m.encode(out.tag(RARE).tag(33));
-      case Message.Absent m -> m.encode(out.tag(RARE).tag(34));
-      case Message.Undated _ -> out.tag(RARE).tag(30);
-      case Previewed m -> out.tag(RARE).tag(3).count(m.millis());
       case Message.Drain m -> begin(RARE, m).tag(7);
       case Message.Audit m -> begin(RARE, m).tag(24).count(m.millis());
       case Message.Audited m -> begin(RARE, m).tag(25).count(m.millis()).count(m.bulkEnd());
@@ -538,12 +520,6 @@ final class MessageCodec {
 
   private static Message decodeRare(@Nullable Key account, Decoder in) {
     return switch (in.tag()) {
-      case 0 -> new Clock(in.count(), in.signed(), in.count(), in.flag());
-      case 1 -> Dated.decode(in);
-      case 2 -> new Message.Preview(Key.decode(in), Dated.decode(in));
-      case 3 -> new Previewed(in.count());
-      case 30 -> new Message.Undated();
-      case 34 -> Message.Absent.decode(in);
       case 33 -> Message.Read.decode(in);
       case 4 -> new Intent(named(account), in.count(), in.flag());
       case 26 -> new Message.Large(named(account), in.flag());

@@ -9,7 +9,9 @@ import dev.escrow.core.Message.Rare;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.core.proto.ClockProto;
 import dev.escrow.core.proto.ListedProto;
+import dev.escrow.core.proto.ReadyProto;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -21,6 +23,9 @@ final class RareMessages {
   /** A kind's number must never change. */
   private static final List<Kind<?>> KINDS =
       List.of(
+          // The expiry of request IDs.
+          kind(10, Message.Clock.class, ClockProto.parser(), Message.Clock::of),
+          kind(11, Message.Ready.class, ReadyProto.parser(), Message.Ready::of),
           // Fences and joins.
           kind(0, Message.Listed.class, ListedProto.parser(), Message.Listed::of));
 

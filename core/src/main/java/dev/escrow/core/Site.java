@@ -3,7 +3,7 @@ package dev.escrow.core;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** What the parts of one ledger share: where they are, what time it is, and who can be reached. */
@@ -16,9 +16,10 @@ final class Site {
   final Congestion congestion;
   final Backpressure backpressure;
   final Listings listings;
-  final Timeline timeline = new Timeline(this);
   final Returns returns = new Returns(this);
-  final Clocks clocks;
+  final WallClock wallClock;
+  final Generations generations;
+  final ChargeStreams chargeStreams;
   final RunningDigest digest;
 
   /** The sum of the entries' elapsed times. It may run slow, but never fast or backwards. */
@@ -63,7 +64,8 @@ final class Site {
       Streams streams,
       Observer observer,
       RunningDigest digest,
-      IntToLongFunction overdueAskMillis) {
+      Shelf shelf,
+      Supplier<Table> accounts) {
     this.digest = digest;
     this.topology = topology;
     this.self = self;
@@ -72,11 +74,13 @@ final class Site {
     congestion = new Congestion(this);
     backpressure = new Backpressure(this);
     listings = new Listings(this);
-    clocks = new Clocks(this, overdueAskMillis);
+    wallClock = new WallClock(this);
+    generations = new Generations(this);
+    chargeStreams = new ChargeStreams(this, shelf, accounts);
   }
 
   long nowSecond() {
-    return timeline.second();
+    return nowMillis / 1000;
   }
 
   /**
@@ -85,6 +89,11 @@ final class Site {
    */
   long strictCount() {
     return censusRound + topology.size() + Integer.bitCount(topology.roster().fenced());
+  }
+
+  /** The members besides this site, a bit each. */
+  int others() {
+    return topology.roster().members() & ~(1 << self);
   }
 
   /** The sites that are up, this one included. */
@@ -174,7 +183,7 @@ final class Site {
 
   /** Whether an ID of that moment must still be remembered. */
   boolean isRetained(IdKind kind, long millis) {
-    return (nowMillis - millis) / 1000 <= kind.retentionSeconds(clocks.retentionSeconds());
+    return (nowMillis - millis) / 1000 <= kind.retentionSeconds(wallClock.retentionSeconds());
   }
 
   void answer(long ticket, Answer answer) {
