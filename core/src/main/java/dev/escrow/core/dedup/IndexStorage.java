@@ -1,0 +1,67 @@
+package dev.escrow.core.dedup;
+
+import dev.escrow.core.Key;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The records and cursors of one {@link DuplicateIndex}.
+ *
+ * <p>A crash may lose the latest additions, but a cursor never outlives the records before it. A
+ * read sees every record that was added before it began, and may give a record twice. It hands its
+ * result over on the caller's thread, either at once or later.
+ */
+public interface IndexStorage {
+  /** A scan goes through the IDs by the upper half of {@link Key#high}, from 0 up to this. */
+  long SCAN_END = 1L << Integer.SIZE;
+
+  /**
+   * One step of a scan, which may have found nothing.
+   *
+   * @param next where the following step begins, or {@link #SCAN_END}
+   */
+  record Page(List<ChargeRecord> records, long next) {}
+
+  static long scanPointOf(Key id) {
+    return id.high() >>> Integer.SIZE;
+  }
+
+  /** Every record up to these positions is stored or forgotten. */
+  Positions cursors();
+
+  /** The highest among the records that were ever added. */
+  long highestGeneration();
+
+  /** The highest among the records that were ever added. */
+  long highestTick();
+
+  /** Whether the caller may add more. If not, the disk is full or has fallen behind. */
+  boolean hasRoom();
+
+  /** Adding a record again changes nothing. */
+  void add(List<ChargeRecord> records);
+
+  /** Raises a cursor. A lower position changes nothing. */
+  void advance(int payer, long position);
+
+  /** Allows the records of this generation and earlier ones to go. */
+  void forgetThrough(long generation);
+
+  /** Finds every record of these IDs. */
+  void find(List<Key> ids, Consumer<List<ChargeRecord>> done);
+
+  /** Finds some of the records beyond the floors, and aims for no more than so many. */
+  void scan(Positions floors, long from, int records, Consumer<Page> done);
+
+  /**
+   * Finds some of the IDs that have several records, of which one is beyond the floors. A page has
+   * every record of such an ID, and may have other records too.
+   */
+  void scanRepeated(Positions floors, long from, Consumer<Page> done);
+
+  /**
+   * Sets what to run when damage has emptied the storage, cursors included. Reads that were under
+   * way then never finish.
+   */
+  void whenLost(Runnable listener);
+}

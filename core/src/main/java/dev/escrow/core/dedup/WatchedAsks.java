@@ -1,0 +1,85 @@
+package dev.escrow.core.dedup;
+
+import dev.escrow.core.Key;
+import dev.escrow.core.dedup.IndexReport.AskMatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The asks with which a {@link Matcher} compares each arriving record, and their matches.
+ *
+ * <p>The ledger does not say when an ask closes. Closed asks are dropped once they outnumber the
+ * open ones, so an ask costs constant work however long it stays open.
+ */
+final class WatchedAsks {
+  /** An ask, and the other asks for the same ID. */
+  private record Watch(long position, @Nullable Watch earlier) {}
+
+  private final int slot;
+  private final Map<Long, ChargeRecord> chargeByAsk = new LinkedHashMap<>();
+  private Map<Key, Watch> byId = new HashMap<>();
+  private int watched;
+  private long last = Position.START;
+
+  WatchedAsks(int slot) {
+    this.slot = slot;
+  }
+
+  /** Every open ask up to this position is watched. */
+  long last() {
+    return last;
+  }
+
+  /** Watches the asks that were logged since the last call, and returns their IDs. */
+  List<Key> watchNew(IndexInput input) {
+    NavigableMap<Long, OpenAsk> open = input.openAsks(slot);
+    if (watched > 2 * open.size()) {
+      byId = HashMap.newHashMap(2 * open.size());
+      watched = 0;
+      open.headMap(last, true).values().forEach(this::watch);
+    }
+    List<Key> ids = new ArrayList<>();
+    for (OpenAsk ask : open.tailMap(last, false).values()) {
+      watch(ask);
+      ids.add(ask.id());
+    }
+    last = input.lastAsk(slot);
+    return ids;
+  }
+
+  private void watch(OpenAsk ask) {
+    byId.compute(ask.id(), (_, earlier) -> new Watch(ask.position(), earlier));
+    watched++;
+  }
+
+  /** An ask is answered by its ID's earliest charge that would still replay. */
+  void compare(ChargeRecord charge) {
+    for (Watch ask = byId.get(charge.id()); ask != null; ask = ask.earlier) {
+      if (charge.generation() >= Position.generation(ask.position) - ChargeRecord.WINDOW) {
+        chargeByAsk.merge(ask.position, charge, BinaryOperator.minBy(ChargeRecord.ORDER));
+      }
+    }
+  }
+
+  /** At most so many matches of asks that are still open. It drops those of closed asks. */
+  List<AskMatch> matches(IndexInput input, int most) {
+    List<AskMatch> found = new ArrayList<>();
+    Iterator<Map.Entry<Long, ChargeRecord>> all = chargeByAsk.entrySet().iterator();
+    while (all.hasNext() && found.size() < most) {
+      Map.Entry<Long, ChargeRecord> match = all.next();
+      if (input.openAsks(slot).containsKey(match.getKey())) {
+        found.add(new AskMatch(match.getKey(), match.getValue()));
+      } else {
+        all.remove();
+      }
+    }
+    return found;
+  }
+}
