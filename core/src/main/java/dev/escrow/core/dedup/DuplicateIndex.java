@@ -1,7 +1,7 @@
 package dev.escrow.core.dedup;
 
+import dev.escrow.core.Configuration;
 import dev.escrow.core.Roster;
-import dev.escrow.core.Topology;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,14 +45,8 @@ public final class DuplicateIndex {
 
   /** Catches up with the node's ledger, own stream included, and does a bounded step of work. */
   public void advance(IndexInput latest) {
-    input = latest;
-    Topology topology = input.topology();
-    if (!topology.configuration().equals(recovery.configuration())) {
-      recovery = new Recovery(topology.configuration(), storage);
-    }
-    storage.forgetThrough(input.settled(slot) - ChargeRecord.WINDOW);
-    int steward = topology.stewardOfSlot(slot);
-    if (steward != input.self()) {
+    follow(latest);
+    if (input.topology().stewardOfSlot(slot) != input.self()) {
       matcher = null;
     } else if (matcher == null || matcher.isAheadOf(input)) {
       matcher = new Matcher(slot, storage, input, () -> recovery.finishedUnder(), wake);
@@ -60,25 +54,41 @@ public final class DuplicateIndex {
     if (matcher != null) {
       matcher.advance(input);
     }
-    // The steward's successors index their own streams too, so that they can take over quickly.
-    if (matcher != null || (steward != Topology.NOBODY && reads(steward))) {
-      readOwnStream();
+    if (lacksOwnRecords() && hasRoom()) {
+      StreamBatch own = input.ownStreams().read(slot, cursor(input.self()), OWN_RECORDS_PER_STEP);
+      if (accept(own) && !own.records().isEmpty() && lacksOwnRecords()) {
+        wake.run();
+      }
     }
+  }
+
+  /**
+   * Takes the place of {@link #advance} on a node that is not one of the slot's replicas now. It
+   * compares nothing, but still serves what it has stored, and forgets it in time.
+   */
+  public void standBy(IndexInput latest) {
+    follow(latest);
+    matcher = null;
+  }
+
+  private void follow(IndexInput latest) {
+    input = latest;
+    Configuration configuration = input.topology().configuration();
+    if (!configuration.equals(recovery.configuration())) {
+      recovery = new Recovery(configuration, storage);
+    }
+    storage.forgetThrough(input.settled(slot) - ChargeRecord.WINDOW);
   }
 
   private boolean reads(int payer) {
     return (input.topology().readersOf(slot, payer) >> input.self() & 1) != 0;
   }
 
-  private void readOwnStream() {
-    long before = cursor(input.self());
-    long end = input.ownStreams().end(slot);
-    if (before < end && hasRoom()) {
-      accept(input.ownStreams().read(slot, before, OWN_RECORDS_PER_STEP));
-      if (cursor(input.self()) > before && cursor(input.self()) < end) {
-        wake.run();
-      }
-    }
+  /** The steward's successors index their own streams too, so that they can take over quickly. */
+  private boolean lacksOwnRecords() {
+    int steward = input.topology().stewardOfSlot(slot);
+    return (steward == input.self() || reads(steward))
+        && cursor(input.self()) < input.ownStreams().end(slot);
   }
 
   /** The position after which to fetch the payer's stream. It falls if the storage is lost. */
@@ -130,9 +140,12 @@ public final class DuplicateIndex {
     return matcher == null ? null : matcher.report();
   }
 
-  /** Whether reads or a scan are under way, so that {@link #advance} has more to do. */
+  /**
+   * Whether {@link #advance} has work left. The host should then call it every few milliseconds,
+   * since no wake-up follows a wait for room or for this site's stream to be read.
+   */
   public boolean isBusy() {
-    return matcher != null && matcher.isBusy();
+    return lacksOwnRecords() || (matcher != null && matcher.isBusy());
   }
 
   /** Whether this site reads fenced payers' records, and this replica may still lack some. */

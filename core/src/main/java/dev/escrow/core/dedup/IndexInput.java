@@ -1,7 +1,7 @@
 package dev.escrow.core.dedup;
 
 import dev.escrow.core.Topology;
-import java.util.NavigableMap;
+import java.util.List;
 
 /** What an index replica reads from the ledger on its own node, which may lag behind the log. */
 public interface IndexInput {
@@ -14,12 +14,19 @@ public interface IndexInput {
   /** The watermarks that the log last took for the range. */
   Watermarks logged(int slot, int range);
 
+  /** The matches in the last entry that had any. A replica need not report these again. */
+  List<IndexReport.Match> lastLoggedMatches();
+
   /** No charge of this generation or an earlier one is voided again. It starts at -1. */
   long settled(int slot);
 
   /** The position of the slot's latest own-ID ask, whether or not that is still open. */
   long lastAsk(int slot);
 
-  /** By position. */
-  NavigableMap<Long, OpenAsk> openAsks(int slot);
+  /** The open asks beyond that position. The cost does not depend on how many precede it. */
+  List<OpenAsk> openAsks(int slot, long after);
+
+  int openAskCount(int slot);
+
+  boolean isOpenAsk(int slot, long position);
 }

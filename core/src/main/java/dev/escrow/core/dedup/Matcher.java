@@ -100,7 +100,7 @@ final class Matcher {
   void advance(IndexInput latest) {
     input = latest;
     if (!matches.isEmpty()) {
-      input.justLogged(slot).forEach(matches::remove);
+      input.lastLoggedMatches().forEach(matches::remove);
     }
     if (isScanning() && !awaitsPage && hasRoom()) {
       awaitsPage = true;

@@ -114,7 +114,8 @@ public final class MemoryIndexStorage implements IndexStorage {
   @Override
   public void scanRepeated(Positions floors, long from, Consumer<Page> done) {
     Function<Set<ChargeRecord>, List<ChargeRecord>> ifRepeated =
-        all -> all.size() < 2 || all.stream().allMatch(floors::cover) ? List.of() : List.copyOf(all);
+        all ->
+            all.size() < 2 || all.stream().allMatch(floors::cover) ? List.of() : List.copyOf(all);
     finish(page(from, REPEATED_RECORDS_PER_PAGE, ifRepeated), done);
   }
 

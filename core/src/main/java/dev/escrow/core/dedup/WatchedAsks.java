@@ -8,7 +8,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,16 +38,17 @@ final class WatchedAsks {
 
   /** Watches the asks that were logged since the last call, and returns their IDs. */
   List<Key> watchNew(IndexInput input) {
-    NavigableMap<Long, OpenAsk> open = input.openAsks(slot);
-    if (watched > 2 * open.size()) {
-      byId = HashMap.newHashMap(2 * open.size());
+    boolean rebuilds = watched > 2 * input.openAskCount(slot);
+    if (rebuilds) {
+      byId = HashMap.newHashMap(2 * input.openAskCount(slot));
       watched = 0;
-      open.headMap(last, true).values().forEach(this::watch);
     }
     List<Key> ids = new ArrayList<>();
-    for (OpenAsk ask : open.tailMap(last, false).values()) {
+    for (OpenAsk ask : input.openAsks(slot, rebuilds ? Position.START : last)) {
       watch(ask);
-      ids.add(ask.id());
+      if (ask.position() > last) {
+        ids.add(ask.id());
+      }
     }
     last = input.lastAsk(slot);
     return ids;
@@ -74,7 +74,7 @@ final class WatchedAsks {
     Iterator<Map.Entry<Long, ChargeRecord>> all = chargeByAsk.entrySet().iterator();
     while (all.hasNext() && found.size() < most) {
       Map.Entry<Long, ChargeRecord> match = all.next();
-      if (input.openAsks(slot).containsKey(match.getKey())) {
+      if (input.isOpenAsk(slot, match.getKey())) {
         found.add(new AskMatch(match.getKey(), match.getValue()));
       } else {
         all.remove();

@@ -1,0 +1,99 @@
+package dev.escrow.core;
+
+import dev.escrow.core.dedup.ChargeSource;
+import dev.escrow.core.dedup.IndexInput;
+import dev.escrow.core.dedup.IndexReport.AskMatch;
+import dev.escrow.core.dedup.IndexReport.Match;
+import dev.escrow.core.dedup.OpenAsk;
+import dev.escrow.core.dedup.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Connects a ledger's parts with its duplicate indexes: what an index reads, and who hears its
+ * reports. Redemptions and lookups both ask about IDs, in one sequence of positions.
+ */
+final class IndexPort implements IndexInput, Comparisons.Listener {
+  private final Site site;
+  private final Claims claims;
+  private final Steward steward;
+  private final Reads reads;
+  private final Voids voids;
+
+  IndexPort(Site site, Claims claims, Steward steward, Reads reads, Voids voids) {
+    this.site = site;
+    this.claims = claims;
+    this.steward = steward;
+    this.reads = reads;
+    this.voids = voids;
+  }
+
+  @Override
+  public void onMatch(Match match) {
+    voids.onMatch(match);
+  }
+
+  @Override
+  public void onAskMatch(int slot, AskMatch match) {
+    steward.onAskMatch(slot, match);
+    reads.onAskMatch(slot, match);
+  }
+
+  @Override
+  public void onCompared(int slot) {
+    steward.onCompared(slot);
+  }
+
+  @Override
+  public int self() {
+    return site.self;
+  }
+
+  @Override
+  public Topology topology() {
+    return site.topology;
+  }
+
+  @Override
+  public ChargeSource ownStreams() {
+    return site.chargeStreams;
+  }
+
+  @Override
+  public Watermarks logged(int slot, int range) {
+    return site.comparisons.ofRange(slot, range);
+  }
+
+  @Override
+  public List<Match> lastLoggedMatches() {
+    return site.comparisons.lastLoggedMatches();
+  }
+
+  @Override
+  public long settled(int slot) {
+    return site.generations.settled(slot);
+  }
+
+  @Override
+  public long lastAsk(int slot) {
+    return claims.lastAsk(slot);
+  }
+
+  @Override
+  public List<OpenAsk> openAsks(int slot, long after) {
+    List<OpenAsk> open = new ArrayList<>(claims.openAsks(slot).tailMap(after, false).values());
+    open.addAll(reads.openAsks(slot).tailMap(after, false).values());
+    return open;
+  }
+
+  @Override
+  public int openAskCount(int slot) {
+    return claims.openAsks(slot).size() + reads.openAsks(slot).size();
+  }
+
+  @Override
+  public boolean isOpenAsk(int slot, long position) {
+    return claims.openAsks(slot).containsKey(position)
+        || reads.openAsks(slot).containsKey(position);
+  }
+}
