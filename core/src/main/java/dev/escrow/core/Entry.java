@@ -3,6 +3,7 @@ package dev.escrow.core;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.core.dedup.IndexReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param disksFull whether the site lacks the space to remember more of its callers' IDs
  * @param agreedDigest what a majority of the replicas has as its {@link Ledger#digest}
  * @param departures news for {@link Ledger#departedFrom}, by site
- * @param unsettled what {@link Ledger#nextUnsettled} gave a little earlier
+ * @param indexReports what this site's duplicate indexes have found
  * @param confirmations whether the callers of stale redemptions still wait
  */
 public record Entry(
@@ -37,7 +38,7 @@ public record Entry(
     boolean disksFull,
     @Nullable Digest agreedDigest,
     Map<Integer, Long> departures,
-    @Nullable Unsettled unsettled,
+    List<IndexReport> indexReports,
     List<Confirmation> confirmations) {
 
   /** An entry without confirmations. */
@@ -54,7 +55,7 @@ public record Entry(
       boolean disksFull,
       @Nullable Digest agreedDigest,
       Map<Integer, Long> departures,
-      @Nullable Unsettled unsettled) {
+      List<IndexReport> indexReports) {
     this(
         elapsedMillis,
         wallMillis,
@@ -68,12 +69,12 @@ public record Entry(
         disksFull,
         agreedDigest,
         departures,
-        unsettled,
+        indexReports,
         List.of());
   }
 
   /**
-   * An entry that says nothing of the replicas' disks and digests, or of departures or a census.
+   * An entry that says nothing of the replicas' disks and digests, or of departures or the indexes.
    */
   public Entry(
       long elapsedMillis,
@@ -98,7 +99,7 @@ public record Entry(
         false,
         null,
         Map.of(),
-        null);
+        List.of());
   }
 
   public Encoder encode(Encoder out) {
@@ -114,10 +115,7 @@ public record Entry(
       agreedDigest.encode(out);
     }
     out.all(departures.entrySet(), news -> out.count(news.getKey()).bits(news.getValue()));
-    out.flag(unsettled != null);
-    if (unsettled != null) {
-      unsettled.encode(out);
-    }
+    out.all(indexReports, report -> report.encode(out));
     return out.all(confirmations, confirmation -> confirmation.encode(out));
   }
 
@@ -136,7 +134,7 @@ public record Entry(
         in.flag(),
         in.flag() ? Digest.decode(in) : null,
         decodeDepartures(in),
-        in.flag() ? Unsettled.decode(in) : null,
+        in.all(() -> IndexReport.decode(in)),
         in.all(() -> Confirmation.decode(in)));
   }
 

@@ -67,6 +67,7 @@ import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.Message.Yield;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.dedup.IndexInput;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -107,6 +108,7 @@ public final class Ledger {
   private final Suspensions suspensions;
   private final Census census;
   private final Headroom headroom;
+  private final IndexPort indexPort;
   private final long[] departedBySite = new long[Topology.MAX_SITES];
   private Objections objections = Objections.NONE;
   private long entries;
@@ -180,6 +182,8 @@ public final class Ledger {
     headroom = new Headroom(site, purchaseIds, holdings, steward, losses, purchases);
     components.add("packed", new PackedParts());
     components.add("listings", site.listings);
+    components.add("comparisons", site.comparisons);
+    indexPort = new IndexPort(site, claims, steward, reads, voids);
   }
 
   private Holdings holdings() {
@@ -255,6 +259,7 @@ public final class Ledger {
     asks.beginEntry();
     entry.confirmations().forEach(redemptions::onConfirmation);
     entry.frames().forEach(this::receive);
+    site.comparisons.take(entry.indexReports(), indexPort);
     steward.postponements.bookSomeIfDue();
     headroom.flush();
     heldLeases.flush();
@@ -825,6 +830,11 @@ public final class Ledger {
 
   public View view() {
     return site.view;
+  }
+
+  /** A live view for this node's duplicate indexes. */
+  public IndexInput indexInput() {
+    return indexPort;
   }
 
   public Streams streams() {

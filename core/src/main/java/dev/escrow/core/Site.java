@@ -16,6 +16,7 @@ final class Site {
   final Congestion congestion;
   final Backpressure backpressure;
   final Listings listings;
+  final Comparisons comparisons;
   final Returns returns = new Returns(this);
   final WallClock wallClock;
   final Generations generations;
@@ -74,6 +75,7 @@ final class Site {
     congestion = new Congestion(this);
     backpressure = new Backpressure(this);
     listings = new Listings(this);
+    comparisons = new Comparisons(this, topology.slots());
     wallClock = new WallClock(this);
     generations = new Generations(this);
     chargeStreams = new ChargeStreams(this, shelf, accounts);
